@@ -1,0 +1,1 @@
+//! What an application author sees: tables, streams, keys and transactions.

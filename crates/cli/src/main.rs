@@ -1,0 +1,3 @@
+//! The `ledgerline` binary.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Sequencing, planning, lending and executing, as state machines without I/O.

@@ -1,0 +1,1 @@
+//! A thin Kafka client that reads and writes whole batches.

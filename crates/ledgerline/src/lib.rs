@@ -1,0 +1,1 @@
+//! Serializable multi-key transactions over parallel event streams.

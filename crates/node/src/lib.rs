@@ -1,0 +1,1 @@
+//! The shell around the engine: logs, store, checkpoints, mesh and HTTP.

@@ -1,0 +1,1 @@
+//! Tallyway, a payments network written on Ledgerline's public API.

@@ -1,0 +1,1 @@
+//! Deterministic simulation of a whole cluster, and checks of what it did.

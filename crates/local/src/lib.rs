@@ -1,0 +1,1 @@
+//! Fetches and runs Kafka and an S3 server as local processes.

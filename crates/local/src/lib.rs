@@ -1,1 +1,24 @@
 //! Fetches and runs Kafka and an S3 server as local processes.
+//!
+//! Ledgerline stands on real Kafka brokers and a real S3 server, in trials and in tests alike.
+//! This crate needs only Java and Maven to provide both:
+//!
+//! - [`Jars`] fetches them once into a cache folder.
+//! - A [`Server`] describes one broker, controller or S3 server, and [`Servers`] lays out a set.
+//! - [`bring_up`] starts whichever [`Service`]s are down, and [`shut_down`] stops them.
+//! - [`TestCluster`] wraps all of that for tests, with free ports, faults and clean-up.
+
+mod harness;
+mod jars;
+mod ports;
+mod process;
+mod server;
+mod service;
+mod settings;
+
+pub use harness::{TestCluster, TestClusterBuilder};
+pub use jars::{JARS_VARIABLE, Jars};
+pub use ports::{Ports, port_is_free};
+pub use process::{Process, Reaper, memory_bytes};
+pub use server::{BUCKET, Role, Server, Servers, Size};
+pub use service::{Lifetime, Service, bring_up, find, log_tail, shut_down};

@@ -1,0 +1,164 @@
+//! Real brokers and a real S3 server for one test, with faults to inject.
+//!
+//! Every method blocks, and panics with the server's log if it fails. Broker `n` has id `n`.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use tempfile::TempDir;
+
+use crate::{Jars, Lifetime, Ports, Process, Reaper, Server, Servers, Service, Size};
+use crate::{bring_up, find};
+
+/// Long enough for many tests to share two cores.
+const START_PATIENCE: Duration = Duration::from_secs(300);
+
+/// Chooses what a [`TestCluster`] runs.
+#[derive(Debug, Default)]
+pub struct TestClusterBuilder {
+    brokers: u16,
+    s3: bool,
+    settings: Vec<String>,
+}
+
+impl TestClusterBuilder {
+    /// Runs this many brokers, with one controller.
+    pub fn brokers(self, brokers: u16) -> Self {
+        Self { brokers, ..self }
+    }
+
+    /// Runs an S3 server.
+    pub fn s3(self) -> Self {
+        Self { s3: true, ..self }
+    }
+
+    /// Overrides a setting on every broker.
+    pub fn setting(mut self, name: &str, value: &str) -> Self {
+        self.settings.push(format!("{name}={value}"));
+        self
+    }
+
+    /// Starts the servers, and returns when they serve.
+    pub fn start(self) -> TestCluster {
+        Jars::locate().and_then(|jars| jars.fetch()).expect("Java and the jars are needed");
+        let ports = Ports::reserve(Servers::port_count(self.brokers)).expect("free ports");
+        let dir = TempDir::with_prefix("ledgerline-test-").expect("a temporary folder");
+        let mut servers = Servers::new(dir.path(), self.brokers, ports.base(), Size::Small);
+        servers.keep_controllers(usize::from(self.brokers > 0));
+        for broker in &mut servers.brokers {
+            broker.settings.clone_from(&self.settings);
+        }
+        let reaper = Reaper::start().expect("a reaper");
+        let cluster = TestCluster { servers, has_s3: self.s3, reaper, dir, _ports: ports };
+        cluster.restart();
+        cluster
+    }
+}
+
+/// Servers that live as long as this value does, and never outlive the test's process.
+///
+/// ```no_run
+/// let kafka = ledgerline_local::TestCluster::kafka(3);
+/// println!("connect to {}", kafka.bootstrap());
+/// kafka.wipe_broker(1);
+/// kafka.restart();
+/// ```
+#[derive(Debug)]
+pub struct TestCluster {
+    servers: Servers,
+    has_s3: bool,
+    reaper: Reaper,
+    dir: TempDir,
+    _ports: Ports,
+}
+
+impl TestCluster {
+    /// A cluster of nothing, to add to.
+    pub fn builder() -> TestClusterBuilder {
+        TestClusterBuilder::default()
+    }
+
+    /// Starts brokers only.
+    pub fn kafka(brokers: u16) -> Self {
+        Self::builder().brokers(brokers).start()
+    }
+
+    /// Starts an S3 server only.
+    pub fn s3() -> Self {
+        Self::builder().s3().start()
+    }
+
+    /// The brokers' addresses: `host:port,host:port`.
+    pub fn bootstrap(&self) -> String {
+        self.servers.bootstrap()
+    }
+
+    /// The S3 server's URL. It has the bucket [`crate::BUCKET`], and takes any credentials.
+    pub fn s3_endpoint(&self) -> String {
+        self.servers.s3_endpoint()
+    }
+
+    /// A folder that is deleted with the cluster. A test may keep its own files there.
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    /// Adopts a test's own processes, so that they end with the cluster.
+    pub fn reaper(&self) -> &Reaper {
+        &self.reaper
+    }
+
+    /// A broker's description, for its address or its data folder.
+    pub fn broker(&self, id: usize) -> &Server {
+        &self.servers.brokers[id]
+    }
+
+    /// Ends a broker as a crash would.
+    pub fn kill_broker(&self, id: usize) {
+        running(self.broker(id)).kill();
+    }
+
+    /// Freezes a broker.
+    pub fn pause_broker(&self, id: usize) {
+        running(self.broker(id)).pause();
+    }
+
+    /// Lets a paused broker go on.
+    pub fn resume_broker(&self, id: usize) {
+        running(self.broker(id)).resume();
+    }
+
+    /// Kills a broker if it runs, and deletes its folder.
+    pub fn wipe_broker(&self, id: usize) {
+        find(self.broker(id)).inspect(|process| process.kill());
+        fs::remove_dir_all(&self.broker(id).dir).expect("the broker's folder can be deleted");
+    }
+
+    /// The S3 server's process, to kill, pause or resume.
+    pub fn s3_process(&self) -> Process {
+        running(&self.servers.s3)
+    }
+
+    /// Starts whatever is down, resumes whatever is paused, and waits until everything serves.
+    pub fn restart(&self) {
+        let mut servers = [&self.servers.brokers[..], &self.servers.controllers].concat();
+        servers.extend(self.has_s3.then(|| self.servers.s3.clone()));
+        if let Err(error) = bring_up(&servers, Lifetime::TiedTo(&self.reaper), START_PATIENCE) {
+            panic!("{error:#}");
+        }
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        // The reaper would kill them too, but they must be gone before their folders can be.
+        for process in self.servers.all().iter().filter_map(find) {
+            process.kill();
+        }
+    }
+}
+
+fn running(server: &Server) -> Process {
+    find(server).unwrap_or_else(|| panic!("{} is down. {}", server.name(), crate::log_tail(server)))
+}

@@ -1,0 +1,156 @@
+//! The jars of Kafka and S3Proxy, fetched once through Maven.
+//!
+//! A bundle's folder appears by a rename, so it is either whole or absent. Once it exists, neither
+//! Maven nor the network is needed again, and the cache can be copied to machines that lack both.
+
+use std::env;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+
+/// The environment variable that names the cache folder.
+pub const JARS_VARIABLE: &str = "LEDGERLINE_JARS";
+
+const OLDEST_JAVA: u32 = 17;
+
+/// One program with everything that it needs on its class path.
+pub(crate) struct Bundle {
+    folder: &'static str,
+    /// Maven coordinates: group, artifact and version.
+    artifacts: &'static [[&'static str; 3]],
+}
+
+pub(crate) const KAFKA: Bundle = Bundle {
+    folder: "kafka-4.4.0",
+    artifacts: &[
+        ["org.apache.kafka", "kafka_2.13", "4.4.0"],
+        ["org.apache.kafka", "kafka-tools", "4.4.0"],
+        ["org.apache.logging.log4j", "log4j-slf4j-impl", "2.25.5"],
+    ],
+};
+
+pub(crate) const S3PROXY: Bundle = Bundle {
+    folder: "s3proxy-4.1.0",
+    artifacts: &[
+        ["org.gaul", "s3proxy", "4.1.0"],
+        // Maven would otherwise settle on a version too old for S3Proxy's own Jackson.
+        ["com.fasterxml.jackson.core", "jackson-annotations", "2.21"],
+    ],
+};
+
+/// The cache folder for jars.
+#[derive(Clone, Debug)]
+pub struct Jars {
+    dir: PathBuf,
+}
+
+impl Jars {
+    /// The folder named by `LEDGERLINE_JARS`, or else `ledgerline/jars` in the user's cache.
+    pub fn locate() -> Result<Self> {
+        let variable = |name| env::var_os(name).filter(|path| !path.is_empty()).map(PathBuf::from);
+        let user_cache =
+            variable("XDG_CACHE_HOME").or_else(|| Some(env::home_dir()?.join(".cache")));
+        let dir = variable(JARS_VARIABLE)
+            .or_else(|| Some(user_cache?.join("ledgerline/jars")))
+            .with_context(|| format!("this user has no home folder; set {JARS_VARIABLE}"))?;
+        Ok(Self { dir: std::path::absolute(dir)? })
+    }
+
+    /// Checks Java, and fetches whatever the cache lacks. Returns the cache folder.
+    pub fn fetch(&self) -> Result<PathBuf> {
+        check_java()?;
+        self.fetch_bundle(&KAFKA)?;
+        self.fetch_bundle(&S3PROXY)?;
+        Ok(self.dir.clone())
+    }
+
+    /// A `java` command with the bundle on its class path.
+    pub(crate) fn java(&self, bundle: &Bundle) -> Result<Command> {
+        let mut command = Command::new(java_program());
+        command.arg("-cp").arg(self.fetch_bundle(bundle)?.join("*"));
+        Ok(command)
+    }
+
+    fn fetch_bundle(&self, bundle: &Bundle) -> Result<PathBuf> {
+        let target = self.dir.join(bundle.folder);
+        if target.is_dir() {
+            return Ok(target);
+        }
+        let lock = fs::create_dir_all(&self.dir)
+            .and_then(|()| File::create(self.dir.join("lock")))
+            .with_context(|| {
+                format!(
+                    "can't write to {}; set {JARS_VARIABLE} to another folder",
+                    self.dir.display()
+                )
+            })?;
+        lock.lock()?;
+        if target.is_dir() {
+            return Ok(target);
+        }
+        eprintln!("Fetching {} through Maven into {} (once)", bundle.folder, self.dir.display());
+        let staging = tempfile::tempdir_in(&self.dir)?;
+        fs::write(staging.path().join("pom.xml"), project_file(bundle))?;
+        let output = Command::new("mvn")
+            .args(["--batch-mode", "--quiet", "dependency:copy-dependencies"])
+            .args(["-DincludeScope=runtime", "-DoutputDirectory=jars"])
+            .current_dir(staging.path())
+            .stdin(Stdio::null())
+            .output()
+            .with_context(|| {
+                format!(
+                    "can't run `mvn` to fetch {}; install Maven (`apt install maven`), or set \
+                     {JARS_VARIABLE} to a folder filled by `ledgerline local fetch` elsewhere",
+                    bundle.folder
+                )
+            })?;
+        ensure!(
+            output.status.success(),
+            "Maven could not fetch {}; check the network and ~/.m2/settings.xml. It said:\n{}{}",
+            bundle.folder,
+            String::from_utf8_lossy(&output.stdout),
+            String::from_utf8_lossy(&output.stderr)
+        );
+        fs::rename(staging.path().join("jars"), &target)?;
+        Ok(target)
+    }
+}
+
+fn project_file(bundle: &Bundle) -> String {
+    let coordinates = |[group, artifact, version]: &[&str; 3]| {
+        format!(
+            "<groupId>{group}</groupId><artifactId>{artifact}</artifactId><version>{version}</version>"
+        )
+    };
+    let dependencies: String = (bundle.artifacts.iter())
+        .map(|artifact| format!("<dependency>{}</dependency>", coordinates(artifact)))
+        .collect();
+    format!(
+        "<project><modelVersion>4.0.0</modelVersion>{}<dependencies>{dependencies}</dependencies></project>",
+        coordinates(&["ledgerline", "jars", "1"])
+    )
+}
+
+fn java_program() -> PathBuf {
+    let in_java_home = env::var_os("JAVA_HOME").map(|home| PathBuf::from(home).join("bin/java"));
+    in_java_home.filter(|program| program.is_file()).unwrap_or_else(|| "java".into())
+}
+
+fn check_java() -> Result<()> {
+    const ADVICE: &str = "install it (`apt install openjdk-17-jre-headless`), or set JAVA_HOME";
+    let output = Command::new(java_program())
+        .arg("-version")
+        .stdin(Stdio::null())
+        .output()
+        .with_context(|| format!("Kafka needs Java {OLDEST_JAVA} or newer; {ADVICE}"))?;
+    // The banner reads: openjdk version "17.0.15" 2025-04-15
+    let banner = String::from_utf8_lossy(&output.stderr);
+    let version = banner.split("version \"").nth(1).unwrap_or_default();
+    let major: String = version.chars().take_while(char::is_ascii_digit).collect();
+    match major.parse::<u32>() {
+        Ok(major) if major >= OLDEST_JAVA => Ok(()),
+        _ => bail!("Kafka needs Java {OLDEST_JAVA} or newer; {ADVICE}. Found: {}", banner.trim()),
+    }
+}

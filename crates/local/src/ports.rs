@@ -1,0 +1,66 @@
+//! Ports for tests that run in parallel, in one process or many.
+//!
+//! Asking the kernel for a port and passing it to a child is a race, and a killed server's port
+//! could be handed to some outgoing connection before the server is back. So ports come from below
+//! the ephemeral range, in blocks, and each block is held by a lock on a file.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use anyhow::{Context, Result};
+
+const RANGE: Range<u16> = 22_000..32_000;
+const BLOCK_PORTS: u16 = 8;
+
+/// Consecutive ports that no other `Ports` holds, until this one is dropped.
+#[derive(Debug)]
+pub struct Ports {
+    range: Range<u16>,
+    _locks: Vec<File>,
+}
+
+impl Ports {
+    /// Reserves `count` consecutive free ports.
+    pub fn reserve(count: u16) -> Result<Self> {
+        static CALLS: AtomicU32 = AtomicU32::new(0);
+        let user = rustix::process::getuid().as_raw();
+        let locks_dir = std::env::temp_dir().join(format!("ledgerline-ports-{user}"));
+        fs::create_dir_all(&locks_dir)?;
+        // Starting at different places keeps a client left over from one test away from the next.
+        let start = std::process::id().wrapping_add(CALLS.fetch_add(7, Ordering::Relaxed));
+        let mut bases: Vec<u16> =
+            (RANGE.start..RANGE.end.saturating_sub(count)).step_by(BLOCK_PORTS.into()).collect();
+        let turn = start as usize % bases.len().max(1);
+        bases.rotate_left(turn);
+        (bases.into_iter().find_map(|base| Self::try_reserve(&locks_dir, base..base + count)))
+            .with_context(|| format!("there are no {count} free ports in a row in {RANGE:?}"))
+    }
+
+    fn try_reserve(locks_dir: &Path, range: Range<u16>) -> Option<Self> {
+        let lock = |block: u16| {
+            let file = File::create(locks_dir.join(block.to_string())).ok()?;
+            file.try_lock().ok().map(|()| file)
+        };
+        let locks = range.clone().step_by(BLOCK_PORTS.into()).map(lock).collect::<Option<_>>()?;
+        range.clone().all(port_is_free).then_some(Self { range, _locks: locks })
+    }
+
+    /// The first port.
+    pub fn base(&self) -> u16 {
+        self.range.start
+    }
+
+    /// The port at `index`. Panics if fewer were reserved.
+    pub fn port(&self, index: u16) -> u16 {
+        assert!(usize::from(index) < self.range.len(), "only {:?} is reserved", self.range);
+        self.range.start + index
+    }
+}
+
+/// Whether a server could listen on this loopback port now.
+pub fn port_is_free(port: u16) -> bool {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+}

@@ -1,0 +1,269 @@
+//! Kafka's brokers and controllers, and S3Proxy, as [`Service`]s.
+//!
+//! A server's folder holds only what can be made again: every start rewrites its settings, and
+//! formats its data folder if that is empty. So a wiped broker simply rejoins.
+
+use std::ffi::OsString;
+use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::jars::{Jars, KAFKA, S3PROXY};
+use crate::service::Service;
+use crate::settings;
+
+/// The bucket that an S3 server starts with. Any credentials open it.
+pub const BUCKET: &str = "ledgerline";
+
+/// "ledgerline-local" in base 64. It is fixed, so that separate machines need not agree on one.
+const KAFKA_CLUSTER_ID: &str = "bGVkZ2VybGluZS1sb2NhbA";
+const LOOPBACK: &str = "127.0.0.1";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a server does.
+#[derive(Clone, Debug)]
+pub enum Role {
+    /// A Kafka controller.
+    Controller {
+        /// Its place in `controllers`.
+        id: u32,
+        /// Every controller's `host:port`, in the same order on every server.
+        controllers: Vec<String>,
+    },
+    /// A Kafka broker.
+    Broker {
+        /// Its number, from 0, which is also its id in Kafka.
+        id: u32,
+        /// Every controller's `host:port`, in the same order on every server.
+        controllers: Vec<String>,
+        /// How many brokers there are. A broker serves once it sees them all.
+        brokers: u32,
+    },
+    /// S3Proxy, keeping its objects as files.
+    S3,
+}
+
+/// How much of the machine a server takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Size {
+    /// Tuned for throughput and short pauses.
+    Full,
+    /// Few threads, a small heap and a quick start, for tests.
+    Small,
+}
+
+/// One Java server on this machine.
+#[derive(Clone, Debug)]
+pub struct Server {
+    /// What it does.
+    pub role: Role,
+    /// The name by which others reach it. Unless that is loopback, it listens on every interface.
+    pub host: String,
+    /// The port that it listens on.
+    pub port: u16,
+    /// Its folder, as an absolute path.
+    pub dir: PathBuf,
+    /// How much of the machine it takes.
+    pub size: Size,
+    /// Further `name=value` settings, which override ours.
+    pub settings: Vec<String>,
+}
+
+impl Server {
+    /// Its `host:port`.
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    /// The folder for its logs of records, or its buckets.
+    pub fn data_dir(&self) -> PathBuf {
+        self.dir.join("data")
+    }
+
+    pub(crate) fn listen_host(&self) -> &'static str {
+        if [LOOPBACK, "localhost"].contains(&self.host.as_str()) { LOOPBACK } else { "0.0.0.0" }
+    }
+
+    fn properties_file(&self) -> PathBuf {
+        self.dir.join("server.properties")
+    }
+
+    fn java(&self) -> Result<Command> {
+        let (bundle, property, file, logging) = match self.role {
+            Role::S3 => (S3PROXY, "logback", "logback.xml", settings::S3PROXY_LOGGING),
+            _ => (KAFKA, "log4j2", "log4j2.properties", settings::KAFKA_LOGGING),
+        };
+        fs::write(self.dir.join(file), logging)?;
+        let mut command = Jars::locate()?.java(&bundle)?;
+        command.current_dir(&self.dir).arg(format!("-D{property}.configurationFile={file}"));
+        // In the plain C locale, Java can't open a path that is not ASCII.
+        command.env("LC_ALL", "C.UTF-8");
+        Ok(command)
+    }
+
+    fn format(&self) -> Result<()> {
+        let output = (self.java()?)
+            .args(["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "kafka.tools.StorageTool"])
+            .args(["format", "--cluster-id", KAFKA_CLUSTER_ID, "--config"])
+            .arg(self.properties_file())
+            .stdin(Stdio::null())
+            .output()
+            .context("can't run `java`; Kafka needs Java 17 or newer")?;
+        ensure!(
+            output.status.success(),
+            "Kafka could not format {}:\n{}{}",
+            self.data_dir().display(),
+            String::from_utf8_lossy(&output.stdout),
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(())
+    }
+
+    /// Sends `request`, and returns the first `N` bytes of the answer.
+    fn probe<const N: usize>(&self, request: &[u8]) -> io::Result<[u8; N]> {
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.port));
+        let mut socket = TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?;
+        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        socket.write_all(request)?;
+        let mut answer = [0; N];
+        socket.read_exact(&mut answer)?;
+        Ok(answer)
+    }
+}
+
+/// A Kafka request with correlation id 0 and no client id.
+fn kafka_request(api_key: i16, version: i16, body: &[u8]) -> Vec<u8> {
+    let header = [&api_key.to_be_bytes()[..], &version.to_be_bytes(), &[0; 4], &[0xff; 2]].concat();
+    let length = (header.len() + body.len()) as u32;
+    [&length.to_be_bytes()[..], &header, body].concat()
+}
+
+impl Service for Server {
+    fn name(&self) -> String {
+        match self.role {
+            Role::Controller { id, .. } => format!("controller-{id}"),
+            Role::Broker { id, .. } => format!("broker-{id}"),
+            Role::S3 => "s3".to_owned(),
+        }
+    }
+
+    fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    fn ports(&self) -> Vec<u16> {
+        vec![self.port]
+    }
+
+    fn signature(&self) -> Vec<OsString> {
+        let main: &[&str] = match self.role {
+            Role::S3 => &["org.gaul.s3proxy.Main", "--properties"],
+            _ => &["kafka.Kafka"],
+        };
+        main.iter().map(OsString::from).chain([self.properties_file().into()]).collect()
+    }
+
+    fn prepare(&self) -> Result<Command> {
+        fs::write(self.properties_file(), settings::properties(self))?;
+        match self.role {
+            Role::S3 => fs::create_dir_all(self.data_dir().join(BUCKET))?,
+            _ if self.data_dir().join("meta.properties").exists() => {}
+            _ => self.format()?,
+        }
+        let mut command = self.java()?;
+        command.args(settings::java_options(self));
+        Ok(command)
+    }
+
+    fn is_serving(&self) -> bool {
+        const METADATA: i16 = 3;
+        const API_VERSIONS: i16 = 18;
+        match self.role {
+            Role::Controller { .. } => {
+                self.probe::<8>(&kafka_request(API_VERSIONS, 0, &[])).is_ok()
+            }
+            // Asked about no topics, it answers: length, correlation id, throttle, broker count.
+            Role::Broker { brokers, .. } => (self
+                .probe::<16>(&kafka_request(METADATA, 4, &[0; 5])))
+            .is_ok_and(|[.., a, b, c, d]| u32::from_be_bytes([a, b, c, d]) >= brokers),
+            Role::S3 => self.probe(b"GET / HTTP/1.0\r\n\r\n").is_ok_and(|start| &start == b"HTTP/"),
+        }
+    }
+}
+
+/// Brokers, their controllers and an S3 server, on consecutive loopback ports in that order.
+#[derive(Clone, Debug)]
+pub struct Servers {
+    /// The brokers, by id.
+    pub brokers: Vec<Server>,
+    /// Three controllers for three brokers or more, so that any one process can fail; else one.
+    pub controllers: Vec<Server>,
+    /// The S3 server.
+    pub s3: Server,
+}
+
+impl Servers {
+    /// How many ports [`Servers::new`] takes.
+    pub fn port_count(brokers: u16) -> u16 {
+        brokers + controller_count(brokers) + 1
+    }
+
+    /// Lays out the servers, each in a folder of its own name under the absolute path `dir`.
+    pub fn new(dir: &Path, brokers: u16, port_base: u16, size: Size) -> Self {
+        let server = |role, port| {
+            let host = LOOPBACK.to_owned();
+            let server = Server { role, host, port, dir: dir.into(), size, settings: Vec::new() };
+            Server { dir: dir.join(server.name()), ..server }
+        };
+        let controller_ports = port_base + brokers..port_base + brokers + controller_count(brokers);
+        let controllers: Vec<String> =
+            controller_ports.clone().map(|port| format!("{LOOPBACK}:{port}")).collect();
+        let broker =
+            |id| Role::Broker { id, controllers: controllers.clone(), brokers: brokers.into() };
+        let controller = |id| Role::Controller { id, controllers: controllers.clone() };
+        Self {
+            brokers: (0..brokers).map(|id| server(broker(id.into()), port_base + id)).collect(),
+            s3: server(Role::S3, controller_ports.end),
+            controllers: (0..)
+                .zip(controller_ports)
+                .map(|(id, port)| server(controller(id), port))
+                .collect(),
+        }
+    }
+
+    /// Keeps only the first `count` controllers.
+    pub(crate) fn keep_controllers(&mut self, count: usize) {
+        self.controllers.truncate(count);
+        for server in self.brokers.iter_mut().chain(&mut self.controllers) {
+            if let Role::Broker { controllers, .. } | Role::Controller { controllers, .. } =
+                &mut server.role
+            {
+                controllers.truncate(count);
+            }
+        }
+    }
+
+    /// Every server.
+    pub fn all(&self) -> Vec<Server> {
+        self.brokers.iter().chain(&self.controllers).chain([&self.s3]).cloned().collect()
+    }
+
+    /// The brokers' addresses, as Kafka clients take them: `host:port,host:port`.
+    pub fn bootstrap(&self) -> String {
+        self.brokers.iter().map(Server::address).collect::<Vec<_>>().join(",")
+    }
+
+    /// The S3 server's URL.
+    pub fn s3_endpoint(&self) -> String {
+        format!("http://{}", self.s3.address())
+    }
+}
+
+fn controller_count(brokers: u16) -> u16 {
+    if brokers >= 3 { 3 } else { 1 }
+}

@@ -1,0 +1,185 @@
+//! How Kafka, S3Proxy and their Java machines are tuned, and why.
+
+use std::fmt::Write;
+
+use crate::server::{Role, Server, Size};
+
+/// Controllers are numbered from here, so that broker `n` can have id `n`.
+const FIRST_CONTROLLER_ID: u32 = 1000;
+
+const EVERY_KAFKA_SERVER: &str = "\
+controller.listener.names=CONTROLLER
+listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT
+auto.create.topics.enable=false
+unclean.leader.election.enable=false
+leader.imbalance.check.interval.seconds=30
+
+# A dead or paused broker stalls its partitions for about a second, not eight.
+# Much shorter sessions fence healthy brokers.
+broker.heartbeat.interval.ms=100
+broker.session.timeout.ms=1000
+replica.lag.time.max.ms=2000
+replica.fetch.wait.max.ms=50
+replica.fetch.backoff.ms=20
+controller.quorum.fetch.timeout.ms=1000
+controller.quorum.request.timeout.ms=1000
+controller.quorum.append.linger.ms=2
+controller.quorum.election.timeout.ms=500
+controller.quorum.election.backoff.max.ms=500
+initial.broker.registration.timeout.ms=300000
+
+# Kafka's fixed socket buffers cause 200 ms stalls in TCP; the kernel sizes them better.
+socket.send.buffer.bytes=-1
+socket.receive.buffer.bytes=-1
+replica.socket.receive.buffer.bytes=-1
+
+# Results rely on the broker remembering one producer for good.
+producer.id.expiration.ms=2147483647
+producer.id.expiration.check.interval.ms=2147483647
+
+# Retired records leave the disk within seconds.
+log.segment.bytes=134217728
+log.initial.task.delay.ms=1000
+log.retention.check.interval.ms=2000
+log.segment.delete.delay.ms=1000
+
+# Kafka's own topics see little use here.
+offsets.topic.num.partitions=4
+transaction.state.log.num.partitions=4
+group.initial.rebalance.delay.ms=0
+log.cleaner.dedupe.buffer.size=8388608
+";
+
+const FULL_SIZE_BROKER: &str = "\
+# A follower's fsync of the order log holds up every partition on the same fetcher.
+num.replica.fetchers=4
+num.io.threads=16
+num.network.threads=4
+num.recovery.threads.per.data.dir=8
+replica.fetch.max.bytes=8388608
+replica.fetch.response.max.bytes=33554432
+";
+
+const SMALL_SERVER: &str = "\
+num.io.threads=4
+num.network.threads=2
+background.threads=4
+";
+
+/// Warnings only, and none of those that repeat for as long as a peer is down.
+pub(crate) const KAFKA_LOGGING: &str = "\
+appender.console.type=Console
+appender.console.name=console
+appender.console.layout.type=PatternLayout
+appender.console.layout.pattern=%d{ISO8601} %p %c{1} %m%n
+rootLogger.level=WARN
+rootLogger.appenderRef.console.ref=console
+logger.network.name=org.apache.kafka.clients.NetworkClient
+logger.network.level=ERROR
+logger.fetcher.name=kafka.server.ReplicaFetcherThread
+logger.fetcher.level=ERROR
+";
+
+pub(crate) const S3PROXY_LOGGING: &str = r#"<configuration>
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder><pattern>%d{ISO8601} %p %c{0} %m%n</pattern></encoder>
+  </appender>
+  <root level="WARN"><appender-ref ref="console"/></root>
+</configuration>
+"#;
+
+/// The server's properties file. Of two lines with one name, the later wins.
+pub(crate) fn properties(server: &Server) -> String {
+    let mut text = match &server.role {
+        Role::Controller { id, controllers } => {
+            let id = FIRST_CONTROLLER_ID + id;
+            kafka(server, "controller", "CONTROLLER", id, controllers) + SMALL_SERVER
+        }
+        Role::Broker { id, controllers, brokers } => {
+            let threads = if server.size == Size::Full { FULL_SIZE_BROKER } else { SMALL_SERVER };
+            kafka(server, "broker", "PLAINTEXT", *id, controllers) + threads + &copies(*brokers)
+        }
+        Role::S3 => format!(
+            "s3proxy.endpoint=http://{}:{}\n\
+             s3proxy.authorization=none\n\
+             s3proxy.ignore-unknown-headers=true\n\
+             jclouds.provider=filesystem\n\
+             jclouds.identity=local\n\
+             jclouds.credential=local\n\
+             jclouds.filesystem.basedir={}\n",
+            server.listen_host(),
+            server.port,
+            data_dir(server)
+        ),
+    };
+    for setting in &server.settings {
+        text += setting;
+        text.push('\n');
+    }
+    text
+}
+
+fn kafka(server: &Server, role: &str, listener: &str, id: u32, controllers: &[String]) -> String {
+    let voters: Vec<String> = (FIRST_CONTROLLER_ID..)
+        .zip(controllers)
+        .map(|(id, address)| format!("{id}@{address}"))
+        .collect();
+    format!(
+        "process.roles={role}\n\
+         node.id={id}\n\
+         listeners={listener}://{}:{}\n\
+         advertised.listeners={listener}://{}\n\
+         controller.quorum.voters={}\n\
+         log.dirs={}\n\
+         {EVERY_KAFKA_SERVER}\n",
+        server.listen_host(),
+        server.port,
+        server.address(),
+        voters.join(","),
+        data_dir(server)
+    )
+}
+
+/// Kafka's own topics get three copies, or as many as there are brokers.
+fn copies(brokers: u32) -> String {
+    let copies = brokers.min(3);
+    let in_sync = if copies == 3 { 2 } else { 1 };
+    format!(
+        "offsets.topic.replication.factor={copies}\n\
+         transaction.state.log.replication.factor={copies}\n\
+         transaction.state.log.min.isr={in_sync}\n"
+    )
+}
+
+/// The data folder as a properties value. Java reads those as Latin-1 with escapes.
+fn data_dir(server: &Server) -> String {
+    let mut escaped = String::new();
+    for unit in server.data_dir().to_string_lossy().encode_utf16() {
+        match u8::try_from(unit) {
+            Ok(byte) if byte.is_ascii_graphic() && byte != b'\\' => escaped.push(byte.into()),
+            _ => _ = write!(escaped, "\\u{unit:04x}"),
+        }
+    }
+    escaped
+}
+
+/// Options for the Java machine.
+pub(crate) fn java_options(server: &Server) -> Vec<&'static str> {
+    // Java's statistics file is mapped to disk, where a write can stall a collection.
+    let mut options = vec!["-XX:+PerfDisableSharedMem", "-XX:+ExitOnOutOfMemoryError"];
+    let short_pauses = ["-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=4"];
+    // The second compiler costs more CPU than a lightly used server ever gets back.
+    let quick_start = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx512m"];
+    match (&server.role, server.size) {
+        (Role::Broker { .. }, Size::Full) => {
+            options.extend(short_pauses);
+            options.extend(["-Xms1g", "-Xmx1g", "-XX:G1HeapRegionSize=16m"]);
+        }
+        (Role::S3, Size::Full) => {
+            options.extend(short_pauses);
+            options.extend(["-Xms128m", "-Xmx1g"]);
+        }
+        (Role::Controller { .. }, _) | (_, Size::Small) => options.extend(quick_start),
+    }
+    options
+}

@@ -1,0 +1,77 @@
+//! The harness and the servers under it.
+
+use std::collections::HashSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::os::unix::process::ExitStatusExt;
+use std::process::Command;
+
+use ledgerline_local::{BUCKET, Ports, Reaper, Service, TestCluster, find};
+
+#[test]
+fn restart_repairs_killed_paused_and_wiped_brokers_and_leaves_the_rest_alone() {
+    let cluster = TestCluster::kafka(3);
+    let pid = |id| find(cluster.broker(id)).map(|process| process.pid());
+    let paused = pid(2);
+    cluster.kill_broker(0);
+    cluster.wipe_broker(1);
+    cluster.pause_broker(2);
+    assert_eq!((pid(0), pid(1)), (None, None));
+    assert!(!cluster.broker(2).is_serving());
+
+    cluster.restart();
+    assert!(pid(0).is_some() && pid(1).is_some());
+    assert_eq!(pid(2), paused);
+}
+
+#[test]
+fn s3_keeps_objects_across_a_crash() {
+    let cluster = TestCluster::s3();
+    let request = |method: &str, body: &str| {
+        let address = cluster.s3_endpoint().replace("http://", "");
+        let mut socket = TcpStream::connect(address).unwrap();
+        let length = body.len();
+        write!(socket, "{method} /{BUCKET}/a/b HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}")
+            .unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).unwrap();
+        answer
+    };
+    request("PUT", "some rows");
+    cluster.s3_process().kill();
+    cluster.restart();
+    let answer = request("GET", "");
+    assert!(answer.ends_with("some rows"), "{answer}");
+}
+
+#[test]
+fn a_panicking_test_leaves_no_process_and_no_folder() {
+    let cluster = TestCluster::s3();
+    let (process, dir) = (cluster.s3_process(), cluster.dir().to_owned());
+    process.pause();
+    let test = std::thread::spawn(move || {
+        let _cluster = cluster;
+        panic!("the test fails");
+    });
+    assert!(test.join().is_err());
+    assert!(!process.is_alive());
+    assert!(!dir.exists());
+}
+
+#[test]
+fn a_reaper_kills_what_it_adopted() {
+    let reaper = Reaper::start().unwrap();
+    let mut command = Command::new("sleep");
+    reaper.adopt(command.arg("60"));
+    let mut child = command.spawn().unwrap();
+    drop(reaper);
+    assert_eq!(child.wait().unwrap().signal(), Some(9));
+}
+
+#[test]
+fn reserved_ports_never_overlap() {
+    let reserved: Vec<Ports> = (0..30).map(|_| Ports::reserve(70).unwrap()).collect();
+    let distinct: HashSet<u16> =
+        reserved.iter().flat_map(|ports| (0..70).map(|index| ports.port(index))).collect();
+    assert_eq!(distinct.len(), 30 * 70);
+}

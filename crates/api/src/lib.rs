@@ -1,1 +1,65 @@
 //! What an application author sees: tables, streams, keys and transactions.
+//!
+//! An application is a set of [`Table`]s and of streams of [`Event`]s. Each event first declares
+//! the keys it will touch, then runs as one transaction on those rows.
+//!
+//! ```
+//! use ledgerline_api::{Application, Event, Harness, Keys, Rejection, Table, Transaction};
+//! use serde::{Deserialize, Serialize};
+//!
+//! #[derive(Default, Serialize, Deserialize)]
+//! struct Account { balance: u64 }
+//!
+//! const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
+//!
+//! #[derive(Deserialize)]
+//! struct Transfer { from: u64, to: u64, amount: u64 }
+//!
+//! impl Event for Transfer {
+//!     type Output = Account;
+//!
+//!     fn declare(&self, keys: &mut Keys) {
+//!         keys.read_write(ACCOUNTS, &self.from).read_write(ACCOUNTS, &self.to);
+//!     }
+//!
+//!     fn apply(&self, transaction: &mut Transaction) -> Result<Account, Rejection> {
+//!         let mut payer = transaction.get(ACCOUNTS, &self.from).ok_or("unknown_account")?;
+//!         payer.balance = payer.balance.checked_sub(self.amount).ok_or("insufficient_funds")?;
+//!         transaction.put(ACCOUNTS, &self.from, &payer);
+//!         let mut payee = transaction.get_or_default(ACCOUNTS, &self.to);
+//!         payee.balance += self.amount;
+//!         transaction.put(ACCOUNTS, &self.to, &payee);
+//!         Ok(payer)
+//!     }
+//! }
+//!
+//! let bank = Application::builder("bank", 1).table(ACCOUNTS).stream::<Transfer>("transfers", 4);
+//! let mut ledger = Harness::new(bank.build()?);
+//! ledger.put(ACCOUNTS, &1, &Account { balance: 100 });
+//! assert_eq!(ledger.send("transfers", r#"{"from":1,"to":2,"amount":30}"#)["balance"], 70);
+//! assert_eq!(ledger.get(ACCOUNTS, &2).unwrap().balance, 30);
+//! # Ok::<(), ledgerline_api::BuildError>(())
+//! ```
+//!
+//! The engine sees none of these types. It works on bytes, through [`erased`].
+
+mod application;
+mod columns;
+pub mod erased;
+mod event;
+mod harness;
+mod keys;
+mod outcome;
+mod panics;
+mod rejection;
+mod stored;
+mod table;
+mod transaction;
+
+pub use application::{Application, ApplicationBuilder, BuildError};
+pub use event::{Codec, Event};
+pub use harness::Harness;
+pub use keys::Keys;
+pub use rejection::Rejection;
+pub use table::{Placement, Record, Table};
+pub use transaction::Transaction;

@@ -1,0 +1,194 @@
+//! An application: a name, a version, tables and streams, checked once when it is built.
+
+use std::collections::BTreeSet;
+
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::erased::{Declaration, Effects, Payload, StreamId, StreamSchema, TableId, TableSchema};
+use crate::event::Json;
+use crate::{Codec, Event, Record, Table, panics};
+
+/// The longest name of an application, table, column or stream.
+const MAX_NAME_BYTES: usize = 100;
+
+/// Everything that the engine needs to run a ledger.
+pub struct Application {
+    name: String,
+    version: u32,
+    tables: Vec<TableSchema>,
+    streams: Vec<StreamSchema>,
+}
+
+/// An application's definition is unusable. The message says what to change.
+#[derive(thiserror::Error)]
+#[error("application {application} can't be built: {problem}")]
+pub struct BuildError {
+    application: String,
+    problem: String,
+}
+
+/// Shows the message, which is what `unwrap` and a failing `main` print.
+impl std::fmt::Debug for BuildError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        std::fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl Application {
+    /// Starts a definition. Raise `version` whenever any event would now have another effect or
+    /// result, so that old and new code never run the same events.
+    pub fn builder(name: &str, version: u32) -> ApplicationBuilder {
+        let application =
+            Self { name: name.to_owned(), version, tables: Vec::new(), streams: Vec::new() };
+        ApplicationBuilder { application, problem: None }
+    }
+
+    /// The application's name.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The application's version.
+    pub fn version(&self) -> u32 {
+        self.version
+    }
+
+    /// A hash of the name, the version, the tables with their columns, and the streams.
+    pub fn fingerprint(&self) -> u64 {
+        let tables = self
+            .tables
+            .iter()
+            .map(|table| (table.name(), table.key_columns().len(), table.columns()));
+        let streams = self.streams.iter().map(|stream| (&stream.name, stream.partitions));
+        let definition =
+            (&self.name, self.version, Vec::from_iter(tables), Vec::from_iter(streams));
+        xxh3_64(&postcard::to_stdvec(&definition).expect("names and numbers can be serialized"))
+    }
+
+    /// The tables, indexed by [`TableId`].
+    pub fn tables(&self) -> &[TableSchema] {
+        &self.tables
+    }
+
+    /// The streams, indexed by [`StreamId`].
+    pub fn streams(&self) -> &[StreamSchema] {
+        &self.streams
+    }
+
+    /// The table with this name.
+    pub fn table_named(&self, name: &str) -> Option<&TableSchema> {
+        self.tables.iter().find(|table| table.name() == name)
+    }
+
+    /// The stream with this name.
+    pub fn stream_named(&self, name: &str) -> Option<StreamId> {
+        let index = self.streams.iter().position(|stream| stream.name == name)?;
+        u16::try_from(index).ok().map(StreamId)
+    }
+
+    /// Parses an event of one of [`streams`](Self::streams), and replaces `out` with its keys.
+    ///
+    /// No event makes this fail: a bad one, or a panic, leaves a [`Declaration::rejection`].
+    pub fn declare(&self, stream: StreamId, event: Payload<'_>, out: &mut Declaration) {
+        self.streams[usize::from(stream.0)].declare(&self.tables, event, out);
+    }
+
+    /// Runs a [`Declaration::packed`] event, and replaces `out` with what it did.
+    ///
+    /// `row(i)` is the row of the `i`th of the event's `keys` declared keys, or `None` if absent.
+    /// No event makes this fail: whatever goes wrong becomes a rejection without writes.
+    pub fn apply<'r>(
+        &self,
+        stream: StreamId,
+        packed: &[u8],
+        keys: usize,
+        row: &dyn Fn(usize) -> Option<&'r [u8]>,
+        out: &mut Effects,
+    ) {
+        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, row, out);
+    }
+}
+
+/// Collects an application's tables and streams. Their order is part of its stored format.
+#[must_use]
+pub struct ApplicationBuilder {
+    application: Application,
+    problem: Option<String>,
+}
+
+impl ApplicationBuilder {
+    /// Adds a table, which every stream may use.
+    pub fn table<K: Record, R: Record>(mut self, table: Table<K, R>) -> Self {
+        let schema = u8::try_from(self.application.tables.len())
+            .map_err(|_| "an application has at most 256 tables".to_owned())
+            .and_then(|id| TableSchema::new(TableId(id), table));
+        match schema {
+            Ok(schema) => self.application.tables.push(schema),
+            Err(problem) => {
+                _ = self.problem.get_or_insert(format!("table {}: {problem}", table.name))
+            }
+        }
+        self
+    }
+
+    /// Adds a stream of JSON events. On a cluster it is a Kafka topic with that many partitions.
+    pub fn stream<E: Event + DeserializeOwned>(self, name: &str, partitions: u32) -> Self {
+        self.stream_with::<E>(name, partitions, Json)
+    }
+
+    /// Adds a stream whose events are read by `codec`.
+    pub fn stream_with<E: Event>(
+        mut self,
+        name: &str,
+        partitions: u32,
+        codec: impl Codec<E>,
+    ) -> Self {
+        self.application.streams.push(StreamSchema::new(name, partitions, codec));
+        self
+    }
+
+    /// Checks the definition.
+    pub fn build(self) -> Result<Application, BuildError> {
+        let Self { application, problem } = self;
+        if let Some(problem) = problem.or_else(|| check(&application).err()) {
+            return Err(BuildError { application: application.name, problem });
+        }
+        panics::thin_reports();
+        Ok(application)
+    }
+}
+
+fn check(application: &Application) -> Result<(), String> {
+    check_names("application", [application.name()])?;
+    check_names("table", application.tables.iter().map(|table| table.name()))?;
+    for table in &application.tables {
+        check_names("column", table.columns().iter().map(|column| column.name))
+            .map_err(|problem| format!("table {}: {problem}", table.name()))?;
+    }
+    check_names("stream", application.streams.iter().map(|stream| stream.name.as_str()))?;
+    if !(1..=usize::from(u16::MAX)).contains(&application.streams.len()) {
+        return Err(format!("it needs from 1 to {} streams", u16::MAX));
+    }
+    match application.streams.iter().find(|stream| stream.partitions == 0) {
+        Some(stream) => Err(format!("stream {} needs at least one partition", stream.name)),
+        None => Ok(()),
+    }
+}
+
+/// Names go unescaped into paths, URLs, topic names, CSV headers and JSON.
+fn check_names<'a>(kind: &str, names: impl IntoIterator<Item = &'a str>) -> Result<(), String> {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+        if !plain || !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+            return Err(format!(
+                "{kind} name {name:?} must be 1 to {MAX_NAME_BYTES} letters, digits, '_' or '-'"
+            ));
+        }
+        if !seen.insert(name) {
+            return Err(format!("{kind} name {name:?} is used twice"));
+        }
+    }
+    Ok(())
+}

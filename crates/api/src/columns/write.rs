@@ -1,0 +1,203 @@
+//! Takes a key or row apart into cells, by acting as a serde format.
+
+use serde::ser::{
+    Impossible, Serialize, SerializeStruct, SerializeTuple, SerializeTupleStruct, Serializer,
+};
+
+use super::{Cell, Column, ColumnKind, RowError};
+
+/// Visits one cell for each of `columns`, which were traced from the type of `value`.
+pub(crate) fn write(
+    value: &impl Serialize,
+    columns: &[Column],
+    visit: &mut dyn FnMut(Cell),
+) -> Result<(), RowError> {
+    let mut writer = Writer::<true> { columns, visit };
+    value.serialize(&mut writer)?;
+    writer.columns.first().map_or(Ok(()), |missing| Err(mismatch().in_column(missing)))
+}
+
+/// Refuses a row that leaves out a field, as `skip_serializing_if` does: the stored form has no
+/// field names, so it could not be read back. For other rows this compiles to nothing.
+#[inline]
+pub(crate) fn check_complete(row: &impl Serialize) -> Result<(), RowError> {
+    row.serialize(&mut Writer::<false> { columns: &[], visit: &mut |_| {} })
+}
+
+/// Looks at the values of fields only if `CELLS` is set.
+struct Writer<'a, const CELLS: bool> {
+    /// The columns still to be written.
+    columns: &'a [Column],
+    visit: &'a mut dyn FnMut(Cell),
+}
+
+impl<const CELLS: bool> Writer<'_, CELLS> {
+    #[inline]
+    fn cell(&mut self, cell: Cell) -> Result<(), RowError> {
+        let column = self.columns.split_off_first().ok_or_else(mismatch)?;
+        let fits = match cell {
+            Cell::Null => column.nullable,
+            Cell::Bool(_) => column.kind == ColumnKind::Bool,
+            Cell::I64(_) => column.kind == ColumnKind::I64,
+            Cell::U64(_) => column.kind == ColumnKind::U64,
+            Cell::Text(_) => column.kind == ColumnKind::Text,
+        };
+        if !fits {
+            return Err(mismatch().in_column(column));
+        }
+        (self.visit)(cell);
+        Ok(())
+    }
+
+    #[inline]
+    fn field(&mut self, value: &(impl Serialize + ?Sized)) -> Result<(), RowError> {
+        if CELLS { value.serialize(self) } else { Ok(()) }
+    }
+}
+
+fn mismatch() -> RowError {
+    RowError::new("the type's Serialize does not write what its Deserialize reads")
+}
+
+macro_rules! write_cell {
+    ($($kind:ident: $($method:ident($type:ty))*;)*) => {$($(
+        fn $method(self, value: $type) -> Result<(), RowError> {
+            self.cell(Cell::$kind(value.into()))
+        }
+    )*)*};
+}
+
+macro_rules! refuse {
+    ($($method:ident($($type:ty),*) -> $ok:ty;)*) => {$(
+        fn $method(self, $(_: $type),*) -> Result<$ok, RowError> {
+            Err(mismatch())
+        }
+    )*};
+}
+
+type Never = Impossible<(), RowError>;
+
+impl<const CELLS: bool> Serializer for &mut Writer<'_, CELLS> {
+    type Ok = ();
+    type Error = RowError;
+    type SerializeStruct = Self;
+    type SerializeTuple = Self;
+    type SerializeTupleStruct = Self;
+    type SerializeSeq = Never;
+    type SerializeMap = Never;
+    type SerializeTupleVariant = Never;
+    type SerializeStructVariant = Never;
+
+    write_cell! {
+        Bool: serialize_bool(bool);
+        I64: serialize_i8(i8) serialize_i16(i16) serialize_i32(i32) serialize_i64(i64);
+        U64: serialize_u8(u8) serialize_u16(u16) serialize_u32(u32) serialize_u64(u64);
+        Text: serialize_str(&str);
+    }
+
+    refuse! {
+        serialize_f32(f32) -> ();
+        serialize_f64(f64) -> ();
+        serialize_bytes(&[u8]) -> ();
+        serialize_unit() -> ();
+        serialize_unit_struct(&str) -> ();
+        serialize_seq(Option<usize>) -> Never;
+        serialize_map(Option<usize>) -> Never;
+        serialize_tuple_variant(&str, u32, &str, usize) -> Never;
+        serialize_struct_variant(&str, u32, &str, usize) -> Never;
+    }
+
+    fn serialize_newtype_variant<T: ?Sized>(
+        self,
+        _: &str,
+        _: u32,
+        _: &str,
+        _: &T,
+    ) -> Result<(), RowError> {
+        Err(mismatch())
+    }
+
+    fn serialize_char(self, value: char) -> Result<(), RowError> {
+        self.cell(Cell::Text(value.encode_utf8(&mut [0; 4])))
+    }
+
+    fn serialize_unit_variant(self, _: &str, _: u32, variant: &str) -> Result<(), RowError> {
+        self.cell(Cell::Text(variant))
+    }
+
+    fn serialize_none(self) -> Result<(), RowError> {
+        self.cell(Cell::Null)
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(self, value: &T) -> Result<(), RowError> {
+        value.serialize(self)
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(
+        self,
+        _: &str,
+        value: &T,
+    ) -> Result<(), RowError> {
+        value.serialize(self)
+    }
+
+    fn serialize_tuple(self, _: usize) -> Result<Self, RowError> {
+        Ok(self)
+    }
+
+    fn serialize_tuple_struct(self, _: &str, _: usize) -> Result<Self, RowError> {
+        Ok(self)
+    }
+
+    fn serialize_struct(self, _: &str, _: usize) -> Result<Self, RowError> {
+        Ok(self)
+    }
+}
+
+impl<const CELLS: bool> SerializeStruct for &mut Writer<'_, CELLS> {
+    type Ok = ();
+    type Error = RowError;
+
+    fn serialize_field<T: Serialize + ?Sized>(
+        &mut self,
+        _: &str,
+        value: &T,
+    ) -> Result<(), RowError> {
+        self.field(value)
+    }
+
+    fn skip_field(&mut self, name: &'static str) -> Result<(), RowError> {
+        let problem = "a field can't be left out; remove skip_serializing_if".to_owned();
+        Err(RowError { column: Some(name), problem })
+    }
+
+    fn end(self) -> Result<(), RowError> {
+        Ok(())
+    }
+}
+
+impl<const CELLS: bool> SerializeTuple for &mut Writer<'_, CELLS> {
+    type Ok = ();
+    type Error = RowError;
+
+    fn serialize_element<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), RowError> {
+        self.field(value)
+    }
+
+    fn end(self) -> Result<(), RowError> {
+        Ok(())
+    }
+}
+
+impl<const CELLS: bool> SerializeTupleStruct for &mut Writer<'_, CELLS> {
+    type Ok = ();
+    type Error = RowError;
+
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), RowError> {
+        self.field(value)
+    }
+
+    fn end(self) -> Result<(), RowError> {
+        Ok(())
+    }
+}

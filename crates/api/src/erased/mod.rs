@@ -1,0 +1,67 @@
+//! An application as the engine sees it: numbered tables and streams, and bytes.
+//!
+//! A stored key is `[table: u8][slot: u16, big-endian][the key's own bytes]`. The slot depends on
+//! the key's [`Placement`](crate::Placement) alone, and not on its table.
+//!
+//! An *outcome* is a list of JSON members without braces, such as `"status":"applied","balance":8`.
+//! The engine makes a result of it by adding the offset, epoch, position and id.
+
+mod stream;
+mod table;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::stream::{Declaration, Effects, StreamSchema};
+pub use self::table::TableSchema;
+pub use crate::columns::{Cell, Column, ColumnKind, RowError};
+
+/// How many slots keys are spread over.
+pub const SLOTS: u16 = 4096;
+/// The limit on a record's value, and on an event's packed form.
+pub const MAX_EVENT_BYTES: usize = 1 << 20;
+/// The limit on a stored key, with its table and slot.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The limit on an event's id.
+pub const MAX_ID_BYTES: usize = 1024;
+/// The limit on the distinct keys of one event.
+pub const MAX_KEYS: usize = 10_000;
+/// The limit on a stored row. A stored row is never empty.
+pub const MAX_ROW_BYTES: usize = 64 << 10;
+/// The limit on an outcome.
+pub const MAX_RESULT_BYTES: usize = 64 << 10;
+/// The table and slot with which every stored key starts.
+pub const KEY_PREFIX_BYTES: usize = 3;
+
+/// An index into [`Application::tables`](crate::Application::tables).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u8);
+
+/// An index into [`Application::streams`](crate::Application::streams).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub u16);
+
+/// The value of a source record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Payload<'a> {
+    /// Bytes that should be an event.
+    Value(&'a [u8]),
+    /// The record has no value.
+    Null,
+    /// The value is over [`MAX_EVENT_BYTES`], and was not kept.
+    Oversized {
+        /// How long it was.
+        bytes: u64,
+    },
+}
+
+/// The table of a stored key, which has at least [`KEY_PREFIX_BYTES`].
+#[inline]
+pub fn table_of(key: &[u8]) -> TableId {
+    TableId(key[0])
+}
+
+/// The slot of a stored key, which has at least [`KEY_PREFIX_BYTES`].
+#[inline]
+pub fn slot_of(key: &[u8]) -> u16 {
+    u16::from_be_bytes([key[1], key[2]])
+}

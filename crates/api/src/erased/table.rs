@@ -1,0 +1,283 @@
+//! A table without its types: its columns, and conversions between stored bytes and cells.
+//!
+//! Every conversion goes through the application's own key and row types, so what they refuse
+//! never reaches storage.
+
+use std::any::Any;
+
+use serde_json::Value;
+
+use super::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
+use crate::columns::{self, Cell, Column, RowError};
+use crate::{Placement, Record, Rejection, Table, stored};
+
+type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
+type Visit<'v> = &'v mut dyn FnMut(Cell);
+
+/// One of an application's tables.
+pub struct TableSchema {
+    id: TableId,
+    name: &'static str,
+    name_hash: u64,
+    columns: Vec<Column>,
+    key_column_count: usize,
+    typed: Box<dyn TypedTable>,
+}
+
+impl TableSchema {
+    pub(crate) fn new<K: Record, R: Record>(
+        id: TableId,
+        table: Table<K, R>,
+    ) -> Result<Self, String> {
+        Ok(Self {
+            id,
+            name: table.name,
+            name_hash: table.name_hash,
+            columns: columns::trace::<K, R>(table.key_columns)?,
+            key_column_count: table.key_columns.len(),
+            typed: Box::new(table),
+        })
+    }
+
+    /// The first byte of this table's stored keys.
+    pub fn id(&self) -> TableId {
+        self.id
+    }
+
+    /// The table's name.
+    pub fn name(&self) -> &'static str {
+        self.name
+    }
+
+    /// All columns, those of the key first.
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    /// The columns of the key.
+    pub fn key_columns(&self) -> &[Column] {
+        &self.columns[..self.key_column_count]
+    }
+
+    /// Replaces `key` and `row` with the stored form of `cells`, one for each column.
+    /// A [`Cell::Text`] is parsed if its column holds numbers or booleans.
+    pub fn encode<'c>(
+        &self,
+        cells: impl IntoIterator<Item = Cell<'c>>,
+        key: &mut Vec<u8>,
+        row: &mut Vec<u8>,
+    ) -> Result<(), RowError> {
+        let mut cells = cells.into_iter();
+        self.typed.encode_key(self, &mut cells, key)?;
+        self.typed.encode_row(self, &mut cells, row)?;
+        expect_end(cells, &self.columns)
+    }
+
+    /// Like [`encode`](Self::encode), for the fields of a CSV line.
+    /// An empty field of a nullable column is null.
+    pub fn encode_text<'c>(
+        &self,
+        fields: impl IntoIterator<Item = &'c str>,
+        key: &mut Vec<u8>,
+        row: &mut Vec<u8>,
+    ) -> Result<(), RowError> {
+        let nullable = |index: usize| self.columns.get(index).is_some_and(|column| column.nullable);
+        let cells = fields.into_iter().enumerate().map(|(index, field)| match field {
+            "" if nullable(index) => Cell::Null,
+            text => Cell::Text(text),
+        });
+        self.encode(cells, key, row)
+    }
+
+    /// Calls `visit` with each column's index and cell, in order. A cell is of its column's kind,
+    /// or null.
+    pub fn decode(
+        &self,
+        key: &[u8],
+        row: &[u8],
+        mut visit: impl FnMut(usize, Cell),
+    ) -> Result<(), RowError> {
+        let mut index = 0;
+        self.typed.decode(self, key, row, &mut |cell| {
+            visit(index, cell);
+            index += 1;
+        })
+    }
+
+    /// The stored key for text from a URL. The columns of a composite key are separated by commas,
+    /// of which only the last column may hold more.
+    pub fn key_from_text(&self, text: &str) -> Result<Vec<u8>, RowError> {
+        self.key_from_cells(text.splitn(self.key_column_count, ',').map(Cell::Text))
+    }
+
+    /// The stored key for a JSON scalar, an array of the key's columns, or an object naming them.
+    pub fn key_from_json(&self, json: &Value) -> Result<Vec<u8>, RowError> {
+        let values: Vec<&Value> = match json {
+            Value::Array(values) => values.iter().collect(),
+            Value::Object(_) => {
+                self.key_columns().iter().map(|column| &json[column.name]).collect()
+            }
+            scalar => vec![scalar],
+        };
+        let cells: Result<Vec<Cell>, RowError> = values.into_iter().map(Cell::from_json).collect();
+        self.key_from_cells(cells?.into_iter())
+    }
+
+    /// Appends a JSON object with a member for each column.
+    pub fn row_to_json(&self, key: &[u8], row: &[u8], json: &mut Vec<u8>) -> Result<(), RowError> {
+        self.decode(key, row, |index, cell| {
+            // Column names were checked to need no escaping.
+            json.extend_from_slice(if index == 0 { b"{\"" } else { b",\"" });
+            json.extend_from_slice(self.columns[index].name.as_bytes());
+            json.extend_from_slice(b"\":");
+            serde_json::to_writer(&mut *json, &cell).expect("a cell can be written to memory");
+        })?;
+        json.push(b'}');
+        Ok(())
+    }
+
+    fn key_from_cells<'c>(
+        &self,
+        mut cells: impl Iterator<Item = Cell<'c>>,
+    ) -> Result<Vec<u8>, RowError> {
+        let mut key = Vec::new();
+        self.typed.encode_key(self, &mut cells, &mut key)?;
+        expect_end(cells, self.key_columns())?;
+        Ok(key)
+    }
+
+    fn row_columns(&self) -> &[Column] {
+        &self.columns[self.key_column_count..]
+    }
+
+    /// Appends the stored form of a typed key. The table is looked up by name and types, and the
+    /// registered one places the key, so that no look-alike can put a row in the wrong slot.
+    #[inline]
+    pub(crate) fn append_key<K: Record, R: Record>(
+        tables: &[TableSchema],
+        table: Table<K, R>,
+        key: &K,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Rejection> {
+        let schema = tables.iter().find(|schema| schema.name_hash == table.name_hash);
+        let registered = schema.and_then(|schema| {
+            let typed: &dyn Any = &*schema.typed;
+            Some((schema.id, typed.downcast_ref::<Table<K, R>>()?))
+        });
+        let (id, table) = registered.ok_or_else(|| unregistered(table.name))?;
+        append_placed_key(id, table, key, out)
+    }
+}
+
+#[inline]
+fn append_placed_key<K: Record, R>(
+    id: TableId,
+    table: &Table<K, R>,
+    key: &K,
+    out: &mut Vec<u8>,
+) -> Result<(), Rejection> {
+    let (start, name) = (out.len(), table.name);
+    out.extend_from_slice(&[id.0, 0, 0]);
+    stored::append(key, out).map_err(|error| {
+        Rejection::encoding_failed(format!("a key of {name} can't be stored: {error}"))
+    })?;
+    let stored = &mut out[start..];
+    if stored.len() > MAX_KEY_BYTES {
+        let what = format!("a key of {name}");
+        return Err(Rejection::too_large(&what, stored.len() as u64, MAX_KEY_BYTES));
+    }
+    let placement = match table.placement {
+        Some(place) => place(key),
+        None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
+    };
+    stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
+    Ok(())
+}
+
+#[cold]
+fn unregistered(name: &str) -> Rejection {
+    Rejection::new(Rejection::UNDECLARED_ACCESS)
+        .with_detail(format!("the application has no table {name} with this key and row type"))
+}
+
+fn expect_end(mut cells: impl Iterator, columns: &[Column]) -> Result<(), RowError> {
+    match cells.next() {
+        None => Ok(()),
+        Some(_) => Err(RowError::new(format!("expected only {} values", columns.len()))),
+    }
+}
+
+/// Hides a table's key and row types.
+trait TypedTable: Any + Send + Sync {
+    fn encode_key(
+        &self,
+        schema: &TableSchema,
+        cells: Cells,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RowError>;
+    fn encode_row(
+        &self,
+        schema: &TableSchema,
+        cells: Cells,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RowError>;
+    fn decode(
+        &self,
+        schema: &TableSchema,
+        key: &[u8],
+        row: &[u8],
+        visit: Visit,
+    ) -> Result<(), RowError>;
+}
+
+impl<K: Record, R: Record> TypedTable for Table<K, R> {
+    fn encode_key(
+        &self,
+        schema: &TableSchema,
+        cells: Cells,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RowError> {
+        let key: K = columns::read(schema.key_columns(), cells)?;
+        out.clear();
+        append_placed_key(schema.id, self, &key, out).map_err(|rejection| {
+            RowError::new(rejection.detail.unwrap_or_default()).in_column(&schema.columns[0])
+        })
+    }
+
+    fn encode_row(
+        &self,
+        schema: &TableSchema,
+        cells: Cells,
+        out: &mut Vec<u8>,
+    ) -> Result<(), RowError> {
+        let row: R = columns::read(schema.row_columns(), cells)?;
+        out.clear();
+        columns::check_complete(&row)?;
+        stored::append(&row, out).map_err(RowError::new)?;
+        match out.len() {
+            ..=MAX_ROW_BYTES => Ok(()),
+            bytes => Err(RowError::new(format!(
+                "the row has {bytes} bytes, and the limit is {MAX_ROW_BYTES}"
+            ))),
+        }
+    }
+
+    fn decode(
+        &self,
+        schema: &TableSchema,
+        key: &[u8],
+        row: &[u8],
+        visit: Visit,
+    ) -> Result<(), RowError> {
+        let misfit =
+            |what| RowError::new(format!("a stored {what} does not fit table {}", self.name));
+        let key: Option<K> = match key {
+            [table, _, _, key @ ..] if *table == schema.id.0 => stored::read(key),
+            _ => None,
+        };
+        let key = key.ok_or_else(|| misfit("key"))?;
+        let row: R = stored::read(row).ok_or_else(|| misfit("row"))?;
+        columns::write(&key, schema.key_columns(), visit)?;
+        columns::write(&row, schema.row_columns(), visit)
+    }
+}

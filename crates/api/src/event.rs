@@ -1,0 +1,60 @@
+//! An event is one record of a stream, and runs as one transaction.
+
+use std::fmt::Display;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{Keys, Rejection, Transaction};
+
+/// The events of one stream, and what they do.
+///
+/// Every method must be a pure function of its arguments: no clock, randomness, I/O, global state
+/// or hash-map order. They run on several replicas and again in recovery, and must always agree.
+pub trait Event: 'static {
+    /// What an applied event reports. The fields of a struct become fields of the result, and `()`
+    /// adds none. Any other value, or a struct that uses one of the result's own names (`offset`,
+    /// `epoch`, `position`, `id`, `status`), appears whole under `output`.
+    type Output: Serialize;
+
+    /// The `id` of the result, and its key in Kafka. It is a label: the engine applies two events
+    /// with the same id as two events.
+    fn id(&self) -> Option<impl Display> {
+        None::<&str>
+    }
+
+    /// Names every key that [`apply`](Self::apply) may touch.
+    fn declare(&self, keys: &mut Keys);
+
+    /// Runs the event on the rows it declared. All of its writes take effect, or none.
+    fn apply(&self, transaction: &mut Transaction) -> Result<Self::Output, Rejection>;
+}
+
+/// How a stream's events are read, and how they travel between nodes.
+///
+/// [`stream`](crate::ApplicationBuilder::stream) parses with `serde_json` and ships the JSON itself.
+/// A codec is for other formats, stricter checks or more speed. Like an [`Event`], it must be pure.
+pub trait Codec<E>: Send + Sync + 'static {
+    /// Reads a record's value, which may be any bytes.
+    fn parse(&self, value: &[u8]) -> Result<E, Rejection>;
+
+    /// Appends the form in which `event`, parsed from `value`, travels to its executor.
+    fn pack(&self, event: &E, value: &[u8], packed: &mut Vec<u8>) {
+        let _ = event;
+        packed.extend_from_slice(value);
+    }
+
+    /// Undoes [`pack`](Self::pack).
+    fn unpack(&self, packed: &[u8]) -> Option<E> {
+        self.parse(packed).ok()
+    }
+}
+
+pub(crate) struct Json;
+
+impl<E: DeserializeOwned> Codec<E> for Json {
+    fn parse(&self, value: &[u8]) -> Result<E, Rejection> {
+        serde_json::from_slice(value)
+            .map_err(|error| Rejection::new(Rejection::MALFORMED).with_detail(error.to_string()))
+    }
+}

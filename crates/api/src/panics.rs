@@ -1,0 +1,44 @@
+//! Turns a panic in application code into the rejection of one event.
+
+use std::cell::Cell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::Rejection;
+
+thread_local! {
+    static CONTAINING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Reports only the 1st, 2nd, 4th, 8th... contained panic, so that a stream of bad events can be
+/// diagnosed but can't flood the log. All other panics are reported as before.
+pub(crate) fn thin_reports() {
+    static INSTALL: Once = Once::new();
+    static CONTAINED: AtomicU64 = AtomicU64::new(0);
+    INSTALL.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            if !CONTAINING.get()
+                || (CONTAINED.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two()
+            {
+                report(panic);
+            }
+        }));
+    });
+}
+
+/// Runs application code. The caller must discard whatever that code wrote if it panics.
+#[inline]
+pub(crate) fn contain<T>(code: impl FnOnce() -> T) -> Result<T, Rejection> {
+    let outer = CONTAINING.replace(true);
+    let result = panic::catch_unwind(AssertUnwindSafe(code));
+    CONTAINING.set(outer);
+    result.map_err(|payload| {
+        // A formatted message can hold an address, a backtrace or a hash map's order. Replicas
+        // would disagree on those, so only a literal message goes into the result.
+        let literal = payload.downcast_ref::<&'static str>().copied();
+        let detail = literal.unwrap_or("send this event to a test harness to see the message");
+        Rejection::new(Rejection::PANICKED).with_detail(detail)
+    })
+}

@@ -1,0 +1,71 @@
+//! Why an event was not applied.
+//!
+//! A rejection is a result like any other: every replica reaches the same one, and the stream goes on.
+
+use std::borrow::Cow;
+
+/// Returned by [`Event::apply`](crate::Event::apply) to abort. Nothing that the transaction wrote
+/// remains, unless it asks for [`keeping_writes`](Self::keeping_writes).
+///
+/// A string literal converts into a rejection, so `row.ok_or("unknown_account")?` works.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rejection {
+    pub(crate) reason: &'static str,
+    pub(crate) detail: Option<Cow<'static, str>>,
+    pub(crate) keeps_writes: bool,
+}
+
+impl Rejection {
+    /// The record has no value, or its value is not an event of this stream.
+    pub const MALFORMED: &'static str = "malformed";
+    /// The transaction read or wrote a key that the event did not declare for that use.
+    pub const UNDECLARED_ACCESS: &'static str = "undeclared_access";
+    /// The application panicked.
+    pub const PANICKED: &'static str = "panicked";
+    /// The event, its id, a key, a row or the result is over its size limit.
+    pub const TOO_LARGE: &'static str = "too_large";
+    /// The event declared more than [`MAX_KEYS`](crate::erased::MAX_KEYS) distinct keys.
+    pub const TOO_MANY_KEYS: &'static str = "too_many_keys";
+    /// The application's types or codec failed to write a value, or to read one back.
+    pub const ENCODING_FAILED: &'static str = "encoding_failed";
+
+    /// A rejection whose result has this `reason`.
+    pub const fn new(reason: &'static str) -> Self {
+        Self { reason, detail: None, keeps_writes: false }
+    }
+
+    /// Adds free text for people, as the result's `detail`. Only its first 1,024 bytes are kept.
+    pub fn with_detail(mut self, detail: impl Into<Cow<'static, str>>) -> Self {
+        self.detail = Some(detail.into());
+        self
+    }
+
+    /// Commits what the transaction wrote although the event is rejected, for instance to record
+    /// the attempt.
+    pub fn keeping_writes(mut self) -> Self {
+        self.keeps_writes = true;
+        self
+    }
+
+    /// The result's `reason`.
+    pub fn reason(&self) -> &'static str {
+        self.reason
+    }
+
+    #[cold]
+    pub(crate) fn too_large(what: &str, bytes: u64, limit_bytes: usize) -> Self {
+        Self::new(Self::TOO_LARGE)
+            .with_detail(format!("{what} has {bytes} bytes, and the limit is {limit_bytes}"))
+    }
+
+    #[cold]
+    pub(crate) fn encoding_failed(detail: impl Into<Cow<'static, str>>) -> Self {
+        Self::new(Self::ENCODING_FAILED).with_detail(detail)
+    }
+}
+
+impl From<&'static str> for Rejection {
+    fn from(reason: &'static str) -> Self {
+        Self::new(reason)
+    }
+}

@@ -1,0 +1,50 @@
+//! The stored form of keys and rows: postcard, written into buffers that the caller reuses.
+
+use postcard::ser_flavors::Flavor;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::erased::MAX_KEY_BYTES;
+
+/// Appends the stored form of `value`. After an error, `out` may hold a part of it.
+#[inline]
+pub(crate) fn append(value: &(impl Serialize + ?Sized), out: &mut Vec<u8>) -> postcard::Result<()> {
+    postcard::serialize_with_flavor(value, Append(out))
+}
+
+/// Reads a value that takes up all of `bytes`.
+#[inline]
+pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Some(value),
+        _ => None,
+    }
+}
+
+/// Hashes the stored form of a key.
+pub(crate) fn hash(key: &(impl Serialize + ?Sized)) -> Option<u64> {
+    postcard::to_slice(key, &mut [0; MAX_KEY_BYTES]).ok().map(|bytes| xxh3_64(bytes))
+}
+
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}

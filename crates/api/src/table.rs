@@ -1,0 +1,92 @@
+//! A table is a name plus the types of its key and row.
+//!
+//! It holds no data, so it is a `const` that any number of streams share.
+
+use std::marker::PhantomData;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::{const_xxh3, xxh3::xxh3_64};
+
+use crate::erased::SLOTS;
+use crate::stored;
+
+/// A type that can be a key or a row. Deriving `Serialize` and `Deserialize` is enough.
+///
+/// A row is a struct with named fields, each of which is one column. A key is one column, or a
+/// tuple or struct of them. A column is a `bool`, an integer of up to 64 bits, a string, an enum
+/// without data, a newtype of one of these or, in a row, an `Option` of one.
+///
+/// Table files and HTTP use a type's human-readable serde form, and storage uses its compact form.
+/// Checks made in `Deserialize` therefore cover starting tables too.
+pub trait Record: Serialize + DeserializeOwned + 'static {}
+
+impl<T: Serialize + DeserializeOwned + 'static> Record for T {}
+
+/// A table whose rows of type `R` are found by keys of type `K`.
+pub struct Table<K, R> {
+    pub(crate) name: &'static str,
+    pub(crate) name_hash: u64,
+    pub(crate) key_columns: &'static [&'static str],
+    pub(crate) placement: Option<fn(&K) -> Placement>,
+    row: PhantomData<fn() -> R>,
+}
+
+impl<K, R> Table<K, R> {
+    /// Names a table and the columns of its key. The row's columns are named by its fields.
+    pub const fn new(name: &'static str, key_columns: &'static [&'static str]) -> Self {
+        let name_hash = const_xxh3::xxh3_64(name.as_bytes());
+        Self { name, name_hash, key_columns, placement: None, row: PhantomData }
+    }
+
+    /// Keeps rows on the same shard as related rows. This affects speed, never results.
+    ///
+    /// Rows with equal keys are together already, whatever their tables.
+    ///
+    /// ```
+    /// # use ledgerline_api::{Placement, Table};
+    /// # struct Line;
+    /// // The lines of order 7 live with every row whose key is 7.
+    /// const LINES: Table<(u64, u32), Line> =
+    ///     Table::new("lines", &["order", "number"]).placed_by(|(order, _)| Placement::of(order));
+    /// ```
+    pub const fn placed_by(mut self, placement: fn(&K) -> Placement) -> Self {
+        self.placement = Some(placement);
+        self
+    }
+
+    /// The table's name.
+    pub const fn name(&self) -> &'static str {
+        self.name
+    }
+}
+
+impl<K, R> Clone for Table<K, R> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<K, R> Copy for Table<K, R> {}
+
+/// Where a row lives. Rows with equal placements are always on the same shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placement {
+    pub(crate) slot: u16,
+}
+
+impl Placement {
+    /// The default placement of a row whose key is `key`.
+    pub fn of(key: &(impl Serialize + ?Sized)) -> Self {
+        // A value that can't be stored is no row's key, so any fixed slot will do for it.
+        Self::of_hash(stored::hash(key).unwrap_or_default())
+    }
+
+    pub(crate) fn of_stored(key_bytes: &[u8]) -> Self {
+        Self::of_hash(xxh3_64(key_bytes))
+    }
+
+    fn of_hash(hash: u64) -> Self {
+        Self { slot: (hash % u64::from(SLOTS)) as u16 }
+    }
+}

@@ -1,1 +1,30 @@
 //! Serializable multi-key transactions over parallel event streams.
+//!
+//! Describe tables and streams as an [`Application`], and hand it to [`main`]. The resulting binary
+//! has every engine command: `serve` runs a durable ledger in one process, and `init` and `node`
+//! run the same application as a cluster on Kafka.
+
+mod commands;
+mod process;
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use clap::Parser;
+
+pub use commands::Command;
+pub use ledgerline_api::*;
+pub use process::run;
+
+/// Runs a ledger: serializable multi-key transactions over parallel event streams.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// Reads the command line and carries out the [`Command`] that it names, for `application`.
+pub fn main(application: Application) -> ExitCode {
+    let arguments = Arguments::parse();
+    run(arguments.command.run(Arc::new(application)))
+}

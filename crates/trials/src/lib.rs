@@ -1,1 +1,10 @@
-//! Tallyway's load, its serial model, and the bench, verify and chaos commands.
+//! Tallyway's load, its serial model, and the commands that put a ledger on trial.
+//!
+//! Everything here sees the ledger from outside, as Tallyway's contract describes it. Nothing here
+//! depends on the application's code, so a mistake in the application is not repeated in its check.
+
+pub mod load;
+pub mod model;
+mod stream;
+
+pub use stream::Stream;

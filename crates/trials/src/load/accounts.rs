@@ -1,0 +1,149 @@
+//! The accounts: numbered from 0, with ids, currencies and balances that follow from the number.
+//!
+//! Most wallets are so rich that the busiest cannot run dry in a long run, which keeps the share of
+//! rejections steady. The last few are poor, so that some rejections depend on the order of events.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use serde::{Deserialize, Serialize};
+
+use super::draft::{push_number, push_text};
+
+/// Account number `n` holds `CURRENCIES[n % 8]`.
+pub const CURRENCIES: [&str; 8] = ["USD", "EUR", "GBP", "JPY", "CHF", "CAD", "AUD", "SEK"];
+pub(super) const CURRENCY_COUNT: u64 = CURRENCIES.len() as u64;
+
+const MIN_WALLETS: u64 = 32;
+const MIN_MERCHANTS: u64 = 8;
+const MAX_ACCOUNTS: u64 = 1 << 32;
+const POOR_BALANCE: u64 = 2_000;
+const POOR_DAILY_LIMIT: u64 = 20_000;
+const MERCHANT_BALANCE: u64 = 1_000_000;
+const FX_POSITION: u64 = 100_000_000_000_000;
+const ROWS_PER_WRITE: u64 = 50_000;
+
+/// How many accounts there are, from which everything else about them follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accounts {
+    wallets: u64,
+    merchants: u64,
+}
+
+impl Accounts {
+    /// This many wallets, and a merchant for every twenty, as in production.
+    pub fn new(wallets: u64) -> Result<Accounts> {
+        Self::with_merchants(wallets, (wallets / 20).max(MIN_MERCHANTS))
+    }
+
+    /// This many wallets and merchants.
+    pub fn with_merchants(wallets: u64, merchants: u64) -> Result<Accounts> {
+        ensure!(
+            wallets >= MIN_WALLETS && merchants >= MIN_MERCHANTS,
+            "the load needs at least {MIN_WALLETS} wallets and {MIN_MERCHANTS} merchants"
+        );
+        ensure!(wallets.max(merchants) <= MAX_ACCOUNTS, "a table has {MAX_ACCOUNTS} rows at most");
+        Ok(Accounts { wallets, merchants })
+    }
+
+    /// The number of wallets.
+    pub fn wallets(self) -> u64 {
+        self.wallets
+    }
+
+    /// The number of merchants.
+    pub fn merchants(self) -> u64 {
+        self.merchants
+    }
+
+    /// The id of wallet or merchant number `number`. Ids are spread over all 53 bits, and distinct.
+    pub fn id(number: u64) -> u64 {
+        const MASK: u64 = (1 << 53) - 1;
+        // Each step can be undone, so no two numbers share an id.
+        let id = (number + 1).wrapping_mul(0x0013_C6EF_372F_E94F) & MASK;
+        let id = (id ^ (id >> 27)).wrapping_mul(0x000B_F584_76D1_CE4F) & MASK;
+        id ^ (id >> 25)
+    }
+
+    /// The currency of wallet or merchant number `number`.
+    pub fn currency(number: u64) -> &'static str {
+        CURRENCIES[(number % CURRENCY_COUNT) as usize]
+    }
+
+    /// Writes the starting tables into a folder, as CSV.
+    pub fn write_tables(self, folder: &Path) -> Result<()> {
+        fs::create_dir_all(folder)
+            .with_context(|| format!("cannot create {}", folder.display()))?;
+        let account = |line: &mut Vec<u8>, number, balance| {
+            push_number(line, "", Self::id(number));
+            push_text(line, ",", Self::currency(number));
+            push_number(line, ",", balance);
+        };
+        let (rich, rich_balance, rich_limit) =
+            (self.rich_wallets(), self.rich_balance(), self.rich_daily_limit());
+        write_table(folder, "wallets", "id,currency,balance", self.wallets, |line, number| {
+            account(line, number, if number < rich { rich_balance } else { POOR_BALANCE });
+        })?;
+        write_table(folder, "merchants", "id,currency,balance", self.merchants, |line, number| {
+            account(line, number, MERCHANT_BALANCE);
+        })?;
+        let header = "wallet,daily_limit,day,spent";
+        write_table(folder, "limits", header, self.wallets, |line, number| {
+            push_number(line, "", Self::id(number));
+            push_number(line, ",", if number < rich { rich_limit } else { POOR_DAILY_LIMIT });
+            line.extend_from_slice(b",0,0");
+        })?;
+        let header = "currency,position,floor";
+        write_table(folder, "fx_positions", header, CURRENCY_COUNT, |line, number| {
+            push_text(line, "", Self::currency(number));
+            push_number(line, ",", FX_POSITION);
+            line.extend_from_slice(b",0");
+        })
+    }
+
+    /// Wallets below this number are rich. There are equally many in each currency.
+    pub(super) fn rich_wallets(self) -> u64 {
+        (self.wallets - self.poor_wallets()) / CURRENCY_COUNT * CURRENCY_COUNT
+    }
+
+    /// This many poor wallets follow the rich ones, equally many in each currency.
+    pub(super) fn poor_wallets(self) -> u64 {
+        (self.wallets / 64).next_multiple_of(CURRENCY_COUNT).max(CURRENCY_COUNT)
+    }
+
+    pub(super) fn rich_daily_limit(self) -> u64 {
+        self.rich_balance() / 4 * 3
+    }
+
+    /// Keeps each currency's total well within the contract's 2^60.
+    fn rich_balance(self) -> u64 {
+        ((1 << 59) / self.wallets.div_ceil(CURRENCY_COUNT)).min(10_000_000_000_000)
+    }
+}
+
+fn write_table(
+    folder: &Path,
+    name: &str,
+    header: &str,
+    rows: u64,
+    write_row: impl Fn(&mut Vec<u8>, u64) + Sync,
+) -> Result<()> {
+    let path = folder.join(name).with_extension("csv");
+    let write_file = || {
+        let file = Mutex::new(File::create(&path)?);
+        writeln!(file.lock(), "{header}")?;
+        (0..rows.div_ceil(ROWS_PER_WRITE)).into_par_iter().try_for_each(|block| {
+            let mut lines = Vec::new();
+            for number in block * ROWS_PER_WRITE..rows.min((block + 1) * ROWS_PER_WRITE) {
+                write_row(&mut lines, number);
+                lines.push(b'\n');
+            }
+            file.lock().write_all(&lines)
+        })
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}

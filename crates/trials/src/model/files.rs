@@ -1,0 +1,300 @@
+//! Folders of CSV tables: loading the model from one, and comparing the model with one.
+//!
+//! Files are parsed on all cores, a block at a time, so a snapshot of any size is compared without
+//! being held in memory.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::fs::File;
+use std::hash::{BuildHasher, Hash};
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+use std::str::{FromStr, Split};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hashbrown::DefaultHashBuilder;
+use parking_lot::Mutex;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+
+use super::{Account, Currency, Entry, EventId, FxPosition, Limit, Model, Reason};
+use crate::Stream;
+
+const BLOCK_BYTES: u64 = 1 << 20;
+
+/// For each currency, the sum of wallet balances, merchant balances and the FX position.
+pub type Totals = BTreeMap<Currency, i128>;
+
+/// How a folder of tables compares with the model.
+#[derive(Clone, Debug, Default)]
+pub struct Comparison {
+    /// The rows in the folder.
+    pub rows: u64,
+    /// The money in the folder.
+    pub totals: Totals,
+    /// One difference for each table that has any. Empty if the folder equals the model.
+    pub differences: Vec<String>,
+}
+
+impl Model {
+    /// Reads starting tables from a folder of CSV files.
+    pub fn load(folder: &Path) -> Result<Model> {
+        let mut model = Model::default();
+        let Model { wallets, merchants, limits, fx_positions, entries } = &mut model;
+        // One thread at a time can add to a table, so the two large ones are filled side by side.
+        let (accounts, others) = rayon::join(
+            || {
+                WALLETS.load(folder, |id, row| wallets.insert(id, row).is_none())?;
+                FX_POSITIONS.load(folder, |id, row| fx_positions.insert(id, row).is_none())?;
+                MERCHANTS.load(folder, |id, row| merchants.insert(id, row).is_none())
+            },
+            || {
+                LIMITS.load(folder, |id, row| limits.insert(id, row).is_none())?;
+                ENTRIES.load(folder, |id, row| entries.add(id, row))
+            },
+        );
+        accounts.and(others).map(|()| model)
+    }
+
+    /// Compares every row in a folder of CSV files with the model's. Fails only on unreadable files.
+    pub fn compare(&self, folder: &Path) -> Result<Comparison> {
+        let mut found = Comparison::default();
+        WALLETS.compare(folder, self.wallets.keys(), |id| self.wallet(id), &mut found)?;
+        MERCHANTS.compare(folder, self.merchants.keys(), |id| self.merchant(id), &mut found)?;
+        LIMITS.compare(folder, self.limits.keys(), |id| self.limit(id), &mut found)?;
+        let currencies = self.fx_positions.keys();
+        FX_POSITIONS.compare(folder, currencies, |id| self.fx_position(id), &mut found)?;
+        ENTRIES.compare(folder, self.entries.ids(), |id| self.entry(id), &mut found)?;
+        Ok(found)
+    }
+
+    /// The money in the model.
+    pub fn totals(&self) -> Totals {
+        let accounts = self.wallets.values().chain(self.merchants.values());
+        let balances = accounts.map(|account| (account.currency, account.balance));
+        let positions = self.fx_positions.iter().map(|(currency, row)| (*currency, row.position));
+        let mut totals = Totals::new();
+        add_money(&mut totals, balances.chain(positions));
+        totals
+    }
+}
+
+/// The money in a folder of CSV files.
+pub fn totals_in(folder: &Path) -> Result<Totals> {
+    let totals = Mutex::default();
+    WALLETS.count_money(folder, &totals)?;
+    MERCHANTS.count_money(folder, &totals)?;
+    FX_POSITIONS.count_money(folder, &totals)?;
+    Ok(totals.into_inner())
+}
+
+fn add_money<N: Into<i128>>(totals: &mut Totals, money: impl IntoIterator<Item = (Currency, N)>) {
+    for (currency, amount) in money {
+        *totals.entry(currency).or_default() += amount.into();
+    }
+}
+
+/// The cells of one line, from left to right.
+struct Cells<'a>(Split<'a, [char; 1]>);
+
+impl Cells<'_> {
+    fn number<N: FromStr>(&mut self) -> Option<N> {
+        self.0.next()?.parse().ok()
+    }
+
+    fn text(&mut self) -> Option<&[u8]> {
+        self.0.next().map(str::as_bytes)
+    }
+}
+
+/// The form of one table's file.
+struct Table<Key, Row> {
+    name: &'static str,
+    header: &'static str,
+    parse: fn(&mut Cells) -> Option<(Key, Row)>,
+    money: fn(&Key, &Row) -> Option<(Currency, i64)>,
+}
+
+const WALLETS: Table<u64, Account> = Table {
+    name: "wallets",
+    header: "id,currency,balance",
+    parse: |cells| {
+        let (id, currency) = (cells.number()?, Currency::parse(cells.text()?)?);
+        Some((id, Account { currency, balance: cells.number()? }))
+    },
+    money: |_, account| Some((account.currency, account.balance)),
+};
+
+const MERCHANTS: Table<u64, Account> = Table { name: "merchants", ..WALLETS };
+
+const LIMITS: Table<u64, Limit> = Table {
+    name: "limits",
+    header: "wallet,daily_limit,day,spent",
+    parse: |cells| {
+        let (wallet, daily_limit) = (cells.number()?, cells.number()?);
+        Some((wallet, Limit { daily_limit, day: cells.number()?, spent: cells.number()? }))
+    },
+    money: |_, _| None,
+};
+
+const FX_POSITIONS: Table<Currency, FxPosition> = Table {
+    name: "fx_positions",
+    header: "currency,position,floor",
+    parse: |cells| {
+        let currency = Currency::parse(cells.text()?)?;
+        Some((currency, FxPosition { position: cells.number()?, floor: cells.number()? }))
+    },
+    money: |currency, row| Some((*currency, row.position)),
+};
+
+const ENTRIES: Table<EventId, Entry> = Table {
+    name: "entries",
+    header: "id,kind,status,payer,payee,amount,credited,refunded",
+    parse: |cells| {
+        let id = EventId::parse(cells.text()?)?;
+        let kind = cells.text()?;
+        let entry = Entry {
+            kind: Stream::ALL.into_iter().find(|stream| stream.kind().as_bytes() == kind)?,
+            rejected: match cells.text()? {
+                b"applied" => None,
+                reason => Some(Reason::parse(reason)?),
+            },
+            payer: cells.number()?,
+            payee: cells.number()?,
+            amount: cells.number()?,
+            credited: cells.number()?,
+            refunded: cells.number()?,
+        };
+        Some((id, entry))
+    },
+    money: |_, _| None,
+};
+
+/// A set of keys, boiled down so that two sets are compared without sorting or keeping either.
+#[derive(Default, PartialEq)]
+struct KeySet {
+    count: u64,
+    hash_sum: u64,
+}
+
+impl KeySet {
+    fn add<'a, Key: Hash + 'a>(
+        &mut self,
+        hasher: &DefaultHashBuilder,
+        keys: impl Iterator<Item = &'a Key>,
+    ) {
+        for key in keys {
+            self.count += 1;
+            self.hash_sum = self.hash_sum.wrapping_add(hasher.hash_one(key));
+        }
+    }
+}
+
+impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
+    /// Gives every row to `add`, which says whether its key was new.
+    fn load(&self, folder: &Path, add: impl FnMut(Key, Row) -> bool + Send) -> Result<()> {
+        let add = Mutex::new(add);
+        self.scan(folder, |rows| {
+            let mut add = add.lock();
+            for (line, key, row) in rows {
+                ensure!(add(*key, *row), "the key of `{line}` appears twice");
+            }
+            Ok(())
+        })
+    }
+
+    fn count_money(&self, folder: &Path, totals: &Mutex<Totals>) -> Result<()> {
+        self.scan(folder, |rows| {
+            let money = self.money_in(rows);
+            add_money(&mut totals.lock(), money);
+            Ok(())
+        })
+    }
+
+    fn money_in(&self, rows: &[(&str, Key, Row)]) -> Totals {
+        let mut totals = Totals::new();
+        add_money(&mut totals, rows.iter().filter_map(|(_, key, row)| (self.money)(key, row)));
+        totals
+    }
+
+    fn compare<'a>(
+        &self,
+        folder: &Path,
+        model_keys: impl Iterator<Item = &'a Key>,
+        model_row: impl Fn(Key) -> Option<Row> + Sync,
+        comparison: &mut Comparison,
+    ) -> Result<()>
+    where
+        Key: 'a,
+    {
+        let hasher = DefaultHashBuilder::default();
+        let seen = Mutex::new((KeySet::default(), None, &mut comparison.totals));
+        self.scan(folder, |rows| {
+            let wrong = rows.iter().find_map(|&(line, key, row)| match model_row(key) {
+                Some(expected) if expected == row => None,
+                Some(expected) => Some(format!("has `{line}`, but the serial run {expected:?}")),
+                None => Some(format!("has `{line}`, but the serial run has no such key")),
+            });
+            let money = self.money_in(rows);
+            let (keys, first_wrong, totals) = &mut *seen.lock();
+            keys.add(&hasher, rows.iter().map(|(_, key, _)| key));
+            add_money(totals, money);
+            *first_wrong = first_wrong.take().or(wrong);
+            Ok(())
+        })?;
+        let (keys, wrong, _) = seen.into_inner();
+        let mut expected = KeySet::default();
+        expected.add(&hasher, model_keys);
+        let incomplete = (keys != expected).then(|| {
+            let (found, expected) = (keys.count, expected.count);
+            format!("lacks or repeats rows: it has {found}, and the serial run {expected}")
+        });
+        comparison.rows += keys.count;
+        let difference = wrong.or(incomplete).map(|what| format!("{} {what}", self.name));
+        comparison.differences.extend(difference);
+        Ok(())
+    }
+
+    /// Calls `visit` on many threads, with blocks of (line, key, row) in no particular order.
+    fn scan(
+        &self,
+        folder: &Path,
+        visit: impl Fn(&[(&str, Key, Row)]) -> Result<()> + Sync,
+    ) -> Result<()> {
+        ensure!(folder.is_dir(), "{} is not a folder of tables", folder.display());
+        let path = folder.join(self.name).with_extension("csv");
+        if !path.exists() {
+            let parquet = path.with_extension("parquet");
+            ensure!(!parquet.exists(), "{}: the model reads only CSV", parquet.display());
+            return Ok(());
+        }
+        let scan_file = || {
+            let mut file = BufReader::new(File::open(&path)?);
+            let mut header = String::new();
+            file.read_line(&mut header)?;
+            let expected = self.header;
+            ensure!(header.trim_end_matches('\n') == expected, "the header is not `{expected}`");
+            let blocks = std::iter::from_fn(|| next_block(&mut file).transpose());
+            blocks.par_bridge().try_for_each(|block| {
+                let block = String::from_utf8(block?)?;
+                let rows = block.split_terminator('\n').map(|line| self.parse_line(line));
+                visit(&rows.collect::<Result<Vec<_>>>()?)
+            })
+        };
+        scan_file().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn parse_line<'a>(&self, line: &'a str) -> Result<(&'a str, Key, Row)> {
+        let mut cells = Cells(line.split([',']));
+        let parsed = (self.parse)(&mut cells).filter(|_| cells.text().is_none());
+        let (key, row) = parsed.ok_or_else(|| anyhow!("{line:?} is not `{}`", self.header))?;
+        Ok((line, key, row))
+    }
+}
+
+/// The next block of whole lines.
+fn next_block(file: &mut impl BufRead) -> std::io::Result<Option<Vec<u8>>> {
+    let mut block = Vec::with_capacity(BLOCK_BYTES as usize + 256);
+    file.take(BLOCK_BYTES).read_to_end(&mut block)?;
+    file.read_until(b'\n', &mut block)?;
+    Ok((!block.is_empty()).then_some(block))
+}

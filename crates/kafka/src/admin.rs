@@ -1,0 +1,140 @@
+//! Topics, their settings, and producer ids. These calls are rare, so each opens a connection,
+//! and retries for a few seconds if the cluster is busy with an election.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::{
+    CreatePartitionsRequest, CreateTopicsRequest, DescribeConfigsRequest, InitProducerIdRequest,
+};
+use kafka_protocol::protocol::StrBytes;
+
+use crate::error::check;
+use crate::metadata::topic_name;
+use crate::transport::Api;
+use crate::{BrokerId, Client, Error, ErrorCode, Result};
+
+const CONTROLLER_WAIT: Duration = Duration::from_secs(10);
+const TOPIC_RESOURCE: i8 = 2;
+const BROKER_RESOURCE: i8 = 4;
+
+/// A topic to create.
+#[derive(Debug, Clone)]
+pub struct NewTopic {
+    /// Its name.
+    pub name: String,
+    /// How many partitions it has.
+    pub partitions: i32,
+    /// How many brokers hold each partition.
+    pub replicas: i16,
+    /// The settings in which it differs from the brokers' defaults.
+    pub settings: Vec<(String, String)>,
+}
+
+impl Client {
+    /// Creates a topic unless one of that name exists, and waits until its partitions have leaders.
+    pub async fn create_topic(&self, topic: &NewTopic) -> Result<()> {
+        let settings = topic.settings.iter().map(|(name, value)| {
+            let setting = CreatableTopicConfig::default().with_name(name.clone().into());
+            setting.with_value(Some(value.clone().into()))
+        });
+        let creatable = CreatableTopic::default()
+            .with_name(topic_name(&topic.name))
+            .with_num_partitions(topic.partitions)
+            .with_replication_factor(topic.replicas)
+            .with_configs(settings.collect());
+        let request = CreateTopicsRequest::default()
+            .with_topics(vec![creatable])
+            .with_timeout_ms(CONTROLLER_WAIT.as_millis() as i32);
+        let subject = &format!("topic `{}`", topic.name);
+        let create = || async {
+            let answer = self.ask_any(&request, CONTROLLER_WAIT).await?.topics.pop();
+            let answer = answer.ok_or_else(|| Error::unanswered(subject))?;
+            check(subject, answer.error_code, answer.error_message.as_deref())
+        };
+        match self.retry(create).await {
+            Err(error) if error.code() != Some(ErrorCode::TopicAlreadyExists) => Err(error),
+            _ => self.retry(|| self.expect_leaders(&topic.name, 1)).await,
+        }
+    }
+
+    /// Adds partitions to a topic unless it has `count` already, and waits for their leaders.
+    pub async fn grow_topic(&self, topic: &str, count: i32) -> Result<()> {
+        let grown = CreatePartitionsTopic::default().with_name(topic_name(topic));
+        let request = CreatePartitionsRequest::default()
+            .with_topics(vec![grown.with_count(count).with_assignments(None)])
+            .with_timeout_ms(CONTROLLER_WAIT.as_millis() as i32);
+        let subject = &format!("topic `{topic}`");
+        let grow = || async {
+            let answer = self.ask_any(&request, CONTROLLER_WAIT).await?.results.pop();
+            let answer = answer.ok_or_else(|| Error::unanswered(subject))?;
+            check(subject, answer.error_code, answer.error_message.as_deref())
+        };
+        match self.retry(grow).await {
+            Err(error) if error.code() != Some(ErrorCode::InvalidPartitions) => Err(error),
+            _ => self.retry(|| self.expect_leaders(topic, count as usize)).await,
+        }
+    }
+
+    /// Every setting of a topic, defaults included.
+    pub async fn topic_settings(&self, topic: &str) -> Result<BTreeMap<String, String>> {
+        let request = describe_request(TOPIC_RESOURCE, topic);
+        let describe = || async {
+            read_settings(
+                &format!("topic `{topic}`"),
+                self.ask_any(&request, Duration::ZERO).await?,
+            )
+        };
+        self.retry(describe).await
+    }
+
+    /// Every setting of a live broker that is not a secret.
+    pub async fn broker_settings(&self, broker: BrokerId) -> Result<BTreeMap<String, String>> {
+        let request = describe_request(BROKER_RESOURCE, &broker.to_string());
+        let response = self.connect(broker)?.send(&request, Duration::ZERO).await?;
+        read_settings(&format!("broker {broker}"), response)
+    }
+
+    /// A producer id that nobody else has. Its epoch is 0.
+    pub async fn new_producer_id(&self) -> Result<i64> {
+        let request = InitProducerIdRequest::default().with_transactional_id(None);
+        let ask = || async {
+            let response = self.ask_any(&request, Duration::ZERO).await?;
+            check("a producer id", response.error_code, None).map(|()| response.producer_id.0)
+        };
+        self.retry(ask).await
+    }
+
+    async fn ask_any<R: Api>(&self, request: &R, wait: Duration) -> Result<R::Response> {
+        self.connect_to_any().await?.send(request, wait).await
+    }
+
+    async fn expect_leaders(&self, topic: &str, count: usize) -> Result<()> {
+        let partitions = self.topic(topic).await?.partitions;
+        if partitions.len() < count || partitions.iter().any(|it| it.leader.is_none()) {
+            return Err(Error::refused(format!("topic `{topic}`"), ErrorCode::LeaderNotAvailable));
+        }
+        Ok(())
+    }
+}
+
+fn describe_request(kind: i8, name: &str) -> DescribeConfigsRequest {
+    let resource = DescribeConfigsResource::default()
+        .with_resource_type(kind)
+        .with_resource_name(StrBytes::from_string(name.to_owned()))
+        .with_configuration_keys(None);
+    DescribeConfigsRequest::default().with_resources(vec![resource])
+}
+
+fn read_settings(
+    subject: &str,
+    mut response: kafka_protocol::messages::DescribeConfigsResponse,
+) -> Result<BTreeMap<String, String>> {
+    let answer = response.results.pop().ok_or_else(|| Error::unanswered(subject))?;
+    check(subject, answer.error_code, answer.error_message.as_deref())?;
+    let settings = answer.configs.into_iter();
+    Ok(settings.filter_map(|it| Some((it.name.to_string(), it.value?.to_string()))).collect())
+}

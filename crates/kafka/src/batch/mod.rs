@@ -1,0 +1,43 @@
+//! Record batches (format 2): the unit in which Kafka stores, checksums and compresses records.
+//!
+//! A batch is a fixed header followed by its records, which may be compressed as one block.
+//! The reader borrows from the fetched bytes, and the writer appends to one buffer, so neither
+//! allocates per record.
+
+mod compression;
+mod reader;
+mod varint;
+mod writer;
+
+pub use compression::{Compression, MAX_DECOMPRESSED_BYTES, Scratch};
+pub use reader::{Batch, Batches, Record, Records};
+pub use writer::{BatchWriter, ProducerSequence};
+
+const MAGIC: u8 = 2;
+const HEADER_BYTES: usize = 61;
+
+/// Where each field of the header starts.
+mod at {
+    pub const BASE_OFFSET: usize = 0;
+    pub const LENGTH: usize = 8;
+    /// Also where the bytes that `LENGTH` counts start.
+    pub const LEADER_EPOCH: usize = 12;
+    pub const MAGIC: usize = 16;
+    pub const CRC: usize = 17;
+    /// Also where the bytes that `CRC` covers start.
+    pub const ATTRIBUTES: usize = 21;
+    pub const LAST_OFFSET_DELTA: usize = 23;
+    pub const PRODUCER_ID: usize = 43;
+    pub const BASE_SEQUENCE: usize = 53;
+    pub const RECORD_COUNT: usize = 57;
+}
+
+mod attribute {
+    pub const COMPRESSION: i16 = 0b111;
+    pub const TRANSACTIONAL: i16 = 1 << 4;
+    pub const CONTROL: i16 = 1 << 5;
+}
+
+fn checksum(batch: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(&batch[at::ATTRIBUTES..])
+}

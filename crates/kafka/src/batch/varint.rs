@@ -1,0 +1,56 @@
+//! The zigzag variable-length integers, and the strings they measure, that records are made of.
+
+use bytes::{BufMut, BytesMut};
+
+#[inline]
+fn zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+#[inline]
+pub fn size(value: i64) -> usize {
+    (zigzag(value) | 1).ilog2() as usize / 7 + 1
+}
+
+#[inline]
+pub fn put(out: &mut BytesMut, value: i64) {
+    let mut rest = zigzag(value);
+    while rest >= 0x80 {
+        out.put_u8(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    out.put_u8(rest as u8);
+}
+
+#[inline]
+pub fn take(input: &mut &[u8]) -> Option<i64> {
+    let mut value = 0u64;
+    for shift in (0..64).step_by(7) {
+        let byte = *input.split_off_first()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some((value >> 1) as i64 ^ -((value & 1) as i64));
+        }
+    }
+    None
+}
+
+#[inline]
+pub fn string_size(string: Option<&[u8]>) -> usize {
+    string.map_or(1, |bytes| size(bytes.len() as i64) + bytes.len())
+}
+
+#[inline]
+pub fn put_string(out: &mut BytesMut, string: Option<&[u8]>) {
+    put(out, string.map_or(-1, |bytes| bytes.len() as i64));
+    out.extend_from_slice(string.unwrap_or_default());
+}
+
+/// The outer `None` is a malformed string, and the inner one a null.
+#[inline]
+pub fn take_string<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
+    match take(input)? {
+        ..0 => Some(None),
+        length => input.split_off(..usize::try_from(length).ok()?).map(Some),
+    }
+}

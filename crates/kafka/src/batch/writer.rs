@@ -1,0 +1,124 @@
+//! Builds record batches.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::{BufMut, Bytes, BytesMut};
+
+use super::compression::{Compression, compress_lz4};
+use super::{HEADER_BYTES, MAGIC, at, checksum, varint};
+
+/// Who wrote a batch, and its number among that producer's records in the partition.
+/// A broker appends a batch only if it continues that producer's sequence.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ProducerSequence {
+    /// From [`Client::new_producer_id`](crate::Client::new_producer_id).
+    pub producer_id: i64,
+    /// A higher epoch restarts the sequence at 0.
+    pub producer_epoch: i16,
+    /// The number of the batch's first record. It wraps from `i32::MAX` to 0.
+    pub base_sequence: i32,
+}
+
+/// Collects records into one batch after another.
+#[derive(Debug, Default)]
+pub struct BatchWriter {
+    /// Empty, or room for the header followed by the records.
+    buffer: BytesMut,
+    count: i32,
+}
+
+impl BatchWriter {
+    /// Adds a record.
+    #[inline]
+    pub fn push(&mut self, key: Option<&[u8]>, value: Option<&[u8]>, headers: &[(&str, &[u8])]) {
+        let header_strings = || headers.iter().flat_map(|(name, value)| [name.as_bytes(), value]);
+        let body_bytes = 2
+            + varint::size(self.count.into())
+            + varint::string_size(key)
+            + varint::string_size(value)
+            + varint::size(headers.len() as i64)
+            + header_strings().map(|string| varint::string_size(Some(string))).sum::<usize>();
+
+        let out = &mut self.buffer;
+        if self.count == 0 {
+            out.put_bytes(0, HEADER_BYTES);
+        }
+        varint::put(out, body_bytes as i64);
+        // No attributes, and the batch's own timestamp.
+        out.extend_from_slice(&[0, 0]);
+        varint::put(out, self.count.into());
+        varint::put_string(out, key);
+        varint::put_string(out, value);
+        varint::put(out, headers.len() as i64);
+        header_strings().for_each(|string| varint::put_string(out, Some(string)));
+        self.count += 1;
+    }
+
+    /// How many records the batch has so far.
+    pub fn count(&self) -> usize {
+        self.count as usize
+    }
+
+    /// Whether the batch has no record yet.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The size of the batch so far, before compression.
+    pub fn size_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Returns the batch, stamped with the current time, and starts a new one.
+    ///
+    /// # Panics
+    /// If the batch is empty, which brokers refuse.
+    pub fn finish(
+        &mut self,
+        sequence: Option<ProducerSequence>,
+        compression: Compression,
+    ) -> Bytes {
+        assert!(self.count > 0, "a batch needs a record");
+        let mut batch = match compression {
+            Compression::None => self.buffer.split(),
+            Compression::Lz4 => {
+                let mut compressed = BytesMut::with_capacity(HEADER_BYTES + self.buffer.len() / 2);
+                compressed.put_bytes(0, HEADER_BYTES);
+                compress_lz4(&self.buffer[HEADER_BYTES..], &mut compressed);
+                self.buffer.clear();
+                compressed
+            }
+        };
+        write_header(&mut batch, std::mem::take(&mut self.count), sequence, compression);
+        batch.freeze()
+    }
+}
+
+fn write_header(
+    batch: &mut [u8],
+    count: i32,
+    sequence: Option<ProducerSequence>,
+    compression: Compression,
+) {
+    let anonymous = ProducerSequence { producer_id: -1, producer_epoch: -1, base_sequence: -1 };
+    let sequence = sequence.unwrap_or(anonymous);
+    let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
+    let length = i32::try_from(batch.len() - at::LEADER_EPOCH).expect("a batch is under 2 GiB");
+
+    let mut header = &mut batch[at::LENGTH..HEADER_BYTES];
+    header.put_i32(length);
+    header.put_i32(-1); // The broker fills in its leader epoch.
+    header.put_u8(MAGIC);
+    header.put_u32(0); // The checksum covers what follows, so it is written last.
+    header.put_i16(compression as i16);
+    header.put_i32(count - 1);
+    header.put_i64(now_ms as i64);
+    header.put_i64(now_ms as i64);
+    header.put_i64(sequence.producer_id);
+    header.put_i16(sequence.producer_epoch);
+    header.put_i32(sequence.base_sequence);
+    header.put_i32(count);
+
+    let crc = checksum(batch);
+    batch[at::CRC..at::ATTRIBUTES].copy_from_slice(&crc.to_be_bytes());
+}

@@ -1,0 +1,83 @@
+//! A connection to one broker, and the rule for how long to wait on it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use crate::transport::{Api, Transport};
+use crate::{BrokerId, Client, Result};
+
+/// After this long beyond a request's own wait, ask the cluster whether its broker is alive.
+const OVERDUE: Duration = Duration::from_millis(400);
+
+/// A broker that the cluster still trusts gets this much longer. It covers a broken path to a
+/// healthy broker, and is long so that a loaded broker is not sent the same work twice.
+const GIVE_UP: Duration = Duration::from_secs(10);
+
+/// One TCP connection to one broker, from [`Client::connect`]. Clones share it.
+///
+/// Requests leave in the order of the calls, without waiting for answers or for their futures to
+/// be polled. The broker serves them one at a time, so a fetch that may wait needs a connection
+/// of its own. A connection never reconnects: once broken, it fails every request.
+#[derive(Clone)]
+pub struct Connection {
+    broker: BrokerId,
+    transport: Arc<Transport>,
+    pub(crate) client: Client,
+}
+
+impl Connection {
+    pub(crate) fn open(client: Client, broker: BrokerId, address: String) -> Self {
+        Self { broker, transport: Arc::new(Transport::open(address)), client }
+    }
+
+    /// The broker at the other end.
+    pub fn broker(&self) -> BrokerId {
+        self.broker
+    }
+
+    /// Whether the connection has failed or been closed.
+    pub fn is_broken(&self) -> bool {
+        self.transport.broken().is_cancelled()
+    }
+
+    /// Returns once the connection is broken.
+    pub async fn broken(&self) {
+        self.transport.broken().cancelled().await;
+    }
+
+    /// Breaks the connection, and fails its unanswered requests.
+    pub fn close(&self) {
+        self.transport.close("the connection was closed");
+    }
+
+    /// Sends a request that the broker may rightly hold for `wait`.
+    pub(crate) fn send<R: Api>(
+        &self,
+        request: &R,
+        wait: Duration,
+    ) -> impl Future<Output = Result<R::Response>> + use<R> {
+        let response = self.transport.send(request);
+        let this = self.clone();
+        async move {
+            let mut response = pin!(response);
+            let response = tokio::select! {
+                biased;
+                response = &mut response => response,
+                reason = this.lose_patience(wait) => Err(this.transport.close(reason)),
+            };
+            response.inspect_err(|_| this.client.refresh_soon())
+        }
+    }
+
+    async fn lose_patience(&self, wait: Duration) -> &'static str {
+        sleep(wait + OVERDUE).await;
+        let fenced = async { while self.client.refreshed().await.is_alive(self.broker) {} };
+        match timeout(GIVE_UP, fenced).await {
+            Ok(()) => "the cluster has fenced this broker",
+            Err(_) => "the request timed out",
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! The fetch loop of one broker.
+//!
+//! While a leadership moves, two loops may fetch the same partition. An answer counts only if the
+//! cursor is still where the request started, so nothing is delivered twice or out of order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Content, Cursor, Delivery, Shared};
+use crate::{
+    BrokerId, Connection, Error, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Result,
+    TopicPartition,
+};
+
+/// How long a broker holds a fetch when it has nothing. A partition that is assigned, or whose
+/// leadership moves here, waits this long at most to join in.
+const IDLE_WAIT: Duration = Duration::from_millis(100);
+/// The same, while a partition sits out and may want to come back at any moment.
+const SHORT_WAIT: Duration = Duration::from_millis(10);
+const RETRY_AFTER_ELECTION: Duration = Duration::from_millis(30);
+const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(250);
+
+/// Keeps one fetch loop running for every broker that the cluster has had.
+pub(super) async fn run_all(shared: Arc<Shared>, deliver: mpsc::Sender<Vec<Delivery>>) {
+    let mut fetchers = BTreeMap::new();
+    let mut updates = shared.client.watch_metadata();
+    loop {
+        let metadata = updates.borrow_and_update().clone();
+        for (broker, _) in metadata.brokers() {
+            fetchers.entry(broker).or_insert_with(|| {
+                let (shared, deliver) = (shared.clone(), deliver.clone());
+                let fetcher = Fetcher { shared, deliver, broker, connection: None, round: 0 };
+                AbortOnDropHandle::new(tokio::spawn(fetcher.run()))
+            });
+        }
+        shared.changed.send_replace(());
+        let mut missing = Vec::new();
+        for (partition, cursor) in &shared.state.lock().cursors {
+            if metadata.leader(partition).is_none() {
+                shared.client.refresh_soon();
+            }
+            // No fetch loop would report these, as they have no leader to ask.
+            let code = match metadata.topics.get(&*partition.topic) {
+                Some(Err(code)) if cursor.topic_id.is_some() || !code.is_retriable() => *code,
+                _ => continue,
+            };
+            let error = Error::refused(partition, code);
+            missing
+                .push(cursor.delivery(partition, Content::Failed { at: cursor.position, error }));
+        }
+        if !missing.is_empty() {
+            // The next refresh reports them again.
+            let _ = deliver.try_send(missing);
+        }
+        if updates.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+struct Fetcher {
+    shared: Arc<Shared>,
+    deliver: mpsc::Sender<Vec<Delivery>>,
+    broker: BrokerId,
+    connection: Option<Connection>,
+    round: usize,
+}
+
+/// What to ask a broker for.
+#[derive(Default)]
+struct Plan {
+    partitions: Vec<FetchPartition>,
+    assignments: BTreeMap<TopicPartition, u64>,
+    some_paused: bool,
+    some_retrying: bool,
+}
+
+impl Fetcher {
+    async fn run(mut self) {
+        let mut changed = self.shared.changed.subscribe();
+        loop {
+            changed.mark_unchanged();
+            let plan = self.plan();
+            if !plan.partitions.is_empty() {
+                if let Err(error) = self.fetch(plan).await {
+                    tracing::debug!(broker = self.broker, %error, "a fetch failed");
+                    self.connection = None;
+                    sleep(RETRY_AFTER_ELECTION).await;
+                }
+            } else if plan.some_retrying {
+                let _ = timeout(RETRY_AFTER_ELECTION, changed.changed()).await;
+            } else {
+                let _ = changed.changed().await;
+            }
+        }
+    }
+
+    fn plan(&mut self) -> Plan {
+        let metadata = self.shared.client.metadata();
+        let now = Instant::now();
+        let mut plan = Plan::default();
+        for (partition, cursor) in &mut self.shared.state.lock().cursors {
+            let leader = metadata.leader(partition).filter(|leader| leader.broker == self.broker);
+            let Some(leader) = leader else { continue };
+            let Ok(topic) = metadata.topic(&partition.topic) else { continue };
+            if cursor.paused {
+                plan.some_paused = true;
+            } else if cursor.retry_at.is_some_and(|retry_at| now < retry_at) {
+                plan.some_retrying = true;
+            } else {
+                plan.assignments.insert(partition.clone(), cursor.assignment);
+                plan.partitions.push(FetchPartition {
+                    partition: partition.clone(),
+                    topic_id: *cursor.topic_id.get_or_insert(topic.id),
+                    current_leader_epoch: leader.epoch,
+                    from: cursor.position,
+                });
+            }
+        }
+        // Only the first partition with data may exceed the limits, so each must get to be first.
+        self.round = self.round.wrapping_add(1);
+        let first = self.round % plan.partitions.len().max(1);
+        plan.partitions.rotate_left(first);
+        plan
+    }
+
+    async fn fetch(&mut self, plan: Plan) -> Result<()> {
+        let started = Instant::now();
+        let options = self.shared.options;
+        let limits = FetchLimits {
+            wait: if plan.some_paused || plan.some_retrying { SHORT_WAIT } else { IDLE_WAIT },
+            partition_bytes: options.partition_bytes,
+            total_bytes: options.total_bytes,
+        };
+        let connection = match &self.connection {
+            Some(connection) if !connection.is_broken() => connection,
+            _ => self.connection.insert(self.shared.client.connect(self.broker)?),
+        };
+        let outcomes = connection.fetch(&plan.partitions, limits).await?;
+        let backlog = outcomes.iter().any(|outcome| {
+            matches!(outcome, Ok(FetchOutcome::Records(fetched))
+                if fetched.next != fetched.from && fetched.next.offset < fetched.last_stable_offset)
+        });
+
+        // Cursors move and deliveries are queued in one step, to keep a partition's in order.
+        if let Ok(permit) = self.deliver.reserve().await {
+            let mut state = self.shared.state.lock();
+            let mut deliveries = Vec::new();
+            for (asked, outcome) in plan.partitions.iter().zip(outcomes) {
+                if let Some(cursor) = state.cursors.get_mut(&asked.partition)
+                    && cursor.assignment == plan.assignments[&asked.partition]
+                    && cursor.position == asked.from
+                    && let Some(content) = self.advance(cursor, outcome)
+                {
+                    deliveries.push(cursor.delivery(&asked.partition, content));
+                }
+            }
+            if !deliveries.is_empty() {
+                permit.send(deliveries);
+            }
+        }
+        if !backlog && started.elapsed() < options.pace {
+            sleep_until(started + options.pace).await;
+        }
+        Ok(())
+    }
+
+    fn advance(&self, cursor: &mut Cursor, outcome: Result<FetchOutcome>) -> Option<Content> {
+        let from = cursor.position;
+        match outcome {
+            Ok(FetchOutcome::Records(fetched)) => {
+                cursor.position = fetched.next;
+                (fetched.next != from).then_some(Content::Records(fetched))
+            }
+            Ok(FetchOutcome::Diverged(to)) => {
+                cursor.position = to;
+                Some(Content::Diverged { from, to })
+            }
+            Err(error) => {
+                self.shared.client.refresh_soon();
+                let recreated = matches!(
+                    error.code(),
+                    Some(ErrorCode::UnknownTopicId | ErrorCode::InconsistentTopicId)
+                );
+                let passing = error.is_retriable() && !recreated;
+                let delay = if passing { RETRY_AFTER_ELECTION } else { RETRY_AFTER_FAILURE };
+                cursor.retry_at = Some(Instant::now() + delay);
+                (!passing).then_some(Content::Failed { at: from, error })
+            }
+        }
+    }
+}
+
+impl Cursor {
+    fn delivery(&self, partition: &TopicPartition, content: Content) -> Delivery {
+        Delivery { partition: partition.clone(), content, assignment: self.assignment }
+    }
+}

@@ -1,0 +1,70 @@
+//! Errors, grouped by what the caller should do: try again, or stop.
+
+use crate::ErrorCode;
+
+/// The result of anything in this crate.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a call failed.
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum Error {
+    /// No answer came. A request may or may not have taken effect.
+    #[error("no answer from Kafka at {address}: {reason}")]
+    Unreachable {
+        /// The broker, or the brokers, that were tried.
+        address: String,
+        /// What happened instead.
+        reason: String,
+    },
+    /// The cluster refused the request.
+    #[error("Kafka refused a request for {subject}: {code:?}: {message}")]
+    Refused {
+        /// The topic or partition that the request was about.
+        subject: String,
+        /// Kafka's error code.
+        code: ErrorCode,
+        /// The broker's explanation.
+        message: String,
+    },
+    /// Bytes that are not a valid response or record batch.
+    #[error("invalid data from Kafka: {0}")]
+    Invalid(String),
+}
+
+impl Error {
+    /// Whether the same call may succeed later, with nobody's help.
+    pub fn is_retriable(&self) -> bool {
+        match self {
+            Error::Unreachable { .. } => true,
+            Error::Refused { code, .. } => code.is_retriable(),
+            Error::Invalid(_) => false,
+        }
+    }
+
+    /// Kafka's error code, if the cluster refused the request.
+    pub fn code(&self) -> Option<ErrorCode> {
+        match self {
+            Error::Refused { code, .. } => Some(*code),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn refused(subject: impl ToString, code: ErrorCode) -> Self {
+        Error::Refused { subject: subject.to_string(), code, message: code.to_string() }
+    }
+
+    pub(crate) fn invalid(what: impl ToString) -> Self {
+        Error::Invalid(what.to_string())
+    }
+
+    pub(crate) fn unanswered(subject: impl std::fmt::Display) -> Self {
+        Error::Invalid(format!("a response says nothing about {subject}"))
+    }
+}
+
+/// Turns the error code of a response into a result.
+pub(crate) fn check(subject: impl ToString, code: i16, message: Option<&str>) -> Result<()> {
+    let Some(code) = ErrorCode::try_from_code(code) else { return Ok(()) };
+    let message = message.filter(|text| !text.is_empty()).map_or(code.to_string(), str::to_owned);
+    Err(Error::Refused { subject: subject.to_string(), code, message })
+}

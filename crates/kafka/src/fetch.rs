@@ -1,0 +1,193 @@
+//! Fetching committed records, and noticing when a log is no longer the one we were reading.
+//!
+//! A fetch names the leader epoch of the last record read. If the leader's log does not hold that
+//! epoch up to our offset, the broker says where the logs part, instead of serving other records
+//! under the same offsets. The check is part of the fetch, so no election can slip in between.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::messages::fetch_response::PartitionData;
+use kafka_protocol::messages::{FetchRequest, fetch_request};
+
+use crate::error::check;
+use crate::{Batch, Batches, Connection, Error, Record, Result, Scratch, TopicId, TopicPartition};
+
+pub(crate) const READ_COMMITTED: i8 = 1;
+
+/// A place in a partition.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Position {
+    /// The next offset to read.
+    pub offset: i64,
+    /// The leader epoch of what came just before. Without it, a lost tail goes unnoticed.
+    pub leader_epoch: Option<i32>,
+}
+
+impl Position {
+    /// An offset, with nothing known of what came before it.
+    pub fn at(offset: i64) -> Self {
+        Self { offset, leader_epoch: None }
+    }
+}
+
+/// One partition's part in a fetch.
+#[derive(Debug, Clone)]
+pub struct FetchPartition {
+    /// The partition.
+    pub partition: TopicPartition,
+    /// A topic of the same name with another id is refused.
+    pub topic_id: TopicId,
+    /// The [leader's epoch](crate::Leader::epoch). A broker that believes otherwise refuses.
+    pub current_leader_epoch: i32,
+    /// Where to read.
+    pub from: Position,
+}
+
+/// How much one fetch may bring, and how long it may wait. The first batch always comes whole.
+#[derive(Debug, Clone, Copy)]
+pub struct FetchLimits {
+    /// How long the broker holds the request if it has nothing to send.
+    pub wait: Duration,
+    /// For each partition.
+    pub partition_bytes: usize,
+    /// For all partitions together.
+    pub total_bytes: usize,
+}
+
+/// What a fetch found in one partition.
+#[derive(Debug)]
+pub enum FetchOutcome {
+    /// Some batches, or none.
+    Records(Fetched),
+    /// The log lost records that we had read, and continues differently from this position on.
+    Diverged(Position),
+}
+
+/// The batches that one fetch brought from one partition.
+#[derive(Debug, Clone)]
+pub struct Fetched {
+    /// Where the fetch started.
+    pub from: Position,
+    /// Where to fetch next. It also passes markers, aborted records and gaps.
+    pub next: Position,
+    /// The end of the replicated log. It may step back for a moment after an election.
+    pub high_watermark: i64,
+    /// The end of what can be read: the start of the first open transaction, if there is one.
+    pub last_stable_offset: i64,
+    /// The raw batches, aborted ones included.
+    pub bytes: Bytes,
+    /// Each aborted transaction's first offset and producer id, sorted.
+    aborted: Vec<(i64, i64)>,
+}
+
+impl Fetched {
+    fn new(from: Position, data: &PartitionData) -> Result<Self> {
+        let bytes = data.records.clone().unwrap_or_default();
+        let mut next = from;
+        for batch in Batches::new(&bytes) {
+            let batch = batch?;
+            if batch.end_offset() > next.offset {
+                let leader_epoch = Some(batch.leader_epoch()).filter(|epoch| *epoch >= 0);
+                next = Position { offset: batch.end_offset(), leader_epoch };
+            }
+        }
+        let aborted = data.aborted_transactions.iter().flatten();
+        let mut aborted: Vec<_> = aborted.map(|it| (it.first_offset, it.producer_id.0)).collect();
+        aborted.sort_unstable();
+        let PartitionData { high_watermark, last_stable_offset, .. } = *data;
+        Ok(Self { from, next, high_watermark, last_stable_offset, bytes, aborted })
+    }
+
+    /// The batches that hold committed data. The first may start before [`from`](Self::from).
+    pub fn committed(&self) -> impl Iterator<Item = Result<Batch<'_>>> {
+        let mut upcoming = self.aborted.iter().peekable();
+        let mut aborting: Vec<i64> = Vec::new();
+        Batches::new(&self.bytes).filter_map(move |batch| {
+            let Ok(batch) = batch else { return Some(batch) };
+            while let Some((_, producer)) = upcoming.next_if(|it| it.0 < batch.end_offset()) {
+                aborting.push(*producer);
+            }
+            let aborted = aborting.iter().position(|producer| *producer == batch.producer_id());
+            match aborted.filter(|_| batch.is_transactional()) {
+                // A producer has one transaction at a time, so its next marker ends this one.
+                Some(index) if batch.is_control() => drop(aborting.swap_remove(index)),
+                None if !batch.is_control() => return Some(Ok(batch)),
+                _ => {}
+            }
+            // The flags that say to leave a batch out must be as trustworthy as its records.
+            batch.verify().err().map(Err)
+        })
+    }
+
+    /// Visits every committed record from [`from`](Self::from) on, in order.
+    #[inline]
+    pub fn for_each(&self, scratch: &mut Scratch, mut visit: impl FnMut(Record<'_>)) -> Result<()> {
+        for batch in self.committed() {
+            for record in batch?.records(scratch)? {
+                let record = record?;
+                if record.offset >= self.from.offset {
+                    visit(record);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Connection {
+    /// Reads from some distinct partitions that this broker leads. Returns what it found in each,
+    /// in the order given. When the limits bite, the earlier partitions are served first.
+    pub async fn fetch(
+        &self,
+        partitions: &[FetchPartition],
+        limits: FetchLimits,
+    ) -> Result<Vec<Result<FetchOutcome>>> {
+        let response = self.send(&request(partitions, limits), limits.wait).await?;
+        check("a fetch", response.error_code, None)?;
+        let outcomes = partitions.iter().map(|asked| {
+            let data = (response.responses.iter())
+                .filter(|topic| topic.topic_id == asked.topic_id)
+                .flat_map(|topic| &topic.partitions)
+                .find(|data| data.partition_index == asked.partition.index)
+                .ok_or_else(|| Error::unanswered(&asked.partition))?;
+            outcome(asked, data)
+        });
+        Ok(outcomes.collect())
+    }
+}
+
+fn request(partitions: &[FetchPartition], limits: FetchLimits) -> FetchRequest {
+    let clamp = |value: usize| i32::try_from(value).unwrap_or(i32::MAX);
+    let entry = |asked: &FetchPartition| {
+        fetch_request::FetchPartition::default()
+            .with_partition(asked.partition.index)
+            .with_current_leader_epoch(asked.current_leader_epoch)
+            .with_fetch_offset(asked.from.offset)
+            .with_last_fetched_epoch(asked.from.leader_epoch.unwrap_or(-1))
+            .with_partition_max_bytes(clamp(limits.partition_bytes))
+    };
+    let topics = partitions.chunk_by(|a, b| a.topic_id == b.topic_id).map(|run| {
+        let topic = fetch_request::FetchTopic::default().with_topic_id(run[0].topic_id);
+        topic.with_partitions(run.iter().map(entry).collect())
+    });
+    FetchRequest::default()
+        .with_max_wait_ms(clamp(limits.wait.as_millis() as usize))
+        .with_min_bytes(1)
+        .with_max_bytes(clamp(limits.total_bytes))
+        .with_isolation_level(READ_COMMITTED)
+        .with_topics(topics.collect())
+}
+
+fn outcome(asked: &FetchPartition, data: &PartitionData) -> Result<FetchOutcome> {
+    check(&asked.partition, data.error_code, None)?;
+    let diverging = &data.diverging_epoch;
+    if diverging.epoch >= 0 && diverging.end_offset >= 0 {
+        let offset = diverging.end_offset.min(asked.from.offset);
+        return Ok(FetchOutcome::Diverged(Position {
+            offset,
+            leader_epoch: Some(diverging.epoch),
+        }));
+    }
+    Fetched::new(asked.from, data).map(FetchOutcome::Records)
+}

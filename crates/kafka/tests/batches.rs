@@ -1,0 +1,165 @@
+//! The batch reader and writer, against each other and against damaged bytes.
+
+use std::io::Write;
+
+use ledgerline_kafka::{
+    BatchWriter, Batches, Compression, MAX_DECOMPRESSED_BYTES, ProducerSequence, Result, Scratch,
+};
+use proptest::collection::vec;
+use proptest::option;
+use proptest::prelude::*;
+
+/// A key, a value, and the value of the header `h`.
+type Fields = [Option<Vec<u8>>; 3];
+
+const HEADER_BYTES: usize = 61;
+const GZIP: u8 = 1;
+const SNAPPY: u8 = 2;
+const ZSTD: u8 = 4;
+
+fn records() -> impl Strategy<Value = Vec<Fields>> {
+    vec(proptest::array::uniform3(option::of(vec(any::<u8>(), 0..200))), 1..80)
+}
+
+fn write(records: &[Fields], compression: Compression) -> Vec<u8> {
+    let mut writer = BatchWriter::default();
+    for [key, value, header] in records {
+        let mut headers = vec![("other", &b"x"[..])];
+        headers.extend(header.as_deref().map(|value| ("h", value)));
+        writer.push(key.as_deref(), value.as_deref(), &headers);
+    }
+    writer.finish(None, compression).to_vec()
+}
+
+fn read(bytes: &[u8]) -> Result<Vec<Fields>> {
+    let mut scratch = Scratch::default();
+    let mut records = Vec::new();
+    for batch in Batches::new(bytes) {
+        for record in batch?.records(&mut scratch)? {
+            let record = record?;
+            records
+                .push([record.key, record.value, record.header("h")].map(|it| it.map(Vec::from)));
+        }
+    }
+    Ok(records)
+}
+
+/// The batch's header over another body, with a length and a checksum to match.
+fn with_body(batch: &[u8], codec: u8, body: &[u8]) -> Vec<u8> {
+    let mut batch = [&batch[..HEADER_BYTES], body].concat();
+    let length = batch.len() as u32 - 12;
+    batch[8..12].copy_from_slice(&length.to_be_bytes());
+    batch[22] = codec;
+    let checksum = crc_fast::crc32_iscsi(&batch[21..]);
+    batch[17..21].copy_from_slice(&checksum.to_be_bytes());
+    batch
+}
+
+fn gzip(body: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(body).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn snappy(body: &[u8]) -> Vec<u8> {
+    snap::raw::Encoder::new().compress_vec(body).unwrap()
+}
+
+fn xerial(body: &[u8]) -> Vec<u8> {
+    let mut framed = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01".to_vec();
+    for block in body.chunks(500).map(snappy) {
+        framed.extend((block.len() as u32).to_be_bytes());
+        framed.extend(block);
+    }
+    framed
+}
+
+fn in_every_codec(records: &[Fields]) -> [Vec<u8>; 6] {
+    let plain = write(records, Compression::None);
+    let body = &plain[HEADER_BYTES..];
+    [
+        with_body(&plain, GZIP, &gzip(body)),
+        with_body(&plain, SNAPPY, &snappy(body)),
+        with_body(&plain, SNAPPY, &xerial(body)),
+        with_body(&plain, ZSTD, &zstd::encode_all(body, 1).unwrap()),
+        write(records, Compression::Lz4),
+        plain,
+    ]
+}
+
+proptest! {
+    #[test]
+    fn records_come_back_as_written_in_every_codec(records in records()) {
+        for batch in in_every_codec(&records) {
+            prop_assert_eq!(&read(&batch).unwrap(), &records);
+        }
+    }
+
+    #[test]
+    fn a_batch_cut_short_is_left_out(records in records(), cut: prop::sample::Index) {
+        let batch = write(&records, Compression::None);
+        let bytes = [&batch[..], &batch[..cut.index(batch.len())]].concat();
+        prop_assert_eq!(read(&bytes).unwrap(), records);
+    }
+
+    #[test]
+    fn a_flipped_bit_is_noticed(records in records(), at: prop::sample::Index, bit in 0..8u8) {
+        let mut batch = write(&records, Compression::None);
+        let checked = &mut batch[16..];
+        checked[at.index(checked.len())] ^= 1u8 << bit;
+        prop_assert!(read(&batch).is_err());
+    }
+
+    #[test]
+    fn damage_under_a_valid_checksum_never_panics(
+        records in records(),
+        damage in vec(any::<(prop::sample::Index, u8)>(), 1..6),
+    ) {
+        for mut batch in in_every_codec(&records) {
+            for (at, byte) in &damage {
+                let at = at.index(batch.len());
+                batch[at] = *byte;
+            }
+            let _ = read(&with_body(&batch, batch[22], &batch[HEADER_BYTES..]));
+        }
+    }
+
+    #[test]
+    fn noise_never_panics(mut noise in vec(any::<u8>(), HEADER_BYTES..300), codec in 0..8u8) {
+        let _ = read(&noise);
+        noise[16] = 2;
+        let _ = read(&with_body(&noise, codec, &noise[HEADER_BYTES..]));
+    }
+}
+
+#[test]
+fn a_batch_that_compaction_emptied_still_moves_the_offset_on() {
+    let mut batch = write(&vec![Fields::default(); 3], Compression::None);
+    batch[57..HEADER_BYTES].fill(0);
+    let batch = with_body(&batch, 0, &[]);
+    assert!(read(&batch).unwrap().is_empty());
+    assert_eq!(Batches::new(&batch).next().unwrap().unwrap().end_offset(), 3);
+}
+
+#[test]
+fn decompression_is_bounded() {
+    let batch = write(&[Fields::default()], Compression::None);
+    let megabyte = zstd::encode_all(&vec![0; 1 << 20][..], 1).unwrap();
+    let bomb = megabyte.repeat((MAX_DECOMPRESSED_BYTES >> 20) + 1);
+    let claims_four_gigabytes = [0xff, 0xff, 0xff, 0xff, 0x0f];
+    for batch in [with_body(&batch, ZSTD, &bomb), with_body(&batch, SNAPPY, &claims_four_gigabytes)]
+    {
+        assert!(read(&batch).unwrap_err().to_string().contains("expands to more than"));
+    }
+}
+
+#[test]
+fn a_batch_carries_its_producer_and_sequence() {
+    let mut writer = BatchWriter::default();
+    writer.push(None, None, &[]);
+    let sequence = ProducerSequence { producer_id: 7, producer_epoch: 0, base_sequence: 41 };
+    let bytes = writer.finish(Some(sequence), Compression::None);
+    let batch = Batches::new(&bytes).next().unwrap().unwrap();
+    assert_eq!((batch.producer_id(), batch.base_sequence()), (7, 41));
+    assert!(writer.is_empty());
+}

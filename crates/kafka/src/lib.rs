@@ -39,6 +39,7 @@ mod batch;
 mod client;
 mod connection;
 mod consumer;
+mod ends;
 mod error;
 mod fetch;
 mod metadata;
@@ -54,6 +55,7 @@ pub use batch::{
 pub use client::Client;
 pub use connection::Connection;
 pub use consumer::{Consumer, ConsumerOptions, Content, Deliveries, Delivery};
+pub use ends::Ends;
 pub use error::{Error, Result};
 pub use fetch::{FetchLimits, FetchOutcome, FetchPartition, Fetched, Position};
 pub use kafka_protocol::ResponseError as ErrorCode;

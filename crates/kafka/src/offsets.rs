@@ -21,7 +21,7 @@ use crate::metadata::topic_name;
 use crate::{Client, Connection, Error, ErrorCode, Result, TopicPartition};
 
 /// The replica id of anyone who is not a replica.
-const CONSUMER: i32 = -1;
+pub(crate) const CONSUMER: i32 = -1;
 const DELETE_WAIT: Duration = Duration::from_secs(5);
 
 /// Which offset of a partition to look up.

@@ -11,7 +11,7 @@ use crate::metadata::topic_name;
 use crate::{Connection, Error, Result, TopicPartition};
 
 /// How long a leader waits for its followers. A dead follower is dropped well before this.
-const REPLICATION_TIMEOUT_MS: i32 = 5_000;
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// When a broker answers an append.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,6 +33,17 @@ impl Connection {
         acks: Acks,
         batches: Vec<(TopicPartition, Bytes)>,
     ) -> impl Future<Output = Result<Vec<Result<i64>>>> + Send + use<> {
+        self.produce_within(REPLICATION_TIMEOUT, acks, batches)
+    }
+
+    /// Like [`produce`](Self::produce), but a batch that is not replicated within `wait` is
+    /// answered with a timeout, so that it does not hold up the others. It stays appended.
+    pub fn produce_within(
+        &self,
+        wait: Duration,
+        acks: Acks,
+        batches: Vec<(TopicPartition, Bytes)>,
+    ) -> impl Future<Output = Result<Vec<Result<i64>>>> + Send + use<> {
         let mut topics: Vec<TopicProduceData> = Vec::new();
         let mut partitions = Vec::with_capacity(batches.len());
         for (partition, batch) in batches {
@@ -47,7 +58,7 @@ impl Connection {
         }
         let request = ProduceRequest::default()
             .with_acks(acks as i16)
-            .with_timeout_ms(REPLICATION_TIMEOUT_MS)
+            .with_timeout_ms(wait.as_millis().try_into().unwrap_or(i32::MAX))
             .with_topic_data(topics);
         let response = self.send(&request, Duration::ZERO);
         let client = self.client.clone();

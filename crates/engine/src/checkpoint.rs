@@ -1,0 +1,93 @@
+//! What a replica starts from, and what it hands over when the log names a checkpoint.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::rows::Generation;
+use crate::{Epoch, LaneId, Layout, Partition, Position, Results};
+
+/// All that is needed to resume after an epoch, apart from the tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The last epoch that the tables include.
+    pub epoch: Epoch,
+    /// Every lane, in order.
+    pub lanes: Vec<LaneState>,
+}
+
+impl Checkpoint {
+    /// Epoch 0. Partitions that `starts` leaves out begin at [`Position::START`].
+    pub fn genesis(
+        layout: &Layout,
+        starts: impl IntoIterator<Item = (Partition, Position)>,
+    ) -> Checkpoint {
+        let empty = |lane| LaneState { lane, log_offset: 0, digest: 0, sources: Vec::new() };
+        let mut lanes: Vec<_> = layout.all_lanes().map(empty).collect();
+        for (partition, position) in starts {
+            let lane = &mut lanes[usize::from(layout.lane_of(partition).0)];
+            lane.source_mut(partition).position = position;
+        }
+        Checkpoint { epoch: Epoch(0), lanes }
+    }
+}
+
+/// Where a lane stands after one of its batches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneState {
+    /// The lane.
+    pub lane: LaneId,
+    /// The order log's offset just past that batch. Replay needs nothing before it.
+    pub log_offset: i64,
+    /// That batch's digest, which the next batch must name.
+    pub digest: u64,
+    /// The lane's partitions, sorted. One that is missing is at its start, with no results.
+    pub sources: Vec<SourceState>,
+}
+
+/// How far one source partition has been ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceState {
+    /// The partition.
+    pub partition: Partition,
+    /// Every record before this is in the order log.
+    pub position: Position,
+    /// How many records that is, and so how many results.
+    pub results: u64,
+}
+
+impl LaneState {
+    pub(crate) fn source_mut(&mut self, partition: Partition) -> &mut SourceState {
+        let found = self.sources.binary_search_by_key(&partition, |source| source.partition);
+        let index = found.unwrap_or_else(|index| {
+            let source = SourceState { partition, position: Position::START, results: 0 };
+            self.sources.insert(index, source);
+            index
+        });
+        &mut self.sources[index]
+    }
+}
+
+/// One shard's share of a checkpoint. It is the same on all of the shard's replicas.
+///
+/// Cloning is cheap. Dropping the last clone frees much memory, so do it off the engine's thread.
+#[derive(Clone)]
+pub struct Part {
+    /// The last epoch that it includes.
+    pub epoch: Epoch,
+    /// The checkpoint before it.
+    pub previous: Epoch,
+    /// The lanes that this shard is home to, as of `epoch`.
+    pub lanes: Vec<LaneState>,
+    /// Those lanes' results since `previous`, by epoch. Empty if the ledger publishes none.
+    pub results: Vec<Results>,
+    pub(crate) rows: Arc<Generation>,
+}
+
+impl Part {
+    /// Each row written since `previous`, once, with its last value; `None` if it was deleted.
+    /// The order differs from replica to replica.
+    pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
+        self.rows.changes()
+    }
+}

@@ -1,0 +1,137 @@
+//! The integers and byte strings that batches and messages are made of.
+
+use ledgerline_api::erased::StreamId;
+
+use crate::{Partition, Ticket};
+
+/// Bytes that are not what their place in a batch or message calls for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Malformed(pub(crate) &'static str);
+
+/// Appends values in the forms that [`Reader`] reads.
+pub(crate) trait Put {
+    fn put_number(&mut self, number: u64);
+    fn put_fixed(&mut self, number: u64);
+    fn put_bytes(&mut self, bytes: &[u8]);
+    fn put_optional(&mut self, bytes: Option<&[u8]>);
+    fn put_partition(&mut self, partition: Partition);
+
+    fn put_count(&mut self, count: usize) {
+        self.put_number(count as u64);
+    }
+}
+
+impl Put for Vec<u8> {
+    #[inline]
+    fn put_number(&mut self, mut number: u64) {
+        while number >= 0x80 {
+            self.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.push(number as u8);
+    }
+
+    #[inline]
+    fn put_fixed(&mut self, number: u64) {
+        self.extend_from_slice(&number.to_le_bytes());
+    }
+
+    #[inline]
+    fn put_bytes(&mut self, bytes: &[u8]) {
+        self.put_count(bytes.len());
+        self.extend_from_slice(bytes);
+    }
+
+    #[inline]
+    fn put_optional(&mut self, bytes: Option<&[u8]>) {
+        self.put_count(bytes.map_or(0, |bytes| bytes.len() + 1));
+        self.extend_from_slice(bytes.unwrap_or_default());
+    }
+
+    fn put_partition(&mut self, partition: Partition) {
+        self.put_number(partition.stream.0.into());
+        self.put_number(partition.index.into());
+    }
+}
+
+/// Reads values off the front of a slice, checking every length.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader<'a>(pub &'a [u8]);
+
+const CUT_SHORT: Malformed = Malformed("it is cut short");
+const OUT_OF_RANGE: Malformed = Malformed("a number is out of range");
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    #[inline]
+    pub fn byte(&mut self) -> Result<u8, Malformed> {
+        self.0.split_off_first().copied().ok_or(CUT_SHORT)
+    }
+
+    #[inline]
+    pub fn take(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..length).ok_or(CUT_SHORT)
+    }
+
+    #[inline]
+    pub fn number<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
+        let mut number = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.byte()?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return T::try_from(number).map_err(|_| OUT_OF_RANGE);
+            }
+        }
+        Err(OUT_OF_RANGE)
+    }
+
+    /// The number of items that follow. Each takes a byte at least, so it is safe to reserve.
+    pub fn count(&mut self) -> Result<usize, Malformed> {
+        let count = self.number()?;
+        if count > self.0.len() { Err(CUT_SHORT) } else { Ok(count) }
+    }
+
+    /// A count, and then that many items.
+    pub fn list<T>(
+        &mut self,
+        mut item: impl FnMut(&mut Self) -> Result<T, Malformed>,
+    ) -> Result<Vec<T>, Malformed> {
+        (0..self.count()?).map(|_| item(self)).collect()
+    }
+
+    #[inline]
+    pub fn fixed(&mut self) -> Result<u64, Malformed> {
+        let (bytes, rest) = self.0.split_first_chunk().ok_or(CUT_SHORT)?;
+        self.0 = rest;
+        Ok(u64::from_le_bytes(*bytes))
+    }
+
+    #[inline]
+    pub fn bytes(&mut self) -> Result<&'a [u8], Malformed> {
+        let length = self.number()?;
+        self.take(length)
+    }
+
+    #[inline]
+    pub fn optional(&mut self) -> Result<Option<&'a [u8]>, Malformed> {
+        match self.number::<usize>()? {
+            0 => Ok(None),
+            length => self.take(length - 1).map(Some),
+        }
+    }
+
+    pub fn partition(&mut self) -> Result<Partition, Malformed> {
+        Ok(Partition { stream: StreamId(self.number()?), index: self.number()? })
+    }
+
+    #[inline]
+    pub fn ticket(&mut self) -> Result<Ticket, Malformed> {
+        Ticket::from_bytes(self.take(Ticket::BYTES)?).ok_or(CUT_SHORT)
+    }
+}

@@ -1,0 +1,67 @@
+//! Reading rows from the store, which happens beside the replica and ahead of need.
+
+use crate::Epoch;
+use crate::codec::{Put, Reader};
+
+/// Distinct stored keys whose rows a replica needs.
+///
+/// No checkpoint that the store has yet to take in changes any of them, so it does not matter
+/// whether the store takes one in meanwhile.
+#[derive(Clone, Debug, Default)]
+pub struct Fetch {
+    pub(crate) epoch: Epoch,
+    /// The cell of the first key; the others follow it.
+    pub(crate) first_cell: u32,
+    pub(crate) count: usize,
+    pub(crate) keys: Vec<u8>,
+}
+
+impl Fetch {
+    /// A fetch that belongs to no replica, for testing and measuring a store.
+    pub fn of<'a>(keys: impl IntoIterator<Item = &'a [u8]>) -> Fetch {
+        let mut fetch = Fetch::default();
+        keys.into_iter().for_each(|key| fetch.push(key));
+        fetch
+    }
+
+    pub(crate) fn push(&mut self, key: &[u8]) {
+        self.count += 1;
+        self.keys.put_bytes(key);
+    }
+
+    /// The keys, in no useful order.
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        let mut reader = Reader(&self.keys);
+        (0..self.count).map(move |_| reader.bytes().expect("a fetch holds what was pushed"))
+    }
+
+    /// An empty answer, which must get one row for each key, in the keys' order.
+    pub fn answer(&self) -> Fetched {
+        let rows = Vec::with_capacity(self.count * 16);
+        Fetched { epoch: self.epoch, first_cell: self.first_cell, missing: self.count, rows }
+    }
+}
+
+/// The answer to a [`Fetch`].
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    pub(crate) epoch: Epoch,
+    pub(crate) first_cell: u32,
+    pub(crate) missing: usize,
+    rows: Vec<u8>,
+}
+
+impl Fetched {
+    /// Adds the next key's row, or its absence.
+    #[inline]
+    pub fn push(&mut self, row: Option<&[u8]>) {
+        self.missing -= 1;
+        self.rows.put_optional(row);
+    }
+
+    /// The rows pushed so far.
+    pub fn rows(&self) -> impl Iterator<Item = Option<&[u8]>> {
+        let mut reader = Reader(&self.rows);
+        std::iter::from_fn(move || reader.optional().ok())
+    }
+}

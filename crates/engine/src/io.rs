@@ -1,0 +1,136 @@
+//! Everything that goes into a [`crate::Replica`] and comes out of it.
+
+use bytes::Bytes;
+
+use crate::{
+    Chunk, Data, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId, Part,
+    Partition, Position, Read, Reply, Results, Trace,
+};
+
+/// Something that happened.
+pub enum Input {
+    /// A source partition exists. Repeats, and partitions of other shards' lanes, are ignored.
+    Partition(Partition),
+    /// Records of a followed partition. Each chunk starts where the last one ended.
+    Source(Chunk),
+    /// The one answer to a [`LogCommand::ReadLog`].
+    Log {
+        /// The lane that was read.
+        lane: LaneId,
+        /// Durable records with their offsets, in order, starting at the offset asked for.
+        records: Vec<(i64, Bytes)>,
+        /// Whether the lane held no more durable records when these were read.
+        at_end: bool,
+    },
+    /// A message from a peer.
+    Peer(NodeId, Message),
+    /// A new connection with this peer is up; earlier messages in either direction may be lost.
+    Connected(NodeId),
+    /// A job that ran.
+    Finished(Finished),
+    /// Rows from the store.
+    Fetched(Fetched),
+    /// A client of this node wants to read. The reply may never come; then ask with a new ticket.
+    Read(Read),
+    /// A client wants a checkpoint at or after this epoch. Repeat it until one is complete.
+    WantCheckpoint(Epoch),
+    /// This checkpoint's manifest is in the object store, and so were all before it.
+    CheckpointComplete(Epoch),
+    /// The local store now holds this checkpoint.
+    CheckpointStored(Epoch),
+    /// This node saw these partitions hold this many results under their high watermarks.
+    Published(Vec<(Partition, u64)>),
+    /// Whether the publisher holds so many unpublished results that new events must wait.
+    Backlog(bool),
+}
+
+/// Something for the shell to do. None of it may block the replica.
+pub enum Output {
+    /// Work for the sources, the order log or the publisher.
+    Log(LogCommand),
+    /// Work for the mesh.
+    Mesh(MeshCommand),
+    /// Run this on any thread, and answer with [`Input::Finished`].
+    Job(Job),
+    /// Read these rows from the store on any thread, and answer with [`Input::Fetched`].
+    Fetch(Fetch),
+    /// Answers to this node's tickets. One may come twice, or be meant for an earlier process.
+    Replies(Vec<Reply>),
+    /// Upload this part. Once its checkpoint is complete, put it into the local store and answer
+    /// with [`Input::CheckpointStored`]. Keep the part until after that answer.
+    Save(Part),
+    /// This checkpoint is complete, and so are all before it. It may be ahead of this node.
+    Complete(Epoch),
+    /// An epoch is done here.
+    Done(Trace),
+    /// The replica is too far behind. Drop it, and start again from the newest complete checkpoint.
+    Jump,
+    /// Stop the node. The replica does nothing more.
+    Stop(Stop),
+}
+
+/// Why a node must stop.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    /// Two replicas made different data. No node may go on until a person has looked.
+    #[error(
+        "replicas disagree: {0}. The application is not deterministic, or a machine is faulty"
+    )]
+    Diverged(String),
+    /// The order log or a peer gave bytes that pass their checksum and still make no sense.
+    #[error("{0}. Check that every node runs the same binary, then restart this node")]
+    Corrupt(String),
+}
+
+/// Work for the sources, the order log or the publisher.
+#[derive(Clone, Debug)]
+pub enum LogCommand {
+    /// Send [`Input::Source`] for this partition from this position on, until paused. A reader that
+    /// is already past `from` goes on from where it is. It is first said once the lane is at its end.
+    Follow {
+        /// The partition to read.
+        partition: Partition,
+        /// Everything before this is ordered or already handed over.
+        from: Position,
+    },
+    /// Stop reading this partition for now. Chunks that were already read must still be sent.
+    Pause(Partition),
+    /// Answer with one [`Input::Log`] of a few MiB at most, as soon as there is a record at
+    /// `offset`. If there is none yet and the lane's last answer was not `at_end`, say so at once.
+    ReadLog {
+        /// The lane to read.
+        lane: LaneId,
+        /// The first offset wanted.
+        offset: i64,
+    },
+    /// Append a record, after those asked for before. It may be dropped, reordered or doubled,
+    /// at a cost in time only.
+    Append {
+        /// The lane to append to.
+        lane: LaneId,
+        /// The record's value.
+        batch: Bytes,
+    },
+    /// One lane's results for one epoch. Each partition's results come in order, without gaps.
+    Publish {
+        /// The results, by partition.
+        results: Vec<Results>,
+        /// Whether this replica fills the lane, and so should publish without waiting.
+        leading: bool,
+    },
+    /// A sibling saw these partitions hold this many results. It is only a hint.
+    PublishedElsewhere(Vec<(Partition, u64)>),
+}
+
+/// Work for the mesh. A node never addresses itself.
+#[derive(Clone, Debug)]
+pub enum MeshCommand {
+    /// Send a message, or drop it if the peer is down or slow.
+    Send(NodeId, Message),
+    /// Keep this data until it is retired. Losing it can make a peer's recovery impossible.
+    Keep(Data),
+    /// Send, as [`Message::Data`], those of these that are kept.
+    Resend(NodeId, Vec<Name>),
+    /// Data up to and including this epoch is no longer needed.
+    Retire(Epoch),
+}

@@ -1,0 +1,100 @@
+//! Who owns which rows and lanes. Every node computes the same answers from the same few numbers.
+
+use std::ops::Range;
+
+use ledgerline_api::Application;
+use ledgerline_api::erased::{SLOTS, slot_of};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, LaneId, NodeId, Partition, ShardId};
+
+/// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// How many ranges the slots are split into: 1 to [`SLOTS`].
+    pub shards: u16,
+    /// How many nodes hold each shard; at least 1.
+    pub replicas: u8,
+    /// How many partitions the order log has; at least 1.
+    pub lanes: u16,
+    /// For each stream, the lane of its partition 0. Later partitions take the lanes in turn.
+    pub first_lanes: Vec<u16>,
+}
+
+impl Layout {
+    /// Deals the application's partitions evenly over the lanes.
+    pub fn new(application: &Application, shards: u16, replicas: u8, lanes: u16) -> Layout {
+        assert!((1..=SLOTS).contains(&shards) && replicas > 0 && lanes > 0);
+        let mut dealt = 0;
+        let first_lanes = application.streams().iter().map(|stream| {
+            let first = dealt % u64::from(lanes);
+            dealt += u64::from(stream.partitions);
+            first as u16
+        });
+        Layout { shards, replicas, lanes, first_lanes: first_lanes.collect() }
+    }
+
+    /// Every shard, in order.
+    pub fn all_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards).map(ShardId)
+    }
+
+    /// Every lane, in order.
+    pub fn all_lanes(&self) -> impl Iterator<Item = LaneId> + use<> {
+        (0..self.lanes).map(LaneId)
+    }
+
+    /// Every node, by shard and then by replica.
+    pub fn all_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.all_shards().flat_map(|shard| self.nodes_of(shard))
+    }
+
+    /// The replicas of a shard.
+    pub fn nodes_of(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.replicas).map(move |replica| NodeId { shard, replica })
+    }
+
+    /// Whether the layout has such a node.
+    pub fn contains(&self, node: NodeId) -> bool {
+        node.shard.0 < self.shards && node.replica < self.replicas
+    }
+
+    /// The slots that a shard owns.
+    pub fn slots_of(&self, shard: ShardId) -> Range<u16> {
+        let start = |shard: u16| {
+            (u32::from(shard) * u32::from(SLOTS)).div_ceil(u32::from(self.shards)) as u16
+        };
+        start(shard.0)..start(shard.0 + 1)
+    }
+
+    /// The shard that owns a slot.
+    pub fn owner_of_slot(&self, slot: u16) -> ShardId {
+        ShardId((u32::from(slot) * u32::from(self.shards) / u32::from(SLOTS)) as u16)
+    }
+
+    /// The shard that owns a stored key.
+    pub fn owner_of(&self, key: &[u8]) -> ShardId {
+        self.owner_of_slot(slot_of(key))
+    }
+
+    /// The lane that orders a source partition. Adding partitions moves none of the others.
+    pub fn lane_of(&self, partition: Partition) -> LaneId {
+        let first = self.first_lanes[usize::from(partition.stream.0)];
+        LaneId(((u64::from(first) + u64::from(partition.index)) % u64::from(self.lanes)) as u16)
+    }
+
+    /// The shard that fills a lane and publishes its results.
+    pub fn home_of(&self, lane: LaneId) -> ShardId {
+        ShardId((u32::from(lane.0) * u32::from(self.shards) / u32::from(self.lanes)) as u16)
+    }
+
+    /// The lanes whose home is `shard`; possibly none.
+    pub fn lanes_of(&self, shard: ShardId) -> impl Iterator<Item = LaneId> + '_ {
+        self.all_lanes().filter(move |&lane| self.home_of(lane) == shard)
+    }
+
+    /// The shard that plans an epoch.
+    pub fn planner_of(&self, epoch: Epoch) -> ShardId {
+        ShardId((epoch.0 % u64::from(self.shards)) as u16)
+    }
+}

@@ -1,0 +1,287 @@
+//! What nodes say to each other. Any message may be lost, late or doubled.
+//!
+//! Only [`Message::Data`] decides anything, and it is the same from every replica of its sender.
+//! The rest are hints that keep the ledger moving.
+
+use std::fmt;
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::{Epoch, LaneId, Layout, Partition, ShardId, Ticket};
+
+/// One of the hops of an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Step {
+    /// Lane to planner: the batch's declared keys.
+    Declare,
+    /// Planner to shard: its part in the epoch.
+    Plan,
+    /// Lane to executor: the events that it runs.
+    Events,
+    /// Owner to executor: the rows that they need.
+    Lend,
+    /// Executor to owner: the rows that changed.
+    Return,
+    /// Executor to lane: the events' outcomes.
+    Outcomes,
+}
+
+impl Step {
+    const ALL: [Step; 6] =
+        [Step::Declare, Step::Plan, Step::Events, Step::Lend, Step::Return, Step::Outcomes];
+}
+
+/// Names the data that one shard owes another. Names sort by epoch first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The hop.
+    pub step: Step,
+    /// The sending shard, or lane if the step starts at one.
+    pub from: u16,
+    /// The receiving shard, or lane if the step ends at one.
+    pub to: u16,
+}
+
+impl Name {
+    /// The shard whose replicas send it.
+    pub fn sender(&self, layout: &Layout) -> ShardId {
+        match self.step {
+            Step::Declare | Step::Events => layout.home_of(LaneId(self.from)),
+            _ => ShardId(self.from),
+        }
+    }
+
+    /// The shard whose replicas need it.
+    pub fn receiver(&self, layout: &Layout) -> ShardId {
+        match self.step {
+            Step::Outcomes => layout.home_of(LaneId(self.to)),
+            _ => ShardId(self.to),
+        }
+    }
+
+    fn write(&self, out: &mut Vec<u8>) {
+        out.put_number(self.epoch.0);
+        out.push(self.step as u8);
+        out.put_number(self.from.into());
+        out.put_number(self.to.into());
+    }
+
+    fn read(reader: &mut Reader) -> Result<Name, Malformed> {
+        Ok(Name {
+            epoch: Epoch(reader.number()?),
+            step: *Step::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown step"))?,
+            from: reader.number()?,
+            to: reader.number()?,
+        })
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} {}->{} of epoch {}", self.step, self.from, self.to, self.epoch)
+    }
+}
+
+/// Named data. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Data {
+    /// What it is.
+    pub name: Name,
+    /// The hash of `body`, by which copies are compared.
+    pub digest: u64,
+    /// The content.
+    pub body: Bytes,
+}
+
+impl Data {
+    /// Names a body and computes its digest.
+    pub fn new(name: Name, body: impl Into<Bytes>) -> Data {
+        let body = body.into();
+        Data { name, digest: xxh3_64(&body), body }
+    }
+}
+
+/// Where a node stands, as it tells its peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// It has done all its duties up to this epoch.
+    pub done: Epoch,
+    /// The newest epoch that it knows to have begun.
+    pub begun: Epoch,
+    /// The newest checkpoint that it knows to be complete.
+    pub complete: Epoch,
+    /// What it must keep until another checkpoint is complete.
+    pub unsaved_bytes: u64,
+}
+
+/// The answer to a ticket.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// The ticket's number.
+    pub number: u64,
+    /// An event's result as JSON, or what [`crate::ReadAnswer::decode`] reads.
+    pub body: Bytes,
+}
+
+/// Several rows to be read at one point of the serial order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Read {
+    /// Where the answer goes.
+    pub ticket: Ticket,
+    /// Stored keys, at most [`Read::MAX_KEYS`]. They may repeat, and there may be none.
+    pub keys: Vec<Vec<u8>>,
+}
+
+impl Read {
+    /// The most keys in one read.
+    pub const MAX_KEYS: usize = 1000;
+
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.ticket.to_bytes());
+        out.put_count(self.keys.len());
+        self.keys.iter().for_each(|key| out.put_bytes(key));
+    }
+
+    pub(crate) fn read(reader: &mut Reader) -> Result<Read, Malformed> {
+        let ticket = reader.ticket()?;
+        Ok(Read { ticket, keys: reader.list(|reader| Ok(reader.bytes()?.to_vec()))? })
+    }
+}
+
+/// What a [`Read`] found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadAnswer {
+    /// The read ran in this epoch,
+    pub epoch: Epoch,
+    /// after every event with a lower position and before the others.
+    pub position: u64,
+    /// One stored row for each key asked for; `None` where there is none.
+    pub rows: Vec<Option<Bytes>>,
+}
+
+impl ReadAnswer {
+    /// Reads the body of a read's [`Reply`].
+    pub fn decode(body: &Bytes) -> Result<ReadAnswer, Malformed> {
+        let mut reader = Reader(body);
+        Ok(ReadAnswer {
+            epoch: Epoch(reader.number()?),
+            position: reader.number()?,
+            rows: reader.list(|reader| Ok(reader.optional()?.map(|row| body.slice_ref(row))))?,
+        })
+    }
+}
+
+/// Everything that crosses the mesh.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// A copy of named data. The first to arrive is used.
+    Data(Data),
+    /// Digests of data that the receiver has, or makes itself, so that it can compare.
+    Digests(Vec<(Name, u64)>),
+    /// Asks for data again.
+    Want(Vec<Name>),
+    /// The sender's progress.
+    Progress(Progress),
+    /// The sender began an epoch, so every lane owes a batch.
+    Begun(Epoch),
+    /// To a sibling: the sender is appending this batch.
+    Appending(LaneId, Epoch),
+    /// To a sibling: these partitions hold this many results under their high watermarks.
+    Published(Vec<(Partition, u64)>),
+    /// To a home: order this read.
+    Read(Read),
+    /// To lane 0's home: a checkpoint at or after this epoch is wanted.
+    WantCheckpoint(Epoch),
+    /// Answers to the receiver's tickets.
+    Replies(Vec<Reply>),
+    /// Replicas disagreed, for this reason: stop.
+    Diverged(String),
+}
+
+impl Message {
+    /// Appends the message's head to `out`, and returns the bytes that follow it, so that a large
+    /// body is not copied. The transport adds the length and a checksum.
+    pub fn encode(&self, out: &mut Vec<u8>) -> Bytes {
+        match self {
+            Message::Data(data) => {
+                out.push(0);
+                data.name.write(out);
+                out.put_fixed(data.digest);
+                return data.body.clone();
+            }
+            Message::Digests(digests) => put_list(out, 1, digests, |out, (name, digest)| {
+                name.write(out);
+                out.put_fixed(*digest);
+            }),
+            Message::Want(names) => put_list(out, 2, names, |out, name| name.write(out)),
+            Message::Progress(Progress { done, begun, complete, unsaved_bytes }) => {
+                put_numbers(out, 3, [done.0, begun.0, complete.0, *unsaved_bytes]);
+            }
+            Message::Begun(epoch) => put_numbers(out, 4, [epoch.0]),
+            Message::Appending(lane, epoch) => put_numbers(out, 5, [lane.0.into(), epoch.0]),
+            Message::Published(counts) => put_list(out, 6, counts, |out, (partition, count)| {
+                out.put_partition(*partition);
+                out.put_number(*count);
+            }),
+            Message::Read(read) => {
+                out.push(7);
+                read.write(out);
+            }
+            Message::WantCheckpoint(epoch) => put_numbers(out, 8, [epoch.0]),
+            Message::Replies(replies) => put_list(out, 9, replies, |out, reply| {
+                out.put_fixed(reply.number);
+                out.put_bytes(&reply.body);
+            }),
+            Message::Diverged(reason) => {
+                out.push(10);
+                out.put_bytes(reason.as_bytes());
+            }
+        }
+        Bytes::new()
+    }
+
+    /// Reads a head and the bytes that follow it.
+    pub fn decode(bytes: &Bytes) -> Result<Message, Malformed> {
+        let reader = &mut Reader(bytes);
+        let message = match reader.byte()? {
+            0 => {
+                let (name, digest) = (Name::read(reader)?, reader.fixed()?);
+                return Ok(Message::Data(Data { name, digest, body: bytes.slice_ref(reader.0) }));
+            }
+            1 => Message::Digests(reader.list(|item| Ok((Name::read(item)?, item.fixed()?)))?),
+            2 => Message::Want(reader.list(Name::read)?),
+            3 => Message::Progress(Progress {
+                done: Epoch(reader.number()?),
+                begun: Epoch(reader.number()?),
+                complete: Epoch(reader.number()?),
+                unsaved_bytes: reader.number()?,
+            }),
+            4 => Message::Begun(Epoch(reader.number()?)),
+            5 => Message::Appending(LaneId(reader.number()?), Epoch(reader.number()?)),
+            6 => Message::Published(reader.list(|item| Ok((item.partition()?, item.number()?)))?),
+            7 => Message::Read(Read::read(reader)?),
+            8 => Message::WantCheckpoint(Epoch(reader.number()?)),
+            9 => Message::Replies(reader.list(|item| {
+                Ok(Reply { number: item.fixed()?, body: bytes.slice_ref(item.bytes()?) })
+            })?),
+            10 => Message::Diverged(String::from_utf8_lossy(reader.bytes()?).into_owned()),
+            _ => return Err(Malformed("unknown kind of message")),
+        };
+        if reader.is_empty() { Ok(message) } else { Err(Malformed("bytes follow its end")) }
+    }
+}
+
+fn put_list<T>(out: &mut Vec<u8>, kind: u8, items: &[T], mut put: impl FnMut(&mut Vec<u8>, &T)) {
+    out.push(kind);
+    out.put_count(items.len());
+    items.iter().for_each(|item| put(out, item));
+}
+
+fn put_numbers<const N: usize>(out: &mut Vec<u8>, kind: u8, numbers: [u64; N]) {
+    out.push(kind);
+    numbers.into_iter().for_each(|number| out.put_number(number));
+}

@@ -1,0 +1,64 @@
+//! What a replica tells about itself, for `status`, metrics and logs.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Epoch;
+
+/// A replica's state at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// All duties up to this epoch are done.
+    pub done: Epoch,
+    /// The newest epoch known to have begun anywhere.
+    pub begun: Epoch,
+    /// The newest checkpoint known to be complete.
+    pub complete: Epoch,
+    /// The checkpoint that the local store holds.
+    pub stored: Epoch,
+    /// Whether it has heard from every shard, read its lanes to their ends, and keeps up.
+    pub caught_up: bool,
+    /// Whether new events are held back, for want of a checkpoint or of room for results.
+    pub holding: bool,
+    /// What it must keep until another checkpoint is complete.
+    pub unsaved_bytes: u64,
+    /// The lanes that it appends to at the moment.
+    pub leading_lanes: Vec<u16>,
+    /// Events that it has read from sources and that are not yet in the order log.
+    pub queued_events: u64,
+    /// What the oldest unfinished epoch waits for; empty if there is none.
+    pub waiting_for: Vec<String>,
+}
+
+/// One epoch's passage through one replica. Times are on the clock given to the replica, and
+/// `None` where it had no part in a stage.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Trace {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Events of this shard's lanes.
+    pub events: u32,
+    /// How many of them were rejected.
+    pub rejected: u32,
+    /// Events of all lanes.
+    pub all_events: u32,
+    /// Events in the largest group.
+    pub largest_group: u32,
+    /// When the replica learned that the epoch had begun.
+    pub begun: Option<Duration>,
+    /// When the last of its lanes' batches came back from the order log.
+    pub logged: Option<Duration>,
+    /// When they were all declared.
+    pub declared: Option<Duration>,
+    /// When its part of the plan arrived.
+    pub planned: Option<Duration>,
+    /// When its rows were in memory.
+    pub fetched: Option<Duration>,
+    /// When it lent them.
+    pub lent: Option<Duration>,
+    /// When they had all come back.
+    pub returned: Option<Duration>,
+    /// When its lanes' results were ready.
+    pub answered: Option<Duration>,
+}

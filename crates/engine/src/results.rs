@@ -1,0 +1,83 @@
+//! Finished results, as they go to a results partition and into checkpoints.
+
+use bytes::Bytes;
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::{Epoch, Partition};
+
+/// The results of one partition's events in one epoch, in input order. Never empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Results {
+    /// The partition that the events came from.
+    pub partition: Partition,
+    /// The epoch that they ran in.
+    pub epoch: Epoch,
+    /// How many results the partition had before these: the first one's offset in its topic.
+    pub first: u64,
+    /// How many results there are.
+    pub count: u32,
+    pub(crate) records: Bytes,
+}
+
+impl Results {
+    /// Builds results from their keys and values.
+    pub fn new<'a>(
+        partition: Partition,
+        epoch: Epoch,
+        first: u64,
+        results: impl IntoIterator<Item = (Option<&'a [u8]>, &'a [u8])>,
+    ) -> Results {
+        let (mut count, mut records) = (0, Vec::new());
+        for (key, value) in results {
+            count += 1;
+            records.put_optional(key);
+            records.put_bytes(value);
+        }
+        Results { partition, epoch, first, count, records: records.into() }
+    }
+
+    /// How many results the partition has after these.
+    pub fn end(&self) -> u64 {
+        self.first + u64::from(self.count)
+    }
+
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Each result's key, which is its event's id, and its JSON.
+    pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
+        let mut reader = Reader(&self.records);
+        std::iter::from_fn(move || Some((reader.optional().ok()?, reader.bytes().ok()?)))
+    }
+
+    /// Appends the form that [`Results::decode_all`] reads. The caller adds a checksum.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_partition(self.partition);
+        out.put_number(self.epoch.0);
+        out.put_number(self.first);
+        out.put_number(self.count.into());
+        out.put_bytes(&self.records);
+    }
+
+    /// Reads back any number of encoded results.
+    pub fn decode_all(bytes: &Bytes) -> Result<Vec<Results>, Malformed> {
+        let mut reader = Reader(bytes);
+        let mut all = Vec::new();
+        while !reader.is_empty() {
+            let results = Results {
+                partition: reader.partition()?,
+                epoch: Epoch(reader.number()?),
+                first: reader.number::<i64>()? as u64,
+                count: reader.number()?,
+                records: bytes.slice_ref(reader.bytes()?),
+            };
+            if results.iter().count() != results.count as usize {
+                return Err(Malformed("it holds another number of results than it says"));
+            }
+            all.push(results);
+        }
+        Ok(all)
+    }
+}

@@ -1,0 +1,78 @@
+//! The numbers that pace and bound a replica.
+
+use std::time::Duration;
+
+/// How a replica paces itself. Results never depend on these, and nodes may differ in them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// The least time between two epochs.
+    pub epoch_interval: Duration,
+    /// How many epochs may be begun and not yet done.
+    pub epochs_in_flight: u64,
+    /// How far beyond its last done epoch a replica takes data. More than `epochs_in_flight`.
+    pub window_epochs: u64,
+    /// The most events in a batch.
+    pub batch_events: usize,
+    /// A batch is closed once it holds this many bytes. Its last event may take it over.
+    pub batch_bytes: usize,
+    /// About the most keys that a batch declares, judged from the batches before it.
+    pub batch_keys: usize,
+    /// A source partition is paused once this many of its bytes wait to be ordered.
+    pub source_buffer_bytes: usize,
+    /// How long a lane's author may be silent before a sibling appends in its place.
+    pub takeover_after: Duration,
+    /// How long an appended batch may take to show in the log before it is appended again.
+    pub append_again_after: Duration,
+    /// How long data may be overdue before it is asked for.
+    pub ask_after: Duration,
+    /// How often an undisturbed node tells its peers of its progress.
+    pub progress_interval: Duration,
+    /// How long a replica behind a complete checkpoint may be stuck before it jumps there.
+    pub jump_after: Duration,
+    /// The time between checkpoints while events arrive.
+    pub checkpoint_interval: Duration,
+    /// New events wait while any node must keep more than this for want of a checkpoint.
+    /// At a quarter of it, a checkpoint is begun early.
+    pub unsaved_bytes: u64,
+    /// Whether results go to results partitions, and not only to tickets.
+    pub publishes: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            epoch_interval: Duration::from_millis(10),
+            epochs_in_flight: 5,
+            window_epochs: 32,
+            batch_events: 16_384,
+            batch_bytes: 3 << 20,
+            batch_keys: 100_000,
+            source_buffer_bytes: 2 << 20,
+            takeover_after: Duration::from_millis(25),
+            append_again_after: Duration::from_millis(400),
+            ask_after: Duration::from_millis(100),
+            progress_interval: Duration::from_secs(1),
+            jump_after: Duration::from_secs(2),
+            checkpoint_interval: Duration::from_secs(10),
+            unsaved_bytes: 4 << 30,
+            publishes: true,
+        }
+    }
+}
+
+/// How epochs are executed. It shapes the data that nodes exchange, so all must agree on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scheduler {
+    /// Conflict groups.
+    Groups {
+        /// An epoch gets one executor for about this many events.
+        events_per_executor: u32,
+    },
+}
+
+impl Default for Scheduler {
+    fn default() -> Scheduler {
+        Scheduler::Groups { events_per_executor: 1500 }
+    }
+}

@@ -1,0 +1,130 @@
+//! Input records on their way from a source partition into a batch.
+
+use bytes::Bytes;
+use ledgerline_api::erased::{MAX_EVENT_BYTES, Payload};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::{Partition, Ticket};
+
+/// A point between two records of a source partition.
+///
+/// A partition that loses its tail reuses offsets, but only under a higher leader epoch. So
+/// positions compare by leader epoch first, and then never step back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The leader epoch of the record before this point, or -1 if there is none.
+    pub leader_epoch: i32,
+    /// The offset of the record before this point, plus one.
+    pub offset: i64,
+}
+
+impl Position {
+    /// Before the first record that a partition ever held.
+    pub const START: Position = Position { leader_epoch: -1, offset: 0 };
+}
+
+impl Default for Position {
+    fn default() -> Position {
+        Position::START
+    }
+}
+
+/// Every committed record of a partition between two positions; possibly none.
+///
+/// All of its records were written under `to.leader_epoch`.
+#[derive(Clone, Debug)]
+pub struct Chunk {
+    pub(crate) partition: Partition,
+    pub(crate) from: Position,
+    pub(crate) to: Position,
+    pub(crate) count: usize,
+    pub(crate) records: Bytes,
+}
+
+/// Collects a [`Chunk`], already in the form that the order log holds.
+#[derive(Debug, Default)]
+pub struct ChunkBuilder {
+    count: usize,
+    records: Vec<u8>,
+}
+
+const VALUE: u8 = 0;
+const NULL: u8 = 1;
+const OVERSIZED: u8 = 2;
+const HAS_TICKET: u8 = 4;
+
+impl ChunkBuilder {
+    /// A builder with room for about this many bytes of records.
+    pub fn with_capacity(bytes: usize) -> ChunkBuilder {
+        ChunkBuilder { count: 0, records: Vec::with_capacity(bytes) }
+    }
+
+    /// Adds a record; offsets must rise. Of an oversized value only the length is kept.
+    #[inline]
+    pub fn push(&mut self, offset: i64, value: Option<&[u8]>, ticket: Option<Ticket>) {
+        let flags = if ticket.is_some() { HAS_TICKET } else { 0 };
+        self.count += 1;
+        self.records.put_number(offset as u64);
+        match value {
+            None => self.records.push(NULL | flags),
+            Some(value) if value.len() > MAX_EVENT_BYTES => {
+                self.records.push(OVERSIZED | flags);
+                self.records.put_count(value.len());
+            }
+            Some(value) => {
+                self.records.push(VALUE | flags);
+                self.records.put_bytes(value);
+            }
+        }
+        if let Some(ticket) = ticket {
+            self.records.extend_from_slice(&ticket.to_bytes());
+        }
+    }
+
+    /// The bytes collected so far.
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Finishes the chunk. `from` is where the reader's last chunk ended, or where it was told to
+    /// follow from. `to` is past the last record, and may also be past aborted records and markers.
+    pub fn finish(self, partition: Partition, from: Position, to: Position) -> Chunk {
+        Chunk { partition, from, to, count: self.count, records: self.records.into() }
+    }
+}
+
+impl Chunk {
+    /// The partition that the records come from.
+    pub fn partition(&self) -> Partition {
+        self.partition
+    }
+
+    /// The size of the records.
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+}
+
+/// One input record, as read back from a chunk or a batch.
+pub(crate) struct Record<'a> {
+    pub offset: i64,
+    pub payload: Payload<'a>,
+    pub ticket: Option<Ticket>,
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Record<'a>, Malformed> {
+        let offset = reader.number()?;
+        let tag = reader.byte()?;
+        let payload = match tag & !HAS_TICKET {
+            VALUE => Payload::Value(reader.bytes()?),
+            NULL => Payload::Null,
+            OVERSIZED => Payload::Oversized { bytes: reader.number()? },
+            _ => return Err(Malformed("a record is of an unknown kind")),
+        };
+        let ticket = if tag & HAS_TICKET == 0 { None } else { Some(reader.ticket()?) };
+        Ok(Record { offset, payload, ticket })
+    }
+}

@@ -1,0 +1,268 @@
+//! `ledgerline.toml`: one file that describes a whole ledger, and is the same on every machine.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use ledgerline_api::Application;
+use ledgerline_api::erased::SLOTS;
+use ledgerline_engine::{Layout, NodeId, Scheduler, Settings, ShardId};
+use serde::{Deserialize, Serialize};
+
+/// A whole ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where checkpoints go.
+    pub store: StoreConfig,
+    /// Left out for an embedded ledger.
+    pub kafka: Option<KafkaConfig>,
+    /// Numbers that most users leave alone.
+    #[serde(default)]
+    pub tuning: Tuning,
+    /// Every node. A shard's replicas are numbered in the order in which they are listed.
+    pub nodes: Vec<NodeConfig>,
+}
+
+/// The object store.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StoreConfig {
+    /// `s3://bucket/prefix`, or a folder. Relative folders start at the configuration file.
+    pub url: String,
+    /// The address of an S3 server other than Amazon's.
+    pub endpoint: Option<String>,
+    /// The bucket's region.
+    pub region: Option<String>,
+    /// Sends requests unsigned. Otherwise credentials come from the usual `AWS_*` variables.
+    #[serde(default)]
+    pub anonymous: bool,
+}
+
+/// The Kafka cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KafkaConfig {
+    /// Some of the brokers, as `host:port`.
+    pub brokers: Vec<String>,
+    /// Put before the name of every topic, so that ledgers can share a cluster.
+    #[serde(default)]
+    pub topic_prefix: String,
+    /// How many brokers hold each partition. Less than 3 is for trials only.
+    #[serde(default = "default_replication")]
+    pub replication: u8,
+    /// How many partitions the order log has. It is fixed when the ledger is created.
+    #[serde(default = "default_lanes")]
+    pub lanes: u16,
+    /// Makes brokers fsync the sources too, at a cost in latency.
+    #[serde(default)]
+    pub sync_inputs: bool,
+}
+
+fn default_replication() -> u8 {
+    3
+}
+
+fn default_lanes() -> u16 {
+    8
+}
+
+/// Numbers that most users leave alone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tuning {
+    /// The memory of each node. By default, half of the machine's.
+    pub memory_mib: Option<u64>,
+    /// The cores that each node should count on. By default, all that it may use.
+    pub cores: Option<usize>,
+    /// The least time between two epochs.
+    pub epoch_interval_ms: Option<u64>,
+    /// How many epochs may be begun and not yet done.
+    pub epochs_in_flight: Option<u64>,
+    /// The time between checkpoints while events arrive.
+    pub checkpoint_interval_ms: Option<u64>,
+    /// How epochs are executed. It is fixed when the ledger is created.
+    pub scheduler: Option<Scheduler>,
+}
+
+/// One node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The name given to `node --name`.
+    pub name: String,
+    /// The shard that it holds, from 0.
+    pub shard: u16,
+    /// Its folder. Relative folders start at the configuration file.
+    pub dir: PathBuf,
+    /// The `host:port` at which peers reach it. Left out for an embedded ledger.
+    pub mesh: Option<String>,
+    /// The `host:port` of its HTTP API.
+    pub http: String,
+}
+
+impl Config {
+    /// Reads and checks a configuration file.
+    pub fn load(path: &Path) -> anyhow::Result<Config> {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read the configuration {}", path.display()))?;
+        let mut config: Config =
+            toml::from_str(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
+        if let Err(Mistake { field, occurrence, problem }) = config.check() {
+            let line = line_of(&text, field, occurrence).map(|line| format!(", line {line}"));
+            bail!("{}{}, field `{field}`: {problem}", path.display(), line.unwrap_or_default());
+        }
+        let folder = std::path::absolute(path)?.with_file_name("");
+        for node in &mut config.nodes {
+            node.dir = folder.join(&node.dir);
+        }
+        if !config.store.url.contains("://") {
+            config.store.url = folder.join(&config.store.url).display().to_string();
+        }
+        Ok(config)
+    }
+
+    /// The ledger's shape.
+    pub fn layout(&self, application: &Application) -> Layout {
+        let shards = self.shards();
+        let lanes = self.kafka.as_ref().map_or(1, |kafka| kafka.lanes);
+        Layout::new(application, shards, (self.nodes.len() / usize::from(shards)) as u8, lanes)
+    }
+
+    /// Every node with its id.
+    pub fn members(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
+        let mut listed = vec![0u8; usize::from(self.shards())];
+        self.nodes.iter().map(move |node| {
+            let replica = listed[usize::from(node.shard)];
+            listed[usize::from(node.shard)] += 1;
+            (NodeId { shard: ShardId(node.shard), replica }, node)
+        })
+    }
+
+    /// Finds a node by its name.
+    pub fn member(&self, name: &str) -> anyhow::Result<(NodeId, &NodeConfig)> {
+        self.members().find(|(_, node)| node.name == name).with_context(|| {
+            let names: Vec<_> = self.nodes.iter().map(|node| node.name.as_str()).collect();
+            format!("the configuration has no node `{name}`; it has {}", names.join(", "))
+        })
+    }
+
+    /// The memory that one node may use.
+    pub fn memory_bytes(&self) -> u64 {
+        self.tuning.memory_mib.map_or_else(|| machine_memory_bytes() / 2, |mib| mib << 20)
+    }
+
+    /// The share of that memory for the store's caches. The rest holds what no checkpoint has yet.
+    pub fn store_memory_bytes(&self) -> u64 {
+        self.memory_bytes() / 2
+    }
+
+    /// The cores that one node should count on.
+    pub fn cores(&self) -> usize {
+        let available = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.tuning.cores.unwrap_or_else(available)
+    }
+
+    /// The engine's pacing and bounds.
+    pub fn settings(&self) -> Settings {
+        let mut settings = Settings {
+            publishes: self.kafka.is_some(),
+            unsaved_bytes: self.memory_bytes() / 3,
+            ..Settings::default()
+        };
+        if self.kafka.is_none() {
+            settings.epoch_interval = Duration::from_millis(2);
+        }
+        if let Some(interval_ms) = self.tuning.epoch_interval_ms {
+            settings.epoch_interval = Duration::from_millis(interval_ms);
+        }
+        if let Some(interval_ms) = self.tuning.checkpoint_interval_ms {
+            settings.checkpoint_interval = Duration::from_millis(interval_ms);
+        }
+        settings.epochs_in_flight =
+            self.tuning.epochs_in_flight.unwrap_or(settings.epochs_in_flight);
+        settings
+    }
+
+    fn shards(&self) -> u16 {
+        self.nodes.iter().map(|node| node.shard.saturating_add(1)).max().unwrap_or(1)
+    }
+
+    fn check(&self) -> Result<(), Mistake> {
+        self.check_nodes()?;
+        let Tuning { memory_mib, cores, epochs_in_flight, .. } = self.tuning;
+        require(memory_mib.is_none_or(|mib| (64..1 << 30).contains(&mib)), "memory_mib", 0, || {
+            "give at least 64, in MiB".into()
+        })?;
+        require(cores != Some(0), "cores", 0, || "give at least 1".into())?;
+        require(epochs_in_flight.is_none_or(|n| (1..=16).contains(&n)), "epochs_in_flight", 0, || {
+            "give 1 to 16".into()
+        })?;
+        let Some(kafka) = &self.kafka else {
+            return require(self.nodes.len() == 1, "name", 1, || {
+                "an embedded ledger has one node; add a [kafka] section for a cluster".into()
+            });
+        };
+        let reachable = !kafka.brokers.is_empty() && kafka.brokers.iter().all(|at| is_address(at));
+        require(reachable, "brokers", 0, || "list at least one broker, as host:port".into())?;
+        require(kafka.replication > 0, "replication", 0, || "give at least 1".into())?;
+        require((1..=1024).contains(&kafka.lanes), "lanes", 0, || "give 1 to 1024".into())
+    }
+
+    fn check_nodes(&self) -> Result<(), Mistake> {
+        require(!self.nodes.is_empty(), "nodes", 0, || "list at least one node".into())?;
+        let replicas_of = |shard| self.nodes.iter().filter(|node| node.shard == shard).count();
+        let mut names = BTreeSet::new();
+        for (index, node) in self.nodes.iter().enumerate() {
+            let name = &node.name;
+            require(names.insert(name), "name", index, || format!("`{name}` is listed twice"))?;
+            require(node.shard < SLOTS, "shard", index, || format!("give less than {SLOTS}"))?;
+            require(is_address(&node.http), "http", index, || "write it as host:port".into())?;
+            let reachable = node.mesh.as_deref().map_or(self.kafka.is_none(), is_address);
+            require(reachable, "mesh", index, || format!("give `{name}` one, as host:port"))?;
+            let replicas = replicas_of(node.shard);
+            let even = replicas == replicas_of(node.shard.saturating_sub(1));
+            require(even && replicas <= 3, "shard", index, || {
+                "number the shards from 0, and give each the same 1, 2 or 3 nodes".into()
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// A value that parses and still makes no sense.
+struct Mistake {
+    field: &'static str,
+    /// Which of the fields of that name it is, from 0.
+    occurrence: usize,
+    problem: String,
+}
+
+fn require(
+    holds: bool,
+    field: &'static str,
+    occurrence: usize,
+    problem: impl FnOnce() -> String,
+) -> Result<(), Mistake> {
+    if holds { Ok(()) } else { Err(Mistake { field, occurrence, problem: problem() }) }
+}
+
+fn line_of(text: &str, field: &str, occurrence: usize) -> Option<usize> {
+    let sets_field = |line: &str| line.split_once('=').is_some_and(|(key, _)| key.trim() == field);
+    (1..).zip(text.lines()).filter(|(_, line)| sets_field(line)).nth(occurrence).map(|(n, _)| n)
+}
+
+fn is_address(text: &str) -> bool {
+    text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}
+
+/// The machine's memory, or its container's if that is less.
+pub fn machine_memory_bytes() -> u64 {
+    let first_number = |path: &str| {
+        let text = std::fs::read_to_string(path).ok()?;
+        text.split_whitespace().find_map(|word| word.parse::<u64>().ok())
+    };
+    let machine = first_number("/proc/meminfo").map_or(8 << 30, |kib| kib << 10);
+    machine.min(first_number("/sys/fs/cgroup/memory.max").unwrap_or(u64::MAX))
+}

@@ -1,0 +1,34 @@
+//! The one queue from every part of the shell to the engine's thread.
+
+use crossbeam_channel::{Receiver, Sender};
+use ledgerline_engine::Input;
+
+/// Sends inputs to one replica, and never blocks.
+///
+/// The queue itself has no bound, so each sender must have one. Once the replica is gone, as after
+/// a jump, whatever is sent is dropped.
+#[derive(Clone)]
+pub struct Inputs(Sender<anyhow::Result<Input>>);
+
+impl Inputs {
+    /// A new queue, and the end that the engine's thread reads.
+    pub fn new() -> (Inputs, Receiver<anyhow::Result<Input>>) {
+        let (sender, receiver) = crossbeam_channel::unbounded();
+        (Inputs(sender), receiver)
+    }
+
+    /// Hands the replica an input.
+    pub fn send(&self, input: Input) {
+        let _ = self.0.send(Ok(input));
+    }
+
+    /// Stops the node with an error that trying again cannot cure.
+    pub fn fail(&self, error: anyhow::Error) {
+        let _ = self.0.send(Err(error));
+    }
+
+    /// How many inputs wait for the engine's thread.
+    pub fn waiting(&self) -> usize {
+        self.0.len()
+    }
+}

@@ -1,0 +1,55 @@
+//! Everything in the archive but rows and results is JSON, wrapped with a version and a checksum.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::objects::Objects;
+use super::{ArchiveError, Result};
+
+const VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<'a> {
+    version: u32,
+    checksum: u64,
+    #[serde(borrow)]
+    content: &'a RawValue,
+}
+
+pub(super) fn encode(content: &impl Serialize) -> Bytes {
+    let content = &*serde_json::value::to_raw_value(content).expect("documents are plain data");
+    let checksum = xxh3_64(content.get().as_bytes());
+    let envelope = Envelope { version: VERSION, checksum, content };
+    serde_json::to_vec(&envelope).expect("documents are plain data").into()
+}
+
+impl Objects {
+    pub fn decode<T: DeserializeOwned>(&self, path: &str, bytes: &[u8]) -> Result<T> {
+        let Envelope { version, checksum, content } =
+            serde_json::from_slice(bytes).map_err(|error| self.corrupt(path, error))?;
+        if version != VERSION {
+            return Err(ArchiveError::Refused(format!(
+                "{} is in format {version}, but this binary reads format {VERSION}; \
+                 run the binary that wrote it",
+                self.locate(path)
+            )));
+        }
+        if checksum != xxh3_64(content.get().as_bytes()) {
+            return Err(self.corrupt(path, "it fails its checksum"));
+        }
+        serde_json::from_str(content.get()).map_err(|error| self.corrupt(path, error))
+    }
+
+    /// A document that may not be there.
+    pub async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>> {
+        self.get(path).await?.map(|bytes| self.decode(path, &bytes)).transpose()
+    }
+
+    /// A document that should be there.
+    pub async fn read<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.find(path).await?.ok_or_else(|| self.missing(path))
+    }
+}

@@ -1,0 +1,66 @@
+//! What can go wrong in the archive, grouped by what the caller should do about it.
+
+use ledgerline_engine::{Epoch, ShardId};
+
+/// The result of an archive operation.
+pub type Result<T, E = ArchiveError> = std::result::Result<T, E>;
+
+/// A failed archive operation. Every operation is safe to repeat.
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    /// The store is down, slow, full or refuses us. Wait, and try again.
+    #[error("cannot {action} {object}: {reason}; check that the store is reachable and has room")]
+    Unavailable {
+        /// What was being done.
+        action: &'static str,
+        /// The object or folder.
+        object: String,
+        /// What the store said.
+        reason: String,
+    },
+    /// Something is not there, most likely because it was collected. Start again from the newest
+    /// checkpoint; if that is the one that fails, the store has lost data.
+    #[error("{what} is missing; unless it was just collected, restore it from a backup")]
+    Missing {
+        /// The object, or the rows that no object holds.
+        what: String,
+    },
+    /// An object is not what was written. Trying again does not help.
+    #[error("{object} is corrupt: {problem}; restore it from a backup of the store")]
+    Corrupt {
+        /// The object.
+        object: String,
+        /// The check that failed.
+        problem: String,
+    },
+    /// Two replicas computed different checkpoints. Halt the ledger.
+    #[error(
+        "the replicas of shard {} disagree on {what} at epoch {}; \
+         the application is not deterministic, or a node's disk or memory is damaged",
+        shard.0,
+        epoch.0
+    )]
+    Diverged {
+        /// The shard.
+        shard: ShardId,
+        /// The checkpoint.
+        epoch: Epoch,
+        /// What differs.
+        what: &'static str,
+    },
+    /// The store cannot be used as asked until an operator acts.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl ArchiveError {
+    /// Whether the same call may succeed after a wait.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable { .. })
+    }
+
+    /// Whether to start again from the newest checkpoint.
+    pub fn is_missing(&self) -> bool {
+        matches!(self, Self::Missing { .. })
+    }
+}

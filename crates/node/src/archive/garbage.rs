@@ -1,0 +1,181 @@
+//! Deleting what no kept checkpoint needs, with any number of collectors and no lock.
+//!
+//! Safety rests on names and conditional writes, never on time:
+//! - A layer goes only when a better one stands in for it, which stays true for ever.
+//! - An index goes before its files, so a listed layer is whole.
+//! - Files with no index go only once their writer cannot make them count: a better layer exists,
+//!   or the collector has itself created their index, empty.
+//!
+//! Time decides only when to stop waiting for a reader or a writer. It is the store's own, as of
+//! the newest manifest.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use ledgerline_api::erased::TableId;
+use ledgerline_engine::{Epoch, ShardId};
+
+use super::layer::{Catalog, LayerName, parse_slots};
+use super::manifest::manifest_path;
+use super::objects::Listed;
+use super::part::PartRecord;
+use super::pin::Pin;
+use super::{Archive, DATA, LAYERS, MANIFESTS, Manifest, PARTS, PINS, Result};
+
+/// How much the archive keeps.
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    /// How many of the newest checkpoints can be restored; at least one is.
+    pub checkpoints: usize,
+    /// How long a silent reader's pin holds, and a silent writer's files are left alone.
+    pub grace: Duration,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { checkpoints: 3, grace: Duration::from_secs(60) }
+    }
+}
+
+/// What a call to [`Archive::collect_garbage`] did.
+#[derive(Clone, Debug)]
+pub struct Collected {
+    /// The oldest checkpoint that is kept. Nothing needs the order log before it.
+    pub oldest: Manifest,
+    /// How many row and results files were deleted.
+    pub files: usize,
+    /// Their size.
+    pub bytes: u64,
+}
+
+/// One collection's view of the store.
+struct Survey {
+    oldest: Manifest,
+    /// No checkpoint before this one is needed.
+    horizon: Epoch,
+    /// Whatever was last written before this has been given up.
+    stale_before: SystemTime,
+}
+
+impl Archive {
+    /// Collects a shard's share of the garbage. Any replica may call it at any time.
+    pub async fn collect_garbage(&self, shard: ShardId, retention: Retention) -> Result<Collected> {
+        let survey = self.retire_checkpoints(retention).await?;
+        let slots = survey.oldest.layout.slots_of(shard);
+        let folders = self.data_folders(&slots).await?;
+        // Files are listed before indexes, so that no finished layer is seen without its index.
+        let mut files: HashMap<LayerName, Vec<Listed>> = HashMap::new();
+        for folder in &folders {
+            for file in self.objects.list(folder).await? {
+                if let Some(name) = LayerName::parse(file.stem()) {
+                    files.entry(name).or_default().push(file);
+                }
+            }
+        }
+        let mut catalog = self.objects.catalog(&(slots.start..u16::MAX)).await?;
+        self.delete_indexes(&mut catalog, &slots, &survey).await?;
+        let mut garbage = Vec::new();
+        for (name, files) in files {
+            if self.are_garbage(&name, &files, &catalog, &survey).await? {
+                garbage.extend(files);
+            }
+        }
+        let (files, bytes) = (garbage.len(), garbage.iter().map(|file| file.bytes).sum());
+        self.objects.delete(garbage.into_iter().map(|file| file.path).collect()).await?;
+        for folder in folders.iter().map(String::as_str).chain([MANIFESTS, PARTS, LAYERS, PINS]) {
+            self.objects.sweep(folder, survey.stale_before).await?;
+        }
+        Ok(Collected { oldest: survey.oldest, files, bytes })
+    }
+
+    /// The folders of files whose slots start within `slots`: each is one shard's to look after.
+    pub(super) async fn data_folders(&self, slots: &Range<u16>) -> Result<Vec<String>> {
+        let mut folders = self.objects.list_folders(DATA).await?;
+        folders.retain(|folder| {
+            let own = folder.rsplit('/').next().and_then(parse_slots);
+            own.is_some_and(|own| slots.contains(&own.start))
+        });
+        Ok(folders)
+    }
+
+    /// Deletes the manifests that are neither among the newest nor pinned, and lapsed pins.
+    async fn retire_checkpoints(&self, retention: Retention) -> Result<Survey> {
+        let listed = self.objects.list(MANIFESTS).await?;
+        let now = listed.iter().map(|it| it.written).max().unwrap_or(SystemTime::UNIX_EPOCH);
+        let stale_before = now.checked_sub(retention.grace).unwrap_or(SystemTime::UNIX_EPOCH);
+        let epochs: Vec<_> =
+            listed.iter().filter_map(|it| it.stem().parse().ok()).map(Epoch).collect();
+        let pins = self.objects.list(PINS).await?.into_iter();
+        let (lapsed, pins): (Vec<_>, Vec<_>) = pins.partition(|pin| pin.written < stale_before);
+        let by_count = epochs.get(epochs.len().saturating_sub(retention.checkpoints.max(1)));
+        let by_count = *by_count.ok_or_else(|| self.objects.missing("manifests/*.json"))?;
+        let horizon = pins.iter().filter_map(Pin::epoch_of).fold(by_count, Epoch::min);
+        let (retired, kept) = epochs.split_at(epochs.partition_point(|&epoch| epoch < horizon));
+        let oldest = self.manifest(kept[0]).await?;
+        let retired = retired.iter().map(|&epoch| manifest_path(epoch));
+        self.objects
+            .delete(retired.chain(lapsed.into_iter().map(|pin| pin.path)).collect())
+            .await?;
+        self.objects.settle(MANIFESTS).await?;
+        Ok(Survey { oldest, horizon, stale_before })
+    }
+
+    /// Deletes the superseded indexes that start within `slots`, also from `catalog`.
+    async fn delete_indexes(
+        &self,
+        catalog: &mut Catalog,
+        slots: &Range<u16>,
+        survey: &Survey,
+    ) -> Result<()> {
+        let mut deleted = Vec::new();
+        for name in catalog.layers.iter().chain(&catalog.abandoned) {
+            if slots.contains(&name.slots.start)
+                && survey.is_superseded(name, catalog)
+                && (name.table.is_some() || self.has_released_results(name).await?)
+            {
+                deleted.push(name.clone());
+            }
+        }
+        self.objects.delete(deleted.iter().map(LayerName::index_path).collect()).await?;
+        catalog.layers.retain(|name| !deleted.contains(name));
+        Ok(())
+    }
+
+    async fn has_released_results(&self, part: &LayerName) -> Result<bool> {
+        let record: Option<PartRecord> = self.objects.find(&part.index_path()).await?;
+        Ok(record.iter().flat_map(|it| &it.results).all(|segment| self.is_released(segment)))
+    }
+
+    async fn are_garbage(
+        &self,
+        name: &LayerName,
+        files: &[Listed],
+        catalog: &Catalog,
+        survey: &Survey,
+    ) -> Result<bool> {
+        if catalog.layers.contains(name) {
+            return Ok(false);
+        }
+        if catalog.abandoned.contains(name) || survey.is_superseded(name, catalog) {
+            return Ok(true);
+        }
+        // A part is never given up: its checkpoint must complete, and with these same files.
+        if name.table.is_none() || files.iter().any(|file| file.written >= survey.stale_before) {
+            return Ok(false);
+        }
+        Ok(self.objects.create(&name.index_path(), Bytes::new()).await?.is_empty())
+    }
+}
+
+impl Survey {
+    fn is_superseded(&self, name: &LayerName, catalog: &Catalog) -> bool {
+        let tables = (0..=u8::MAX).take(self.oldest.tables.len()).map(TableId);
+        let mut held = tables.filter(|&table| name.holds(table)).peekable();
+        // The horizon's own part stays, for slower replicas to compare theirs with.
+        (name.table.is_some() || name.to < self.horizon)
+            && held.peek().is_some()
+            && held.all(|table| name.is_superseded(table, &catalog.layers, self.horizon))
+    }
+}

@@ -1,0 +1,150 @@
+//! Creating a ledger. Everything is first written under a random name that nothing refers to, and
+//! then one conditional write of the identity makes it the ledger. So a creator that fails, dies
+//! or loses a race leaves no half-made ledger, and harms no finished one.
+
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_api::erased::TableId;
+use ledgerline_engine::{Checkpoint, Epoch, Layout};
+use serde::{Deserialize, Serialize};
+
+use super::layer::{LayerName, LayerWriter, WrittenFiles};
+use super::manifest::manifest_path;
+use super::objects::REQUESTS_AT_ONCE;
+use super::row_file::RowFile;
+use super::{Archive, ArchiveError, DATA, GENESIS, IDENTITY, Manifest, PARTS, Result, document};
+use crate::identity::Identity;
+
+/// Epoch 0's bases: written to the store, and waiting for [`Archive::create_ledger`].
+#[derive(Debug)]
+pub struct StartingTables {
+    layout: Layout,
+    tables: Vec<String>,
+    attempt: u64,
+    bases: Vec<(LayerName, Vec<RowFile>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Root {
+    identity: Identity,
+    attempt: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Genesis {
+    manifest: Manifest,
+    bases: Vec<(LayerName, Vec<RowFile>)>,
+}
+
+fn genesis_path(attempt: u64) -> String {
+    format!("{GENESIS}/{attempt:016x}.json")
+}
+
+impl StartingTables {
+    /// Tables of these names, with no rows.
+    pub fn empty(tables: impl IntoIterator<Item = impl Into<String>>, layout: &Layout) -> Self {
+        let tables: Vec<String> = tables.into_iter().map(Into::into).collect();
+        let attempt = rand::random();
+        let mut bases = Vec::new();
+        for table in (0..=u8::MAX).take(tables.len()).map(Some) {
+            for slots in layout.all_shards().map(|shard| layout.slots_of(shard)) {
+                let name = LayerName { from: None, to: Epoch(0), slots, table, attempt };
+                bases.push((name, Vec::new()));
+            }
+        }
+        Self { layout: layout.clone(), tables, attempt, bases }
+    }
+
+    /// A writer for a table's rows in some of the slots of one shard.
+    pub(crate) fn writer(
+        &self,
+        archive: &Archive,
+        table: TableId,
+        slots: &Range<u16>,
+    ) -> LayerWriter {
+        LayerWriter::new(&archive.objects, self.bases[self.base_of(table, slots.start)].0.clone())
+    }
+
+    /// Adds what such a writer wrote. A table's slots must be added in order.
+    pub(crate) fn add(&mut self, table: TableId, files: WrittenFiles) {
+        for file in files.0 {
+            let base = self.base_of(table, file.slots.start);
+            self.bases[base].1.push(file);
+        }
+    }
+
+    fn base_of(&self, table: TableId, slot: u16) -> usize {
+        let shard = self.layout.owner_of_slot(slot);
+        usize::from(table.0) * usize::from(self.layout.shards) + usize::from(shard.0)
+    }
+}
+
+impl Archive {
+    /// The ledger's identity, or `None` if the store holds no ledger.
+    pub async fn identity(&self) -> Result<Option<Identity>> {
+        let root: Option<Root> = self.objects.find(IDENTITY).await?;
+        if root.is_none() && !self.checkpoints().await?.is_empty() {
+            return Ok(Some(self.objects.read::<Root>(IDENTITY).await?.identity));
+        }
+        Ok(root.map(|root| root.identity))
+    }
+
+    /// Makes the starting tables epoch 0 of a new ledger. Refuses if the store holds one already.
+    pub async fn create_ledger(
+        &self,
+        identity: &Identity,
+        checkpoint: &Checkpoint,
+        tables: &StartingTables,
+    ) -> Result<()> {
+        assert!(checkpoint.epoch == Epoch(0) && identity.layout == tables.layout);
+        let StartingTables { layout, tables, attempt, bases } = tables;
+        let manifest = Manifest {
+            checkpoint: checkpoint.clone(),
+            layout: layout.clone(),
+            tables: tables.clone(),
+        };
+        let genesis = Genesis { manifest, bases: bases.clone() };
+        self.objects.put(&genesis_path(*attempt), document::encode(&genesis)).await?;
+        let root = document::encode(&Root { identity: identity.clone(), attempt: *attempt });
+        if self.objects.create(IDENTITY, root.clone()).await? != root {
+            self.objects.delete(vec![genesis_path(*attempt)]).await?;
+            return Err(self.already_holds_a_ledger());
+        }
+        self.newest_manifest().await.map(drop)
+    }
+
+    /// Deletes the files of starting tables that will not become a ledger.
+    pub(crate) async fn discard(&self, tables: StartingTables) -> Result<()> {
+        let files = self.objects.list(DATA).await?.into_iter().filter(|file| {
+            LayerName::parse(file.stem()).is_some_and(|name| name.attempt == tables.attempt)
+        });
+        self.objects.delete(files.map(|file| file.path).collect()).await
+    }
+
+    pub(crate) fn already_holds_a_ledger(&self) -> ArchiveError {
+        let url = self.url();
+        ArchiveError::Refused(format!("{url} already holds a ledger; name an empty store"))
+    }
+
+    /// Writes epoch 0's indexes and manifest, which follow from the identity. Anyone may.
+    pub(super) async fn finish_creating(&self) -> Result<Manifest> {
+        let Some(Root { attempt, .. }) = self.objects.find(IDENTITY).await? else {
+            let url = self.url();
+            return Err(ArchiveError::Refused(format!("{url} holds no ledger; run `init` first")));
+        };
+        if !self.objects.list(PARTS).await?.is_empty() {
+            // The ledger has run, so starting from epoch 0 could forget what it did.
+            let newest = self.checkpoints().await?.pop();
+            let newest = newest.ok_or_else(|| self.objects.missing("manifests/*.json"))?;
+            return self.manifest(newest).await;
+        }
+        let Genesis { manifest, bases } = self.objects.read(&genesis_path(attempt)).await?;
+        let indexes = stream::iter(bases).map(|(name, files)| async move {
+            self.objects.put(&name.index_path(), document::encode(&files)).await
+        });
+        indexes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        self.objects.put(&manifest_path(Epoch(0)), document::encode(&manifest)).await?;
+        Ok(manifest)
+    }
+}

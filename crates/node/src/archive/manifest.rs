@@ -1,0 +1,63 @@
+//! A checkpoint is complete when its manifest exists.
+
+use ledgerline_engine::{Checkpoint, Epoch, Layout};
+use serde::{Deserialize, Serialize};
+
+use super::{Archive, ArchiveError, MANIFESTS, Result};
+
+/// A complete checkpoint: all that is needed to resume from it, or to find its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The epoch, and where every lane stood.
+    pub checkpoint: Checkpoint,
+    /// The ledger's shape from this checkpoint on.
+    pub layout: Layout,
+    /// The tables' names, by id.
+    pub tables: Vec<String>,
+}
+
+impl Manifest {
+    /// The last epoch that the checkpoint includes.
+    pub fn epoch(&self) -> Epoch {
+        self.checkpoint.epoch
+    }
+}
+
+pub(super) fn manifest_path(epoch: Epoch) -> String {
+    format!("{MANIFESTS}/{:020}.json", epoch.0)
+}
+
+impl Archive {
+    /// The complete checkpoints that are kept, oldest first. It takes one request.
+    pub async fn checkpoints(&self) -> Result<Vec<Epoch>> {
+        let manifests = self.objects.list(MANIFESTS).await?;
+        Ok(manifests.iter().filter_map(|object| object.stem().parse().ok()).map(Epoch).collect())
+    }
+
+    /// The newest complete checkpoint. A ledger always has one.
+    pub async fn newest_manifest(&self) -> Result<Manifest> {
+        let mut collected = None;
+        loop {
+            let Some(&newest) = self.checkpoints().await?.last() else {
+                return self.finish_creating().await;
+            };
+            match self.manifest(newest).await {
+                Err(ArchiveError::Missing { .. }) if collected < Some(newest) => {
+                    collected = Some(newest);
+                }
+                found => return found,
+            }
+        }
+    }
+
+    /// One checkpoint. It is [`ArchiveError::Missing`] if it is incomplete or collected.
+    pub async fn manifest(&self, epoch: Epoch) -> Result<Manifest> {
+        let path = manifest_path(epoch);
+        let manifest: Manifest = self.objects.read(&path).await?;
+        if manifest.epoch() != epoch {
+            return Err(self.objects.corrupt(&path, "it describes another epoch"));
+        }
+        self.objects.settle(MANIFESTS).await?;
+        Ok(manifest)
+    }
+}

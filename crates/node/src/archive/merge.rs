@@ -1,0 +1,162 @@
+//! Merging layers, so that chains stay short without big tables being rewritten all the time.
+//!
+//! Each table is on its own schedule. Every few checkpoints its deltas are merged, and they take an
+//! older layer with them only when they have outgrown it. So a small table gets a new base every
+//! time, while a huge one that is only added to gets one when it has doubled, and each of its rows
+//! is rewritten a logarithmic number of times.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use ledgerline_engine::NodeId;
+
+use super::layer::{Catalog, LayerName, LayerWriter, overlap};
+use super::objects::block_on;
+use super::plan::{Chain, Layer};
+use super::{Archive, MANIFESTS, Manifest, Result, document};
+
+/// How many deltas make a merge due for replica 0.
+const DELTAS_PER_MERGE: usize = 8;
+/// Each further replica waits this many more, so that it merges only if the others do not.
+const DELTAS_PER_REPLICA: usize = 4;
+/// A layer other than a base is merged once the newer ones are this many times its size.
+const GROWTH: u64 = 3;
+/// A layer up to this size is always merged.
+const SMALL_BYTES: u64 = 1 << 20;
+/// Another replica's merge is taken to be running if it wrote a file this recently.
+const RUNNING_WITHIN: Duration = Duration::from_secs(30);
+const PACE_BYTES: u64 = 1 << 20;
+
+/// What a call to [`Archive::merge_layers`] wrote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Merged {
+    /// New layers, bases included.
+    pub layers: usize,
+    /// New bases.
+    pub bases: usize,
+    /// Their size in the store.
+    pub bytes: u64,
+}
+
+impl Archive {
+    /// Writes the bases and other layers that are due for a node's shard, up to the checkpoint
+    /// `newest`. Any replica may call it after any checkpoint; most calls find nothing due.
+    ///
+    /// It blocks, and works on the calling thread. After each MiB or so of rows it calls `pace`
+    /// with their size, which can sleep to spread the work, or give it up.
+    pub fn merge_layers(
+        &self,
+        node: NodeId,
+        newest: &Manifest,
+        mut pace: impl FnMut(u64) -> ControlFlow<()>,
+    ) -> Result<Merged> {
+        let slots = newest.layout.slots_of(node.shard);
+        let due = DELTAS_PER_MERGE + DELTAS_PER_REPLICA * usize::from(node.replica);
+        let mut merged = Merged::default();
+        let catalog = block_on(self.objects.catalog(&slots))?;
+        if !has_unmerged_deltas(&catalog, newest, due) {
+            return Ok(merged);
+        }
+        let running = block_on(self.running_merges(&catalog, newest, node))?;
+        let (chains, _pin) = block_on(self.chains(slots, None, newest))?;
+        let mut merges: Vec<_> =
+            chains.into_iter().filter_map(|it| choose(it, &running, due)).collect();
+        merges.sort_by_key(|chain| chain.layers.iter().map(|layer| layer.bytes).sum::<u64>());
+        for chain in merges {
+            if self.merge(&chain, &mut pace, &mut merged)?.is_break() {
+                break;
+            }
+        }
+        Ok(merged)
+    }
+
+    /// Layers that have fresh files and no index yet.
+    async fn running_merges(
+        &self,
+        catalog: &Catalog,
+        newest: &Manifest,
+        node: NodeId,
+    ) -> Result<Vec<LayerName>> {
+        let now = self.objects.list(MANIFESTS).await?.iter().map(|object| object.written).max();
+        let mut running = Vec::new();
+        for folder in self.data_folders(&newest.layout.slots_of(node.shard)).await? {
+            let files = self.objects.list(&folder).await?;
+            let fresh = files.iter().filter(|file| Some(file.written + RUNNING_WITHIN) >= now);
+            running.extend(fresh.filter_map(|file| LayerName::parse(file.stem())).filter(|name| {
+                let is_known = catalog.layers.contains(name) || catalog.abandoned.contains(name);
+                name.table.is_some() && !is_known
+            }));
+        }
+        Ok(running)
+    }
+
+    fn merge(
+        &self,
+        chain: &Chain,
+        pace: &mut impl FnMut(u64) -> ControlFlow<()>,
+        merged: &mut Merged,
+    ) -> Result<ControlFlow<()>> {
+        let name = LayerName {
+            from: chain.layers[0].name.from,
+            to: chain.layers[chain.layers.len() - 1].name.to,
+            slots: chain.slots.clone(),
+            table: Some(chain.table.0),
+            attempt: rand::random(),
+        };
+        let mut writer = LayerWriter::new(&self.objects, name.clone());
+        let mut unpaced_bytes = 0;
+        for piece in chain.pieces() {
+            let mut rows = self.read(&piece);
+            while let Some((key, value)) = rows.next_row()? {
+                writer.push(key, value)?;
+                unpaced_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
+                if unpaced_bytes >= PACE_BYTES
+                    && pace(std::mem::take(&mut unpaced_bytes)).is_break()
+                {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+        }
+        let files = writer.finish()?.0;
+        let index = block_on(self.objects.create(&name.index_path(), document::encode(&files)))?;
+        // An empty index is a collector's: it took this writer for dead, and deleted its files.
+        if !index.is_empty() {
+            merged.layers += 1;
+            merged.bases += usize::from(name.from.is_none());
+            merged.bytes += files.iter().map(|file| file.bytes).sum::<u64>();
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+/// Whether a merge may be due, judging by names alone.
+fn has_unmerged_deltas(catalog: &Catalog, newest: &Manifest, due: usize) -> bool {
+    (0..=u8::MAX).take(newest.tables.len()).map(ledgerline_api::erased::TableId).any(|table| {
+        let deltas = catalog.layers.iter().filter(|name| name.table.is_none());
+        let unmerged =
+            deltas.filter(|it| !it.is_superseded(table, &catalog.layers, newest.epoch()));
+        unmerged.count() >= due
+    })
+}
+
+/// The end of a chain that should become one layer, if any.
+fn choose(mut chain: Chain, running: &[LayerName], due: usize) -> Option<Chain> {
+    let rivals =
+        running.iter().filter(|it| it.holds(chain.table) && overlap(&it.slots, &chain.slots));
+    let taken_to = rivals.map(|name| name.to).max();
+    chain.layers.retain(|layer| Some(layer.name.to) > taken_to);
+    let is_delta = |layer: &Layer| layer.name.table.is_none();
+    if chain.layers.iter().filter(|layer| is_delta(layer)).count() < due {
+        return None;
+    }
+    let (mut first, mut newer_bytes) = (0, 0);
+    for (index, layer) in chain.layers.iter().enumerate().rev() {
+        let growth = if layer.name.from.is_none() { 1 } else { GROWTH };
+        if is_delta(layer) || layer.bytes <= SMALL_BYTES || newer_bytes >= growth * layer.bytes {
+            first = index;
+        }
+        newer_bytes += layer.bytes;
+    }
+    chain.layers.drain(..first);
+    Some(chain)
+}

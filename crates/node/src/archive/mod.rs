@@ -1,0 +1,102 @@
+//! The archive: everything that a ledger keeps in the object store, a folder or an S3 bucket.
+//!
+//! ```text
+//! ledger.json    the identity; once it exists, there is a ledger
+//! HALTED         only if replicas disagreed; no node starts while it exists
+//! manifests/     one per complete checkpoint
+//! parts/         one per shard and checkpoint: its digests, lanes, delta and results
+//! layers/        the indexes of bases and other merged layers
+//! data/SLOTS/    row files and results files
+//! pins/          checkpoints that are being read
+//! genesis/       epoch 0, as the ledger's creator described it
+//! ```
+//!
+//! No node is in charge. Objects never change, a small document written last makes files count,
+//! and any node may do any job, even late or twice. A checkpoint's path is
+//! [`Archive::upload_part`], then in time [`Archive::merge_layers`] and
+//! [`Archive::collect_garbage`]. The way back is [`Archive::newest_manifest`], [`Archive::plan`]
+//! and [`Archive::read`].
+
+mod delta;
+mod document;
+mod error;
+mod folder;
+mod garbage;
+mod genesis;
+mod layer;
+mod manifest;
+mod merge;
+mod objects;
+mod part;
+mod pin;
+mod plan;
+mod results;
+mod row_file;
+mod rows;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_engine::Partition;
+use parking_lot::Mutex;
+
+pub use self::delta::Delta;
+pub(crate) use self::delta::SlotSorter;
+pub use self::error::{ArchiveError, Result};
+pub use self::garbage::{Collected, Retention};
+pub use self::genesis::StartingTables;
+pub(crate) use self::layer::WrittenFiles;
+pub use self::manifest::Manifest;
+pub use self::merge::Merged;
+use self::objects::Objects;
+pub(crate) use self::objects::block_on;
+pub use self::part::SortedPart;
+pub use self::plan::{Piece, Plan};
+pub use self::row_file::Row;
+pub(crate) use self::row_file::{put_row, rows_in};
+pub use self::rows::Rows;
+use crate::config::StoreConfig;
+
+const IDENTITY: &str = "ledger.json";
+const HALTED: &str = "HALTED";
+const MANIFESTS: &str = "manifests";
+const PARTS: &str = "parts";
+const LAYERS: &str = "layers";
+const DATA: &str = "data";
+const PINS: &str = "pins";
+const GENESIS: &str = "genesis";
+
+/// A ledger's place in an object store. Cloning is cheap, and it works under any async runtime.
+#[derive(Clone)]
+pub struct Archive {
+    objects: Objects,
+    /// How many of each partition's results may be collected.
+    released: Arc<Mutex<BTreeMap<Partition, u64>>>,
+}
+
+impl Archive {
+    /// Opens the store, without making a request. A missing folder is created.
+    pub fn open(config: &StoreConfig) -> Result<Self> {
+        Ok(Self { objects: Objects::open(config)?, released: Arc::default() })
+    }
+
+    /// Where the store is, for messages.
+    pub fn url(&self) -> &str {
+        self.objects.url()
+    }
+
+    /// Keeps all nodes from starting until an operator has looked. The first reason given stays.
+    pub async fn halt(&self, reason: &str) -> Result<()> {
+        self.objects.create(HALTED, format!("{reason}\n").into()).await.map(drop)
+    }
+
+    /// Fails with [`ArchiveError::Refused`] if the ledger is halted.
+    pub async fn check_not_halted(&self) -> Result<()> {
+        let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
+        Err(ArchiveError::Refused(format!(
+            "the ledger is halted: {}\nOnce the cause is fixed, delete {} and start the nodes",
+            String::from_utf8_lossy(&reason).trim_end(),
+            self.objects.locate(HALTED),
+        )))
+    }
+}

@@ -1,0 +1,292 @@
+//! The few things that the archive asks of an object store, with its errors sorted.
+//!
+//! Requests run on threads of their own, so that signing and copying large files never delays the
+//! node's runtime, and so that blocking code can make them too.
+
+use std::future::Future;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3Builder;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+
+use super::{ArchiveError, Result, folder};
+use crate::config::StoreConfig;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// More would share the network so thinly that each could run into its timeout.
+const UPLOADS_AT_ONCE: usize = 8;
+/// How many small requests one operation makes at a time.
+pub(super) const REQUESTS_AT_ONCE: usize = 16;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(cores.min(4)).thread_name("archive").enable_all();
+    builder.build().expect("the archive's threads can be started")
+});
+
+/// Work on the archive's threads, which is cancelled when this is dropped.
+pub(super) struct Task<T>(tokio::task::JoinHandle<T>);
+
+pub(super) fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    Task(RUNTIME.spawn(work))
+}
+
+/// Runs blocking work on the archive's threads. Once begun, it runs to its end.
+pub(super) fn spawn_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Task<T> {
+    Task(RUNTIME.spawn_blocking(work))
+}
+
+/// Lets work finish on the archive's threads with nobody waiting for it.
+pub(super) fn detach(work: impl Future<Output = ()> + Send + 'static) {
+    RUNTIME.spawn(work);
+}
+
+/// Waits for archive work from a thread that is not running async code.
+pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> T {
+    RUNTIME.block_on(work)
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let joined = Pin::new(&mut self.0).poll(context);
+        joined.map(|joined| joined.unwrap_or_else(|e| std::panic::resume_unwind(e.into_panic())))
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// One object in a listing.
+pub(super) struct Listed {
+    pub path: String,
+    pub bytes: u64,
+    /// By the store's clock, which is never compared with a node's.
+    pub written: SystemTime,
+}
+
+impl Listed {
+    /// The file name up to its first dot.
+    pub fn stem(&self) -> &str {
+        let name = self.path.rsplit('/').next().unwrap_or_default();
+        name.split('.').next().unwrap_or_default()
+    }
+}
+
+/// A folder or a prefix in a bucket.
+#[derive(Clone)]
+pub(super) struct Objects {
+    store: Arc<dyn ObjectStore>,
+    url: Arc<str>,
+    folder: Option<Arc<PathBuf>>,
+    uploads: Arc<Semaphore>,
+}
+
+impl Objects {
+    pub fn open(config: &StoreConfig) -> Result<Self> {
+        // Threads inherit their priority, so these are not left for background work to start.
+        LazyLock::force(&RUNTIME);
+        let url = config.url.trim_end_matches('/');
+        let opened = match url.split_once("://") {
+            Some(("s3", location)) => open_s3(config, location).map(|store| (store, None)),
+            Some(_) => Err(anyhow::anyhow!("give `s3://bucket/prefix`, or the path of a folder")),
+            None => folder::open(url.as_ref()).map(|store| (store, Some(Arc::new(url.into())))),
+        };
+        let (store, folder) = opened.map_err(|error| {
+            ArchiveError::Refused(format!("cannot open the store {url}: {error:#}"))
+        })?;
+        let uploads = Arc::new(Semaphore::new(UPLOADS_AT_ONCE));
+        Ok(Self { store, url: url.into(), folder, uploads })
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// A whole object, or `None` if there is none.
+    pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
+        let get =
+            self.request(path, |store, path| async move { store.get(&path).await?.bytes().await });
+        match get.await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(self.unavailable("read", path, error)),
+        }
+    }
+
+    /// Exactly these bytes of an object.
+    pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        let Range { start, end } = range;
+        let get = self.request(path, |store, at| async move { store.get_range(&at, range).await });
+        let error = match get.await {
+            Ok(bytes) if bytes.len() as u64 == end - start => return Ok(bytes),
+            Ok(_) => return Err(self.corrupt(path, "it is truncated")),
+            Err(object_store::Error::NotFound { .. }) => return Err(self.missing(path)),
+            Err(error) => error,
+        };
+        // A range that starts past the end fails just as an outage does.
+        match self.request(path, |store, path| async move { store.head(&path).await }).await {
+            Ok(object) if object.size < end => Err(self.corrupt(path, "it is truncated")),
+            _ => Err(self.unavailable("read", path, error)),
+        }
+    }
+
+    /// Writes an object durably, all or nothing.
+    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+        let put = self.request(path, |store, at| async move { store.put(&at, bytes.into()).await });
+        put.await.map(drop).map_err(|error| self.unavailable("write", path, error))
+    }
+
+    /// As [`Self::put`], taking turns with other large files.
+    pub async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
+        let _turn = self.uploads.acquire().await;
+        self.put(path, bytes).await
+    }
+
+    /// Writes an object unless there is one, and returns what it then holds.
+    ///
+    /// Callers compare contents, since a retried request can collide with its own first try.
+    pub async fn create(&self, path: &str, bytes: Bytes) -> Result<Bytes> {
+        let payload = bytes.clone().into();
+        let put = self.request(path, |store, path| async move {
+            store.put_opts(&path, payload, PutMode::Create.into()).await
+        });
+        match put.await {
+            Ok(_) => Ok(bytes),
+            Err(error @ object_store::Error::AlreadyExists { .. }) => {
+                self.settle(path.rsplit_once('/').map_or("", |(folder, _)| folder)).await?;
+                self.get(path).await?.ok_or_else(|| self.unavailable("write", path, error))
+            }
+            Err(error) => Err(self.unavailable("write", path, error)),
+        }
+    }
+
+    /// The objects under `prefix`, in order of their paths. All of them are durable.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let list = self.request(prefix, |store, prefix| store.list(Some(&prefix)).try_collect());
+        let mut objects: Vec<_> = list.await.map_err(|e| self.unavailable("list", prefix, e))?;
+        self.settle(prefix).await?;
+        objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
+        let listed = objects.into_iter().map(|object| Listed {
+            path: object.location.into(),
+            bytes: object.size,
+            written: object.last_modified.into(),
+        });
+        Ok(listed.collect())
+    }
+
+    /// The paths of the folders directly under `prefix`.
+    pub async fn list_folders(&self, prefix: &str) -> Result<Vec<String>> {
+        let list = self.request(prefix, |store, prefix| async move {
+            store.list_with_delimiter(Some(&prefix)).await
+        });
+        let list = list.await.map_err(|error| self.unavailable("list", prefix, error))?;
+        Ok(list.common_prefixes.into_iter().map(String::from).collect())
+    }
+
+    /// Deletes those of these objects that are there.
+    pub async fn delete(&self, paths: Vec<String>) -> Result<()> {
+        let deletions = stream::iter(paths).map(|path| async move {
+            match self.request(&path, |store, at| async move { store.delete(&at).await }).await {
+                Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(self.unavailable("delete", &path, error)),
+            }
+        });
+        deletions.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    /// Makes durable what has been seen under `prefix`: a folder shows a file before its writer
+    /// has synced the file's name.
+    pub async fn settle(&self, prefix: &str) -> Result<()> {
+        self.in_folder("sync", prefix, |path| folder::sync(&path)).await
+    }
+
+    /// Deletes what writers that died before `before` left half written under `prefix`.
+    pub async fn sweep(&self, prefix: &str, before: SystemTime) -> Result<()> {
+        self.in_folder("clean", prefix, move |path| folder::sweep(&path, before)).await
+    }
+
+    pub fn corrupt(&self, path: &str, problem: impl ToString) -> ArchiveError {
+        ArchiveError::Corrupt { object: self.locate(path), problem: problem.to_string() }
+    }
+
+    pub fn missing(&self, path: &str) -> ArchiveError {
+        ArchiveError::Missing { what: self.locate(path) }
+    }
+
+    /// An object's full address, for people.
+    pub fn locate(&self, path: &str) -> String {
+        format!("{}/{path}", self.url)
+    }
+
+    fn unavailable(&self, action: &'static str, path: &str, why: impl ToString) -> ArchiveError {
+        ArchiveError::Unavailable { action, object: self.locate(path), reason: why.to_string() }
+    }
+
+    fn request<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        path: &str,
+        make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Task<T> {
+        let _inside = RUNTIME.enter();
+        spawn(make(self.store.clone(), path.into()))
+    }
+
+    async fn in_folder(
+        &self,
+        action: &'static str,
+        prefix: &str,
+        work: impl FnOnce(PathBuf) -> std::io::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let Some(path) = self.folder.as_ref().map(|root| root.join(prefix)) else { return Ok(()) };
+        match spawn_blocking(|| work(path)).await {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(self.unavailable(action, prefix, error))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn open_s3(config: &StoreConfig, location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    use object_store::ClientConfigKey::{ConnectTimeout, Timeout};
+    use object_store::aws::AmazonS3ConfigKey::Client;
+
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let retry = RetryConfig { max_retries: 4, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
+    let mut builder = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        .with_skip_signature(config.anonymous)
+        .with_config(Client(ConnectTimeout), format!("{}s", CONNECT_TIMEOUT.as_secs()))
+        .with_config(Client(Timeout), format!("{}s", REQUEST_TIMEOUT.as_secs()))
+        .with_retry(retry);
+    if let Some(endpoint) = &config.endpoint {
+        let is_url = endpoint.starts_with("http://") || endpoint.starts_with("https://");
+        anyhow::ensure!(is_url, "its endpoint must start with http:// or https://");
+        builder = builder.with_endpoint(endpoint).with_allow_http(true);
+    }
+    if let Some(region) = &config.region {
+        builder = builder.with_region(region);
+    }
+    Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+}

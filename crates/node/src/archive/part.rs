@@ -1,0 +1,162 @@
+//! Uploading a shard's part of a checkpoint, and completing the checkpoint.
+//!
+//! Files are named by their content, so replicas can write them at once. The first replica to
+//! create the part's document wins, and the others compare theirs with it. Every uploader then
+//! looks for all the parts, so the last of them is sure to see them all and write the manifest.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_engine::{Checkpoint, Epoch, LaneState, Part, Results, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::layer::{LayerName, LayerWriter};
+use super::manifest::manifest_path;
+use super::objects::{Objects, REQUESTS_AT_ONCE, block_on, spawn_blocking};
+use super::results::{ResultsSegment, digest_results, write_results};
+use super::row_file::RowFile;
+use super::{Archive, ArchiveError, Delta, Manifest, PARTS, Result, document};
+
+/// One shard's share of a checkpoint, ready for the archive. Cloning is cheap.
+#[derive(Clone)]
+pub struct SortedPart {
+    /// The last epoch that it includes.
+    pub epoch: Epoch,
+    /// The checkpoint before it.
+    pub previous: Epoch,
+    /// The lanes that the shard is home to.
+    pub lanes: Vec<LaneState>,
+    /// Those lanes' results since `previous`, by epoch.
+    pub results: Vec<Results>,
+    /// The rows changed since `previous`.
+    pub delta: Arc<Delta>,
+}
+
+impl SortedPart {
+    /// Sorts a part's rows, which keeps a core busy for a while.
+    pub fn new(part: &Part) -> Self {
+        Self {
+            epoch: part.epoch,
+            previous: part.previous,
+            lanes: part.lanes.clone(),
+            results: part.results.clone(),
+            delta: Arc::new(Delta::new(part.changes())),
+        }
+    }
+}
+
+/// The document that makes a part count.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PartRecord {
+    summary: Summary,
+    /// The delta, each file with its table.
+    pub files: Vec<(u8, RowFile)>,
+    pub results: Vec<ResultsSegment>,
+}
+
+/// What all replicas must agree on.
+#[derive(Clone, Serialize, Deserialize)]
+struct Summary {
+    previous: Epoch,
+    lanes: Vec<LaneState>,
+    rows_digest: u64,
+    results_digest: u64,
+}
+
+impl Summary {
+    fn difference(&self, other: &Summary) -> Option<&'static str> {
+        let checks = [
+            (self.lanes != other.lanes, "where their lanes stand"),
+            (self.rows_digest != other.rows_digest, "the changed rows"),
+            (self.results_digest != other.results_digest, "the results"),
+        ];
+        checks.into_iter().find_map(|(differs, what)| differs.then_some(what))
+    }
+}
+
+impl Archive {
+    /// Uploads a part, unless another replica has, and completes the checkpoint if all its parts
+    /// are there. Returns whether the checkpoint is now known to be complete.
+    ///
+    /// Fails with [`ArchiveError::Diverged`] if another replica's part differs.
+    pub async fn upload_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
+        let newest = self.newest_manifest().await?;
+        let name = part_name(&newest, shard, part);
+        let path = name.index_path();
+        let is_complete = newest.epoch() >= part.epoch;
+        if !is_complete && newest.epoch() != part.previous {
+            return Err(self.objects.missing(&manifest_path(part.previous)));
+        }
+        let results = part.results.clone();
+        let summary = Summary {
+            previous: part.previous,
+            lanes: part.lanes.clone(),
+            rows_digest: part.delta.digest(),
+            results_digest: spawn_blocking(move || digest_results(&results)).await,
+        };
+        let first: PartRecord = match self.objects.find(&path).await? {
+            Some(first) => first,
+            None if is_complete => return Ok(true),
+            None => {
+                let (objects, part, summary) =
+                    (self.objects.clone(), part.clone(), summary.clone());
+                let first = spawn_blocking(move || write(&objects, &name, &part, summary)).await?;
+                self.objects.decode(&path, &first)?
+            }
+        };
+        if let Some(what) = first.summary.difference(&summary) {
+            return Err(ArchiveError::Diverged { shard, epoch: part.epoch, what });
+        }
+        Ok(is_complete || self.complete(newest, part).await?)
+    }
+
+    async fn complete(&self, previous: Manifest, part: &SortedPart) -> Result<bool> {
+        let shards = previous.layout.all_shards();
+        let paths: Vec<_> =
+            shards.map(|shard| part_name(&previous, shard, part).index_path()).collect();
+        let listed = self.objects.list(PARTS).await?;
+        if !paths.iter().all(|path| listed.binary_search_by(|it| it.path.cmp(path)).is_ok()) {
+            return Ok(false);
+        }
+        let reads = stream::iter(paths).map(|path| async move { self.objects.find(&path).await });
+        let records: Vec<Option<PartRecord>> =
+            reads.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        // Only the parts of a complete checkpoint are ever deleted.
+        let Some(records) = records.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(true);
+        };
+        let mut lanes: Vec<_> = records.into_iter().flat_map(|part| part.summary.lanes).collect();
+        lanes.sort_by_key(|state| state.lane);
+        if !lanes.iter().map(|state| state.lane).eq(previous.layout.all_lanes()) {
+            let parts = format!("{PARTS}/{:020}_*", part.epoch.0);
+            return Err(self.objects.corrupt(&parts, "the parts do not name each lane once"));
+        }
+        let manifest = Manifest { checkpoint: Checkpoint { epoch: part.epoch, lanes }, ..previous };
+        self.objects.create(&manifest_path(part.epoch), document::encode(&manifest)).await?;
+        Ok(true)
+    }
+}
+
+fn part_name(manifest: &Manifest, shard: ShardId, part: &SortedPart) -> LayerName {
+    let slots = manifest.layout.slots_of(shard);
+    LayerName { from: Some(part.previous), to: part.epoch, slots, table: None, attempt: 0 }
+}
+
+/// Writes the files and then the document, and returns the document that won.
+fn write(
+    objects: &Objects,
+    name: &LayerName,
+    part: &SortedPart,
+    summary: Summary,
+) -> Result<Bytes> {
+    let mut files = Vec::new();
+    for table in part.delta.tables() {
+        let mut writer = LayerWriter::new(objects, name.clone());
+        part.delta.rows_of(table).try_for_each(|(key, value)| writer.push(key, value))?;
+        files.extend(writer.finish()?.0.into_iter().map(|file| (table.0, file)));
+    }
+    let results = write_results(objects, name, &part.results)?;
+    let record = document::encode(&PartRecord { summary, files, results });
+    block_on(objects.create(&name.index_path(), record))
+}

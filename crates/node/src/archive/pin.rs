@@ -1,0 +1,48 @@
+//! A pin asks collectors to keep a checkpoint that somebody is reading.
+//!
+//! It lapses unless it is renewed, so a dead reader holds nothing for long. It is a courtesy and no
+//! more: a reader whose pin lapsed or was never written finds a file missing, and starts again.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_engine::Epoch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::PINS;
+use super::objects::{Listed, Objects, detach};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
+
+pub(super) struct Pin {
+    _release_on_drop: DropGuard,
+}
+
+impl Pin {
+    pub async fn new(objects: &Objects, epoch: Epoch) -> Self {
+        let path = format!("{PINS}/{:020}.{:016x}", epoch.0, rand::random::<u64>());
+        write(objects, &path).await;
+        let released = CancellationToken::new();
+        let pin = Self { _release_on_drop: released.clone().drop_guard() };
+        let objects = objects.clone();
+        detach(async move {
+            while tokio::time::timeout(RENEWAL_INTERVAL, released.cancelled()).await.is_err() {
+                write(&objects, &path).await;
+            }
+            if let Err(error) = objects.delete(vec![path]).await {
+                tracing::debug!(%error, "a pin is left to lapse");
+            }
+        });
+        pin
+    }
+
+    pub fn epoch_of(pin: &Listed) -> Option<Epoch> {
+        pin.stem().parse().ok().map(Epoch)
+    }
+}
+
+async fn write(objects: &Objects, path: &str) {
+    if let Err(error) = objects.put(path, Bytes::new()).await {
+        tracing::debug!(%error, "reading without a pin");
+    }
+}

@@ -1,0 +1,147 @@
+//! Results are archived with each part, so that a publisher can fill a results partition that is
+//! behind the checkpoint, or has lost its tail.
+//!
+//! A results file is a series of LZ4 segments, each of one partition. The part's document says
+//! where each lies, which results it holds, and its checksum.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use ledgerline_engine::{Partition, Results};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::layer::LayerName;
+use super::objects::{Objects, REQUESTS_AT_ONCE, block_on, spawn_blocking};
+use super::part::PartRecord;
+use super::{Archive, ArchiveError, PARTS, Result};
+
+const SEGMENT_BYTES: usize = 4 << 20;
+const FILE_BYTES: usize = 16 << 20;
+/// LZ4 cannot expand its input by more than this.
+const MAX_EXPANSION: usize = 255;
+
+/// Consecutive results of one partition.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ResultsSegment {
+    partition: Partition,
+    counts: Range<u64>,
+    path: String,
+    range: Range<u64>,
+    raw_bytes: usize,
+    checksum: u64,
+}
+
+impl Archive {
+    /// A few MiB of a partition's results, in order. The first element holds result number `count`,
+    /// and may start before it. Empty if the newest complete checkpoint does not reach that far.
+    ///
+    /// Fails with [`ArchiveError::Missing`] if the result was released and collected.
+    pub async fn results_from(&self, partition: Partition, count: u64) -> Result<Vec<Results>> {
+        let newest = self.newest_manifest().await?;
+        let mut sources = newest.checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
+        if !sources.any(|source| source.partition == partition && source.results > count) {
+            return Ok(Vec::new());
+        }
+        let home = newest.layout.slots_of(newest.layout.home_of(newest.layout.lane_of(partition)));
+        let listed = self.objects.list(PARTS).await?;
+        let mut names: Vec<_> =
+            listed.iter().filter_map(|it| LayerName::parse(it.stem())).collect();
+        names.sort_by_key(|name| (name.slots != home, Reverse(name.to)));
+        let mut parts = stream::iter(names)
+            .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await })
+            .buffered(REQUESTS_AT_ONCE);
+        while let Some(part) = parts.next().await {
+            let mut segments = part?.into_iter().flat_map(|part| part.results);
+            let wanted =
+                |it: &ResultsSegment| it.partition == partition && it.counts.contains(&count);
+            if let Some(segment) = segments.find(wanted) {
+                let mut results = self.read_segment(segment).await?;
+                results.retain(|results| results.end() > count);
+                return Ok(results);
+            }
+        }
+        let (url, Partition { stream, index }) = (self.url(), partition);
+        let what = format!("result {count} of stream {}, partition {index}, in {url}", stream.0);
+        Err(ArchiveError::Missing { what })
+    }
+
+    /// Lets collections through this archive and its clones delete a partition's first `count`
+    /// results. Until then they are kept, however old they are.
+    pub fn release_results(&self, partition: Partition, count: u64) {
+        self.released.lock().insert(partition, count);
+    }
+
+    pub(super) fn is_released(&self, segment: &ResultsSegment) -> bool {
+        self.released.lock().get(&segment.partition).is_some_and(|&n| n >= segment.counts.end)
+    }
+
+    async fn read_segment(&self, segment: ResultsSegment) -> Result<Vec<Results>> {
+        let stored = self.objects.get_range(&segment.path, segment.range.clone()).await?;
+        let objects = self.objects.clone();
+        let decode = move || segment.decode(&stored).map_err(|e| objects.corrupt(&segment.path, e));
+        spawn_blocking(decode).await
+    }
+}
+
+impl ResultsSegment {
+    fn decode(&self, stored: &[u8]) -> Result<Vec<Results>, String> {
+        if xxh3_64(stored) != self.checksum || self.raw_bytes > stored.len() * MAX_EXPANSION {
+            return Err("a segment fails its checksum".into());
+        }
+        let raw = lz4_flex::block::decompress(stored, self.raw_bytes).map_err(|e| e.to_string())?;
+        Results::decode_all(&raw.into()).map_err(|error| error.to_string())
+    }
+}
+
+pub(super) fn digest_results(results: &[Results]) -> u64 {
+    let (mut hasher, mut encoded) = (Xxh3::new(), Vec::new());
+    for results in results {
+        encoded.clear();
+        results.encode(&mut encoded);
+        hasher.update(&encoded);
+    }
+    hasher.digest()
+}
+
+/// Uploads a part's results. It blocks.
+pub(super) fn write_results(
+    objects: &Objects,
+    name: &LayerName,
+    results: &[Results],
+) -> Result<Vec<ResultsSegment>> {
+    let mut sorted: Vec<&Results> = results.iter().collect();
+    sorted.sort_by_key(|results| (results.partition, results.first));
+    let mut rest = sorted.as_slice();
+    let (mut segments, mut raw) = (Vec::new(), Vec::new());
+    while !rest.is_empty() {
+        let (mut file, first_segment) = (Vec::new(), segments.len());
+        while !rest.is_empty() && file.len() < FILE_BYTES {
+            segments.push(take_segment(&mut rest, &mut raw, &mut file));
+        }
+        let path = name.file_path(xxh3_64(&file), "results");
+        block_on(objects.upload(&path, Bytes::from(file)))?;
+        segments[first_segment..].iter_mut().for_each(|segment| segment.path.clone_from(&path));
+    }
+    Ok(segments)
+}
+
+/// Moves one segment's worth of `rest` to the end of `file`, which has no path yet.
+fn take_segment(rest: &mut &[&Results], raw: &mut Vec<u8>, file: &mut Vec<u8>) -> ResultsSegment {
+    let (partition, mut counts) = (rest[0].partition, rest[0].first..rest[0].first);
+    raw.clear();
+    while let Some((results, later)) = rest.split_first()
+        && (results.partition, results.first) == (partition, counts.end)
+        && raw.len() < SEGMENT_BYTES
+    {
+        results.encode(raw);
+        (counts.end, *rest) = (results.end(), later);
+    }
+    let stored = lz4_flex::block::compress(raw);
+    let range = file.len() as u64..(file.len() + stored.len()) as u64;
+    file.extend_from_slice(&stored);
+    let checksum = xxh3_64(&stored);
+    ResultsSegment { partition, counts, path: String::new(), range, raw_bytes: raw.len(), checksum }
+}

@@ -1,0 +1,243 @@
+//! Reading a [`Piece`]: its layers are streamed side by side and merged, the newest row winning.
+//!
+//! Each layer is fetched by ranged requests, one request ahead, so memory does not grow with the
+//! tables and no request stays open while the reader is busy.
+
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use ledgerline_api::erased::{TableId, slot_of, table_of};
+
+use super::layer::overlap;
+use super::objects::{Objects, Task, block_on, spawn};
+use super::row_file::{Block, Row, RowFile, leading_bytes, take_row};
+use super::{Archive, Piece, Result};
+
+/// What the layers of one reader ask for at a time, all together.
+const READER_BYTES: u64 = 16 << 20;
+const MAX_REQUEST_BYTES: u64 = 4 << 20;
+
+impl Archive {
+    /// Starts reading a piece of a plan. Pieces can be read in parallel, one per thread.
+    pub fn read(&self, piece: &Piece) -> Rows {
+        let request_bytes = READER_BYTES / piece.layers.len().max(1) as u64;
+        let cursors = piece.layers.iter().map(|files| {
+            let fetcher = Fetcher {
+                objects: self.objects.clone(),
+                slots: piece.slots.clone(),
+                request_bytes: request_bytes.min(MAX_REQUEST_BYTES),
+                files: files.iter().cloned().collect(),
+                path: String::new(),
+                blocks: VecDeque::new(),
+            };
+            Cursor::new(piece.table, fetcher)
+        });
+        Rows { cursors: cursors.collect(), heap: None, key: Vec::new(), replaces: piece.replaces }
+    }
+}
+
+/// The rows of a piece, in key order, each key once.
+pub struct Rows {
+    /// Oldest layer first.
+    cursors: Vec<Cursor>,
+    /// The cursors that have a row, as a heap with the least key's newest row on top.
+    heap: Option<Vec<usize>>,
+    /// The key last taken from the top, which older layers may repeat.
+    key: Vec<u8>,
+    replaces: bool,
+}
+
+impl Rows {
+    /// The next row. A piece that replaces its slots yields no deletions.
+    ///
+    /// Blocks on the store, so it must not be called from async code. After an error, drop the
+    /// reader.
+    pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
+        let Self { cursors, key, .. } = self;
+        let heap = match &mut self.heap {
+            Some(heap) => heap,
+            heap @ None => heap.insert(start(cursors)?),
+        };
+        while let Some(&top) = heap.first() {
+            if cursors[top].key() != key.as_slice() {
+                key.clear();
+                key.extend_from_slice(cursors[top].key());
+                if !self.replaces || cursors[top].value.is_some() {
+                    return Ok(Some(cursors[top].row()));
+                }
+            }
+            if !cursors[top].advance()? {
+                heap.swap_remove(0);
+            } else if cursors[top].key() <= key.as_slice() {
+                return Err(cursors[top].corrupt("its rows are out of order"));
+            }
+            sift_down(heap, cursors);
+        }
+        Ok(None)
+    }
+}
+
+fn start(cursors: &mut [Cursor]) -> Result<Vec<usize>> {
+    let mut heap = Vec::new();
+    for (number, cursor) in cursors.iter_mut().enumerate() {
+        if cursor.advance()? {
+            heap.push(number);
+        }
+    }
+    heap.sort_by(|&left, &right| compare(cursors, left, right));
+    Ok(heap)
+}
+
+#[inline]
+fn compare(cursors: &[Cursor], left: usize, right: usize) -> Ordering {
+    let (first, second) = (&cursors[left], &cursors[right]);
+    let by_leading = first.leading.cmp(&second.leading);
+    by_leading.then_with(|| first.key().cmp(second.key()).then(right.cmp(&left)))
+}
+
+#[inline]
+fn sift_down(heap: &mut [usize], cursors: &[Cursor]) {
+    let mut parent = 0;
+    while parent * 2 + 1 < heap.len() {
+        let mut child = parent * 2 + 1;
+        if child + 1 < heap.len() && compare(cursors, heap[child + 1], heap[child]).is_lt() {
+            child += 1;
+        }
+        if compare(cursors, heap[parent], heap[child]).is_lt() {
+            break;
+        }
+        heap.swap(parent, child);
+        parent = child;
+    }
+}
+
+/// A position in one layer.
+struct Cursor {
+    objects: Objects,
+    table: TableId,
+    slots: Range<u16>,
+    ahead: Option<Task<Result<(Fetcher, Fetched)>>>,
+    fetched: Fetched,
+    /// The current block, and where in it the current row lies.
+    raw: Vec<u8>,
+    key: Range<usize>,
+    value: Option<Range<usize>>,
+    row_end: usize,
+    leading: u64,
+}
+
+impl Cursor {
+    fn new(table: TableId, fetcher: Fetcher) -> Self {
+        Self {
+            objects: fetcher.objects.clone(),
+            table,
+            slots: fetcher.slots.clone(),
+            ahead: Some(spawn(fetcher.fetch())),
+            fetched: Fetched::default(),
+            raw: Vec::new(),
+            key: 0..0,
+            value: None,
+            row_end: 0,
+            leading: 0,
+        }
+    }
+
+    #[inline]
+    fn key(&self) -> &[u8] {
+        &self.raw[self.key.clone()]
+    }
+
+    #[inline]
+    fn row(&self) -> Row<'_> {
+        (self.key(), self.value.clone().map(|value| &self.raw[value]))
+    }
+
+    /// Moves to the next row within the slots, if there is one.
+    #[inline]
+    fn advance(&mut self) -> Result<bool> {
+        loop {
+            if self.row_end == self.raw.len() && !self.next_block()? {
+                return Ok(false);
+            }
+            let mut rest = &self.raw[self.row_end..];
+            let row = take_row(&mut rest).filter(|(key, _)| table_of(key) == self.table);
+            let Some((key, value)) = row else {
+                return Err(self.corrupt("a block holds something other than its table's rows"));
+            };
+            self.row_end = self.raw.len() - rest.len();
+            if self.slots.contains(&slot_of(key)) {
+                let key_end = self.row_end - value.map_or(0, <[u8]>::len);
+                self.key = key_end - key.len()..key_end;
+                self.value = value.map(|_| key_end..self.row_end);
+                self.leading = leading_bytes(&key[1..]);
+                return Ok(true);
+            }
+        }
+    }
+
+    #[cold]
+    fn next_block(&mut self) -> Result<bool> {
+        loop {
+            if let Some((block, stored)) = self.fetched.blocks.pop_front() {
+                block.decode(&stored, &mut self.raw).map_err(|problem| self.corrupt(problem))?;
+                self.row_end = 0;
+                return Ok(true);
+            }
+            let Some(ahead) = self.ahead.take() else { return Ok(false) };
+            let (fetcher, fetched) = block_on(ahead)?;
+            self.fetched = fetched;
+            if !fetcher.files.is_empty() || !fetcher.blocks.is_empty() {
+                self.ahead = Some(spawn(fetcher.fetch()));
+            }
+        }
+    }
+
+    fn corrupt(&self, problem: &str) -> super::ArchiveError {
+        self.objects.corrupt(&self.fetched.path, problem)
+    }
+}
+
+/// What is left to fetch of one layer.
+struct Fetcher {
+    objects: Objects,
+    slots: Range<u16>,
+    request_bytes: u64,
+    files: VecDeque<RowFile>,
+    /// The current file, and its remaining blocks within the slots.
+    path: String,
+    blocks: VecDeque<Block>,
+}
+
+#[derive(Default)]
+struct Fetched {
+    path: String,
+    blocks: VecDeque<(Block, Bytes)>,
+}
+
+impl Fetcher {
+    async fn fetch(mut self) -> Result<(Self, Fetched)> {
+        if self.blocks.is_empty()
+            && let Some(file) = self.files.pop_front()
+        {
+            let index = self.objects.get_range(&file.path, file.index_range()).await?;
+            let blocks = file.decode_index(&index);
+            self.blocks = blocks.map_err(|why| self.objects.corrupt(&file.path, why))?.into();
+            self.blocks.retain(|block| overlap(&block.slots, &self.slots));
+            self.path = file.path;
+        }
+        let mut fetched = Fetched { path: self.path.clone(), blocks: VecDeque::new() };
+        if let Some(start) = self.blocks.front().map(|block| block.range.start) {
+            let limit = start + self.request_bytes;
+            let count = self.blocks.partition_point(|block| block.range.start <= limit);
+            let range = start..self.blocks[count - 1].range.end;
+            let bytes = self.objects.get_range(&self.path, range).await?;
+            fetched.blocks.extend(self.blocks.drain(..count).map(|block| {
+                let within = block.range.start - start..block.range.end - start;
+                (block, bytes.slice(within.start as usize..within.end as usize))
+            }));
+        }
+        Ok((self, fetched))
+    }
+}

@@ -1,0 +1,181 @@
+//! Exporting a complete checkpoint from the archive, while the ledger runs on.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{SLOTS, TableSchema};
+use ledgerline_engine::Epoch;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::parquet_writer::{ParquetFile, RowGroup};
+use super::{Format, csv, progress_bar, workers};
+use crate::archive::{Archive, ArchiveError, Manifest, Piece, block_on};
+
+const SNAPSHOT_FILE: &str = "snapshot.json";
+const CSV_BUFFER_BYTES: usize = 1 << 20;
+/// How often an export starts again after its checkpoint was collected under it.
+const MAX_RESTARTS: usize = 8;
+
+/// The content of `snapshot.json`, which is written last: without it, an export is unfinished.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Snapshot {
+    /// The tables hold every event up to and including this epoch, and no other.
+    pub epoch: Epoch,
+    /// The application's name.
+    pub application: String,
+    /// The form of the table files.
+    pub format: Format,
+    /// Each table's number of rows.
+    pub rows: BTreeMap<String, u64>,
+}
+
+/// Exports the newest complete checkpoint into the folder `out`, replacing an earlier export.
+/// It blocks.
+pub fn export_newest(
+    application: &Application,
+    archive: &Archive,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let mut manifest = block_on(archive.newest_manifest())?;
+    for _ in 0..MAX_RESTARTS {
+        match export(application, archive, &manifest, out, format) {
+            Err(error) if error.downcast_ref().is_some_and(ArchiveError::is_missing) => {
+                let newest = block_on(archive.newest_manifest())?;
+                if newest.epoch() == manifest.epoch() {
+                    return Err(error);
+                }
+                manifest = newest;
+            }
+            outcome => return outcome,
+        }
+    }
+    export(application, archive, &manifest, out, format)
+}
+
+/// Exports one checkpoint into the folder `out`, replacing an earlier export. It blocks.
+pub fn export(
+    application: &Application,
+    archive: &Archive,
+    manifest: &Manifest,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    ensure!(
+        application.tables().iter().map(TableSchema::name).eq(&manifest.tables),
+        "the ledger at {} has other tables than this binary; run the ledger's own binary",
+        archive.url(),
+    );
+    let plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
+    let unwritable = |path: &Path| format!("cannot export to {}", path.display());
+    prepare(application, out, format).with_context(|| unwritable(out))?;
+    let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
+    let mut rows = BTreeMap::new();
+    for table in application.tables() {
+        progress.set_message(format!("exporting {}", table.name()));
+        let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
+        let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
+        let path = format.path(out, table.name());
+        source.write(&path, format).with_context(|| unwritable(&path))?;
+        rows.insert(table.name().to_owned(), source.rows.into_inner());
+    }
+    let application = application.name().to_owned();
+    let snapshot = Snapshot { epoch: manifest.epoch(), application, format, rows };
+    seal(&snapshot, out).with_context(|| unwritable(out))?;
+    Ok(snapshot)
+}
+
+fn prepare(application: &Application, out: &Path, format: Format) -> Result<()> {
+    for other in Format::ALL.into_iter().filter(|&other| other != format) {
+        for path in application.tables().iter().map(|table| other.path(out, table.name())) {
+            ensure!(!path.exists(), "{} would be left stale; name another folder", path.display());
+        }
+    }
+    fs::create_dir_all(out)?;
+    match fs::remove_file(out.join(SNAPSHOT_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => Ok(removed.and_then(|()| File::open(out)?.sync_all())?),
+    }
+}
+
+fn seal(snapshot: &Snapshot, out: &Path) -> Result<()> {
+    let unfinished = out.join(format!(".{SNAPSHOT_FILE}"));
+    let mut file = File::create(&unfinished)?;
+    writeln!(file, "{}", serde_json::to_string_pretty(snapshot)?)?;
+    file.sync_all()?;
+    let folder = File::open(out)?;
+    folder.sync_all()?;
+    fs::rename(unfinished, out.join(SNAPSHOT_FILE))?;
+    Ok(folder.sync_all()?)
+}
+
+/// One table's rows in the archive.
+struct Source<'a> {
+    archive: &'a Archive,
+    table: &'a TableSchema,
+    pieces: Vec<&'a Piece>,
+    progress: &'a ProgressBar,
+    rows: AtomicU64,
+}
+
+impl Source<'_> {
+    fn write(&self, path: &Path, format: Format) -> Result<()> {
+        let file = File::create(path)?;
+        let file = match format {
+            Format::Csv => self.write_csv(file)?,
+            Format::Parquet => self.write_parquet(file)?,
+        };
+        Ok(file.sync_all()?)
+    }
+
+    fn write_csv(&self, mut file: File) -> Result<File> {
+        writeln!(file, "{}", csv::header(self.table))?;
+        let file = Mutex::new(file);
+        let remainders = self.scan(|lines: &mut Vec<u8>, key, value| {
+            csv::write_row(self.table, key, value, lines)?;
+            if lines.len() >= CSV_BUFFER_BYTES {
+                file.lock().write_all(lines)?;
+                lines.clear();
+            }
+            Ok(())
+        })?;
+        let mut file = file.into_inner();
+        remainders.iter().try_for_each(|lines| file.write_all(lines))?;
+        Ok(file)
+    }
+
+    fn write_parquet(&self, file: File) -> Result<File> {
+        let file = ParquetFile::new(file, self.table)?;
+        let mut remainders = self.scan(|group: &mut RowGroup, key, value| {
+            group.push(self.table, key, value)?;
+            if group.is_full() { file.append(group) } else { Ok(()) }
+        })?;
+        remainders.iter_mut().try_for_each(|group| file.append(group))?;
+        file.finish()
+    }
+
+    fn scan<State: Default + Send>(
+        &self,
+        visit: impl Fn(&mut State, &[u8], &[u8]) -> Result<()> + Sync,
+    ) -> Result<Vec<State>> {
+        // The ledger may be running on the same machine.
+        let threads = workers::cores().div_ceil(2);
+        workers::run(threads, self.pieces.iter(), |state, piece| {
+            let (mut rows, mut count) = (self.archive.read(piece), 0);
+            while let Some((key, value)) = rows.next_row()? {
+                visit(state, key, value.expect("a plan from nothing has no deletions"))?;
+                count += 1;
+            }
+            self.rows.fetch_add(count, Ordering::Relaxed);
+            self.progress.inc(piece.bytes);
+            Ok(())
+        })
+    }
+}

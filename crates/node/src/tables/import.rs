@@ -1,0 +1,252 @@
+//! Loading starting tables into epoch 0's bases, a table at a time, by an external sort.
+//!
+//! The first pass parses the file and deals its rows into temporary files, one for each range of
+//! slots. The ranges are cut so that each fits in memory. The second pass sorts each range, which
+//! brings any repeated key together, and uploads it.
+
+use std::fs::{self, File};
+use std::io::{Read, Seek, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use indicatif::ProgressBar;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{TableSchema, slot_of};
+use ledgerline_engine::Layout;
+use parking_lot::Mutex;
+
+use super::{Format, ReadRow, csv, parquet_reader, progress_bar, workers};
+use crate::archive::{
+    Archive, SlotSorter, StartingTables, WrittenFiles, block_on, put_row, rows_in,
+};
+
+/// A range is about this large, unless one slot alone is larger.
+const RANGE_BYTES: u64 = 24 << 20;
+/// How much each thread gathers before it writes to the temporary files.
+const BUFFER_BYTES: usize = 16 << 20;
+
+/// Checks the table files in `folder` and writes them to the archive. A table without a file is
+/// empty, as all are without a folder. It blocks.
+///
+/// The store holds no ledger until the outcome is given to [`Archive::create_ledger`].
+/// Temporary files, as large as the largest table, go where `TMPDIR` says.
+pub fn import(
+    application: &Application,
+    layout: &Layout,
+    folder: Option<&Path>,
+    archive: &Archive,
+) -> Result<StartingTables> {
+    if block_on(archive.identity())?.is_some() {
+        return Err(archive.already_holds_a_ledger().into());
+    }
+    let files = folder.map_or(Ok(Vec::new()), |folder| find_files(application, folder))?;
+    let mut tables =
+        StartingTables::empty(application.tables().iter().map(TableSchema::name), layout);
+    let progress = progress_bar(files.iter().map(|file| 2 * file.bytes).sum());
+    let loaded =
+        files.iter().try_for_each(|file| file.load(layout, archive, &mut tables, &progress));
+    if let Err(error) = loaded {
+        if let Err(error) = block_on(archive.discard(tables)) {
+            tracing::warn!(%error, "unused files stay in the store until a ledger collects them");
+        }
+        return Err(error);
+    }
+    Ok(tables)
+}
+
+/// Refuses a file that looks as if it was meant to be loaded and would not be.
+fn find_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
+    let unreadable = || format!("cannot read the starting tables in {}", folder.display());
+    let paths = fs::read_dir(folder).and_then(|it| it.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> = paths.with_context(unreadable)?;
+    paths.sort();
+    let names: Vec<_> = application.tables().iter().map(TableSchema::name).collect();
+    let mut files: Vec<TableFile> = Vec::new();
+    for path in paths {
+        let mut known = application.tables().iter().flat_map(|it| Format::ALL.map(|of| (it, of)));
+        if let Some((table, format)) = known.find(|(it, of)| of.path(folder, it.name()) == path) {
+            if let Some(other) = files.iter().find(|file| file.table.id() == table.id()) {
+                let (first, second) = (other.path.display(), path.display());
+                bail!("{first} and {second} are both the table `{}`; keep one", table.name());
+            }
+            let bytes = fs::metadata(&path).with_context(|| path.display().to_string())?.len();
+            files.push(TableFile { table, format, path, bytes });
+            continue;
+        }
+        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        let mut parts = name.split('.');
+        let stem = parts.next().unwrap_or_default();
+        let is_stray = names.iter().any(|table| table.eq_ignore_ascii_case(stem))
+            || (!stem.is_empty() && parts.any(|part| part == "csv" || part == "parquet"));
+        ensure!(
+            !is_stray,
+            "{} is not a table file; remove it, or name it TABLE.csv or TABLE.parquet after one \
+             of: {}",
+            path.display(),
+            names.join(", "),
+        );
+    }
+    Ok(files)
+}
+
+struct TableFile<'a> {
+    table: &'a TableSchema,
+    format: Format,
+    path: PathBuf,
+    bytes: u64,
+}
+
+impl TableFile<'_> {
+    fn load(
+        &self,
+        layout: &Layout,
+        archive: &Archive,
+        tables: &mut StartingTables,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        progress.set_message(format!("reading {}", self.table.name()));
+        let decoded_bytes = match self.format {
+            Format::Csv => self.bytes,
+            Format::Parquet => parquet_reader::decoded_bytes(&self.path)?,
+        };
+        let spill = Spill::new(layout, decoded_bytes)?;
+        for mut buffer in self.scan(progress, |buffer, row| spill.add(buffer, row))? {
+            spill.flush(&mut buffer)?;
+        }
+
+        progress.set_message(format!("sorting {}", self.table.name()));
+        let share = self.bytes / spill.ranges.len() as u64;
+        let work = |written: &mut Vec<(u16, WrittenFiles)>, range: SpilledRange| {
+            written.push((range.slots.start, self.upload(range, archive, tables)?));
+            progress.inc(share);
+            Ok(())
+        };
+        let written = workers::run(workers::cores(), spill.ranges.into_iter(), work)?;
+        let mut written: Vec<_> = written.into_iter().flatten().collect();
+        written.sort_by_key(|(first_slot, _)| *first_slot);
+        written.into_iter().for_each(|(_, files)| tables.add(self.table.id(), files));
+        Ok(())
+    }
+
+    fn scan<State: Default + Send>(
+        &self,
+        progress: &ProgressBar,
+        visit: impl Fn(&mut State, ReadRow) -> Result<()> + Sync,
+    ) -> Result<Vec<State>> {
+        match self.format {
+            Format::Csv => csv::scan(&self.path, self.table, progress, visit),
+            Format::Parquet => parquet_reader::scan(&self.path, self.table, progress, visit),
+        }
+    }
+
+    fn upload(
+        &self,
+        range: SpilledRange,
+        archive: &Archive,
+        tables: &StartingTables,
+    ) -> Result<WrittenFiles> {
+        let mut writer = tables.writer(archive, self.table.id(), &range.slots);
+        let mut sorter = SlotSorter::default();
+        for mut rows in range.read_by_slot().with_context(cannot_spill)? {
+            if let Some(key) = sorter.sort(&mut rows) {
+                return Err(self.locate_repeat(&key).unwrap_or_else(|error| error));
+            }
+            rows_in(&rows).try_for_each(|(key, value)| writer.push(key, value))?;
+        }
+        Ok(writer.finish()?)
+    }
+
+    /// Describes a repeated key. Reading the file again spares every row from carrying its line.
+    fn locate_repeat(&self, key: &[u8]) -> Result<anyhow::Error> {
+        let found = self.scan(&ProgressBar::hidden(), |numbers: &mut Vec<u64>, row| {
+            if row.key == key && numbers.len() < 2 {
+                numbers.push(row.number);
+            }
+            Ok(())
+        })?;
+        let (path, mut numbers) = (self.path.display(), found.concat());
+        numbers.sort_unstable();
+        let [first, second, ..] = numbers[..] else { bail!("{path} changed while it was read") };
+        let unit = if self.format == Format::Csv { "line" } else { "row" };
+        let fields: Vec<_> = self.table.key_columns().iter().map(|column| column.name).collect();
+        Ok(anyhow!(
+            "{path}, {unit} {second}, field `{}`: duplicate key, first seen in {unit} {first}; \
+             keep one of the two",
+            fields.join(","),
+        ))
+    }
+}
+
+/// One table's rows in temporary files, which vanish even if the process is killed.
+struct Spill {
+    ranges: Vec<SpilledRange>,
+    range_of_slot: Vec<usize>,
+}
+
+struct SpilledRange {
+    /// All of one shard.
+    slots: Range<u16>,
+    file: Mutex<File>,
+}
+
+/// One thread's rows that are not yet in the files, by range.
+#[derive(Default)]
+struct Buffer {
+    ranges: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Spill {
+    fn new(layout: &Layout, bytes: u64) -> Result<Self> {
+        let per_shard = (bytes / u64::from(layout.shards)).div_ceil(RANGE_BYTES).max(1);
+        let mut spill = Self { ranges: Vec::new(), range_of_slot: Vec::new() };
+        for owned in layout.all_shards().map(|shard| layout.slots_of(shard)) {
+            let width = (owned.len() as u64 / per_shard).max(1) as u16;
+            for start in owned.clone().step_by(width.into()) {
+                let slots = start..owned.end.min(start + width);
+                spill.range_of_slot.resize(slots.end.into(), spill.ranges.len());
+                let file = tempfile::tempfile().with_context(cannot_spill)?.into();
+                spill.ranges.push(SpilledRange { slots, file });
+            }
+        }
+        Ok(spill)
+    }
+
+    fn add(&self, buffer: &mut Buffer, ReadRow { key, value, .. }: ReadRow) -> Result<()> {
+        buffer.ranges.resize_with(self.ranges.len(), Vec::new);
+        let range = self.range_of_slot[usize::from(slot_of(key))];
+        put_row(&mut buffer.ranges[range], key, Some(value));
+        buffer.bytes += key.len() + value.len();
+        if buffer.bytes >= BUFFER_BYTES { self.flush(buffer) } else { Ok(()) }
+    }
+
+    fn flush(&self, buffer: &mut Buffer) -> Result<()> {
+        for (range, rows) in self.ranges.iter().zip(&mut buffer.ranges) {
+            range.file.lock().write_all(rows).with_context(cannot_spill)?;
+            // A file that is itself an export comes in slot order, and fills each range in turn.
+            rows.clear();
+            rows.shrink_to(2 * BUFFER_BYTES / self.ranges.len());
+        }
+        buffer.bytes = 0;
+        Ok(())
+    }
+}
+
+impl SpilledRange {
+    fn read_by_slot(self) -> std::io::Result<Vec<Vec<u8>>> {
+        let (mut file, mut rows) = (self.file.into_inner(), Vec::new());
+        file.rewind()?;
+        file.read_to_end(&mut rows)?;
+        let mut slots = vec![Vec::new(); self.slots.len()];
+        for (key, value) in rows_in(&rows) {
+            put_row(&mut slots[usize::from(slot_of(key) - self.slots.start)], key, value);
+        }
+        Ok(slots)
+    }
+}
+
+fn cannot_spill() -> String {
+    let folder = std::env::temp_dir();
+    format!("cannot use a temporary file in {}; point TMPDIR at a disk with room", folder.display())
+}

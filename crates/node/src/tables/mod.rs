@@ -1,0 +1,57 @@
+//! Tables as folders of CSV or Parquet files, one file per table: a ledger starts from such a
+//! folder, and a snapshot is exported as one.
+//!
+//! Both directions go straight between the files and the [archive](crate::archive), on several
+//! threads and in bounded memory. Neither involves a node.
+
+mod csv;
+mod export;
+mod import;
+mod parquet_reader;
+mod parquet_writer;
+mod workers;
+
+use std::path::{Path, PathBuf};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+pub use self::export::{Snapshot, export, export_newest};
+pub use self::import::import;
+
+/// The form of a table's file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    /// A header line, then a line for each row.
+    #[default]
+    Csv,
+    /// Apache Parquet.
+    Parquet,
+}
+
+impl Format {
+    const ALL: [Format; 2] = [Format::Csv, Format::Parquet];
+
+    fn path(self, folder: &Path, table: &str) -> PathBuf {
+        folder.join(match self {
+            Format::Csv => format!("{table}.csv"),
+            Format::Parquet => format!("{table}.parquet"),
+        })
+    }
+}
+
+/// A row read from a file, in its stored form.
+struct ReadRow<'a> {
+    /// Its line in a CSV file, or its row in a Parquet file, from 1.
+    number: u64,
+    key: &'a [u8],
+    value: &'a [u8],
+}
+
+/// A bar on standard error, if that is a terminal.
+fn progress_bar(length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg:24} [{wide_bar}] {percent:>3}% {eta:>4} left");
+    let style = style.expect("the template is valid").progress_chars("=> ");
+    ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear)
+}

@@ -99,6 +99,12 @@ impl Fetched {
         Ok(Self { from, next, high_watermark, last_stable_offset, bytes, aborted })
     }
 
+    /// Whether the partition held no more replicated records. This is false while a high watermark
+    /// that stepped back is still behind [`next`](Self::next).
+    pub fn is_at_end(&self) -> bool {
+        self.next.offset == self.high_watermark
+    }
+
     /// The batches that hold committed data. The first may start before [`from`](Self::from).
     pub fn committed(&self) -> impl Iterator<Item = Result<Batch<'_>>> {
         let mut upcoming = self.aborted.iter().peekable();

@@ -174,8 +174,11 @@ impl Fetcher {
         let from = cursor.position;
         match outcome {
             Ok(FetchOutcome::Records(fetched)) => {
-                cursor.position = fetched.next;
-                (fetched.next != from).then_some(Content::Records(fetched))
+                if fetched.next == from && (cursor.at_end || !fetched.is_at_end()) {
+                    return None;
+                }
+                (cursor.position, cursor.at_end) = (fetched.next, fetched.is_at_end());
+                Some(Content::Records(fetched))
             }
             Ok(FetchOutcome::Diverged(to)) => {
                 cursor.position = to;

@@ -47,7 +47,8 @@ pub struct Delivery {
 /// What a [`Delivery`] holds.
 #[derive(Debug)]
 pub enum Content {
-    /// The next batches. They may hold no committed record, and only move the position on.
+    /// The next batches. They may hold no committed record, and only move the position on, or
+    /// tell that it has [reached the end](Fetched::is_at_end).
     Records(Fetched),
     /// The log lost records that were already read. Reading goes on from `to`.
     Diverged {
@@ -101,6 +102,8 @@ struct Cursor {
     position: Position,
     topic_id: Option<TopicId>,
     paused: bool,
+    /// Whether the last delivery reached the partition's end.
+    at_end: bool,
     retry_at: Option<Instant>,
 }
 
@@ -149,7 +152,8 @@ impl Consumer {
         let mut state = self.shared.state.lock();
         state.assignments += 1;
         let assignment = state.assignments;
-        let cursor = Cursor { assignment, position, topic_id, paused: false, retry_at: None };
+        let cursor =
+            Cursor { assignment, position, topic_id, paused: false, at_end: false, retry_at: None };
         state.cursors.insert(partition.clone(), cursor);
         self.shared.changed.send_replace(());
     }

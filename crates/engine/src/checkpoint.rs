@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::rows::Generation;
+use crate::generation::Generation;
 use crate::{Epoch, LaneId, Layout, Partition, Position, Results};
 
 /// All that is needed to resume after an epoch, apart from the tables.

@@ -20,6 +20,11 @@ pub(crate) trait Put {
     fn put_count(&mut self, count: usize) {
         self.put_number(count as u64);
     }
+
+    fn put_list<T>(&mut self, items: &[T], mut put: impl FnMut(&mut Self, &T)) {
+        self.put_count(items.len());
+        items.iter().for_each(|item| put(self, item));
+    }
 }
 
 impl Put for Vec<u8> {
@@ -71,6 +76,10 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn byte(&mut self) -> Result<u8, Malformed> {
         self.0.split_off_first().copied().ok_or(CUT_SHORT)
+    }
+
+    pub fn flag(&mut self) -> Result<bool, Malformed> {
+        Ok(self.byte()? != 0)
     }
 
     #[inline]

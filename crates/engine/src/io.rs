@@ -73,9 +73,7 @@ pub enum Output {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
     /// Two replicas made different data. No node may go on until a person has looked.
-    #[error(
-        "replicas disagree: {0}. The application is not deterministic, or a machine is faulty"
-    )]
+    #[error("replicas disagree: {0}. The application is not deterministic, or a machine is faulty")]
     Diverged(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.
     #[error("{0}. Check that every node runs the same binary, then restart this node")]

@@ -1,19 +1,36 @@
 //! Work that needs none of a replica's state, and so can run beside it.
 
-/// A pure computation.
-pub struct Job {}
+use crate::home::{Answers, Declared};
+use crate::{Data, Epoch, LaneId, Malformed};
+
+/// A pure computation: declaring a batch, planning, executing, or writing results.
+pub struct Job {
+    pub(crate) epoch: Epoch,
+    pub(crate) urgent: bool,
+    pub(crate) work: Box<dyn FnOnce() -> Result<Product, Malformed> + Send>,
+}
 
 /// What a [`Job`] computed.
-pub struct Finished {}
+pub struct Finished {
+    pub(crate) epoch: Epoch,
+    pub(crate) product: Result<Product, Malformed>,
+}
+
+pub(crate) enum Product {
+    Declared(LaneId, Declared),
+    /// Data to send.
+    Data(Vec<Data>),
+    Answers(LaneId, Answers),
+}
 
 impl Job {
     /// Whether the next epoch waits for it, so that it should not queue behind other jobs.
     pub fn is_urgent(&self) -> bool {
-        false
+        self.urgent
     }
 
     /// Does the work.
     pub fn run(self) -> Finished {
-        Finished {}
+        Finished { epoch: self.epoch, product: (self.work)() }
     }
 }

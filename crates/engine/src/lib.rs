@@ -1,20 +1,40 @@
 //! Sequencing, planning, lending and executing, as state machines without I/O.
-#![allow(dead_code)]
+//!
+//! A [`Replica`] has no socket, clock or thread. A shell gives it [`Input`]s and carries out its
+//! [`Output`]s, and the simulation does the same from a seed. An event's path through it:
+//!
+//! 1. `lane` queues it, cuts it into a batch, and reads that batch back from the order log.
+//! 2. `home` has the application declare its keys.
+//! 3. `groups` plans the epoch, lends the `rows` to an executor, and runs it there. Its data moves
+//!    between shards through the `exchange`.
+//! 4. `home` makes its result, and the publisher writes that exactly once.
+//! 5. `saving` hands the changed rows to a checkpoint.
 
+mod batch;
 mod checkpoint;
 mod codec;
+mod context;
+mod exchange;
 mod fetch;
+mod generation;
+mod groups;
+mod home;
 mod ids;
 mod io;
 mod job;
+mod lane;
 mod layout;
 mod message;
+mod peers;
 mod replica;
 mod report;
 mod results;
 mod rows;
+mod saving;
+mod scheduler;
 mod settings;
 mod source;
+mod transaction;
 
 pub use checkpoint::{Checkpoint, LaneState, Part, SourceState};
 pub use codec::Malformed;

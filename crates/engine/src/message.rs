@@ -142,11 +142,10 @@ impl Read {
 
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.ticket.to_bytes());
-        out.put_count(self.keys.len());
-        self.keys.iter().for_each(|key| out.put_bytes(key));
+        out.put_list(&self.keys, |out, key| out.put_bytes(key));
     }
 
-    pub(crate) fn read(reader: &mut Reader) -> Result<Read, Malformed> {
+    pub(crate) fn decode(reader: &mut Reader) -> Result<Read, Malformed> {
         let ticket = reader.ticket()?;
         Ok(Read { ticket, keys: reader.list(|reader| Ok(reader.bytes()?.to_vec()))? })
     }
@@ -263,7 +262,7 @@ impl Message {
             4 => Message::Begun(Epoch(reader.number()?)),
             5 => Message::Appending(LaneId(reader.number()?), Epoch(reader.number()?)),
             6 => Message::Published(reader.list(|item| Ok((item.partition()?, item.number()?)))?),
-            7 => Message::Read(Read::read(reader)?),
+            7 => Message::Read(Read::decode(reader)?),
             8 => Message::WantCheckpoint(Epoch(reader.number()?)),
             9 => Message::Replies(reader.list(|item| {
                 Ok(Reply { number: item.fixed()?, body: bytes.slice_ref(item.bytes()?) })
@@ -275,10 +274,9 @@ impl Message {
     }
 }
 
-fn put_list<T>(out: &mut Vec<u8>, kind: u8, items: &[T], mut put: impl FnMut(&mut Vec<u8>, &T)) {
+fn put_list<T>(out: &mut Vec<u8>, kind: u8, items: &[T], put: impl FnMut(&mut Vec<u8>, &T)) {
     out.push(kind);
-    out.put_count(items.len());
-    items.iter().for_each(|item| put(out, item));
+    out.put_list(items, put);
 }
 
 fn put_numbers<const N: usize>(out: &mut Vec<u8>, kind: u8, numbers: [u64; N]) {

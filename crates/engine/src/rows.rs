@@ -1,6 +1,132 @@
-pub(crate) struct Generation {}
-impl Generation {
-    pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        std::iter::empty()
+//! The rows that a shard has touched since the checkpoint in its store: the write-back cache.
+//!
+//! Rows live in *generations*, one for each stretch between two checkpoints. Only the newest is
+//! open. A row gets a cell there when an epoch first needs it, and its value comes from an older
+//! generation or else from the store. A checkpoint seals the generation, which then *is* that
+//! checkpoint's changes; once the store has taken them in, it is dropped whole. So nothing is ever
+//! pinned, copied out or evicted row by row, and a fetched value cannot be stale: no generation
+//! held the key, and nothing can write it before it has been lent.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::context::Context;
+use crate::generation::{CellId, Generation};
+use crate::{Epoch, Fetch, Fetched, Output};
+
+/// Fetches are split so that several threads can share an epoch's cold reads.
+const KEYS_PER_FETCH: usize = 512;
+
+/// Every sealed generation makes lookups slower, so only a few may wait for the store.
+const MOST_UNSTORED: usize = 4;
+
+pub(crate) struct Rows {
+    /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
+    seed: u64,
+    open: Generation,
+    /// Oldest first, each with its checkpoint.
+    sealed: VecDeque<(Epoch, Arc<Generation>)>,
+    /// Keys that have a cell and are not yet asked for.
+    fetch: Fetch,
+    /// The epoch of every fetch under way.
+    fetching: Vec<Epoch>,
+}
+
+impl Rows {
+    pub fn new(seed: u64) -> Rows {
+        let (sealed, fetch, fetching) = Default::default();
+        Rows { seed, open: Generation::with_room_for(0), sealed, fetch, fetching }
+    }
+
+    /// Finds or makes a key's cell, which is good until the next [`Rows::seal`]. Epochs reserve in
+    /// order, each ending with [`Rows::fetch_reserved`].
+    #[inline]
+    pub fn reserve(&mut self, key: &[u8], epoch: Epoch, context: &mut Context) -> CellId {
+        let hash = xxh3_64_with_seed(key, self.seed);
+        if let Some(cell) = self.open.find(hash, key) {
+            return cell;
+        }
+        let cell = self.open.add(hash, key);
+        for (_, older) in self.sealed.iter().rev() {
+            if let Some(found) = older.find(hash, key) {
+                self.open.fill(cell, older.get(found));
+                return cell;
+            }
+        }
+        if self.fetch.count == 0 {
+            self.fetch.first_cell = cell;
+        }
+        self.fetch.push(key);
+        if self.fetch.count == KEYS_PER_FETCH {
+            self.fetch_reserved(epoch, context);
+        }
+        cell
+    }
+
+    /// Asks the store for the reserved rows that no generation had.
+    pub fn fetch_reserved(&mut self, epoch: Epoch, context: &mut Context) {
+        if self.fetch.count > 0 {
+            self.fetch.epoch = epoch;
+            self.fetching.push(epoch);
+            context.output(Output::Fetch(std::mem::take(&mut self.fetch)));
+        }
+    }
+
+    pub fn fill(&mut self, fetched: &Fetched) {
+        assert_eq!(fetched.missing, 0, "the store must answer every key of a fetch");
+        let index = self.fetching.iter().position(|&epoch| epoch == fetched.epoch);
+        self.fetching.swap_remove(index.expect("a fetch is answered once"));
+        let mut cell = fetched.first_cell;
+        for row in fetched.rows() {
+            cell = self.open.next_unfilled(cell);
+            self.open.fill(cell, row);
+        }
+    }
+
+    /// Whether every row reserved up to this epoch has its value.
+    pub fn are_fetched(&self, epoch: Epoch) -> bool {
+        self.fetching.iter().all(|&fetching| fetching > epoch)
+    }
+
+    #[inline]
+    pub fn get(&self, cell: CellId) -> Option<&[u8]> {
+        self.open.get(cell)
+    }
+
+    #[inline]
+    pub fn set(&mut self, cell: CellId, row: Option<&[u8]>) {
+        self.open.set(cell, row);
+    }
+
+    /// Ends the open generation at a checkpoint. No later epoch may have reserved anything.
+    pub fn seal(&mut self, checkpoint: Epoch) {
+        assert!(self.fetching.is_empty());
+        let next = Generation::with_room_for(self.open.cells());
+        self.sealed.push_back((checkpoint, Arc::new(std::mem::replace(&mut self.open, next))));
+    }
+
+    /// The generation that ended at this epoch, if it was a checkpoint.
+    pub fn sealed_at(&self, epoch: Epoch) -> Option<Arc<Generation>> {
+        self.sealed.iter().find(|(at, _)| *at == epoch).map(|(_, rows)| rows.clone())
+    }
+
+    pub fn forget_stored(&mut self, stored: Epoch) {
+        self.sealed.retain(|(checkpoint, _)| *checkpoint > stored);
+    }
+
+    /// The memory taken by the generations after a checkpoint.
+    pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
+        let sealed = self.sealed.iter().filter(|(at, _)| *at > checkpoint);
+        self.open.bytes() + sealed.map(|(_, rows)| rows.bytes()).sum::<u64>()
+    }
+
+    /// Whether the store is so far behind the complete checkpoints that no more epochs may reserve.
+    /// That is this node's own trouble, so it only falls behind, and holds up nobody else.
+    pub fn await_store(&self, context: &Context) -> bool {
+        let unstored = self.sealed.iter().filter(|(at, _)| *at <= context.complete).count();
+        unstored >= MOST_UNSTORED
+            || (unstored > 0 && self.bytes_after(Epoch(0)) > context.settings().unsaved_bytes)
     }
 }

@@ -192,13 +192,19 @@ impl Config {
     fn check(&self) -> Result<(), Mistake> {
         self.check_nodes()?;
         let Tuning { memory_mib, cores, epochs_in_flight, .. } = self.tuning;
-        require(memory_mib.is_none_or(|mib| (64..1 << 30).contains(&mib)), "memory_mib", 0, || {
-            "give at least 64, in MiB".into()
-        })?;
+        require(
+            memory_mib.is_none_or(|mib| (64..1 << 30).contains(&mib)),
+            "memory_mib",
+            0,
+            || "give at least 64, in MiB".into(),
+        )?;
         require(cores != Some(0), "cores", 0, || "give at least 1".into())?;
-        require(epochs_in_flight.is_none_or(|n| (1..=16).contains(&n)), "epochs_in_flight", 0, || {
-            "give 1 to 16".into()
-        })?;
+        require(
+            epochs_in_flight.is_none_or(|n| (1..=16).contains(&n)),
+            "epochs_in_flight",
+            0,
+            || "give 1 to 16".into(),
+        )?;
         let Some(kafka) = &self.kafka else {
             return require(self.nodes.len() == 1, "name", 1, || {
                 "an embedded ledger has one node; add a [kafka] section for a cluster".into()
@@ -254,7 +260,8 @@ fn line_of(text: &str, field: &str, occurrence: usize) -> Option<usize> {
 }
 
 fn is_address(text: &str) -> bool {
-    text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+    text.rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
 }
 
 /// The machine's memory, or its container's if that is less.

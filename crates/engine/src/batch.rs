@@ -1,0 +1,125 @@
+//! A record of the order log: one lane's share of one epoch.
+//!
+//! ```text
+//! "LLB" version | ledger | digest of the rest | lane epoch follows author checkpoint | runs | reads
+//! ```
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::{Chunk, Epoch, LaneId, Partition, Position, Read};
+
+const MAGIC: &[u8] = b"LLB";
+const VERSION: u8 = 1;
+const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
+const CONTENT_AT: usize = DIGEST_AT + 8;
+
+/// A result's position is its lane times this, plus its place in the batch.
+pub(crate) const POSITIONS_PER_LANE: usize = 1_000_000;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Header {
+    pub lane: LaneId,
+    pub epoch: Epoch,
+    /// The digest of the batch before it. This covers more than naming where that one ended.
+    pub follows: u64,
+    /// The replica that appended it.
+    pub author: u8,
+    /// Whether the epoch ends in a checkpoint. Only lane 0 says so.
+    pub checkpoint: bool,
+}
+
+/// A batch's events come first, run by run, and then its reads.
+pub(crate) struct Batch {
+    pub header: Header,
+    pub digest: u64,
+    pub runs: Vec<Run>,
+    pub reads: Vec<Read>,
+}
+
+/// A batch's records from one source partition; possibly none, if only the position moved.
+pub(crate) struct Run {
+    pub partition: Partition,
+    pub to: Position,
+    pub count: u32,
+    pub records: Bytes,
+}
+
+impl Batch {
+    /// Returns the record and its digest. Each run is some consecutive chunks of one partition.
+    pub fn encode(
+        ledger: u64,
+        header: Header,
+        runs: &[Vec<Chunk>],
+        reads: &[Read],
+    ) -> (Bytes, u64) {
+        let record_bytes: usize = runs.iter().flatten().map(Chunk::bytes).sum();
+        let mut out = Vec::with_capacity(record_bytes + 64 + 40 * runs.len());
+        out.extend_from_slice(MAGIC);
+        out.push(VERSION);
+        out.put_fixed(ledger);
+        out.put_fixed(0);
+        out.put_number(header.lane.0.into());
+        out.put_number(header.epoch.0);
+        out.put_fixed(header.follows);
+        out.extend([header.author, header.checkpoint.into()]);
+        out.put_count(runs.len());
+        for chunks in runs {
+            let last = chunks.last().expect("a run has a chunk");
+            out.put_partition(last.partition);
+            out.put_number(last.to.leader_epoch.cast_unsigned().into());
+            out.put_number(last.to.offset.cast_unsigned());
+            out.put_count(chunks.iter().map(|chunk| chunk.count).sum());
+            out.put_count(chunks.iter().map(Chunk::bytes).sum());
+            chunks.iter().for_each(|chunk| out.extend_from_slice(&chunk.records));
+        }
+        out.put_count(reads.len());
+        reads.iter().for_each(|read| read.write(&mut out));
+        let digest = xxh3_64(&out[CONTENT_AT..]);
+        out[DIGEST_AT..CONTENT_AT].copy_from_slice(&digest.to_le_bytes());
+        (out.into(), digest)
+    }
+
+    /// Reads a record. One that this ledger did not write is `None`, the same on every replica.
+    pub fn decode(ledger: u64, bytes: &Bytes) -> Result<Option<Batch>, Malformed> {
+        if bytes.len() < CONTENT_AT || !bytes.starts_with(MAGIC) {
+            return Ok(None);
+        }
+        let reader = &mut Reader(&bytes[MAGIC.len()..]);
+        let version = reader.byte()?;
+        if reader.fixed()? != ledger {
+            return Ok(None);
+        }
+        if version != VERSION {
+            return Err(Malformed("it was written by another version of Ledgerline"));
+        }
+        let digest = reader.fixed()?;
+        if digest != xxh3_64(reader.0) {
+            return Err(Malformed("its digest is wrong"));
+        }
+        let header = Header {
+            lane: LaneId(reader.number()?),
+            epoch: Epoch(reader.number()?),
+            follows: reader.fixed()?,
+            author: reader.byte()?,
+            checkpoint: reader.byte()? != 0,
+        };
+        let runs = reader.list(|reader| {
+            let partition = reader.partition()?;
+            let leader_epoch = reader.number::<u32>()?.cast_signed();
+            let to = Position { leader_epoch, offset: reader.number()? };
+            let count = reader.number()?;
+            Ok(Run { partition, to, count, records: bytes.slice_ref(reader.bytes()?) })
+        })?;
+        let batch = Batch { header, digest, runs, reads: reader.list(Read::decode)? };
+        if batch.events() + batch.reads.len() > POSITIONS_PER_LANE {
+            return Err(Malformed("it holds too many events"));
+        }
+        Ok(Some(batch))
+    }
+
+    pub fn events(&self) -> usize {
+        self.runs.iter().map(|run| run.count as usize).sum()
+    }
+}

@@ -1,0 +1,117 @@
+//! What all parts of a replica share: who it is, how far things are, and the way out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::job::Product;
+use crate::{
+    Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output, Settings,
+    Setup, ShardId, Trace,
+};
+
+pub(crate) struct Context {
+    pub setup: Arc<Setup>,
+    pub now: Duration,
+    /// This replica has done all its duties up to this epoch.
+    pub done: Epoch,
+    /// The newest epoch known to have begun anywhere. Every lane owes batches up to it.
+    pub begun: Epoch,
+    /// When `begun` last rose.
+    pub begun_at: Duration,
+    /// The newest checkpoint known to be complete.
+    pub complete: Epoch,
+    /// The epochs after `done` that have begun and fit into the window.
+    pub open: BTreeMap<Epoch, OpenEpoch>,
+    pub outputs: VecDeque<Output>,
+}
+
+pub(crate) struct OpenEpoch {
+    pub trace: Trace,
+    pub running_jobs: usize,
+}
+
+impl Context {
+    pub fn layout(&self) -> &Layout {
+        &self.setup.layout
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.setup.settings
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.setup.node.shard
+    }
+
+    /// The other replicas of this shard.
+    pub fn siblings(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let node = self.setup.node;
+        self.layout().nodes_of(node.shard).filter(move |&other| other != node)
+    }
+
+    /// The last epoch that this replica has room for.
+    pub fn window_end(&self) -> Epoch {
+        self.done.plus(self.settings().window_epochs)
+    }
+
+    pub fn learn_begun(&mut self, epoch: Epoch) {
+        if epoch > self.begun {
+            self.begun = epoch;
+            self.begun_at = self.now;
+        }
+    }
+
+    pub fn trace(&mut self, epoch: Epoch) -> &mut Trace {
+        &mut self.open_epoch(epoch).trace
+    }
+
+    pub fn open_epoch(&mut self, epoch: Epoch) -> &mut OpenEpoch {
+        self.open.get_mut(&epoch).expect("only open epochs are worked on")
+    }
+
+    pub fn output(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn log(&mut self, command: LogCommand) {
+        self.output(Output::Log(command));
+    }
+
+    pub fn mesh(&mut self, command: MeshCommand) {
+        self.output(Output::Mesh(command));
+    }
+
+    /// Sends a message to each of these nodes, apart from this one.
+    pub fn tell(&mut self, nodes: impl IntoIterator<Item = NodeId>, message: Message) {
+        for node in nodes {
+            if node != self.setup.node {
+                self.mesh(MeshCommand::Send(node, message.clone()));
+            }
+        }
+    }
+
+    pub fn tell_everyone(&mut self, message: Message) {
+        let setup = self.setup.clone();
+        self.tell(setup.layout.all_nodes(), message);
+    }
+
+    /// Hands out a job. Its epoch stays open until it has finished.
+    pub fn spawn(
+        &mut self,
+        epoch: Epoch,
+        urgency: Urgency,
+        work: impl FnOnce(&Setup) -> Result<Product, Malformed> + Send + 'static,
+    ) {
+        self.open_epoch(epoch).running_jobs += 1;
+        let setup = self.setup.clone();
+        let urgent = urgency == Urgency::NextEpochWaits;
+        self.output(Output::Job(Job { epoch, urgent, work: Box::new(move || work(&setup)) }));
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    NextEpochWaits,
+    RunsBeside,
+}

@@ -1,0 +1,192 @@
+//! Conflict groups: an epoch takes four hops, however contended it is.
+//!
+//! ```text
+//! home --Declare--> planner --Plan--> owner --Lend---> executor --Return---> owner
+//!                           --Plan--> home --Events--> executor --Outcomes-> home
+//! ```
+//!
+//! Transactions joined by a row that one of them writes form a group, and each group runs whole on
+//! one executor. So a hot row crosses the network twice an epoch, and not once per transaction.
+//! This file follows one epoch through a shard's four roles.
+
+mod conflicts;
+mod executor;
+mod owner;
+mod plan;
+mod planner;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use self::owner::Owner;
+use self::plan::{Plan, Route, Work};
+use crate::codec::{Malformed, Reader};
+use crate::context::Urgency;
+use crate::exchange::Gather;
+use crate::home::{Declared, Outcomes};
+use crate::job::Product;
+use crate::scheduler::{Schedule, Shard};
+use crate::transaction::Transaction;
+use crate::{Data, Epoch, LaneId, Name, Step, Stop};
+
+pub(crate) struct Groups {
+    events_per_executor: u32,
+    epochs: BTreeMap<Epoch, Duties>,
+    owner: Owner,
+}
+
+/// What a shard still has to do for one epoch, other than as an owner.
+#[derive(Default)]
+struct Duties {
+    /// As the planner, it waits for these.
+    declarations: Option<Gather>,
+    plan: Option<Gather>,
+    /// As a home.
+    lanes: BTreeMap<LaneId, Errand>,
+    /// As an executor, it waits for `borrowed`: the events, and then the rows.
+    work: Work,
+    borrowed: Option<Gather>,
+}
+
+/// One batch's trip to its executors and back. Its route can come before it is declared here, if a
+/// sibling declared it first.
+#[derive(Default)]
+struct Errand {
+    declared: Option<Arc<Declared>>,
+    route: Option<Route>,
+    executor_of: Vec<u16>,
+    outcomes: Option<Gather>,
+}
+
+impl Groups {
+    pub fn new(events_per_executor: u32, done: Epoch) -> Groups {
+        Groups { events_per_executor, epochs: BTreeMap::new(), owner: Owner::new(done) }
+    }
+}
+
+impl Schedule for Groups {
+    fn open(&mut self, epoch: Epoch, shard: &mut Shard) {
+        let (layout, this) = (shard.context.layout(), shard.context.shard());
+        let planner = layout.planner_of(epoch);
+        let name = |step, from| Name { epoch, step, from, to: this.0 };
+        let declarations = layout.all_lanes().map(|lane| name(Step::Declare, lane.0));
+        let duties = Duties {
+            lanes: layout.lanes_of(this).map(|lane| (lane, Errand::default())).collect(),
+            declarations: (planner == this).then(|| shard.gather(declarations)),
+            plan: Some(shard.gather([name(Step::Plan, planner.0)])),
+            ..Duties::default()
+        };
+        self.epochs.insert(epoch, duties);
+    }
+
+    fn handle_declared(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        declared: Arc<Declared>,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        let to = shard.context.layout().planner_of(epoch).0;
+        let body = [&[declared.checkpoint.into()], &declared.keys[..]].concat();
+        shard.send(Data::new(Name { epoch, step: Step::Declare, from: lane.0, to }, body))?;
+        let errand = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
+        errand.expect("only this home's batches of open epochs are declared").declared =
+            Some(declared);
+        self.handle_data(epoch, shard)
+    }
+
+    fn handle_data(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+        let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
+        if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
+            let events_per_executor = self.events_per_executor;
+            shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+                planner::plan(setup, epoch, &declarations, events_per_executor).map(Product::Data)
+            });
+        }
+        if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
+            let mut plan = Plan::decode(&bodies[0])?;
+            self.owner.handle_plan(epoch, std::mem::take(&mut plan.loans), plan.checkpoint);
+            duties.take_on(epoch, plan, shard)?;
+        }
+        if let Some(bodies) = shard.exchange.collect(&mut duties.borrowed) {
+            let work = std::mem::take(&mut duties.work);
+            shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
+                let (events, lent) = bodies.split_at(work.lanes.len());
+                executor::execute(setup, epoch, &work, events, lent).map(Product::Data)
+            });
+        }
+        for (&lane, errand) in &mut duties.lanes {
+            errand.advance(epoch, lane, shard)?;
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        Ok(self.owner.circulate(shard)? || self.owner.reserve(shard)?)
+    }
+
+    fn close(&mut self, epoch: Epoch) -> bool {
+        let done = self.owner.returned >= epoch && self.epochs[&epoch].borrowed.is_none();
+        done && self.epochs.remove(&epoch).is_some()
+    }
+}
+
+impl Duties {
+    fn take_on(&mut self, epoch: Epoch, plan: Plan, shard: &mut Shard) -> Result<(), Stop> {
+        let now = shard.context.now;
+        let trace = shard.context.trace(epoch);
+        trace.planned = Some(now);
+        (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
+        for route in plan.routes {
+            let errand = self.lanes.get_mut(&route.lane);
+            errand.ok_or(Malformed("the plan routes another home's lane"))?.route = Some(route);
+        }
+        self.work = plan.work;
+        if !self.work.lanes.is_empty() {
+            let to = shard.context.shard().0;
+            let name = |step, from| Name { epoch, step, from, to };
+            let events = self.work.lanes.iter().map(|(lane, _)| name(Step::Events, lane.0));
+            let rows = self.work.lenders.iter().map(|(owner, _)| name(Step::Lend, owner.0));
+            self.borrowed = Some(shard.gather(events.chain(rows)));
+        }
+        Ok(())
+    }
+}
+
+impl Errand {
+    fn advance(&mut self, epoch: Epoch, lane: LaneId, shard: &mut Shard) -> Result<(), Stop> {
+        if let Some(declared) = self.declared.take_if(|_| self.route.is_some())
+            && let Some(route) = self.route.take()
+        {
+            for (executor, body) in route.executors.iter().zip(self.split(&declared, &route)?) {
+                let name = Name { epoch, step: Step::Events, from: lane.0, to: executor.0 };
+                shard.send(Data::new(name, body))?;
+            }
+            let name = |from| Name { epoch, step: Step::Outcomes, from, to: lane.0 };
+            self.outcomes = Some(shard.gather(route.executors.iter().map(|shard| name(shard.0))));
+        }
+        if let Some(bodies) = shard.exchange.collect(&mut self.outcomes) {
+            let outcomes = Outcomes { bodies, body_of: std::mem::take(&mut self.executor_of) };
+            shard.home.handle_outcomes(epoch, lane, outcomes, &mut shard.context);
+        }
+        Ok(())
+    }
+
+    /// Deals a batch's transactions out to the route's executors.
+    fn split(&mut self, declared: &Declared, route: &Route) -> Result<Vec<Vec<u8>>, Malformed> {
+        let share_bytes = declared.transactions.len() / route.executors.len().max(1);
+        let mut bodies: Vec<_> =
+            route.executors.iter().map(|_| Vec::with_capacity(share_bytes)).collect();
+        let mut transactions = Reader(&declared.transactions);
+        let mut executor_of = Reader(&route.executor_of);
+        self.executor_of.reserve(declared.count);
+        for _ in 0..declared.count {
+            let executor: u16 = executor_of.number()?;
+            let body = bodies.get_mut(usize::from(executor));
+            let body = body.ok_or(Malformed("a route names no executor"))?;
+            Transaction::read(&mut transactions)?.write(body);
+            self.executor_of.push(executor);
+        }
+        Ok(bodies)
+    }
+}

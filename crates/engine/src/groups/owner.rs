@@ -1,0 +1,120 @@
+//! An owner's part in each epoch: fetch rows ahead, lend them, and take them back.
+//!
+//! This is the one place where epochs wait for each other. An epoch lends only when the one before
+//! has had its rows returned, and that round trip bounds how short epochs can be.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::plan::Loan;
+use crate::codec::{Malformed, Put, Reader};
+use crate::context::Context;
+use crate::exchange::Gather;
+use crate::generation::CellId;
+use crate::scheduler::Shard;
+use crate::{Data, Epoch, Name, ShardId, Step, Stop};
+
+pub(super) struct Owner {
+    /// The last epoch whose rows have all come back.
+    pub returned: Epoch,
+    /// Loans that have no cells yet, with whether their epoch ends in a checkpoint.
+    planned: BTreeMap<Epoch, (Vec<Loan>, bool)>,
+    /// The epochs right after `returned`.
+    reserved: VecDeque<Reserved>,
+}
+
+struct Reserved {
+    epoch: Epoch,
+    checkpoint: bool,
+    loans: Vec<ReservedLoan>,
+    lent: bool,
+    returns: Option<Gather>,
+}
+
+struct ReservedLoan {
+    executor: ShardId,
+    returns: bool,
+    cells: Vec<CellId>,
+}
+
+impl Owner {
+    pub fn new(returned: Epoch) -> Owner {
+        Owner { returned, planned: BTreeMap::new(), reserved: VecDeque::new() }
+    }
+
+    pub fn handle_plan(&mut self, epoch: Epoch, loans: Vec<Loan>, checkpoint: bool) {
+        self.planned.insert(epoch, (loans, checkpoint));
+    }
+
+    /// Lends the oldest epoch's rows or takes them back. Says whether it could.
+    pub fn circulate(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        let Some(oldest) = self.reserved.front_mut() else { return Ok(false) };
+        let epoch = oldest.epoch;
+        if !oldest.lent {
+            let fetched = shard.rows.are_fetched(epoch);
+            if fetched {
+                oldest.lend(shard)?;
+            }
+            return Ok(fetched);
+        }
+        let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
+        for (loan, body) in oldest.loans.iter().filter(|loan| loan.returns).zip(&bodies) {
+            let (mut reader, mut cells) = (Reader(body), loan.cells.iter());
+            while !reader.is_empty() {
+                let cell = cells.nth(reader.number()?);
+                let cell = cell.ok_or(Malformed("a row was returned that was not lent"))?;
+                shard.rows.set(*cell, reader.optional()?);
+            }
+        }
+        if oldest.checkpoint {
+            shard.rows.seal(epoch);
+        }
+        shard.context.trace(epoch).returned = Some(shard.context.now);
+        self.returned = epoch;
+        self.reserved.pop_front();
+        Ok(true)
+    }
+
+    /// Finds cells for the next planned epoch, and starts fetching. Says whether it could.
+    pub fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        // Cells don't outlive their generation, so nothing is reserved past a checkpoint.
+        let behind_checkpoint = self.reserved.back().is_some_and(|last| last.checkpoint);
+        let epoch = self.returned.plus(self.reserved.len() as u64).next();
+        if behind_checkpoint || shard.rows.await_store(&shard.context) {
+            return Ok(false);
+        }
+        let Some((planned, checkpoint)) = self.planned.remove(&epoch) else { return Ok(false) };
+        let mut loans = Vec::with_capacity(planned.len());
+        for Loan { executor, returns, keys } in planned {
+            let mut cells = Vec::with_capacity(keys.len() / 8);
+            let mut reader = Reader(&keys);
+            while !reader.is_empty() {
+                cells.push(shard.rows.reserve(reader.bytes()?, epoch, &mut shard.context));
+            }
+            loans.push(ReservedLoan { executor, returns, cells });
+        }
+        shard.rows.fetch_reserved(epoch, &mut shard.context);
+        let returning = loans.iter().filter(|loan| loan.returns);
+        let names = returning.map(|loan| return_name(epoch, loan.executor, &shard.context));
+        let returns = Some(shard.exchange.gather(names, &shard.context));
+        self.reserved.push_back(Reserved { epoch, checkpoint, loans, lent: false, returns });
+        Ok(true)
+    }
+}
+
+fn return_name(epoch: Epoch, executor: ShardId, context: &Context) -> Name {
+    Name { epoch, step: Step::Return, from: executor.0, to: context.shard().0 }
+}
+
+impl Reserved {
+    fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
+        let (epoch, from) = (self.epoch, shard.context.shard().0);
+        for ReservedLoan { executor, cells, .. } in &self.loans {
+            let mut body = Vec::with_capacity(cells.len() * 16);
+            cells.iter().for_each(|&cell| body.put_optional(shard.rows.get(cell)));
+            shard.send(Data::new(Name { epoch, step: Step::Lend, from, to: executor.0 }, body))?;
+        }
+        shard.context.trace(epoch).lent = Some(shard.context.now);
+        self.lent = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! One shard's part of an epoch's plan, as the planner writes it and the shard reads it.
+
+use bytes::Bytes;
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::{LaneId, ShardId};
+
+#[derive(Default)]
+pub(super) struct Plan {
+    pub checkpoint: bool,
+    /// How many transactions the whole epoch has, and its largest group.
+    pub transactions: u32,
+    pub largest_group: u32,
+    /// As an owner: the rows to lend.
+    pub loans: Vec<Loan>,
+    /// As a home: where each lane's transactions run.
+    pub routes: Vec<Route>,
+    /// As an executor: what to run. It has no lanes if the shard runs nothing.
+    pub work: Work,
+}
+
+/// The rows that one owner lends to one executor.
+pub(super) struct Loan {
+    pub executor: ShardId,
+    /// Whether any of them may be written, so that a return follows.
+    pub returns: bool,
+    /// The keys as byte strings, in the order in which the executor first uses them.
+    pub keys: Bytes,
+}
+
+pub(super) struct Route {
+    pub lane: LaneId,
+    /// The shards that run any of the lane's transactions.
+    pub executors: Vec<ShardId>,
+    /// For each transaction, a number: its index into `executors`.
+    pub executor_of: Bytes,
+}
+
+#[derive(Default)]
+pub(super) struct Work {
+    /// The lanes that send transactions, in order, and how many each sends.
+    pub lanes: Vec<(LaneId, u32)>,
+    /// The owners that lend rows, and whether each expects a return.
+    pub lenders: Vec<(ShardId, bool)>,
+    /// For each transaction, a count and that many [`Use`]s, one for each declared key.
+    pub uses: Bytes,
+}
+
+/// Tells an executor which row a declared key stands for, so that it needs no keys.
+#[derive(Clone, Copy)]
+pub(super) struct Use {
+    pub row: Row,
+    pub writes: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Row {
+    /// The next row from the lender with this index. Rows are numbered in order of first use.
+    NextFrom(usize),
+    /// The row with this number.
+    Again(usize),
+}
+
+impl Use {
+    #[inline]
+    pub fn write(self, out: &mut Vec<u8>) {
+        let row = match self.row {
+            Row::NextFrom(lender) => lender << 1,
+            Row::Again(number) => number << 1 | 1,
+        };
+        out.put_count(row << 1 | usize::from(self.writes));
+    }
+
+    #[inline]
+    pub fn read(reader: &mut Reader) -> Result<Use, Malformed> {
+        let bits: usize = reader.number()?;
+        let row = if bits & 2 == 0 { Row::NextFrom(bits >> 2) } else { Row::Again(bits >> 2) };
+        Ok(Use { row, writes: bits & 1 == 1 })
+    }
+}
+
+impl Plan {
+    pub fn encode(&self) -> Vec<u8> {
+        let key_bytes: usize = self.loans.iter().map(|loan| loan.keys.len()).sum();
+        let route_bytes: usize = self.routes.iter().map(|route| route.executor_of.len()).sum();
+        let mut out = Vec::with_capacity(key_bytes + route_bytes + self.work.uses.len() + 256);
+        out.push(self.checkpoint.into());
+        out.put_number(self.transactions.into());
+        out.put_number(self.largest_group.into());
+        out.put_list(&self.loans, |out, loan| {
+            out.put_number(loan.executor.0.into());
+            out.push(loan.returns.into());
+            out.put_bytes(&loan.keys);
+        });
+        out.put_list(&self.routes, |out, route| {
+            out.put_number(route.lane.0.into());
+            out.put_list(&route.executors, |out, shard| out.put_number(shard.0.into()));
+            out.put_bytes(&route.executor_of);
+        });
+        out.put_list(&self.work.lanes, |out, (lane, count)| {
+            out.put_number(lane.0.into());
+            out.put_number((*count).into());
+        });
+        out.put_list(&self.work.lenders, |out, (shard, returns)| {
+            out.put_number(shard.0.into());
+            out.push((*returns).into());
+        });
+        out.put_bytes(&self.work.uses);
+        out
+    }
+
+    pub fn decode(body: &Bytes) -> Result<Plan, Malformed> {
+        let reader = &mut Reader(body);
+        let shard = |reader: &mut Reader| reader.number().map(ShardId);
+        let bytes = |reader: &mut Reader| reader.bytes().map(|bytes| body.slice_ref(bytes));
+        Ok(Plan {
+            checkpoint: reader.flag()?,
+            transactions: reader.number()?,
+            largest_group: reader.number()?,
+            loans: reader.list(|item| {
+                Ok(Loan { executor: shard(item)?, returns: item.flag()?, keys: bytes(item)? })
+            })?,
+            routes: reader.list(|item| {
+                let lane = LaneId(item.number()?);
+                Ok(Route { lane, executors: item.list(shard)?, executor_of: bytes(item)? })
+            })?,
+            work: Work {
+                lanes: reader.list(|item| Ok((LaneId(item.number()?), item.number()?)))?,
+                lenders: reader.list(|item| Ok((shard(item)?, item.flag()?)))?,
+                uses: bytes(reader)?,
+            },
+        })
+    }
+}

@@ -1,0 +1,161 @@
+//! Planning an epoch: from every lane's declared keys to every shard's part. It reads no table.
+
+use bytes::Bytes;
+
+use super::conflicts::{Conflicts, Packing};
+use super::plan::{Loan, Plan, Route, Row, Use, Work};
+use crate::codec::{Malformed, Put};
+use crate::{Data, Epoch, LaneId, Layout, Name, Setup, ShardId, Step};
+
+pub(super) fn plan(
+    setup: &Setup,
+    epoch: Epoch,
+    declarations: &[Bytes],
+    events_per_executor: u32,
+) -> Result<Vec<Data>, Malformed> {
+    let layout = &setup.layout;
+    let conflicts = Conflicts::read(declarations, setup.ledger)?;
+    let packing = conflicts.pack(layout.shards.into(), events_per_executor as usize);
+    let blank = |_| Plan {
+        checkpoint: conflicts.checkpoint,
+        transactions: conflicts.transactions() as u32,
+        largest_group: packing.largest_group,
+        ..Plan::default()
+    };
+    let mut planner = Planner {
+        layout,
+        shards: executor_shards(layout, epoch, packing.executors),
+        plans: layout.all_shards().map(blank).collect(),
+        numbers: vec![(u16::MAX, 0); conflicts.rows.len()],
+        conflicts: &conflicts,
+        packing: &packing,
+    };
+    layout.all_lanes().for_each(|lane| planner.route(lane));
+    (0..packing.executors).for_each(|executor| planner.assign(executor as u16));
+
+    let from = setup.node.shard.0;
+    let name = |to| Name { epoch, step: Step::Plan, from, to };
+    Ok((0..).zip(&planner.plans).map(|(to, plan)| Data::new(name(to), plan.encode())).collect())
+}
+
+/// Executors are evenly spaced, and move on by one shard each epoch, as the planner does.
+fn executor_shards(layout: &Layout, epoch: Epoch, executors: usize) -> Vec<ShardId> {
+    let shards = usize::from(layout.shards);
+    let first = usize::from(layout.planner_of(epoch).0) + shards - 1;
+    let shard = |executor| ShardId(((first + executor * shards / executors) % shards) as u16);
+    (0..executors).map(shard).collect()
+}
+
+struct Planner<'a> {
+    layout: &'a Layout,
+    conflicts: &'a Conflicts<'a>,
+    packing: &'a Packing,
+    /// Each executor's shard.
+    shards: Vec<ShardId>,
+    /// Each shard's part.
+    plans: Vec<Plan>,
+    /// For each row, the last executor that it was lent to, and its number there.
+    numbers: Vec<(u16, u32)>,
+}
+
+impl Planner<'_> {
+    /// Tells a lane's home where its transactions go.
+    fn route(&mut self, lane: LaneId) {
+        let transactions = self.conflicts.lanes[usize::from(lane.0)].clone();
+        let mut executors = FirstSeen::new(self.packing.executors);
+        let mut executor_of = Vec::with_capacity(transactions.len());
+        for &executor in &self.packing.executor_of[transactions] {
+            executor_of.put_count(executors.index_of(executor));
+        }
+        let executors = executors.seen.iter().map(|&seen| self.shards[usize::from(seen)]).collect();
+        let route = Route { lane, executors, executor_of: executor_of.into() };
+        self.plans[usize::from(self.layout.home_of(lane).0)].routes.push(route);
+    }
+
+    /// Tells an executor what to run, and the owners what to lend to it.
+    fn assign(&mut self, executor: u16) {
+        let mut borrowing = Borrowing::new(executor, self.layout);
+        let mut lanes = Vec::new();
+        for (lane, transactions) in self.layout.all_lanes().zip(&self.conflicts.lanes) {
+            let mut count = 0;
+            for transaction in transactions.clone() {
+                if self.packing.executor_of[transaction] == executor {
+                    count += 1;
+                    self.borrow_rows(transaction, &mut borrowing);
+                }
+            }
+            lanes.extend((count > 0).then_some((lane, count)));
+        }
+        let executor = self.shards[usize::from(executor)];
+        let mut lenders = Vec::new();
+        for (&owner, (keys, returns)) in borrowing.lenders.seen.iter().zip(borrowing.loans) {
+            lenders.push((ShardId(owner), returns));
+            let loan = Loan { executor, returns, keys: keys.into() };
+            self.plans[usize::from(owner)].loans.push(loan);
+        }
+        let work = Work { lanes, lenders, uses: borrowing.uses.into() };
+        self.plans[usize::from(executor.0)].work = work;
+    }
+
+    #[inline]
+    fn borrow_rows(&mut self, transaction: usize, borrowing: &mut Borrowing) {
+        let keys = self.conflicts.keys_of(transaction);
+        borrowing.uses.put_count(keys.len());
+        for &(row, writes) in keys {
+            let (lent_to, number) = &mut self.numbers[row as usize];
+            if *lent_to == borrowing.executor {
+                Use { row: Row::Again(*number as usize), writes }.write(&mut borrowing.uses);
+                continue;
+            }
+            (*lent_to, *number) = (borrowing.executor, borrowing.rows);
+            borrowing.rows += 1;
+            let row = &self.conflicts.rows[row as usize];
+            let lender = borrowing.lenders.index_of(self.layout.owner_of(row.key).0);
+            if lender == borrowing.loans.len() {
+                borrowing.loans.push(Default::default());
+            }
+            let (loan_keys, returns) = &mut borrowing.loans[lender];
+            loan_keys.put_bytes(row.key);
+            *returns |= row.written;
+            Use { row: Row::NextFrom(lender), writes }.write(&mut borrowing.uses);
+        }
+    }
+}
+
+/// What one executor borrows, while that is being worked out.
+struct Borrowing {
+    executor: u16,
+    rows: u32,
+    lenders: FirstSeen,
+    /// For each lender, the keys and whether any is written.
+    loans: Vec<(Vec<u8>, bool)>,
+    uses: Vec<u8>,
+}
+
+impl Borrowing {
+    fn new(executor: u16, layout: &Layout) -> Borrowing {
+        let lenders = FirstSeen::new(layout.shards.into());
+        Borrowing { executor, rows: 0, lenders, loans: Vec::new(), uses: Vec::new() }
+    }
+}
+
+/// Numbers small values in the order in which they are first seen.
+struct FirstSeen {
+    seen: Vec<u16>,
+    indexes: Vec<Option<u16>>,
+}
+
+impl FirstSeen {
+    fn new(values: usize) -> FirstSeen {
+        FirstSeen { seen: Vec::new(), indexes: vec![None; values] }
+    }
+
+    #[inline]
+    fn index_of(&mut self, value: u16) -> usize {
+        let index = self.indexes[usize::from(value)].get_or_insert_with(|| {
+            self.seen.push(value);
+            (self.seen.len() - 1) as u16
+        });
+        usize::from(*index)
+    }
+}

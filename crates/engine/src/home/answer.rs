@@ -1,0 +1,121 @@
+//! Putting a batch's outcomes back into input order, as results and replies.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::declare::{Declared, Envelope};
+use crate::batch::POSITIONS_PER_LANE;
+use crate::codec::{Malformed, Put, Reader};
+use crate::{Epoch, LaneId, NodeId, Reply, Results, Ticket};
+
+const REJECTED: &[u8] = br#""status":"rejected""#;
+
+/// The outcomes of a batch's transactions, as they came back from the shards that ran them.
+pub(crate) struct Outcomes {
+    /// Each holds some transactions' outcomes, in their order, as byte strings.
+    pub bodies: Vec<Bytes>,
+    /// For each transaction, the body that holds its outcome.
+    pub body_of: Vec<u16>,
+}
+
+/// All that a batch's clients get.
+#[derive(Default)]
+pub(crate) struct Answers {
+    pub(super) results: Vec<Results>,
+    pub(super) replies: BTreeMap<NodeId, Vec<Reply>>,
+    pub(super) rejected: u32,
+}
+
+pub(super) fn answer(
+    (epoch, lane): (Epoch, LaneId),
+    declared: &Declared,
+    first_results: &[u64],
+    outcomes: &Outcomes,
+) -> Result<Answers, Malformed> {
+    let mut bodies: Vec<_> = outcomes.bodies.iter().map(|body| Reader(body)).collect();
+    let mut body_of = outcomes.body_of.iter();
+    let mut next_outcome = || {
+        let body = body_of.next().and_then(|&body| bodies.get_mut(usize::from(body)));
+        body.ok_or(Malformed("a transaction has no outcome"))?.bytes()
+    };
+    let mut answers = Answers::default();
+    let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
+    let mut envelopes = Reader(&declared.envelopes);
+    let mut json = Vec::new();
+
+    for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
+        let mut records = Vec::with_capacity(count as usize * 176);
+        let mut ticketed = Vec::new();
+        for _ in 0..count {
+            let envelope = Envelope::read(&mut envelopes)?;
+            let outcome = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
+            answers.rejected += u32::from(outcome.starts_with(REJECTED));
+            write_result(&mut json, &envelope, epoch, position, outcome);
+            position += 1;
+            records.put_optional(envelope.id);
+            records.put_bytes(&json);
+            let place = records.len() - json.len()..records.len();
+            ticketed.extend(envelope.ticket.map(|ticket| (ticket, place)));
+        }
+        let records = Bytes::from(records);
+        for (ticket, place) in ticketed {
+            answers.reply(ticket, records.slice(place));
+        }
+        if count > 0 {
+            answers.results.push(Results { partition, epoch, first, count, records });
+        }
+    }
+    for (position, &ticket) in (position..).zip(&declared.reads) {
+        let mut body = Vec::new();
+        body.put_number(epoch.0);
+        body.put_count(position);
+        body.extend_from_slice(next_outcome()?);
+        answers.reply(ticket, body.into());
+    }
+    Ok(answers)
+}
+
+impl Answers {
+    fn reply(&mut self, Ticket { node, number }: Ticket, body: Bytes) {
+        self.replies.entry(node).or_default().push(Reply { number, body });
+    }
+}
+
+#[inline]
+fn write_result(
+    json: &mut Vec<u8>,
+    event: &Envelope,
+    epoch: Epoch,
+    position: usize,
+    outcome: &[u8],
+) {
+    let mut digits = itoa::Buffer::new();
+    json.clear();
+    json.extend_from_slice(br#"{"offset":"#);
+    json.extend_from_slice(digits.format(event.offset).as_bytes());
+    json.extend_from_slice(br#","epoch":"#);
+    json.extend_from_slice(digits.format(epoch.0).as_bytes());
+    json.extend_from_slice(br#","position":"#);
+    json.extend_from_slice(digits.format(position).as_bytes());
+    if let Some(id) = event.id {
+        json.extend_from_slice(br#","id":"#);
+        write_string(json, id);
+    }
+    json.push(b',');
+    json.extend_from_slice(outcome);
+    json.push(b'}');
+}
+
+#[inline]
+fn write_string(json: &mut Vec<u8>, text: &[u8]) {
+    // Folding, unlike stopping at the first find, lets the compiler look at many bytes at once.
+    let needs_escapes = |any, &byte: &u8| any | (byte < 0x20) | (byte == b'"') | (byte == b'\\');
+    if text.iter().fold(false, needs_escapes) {
+        serde_json::to_writer(json, &String::from_utf8_lossy(text)).expect("memory takes it");
+    } else {
+        json.push(b'"');
+        json.extend_from_slice(text);
+        json.push(b'"');
+    }
+}

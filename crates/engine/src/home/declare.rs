@@ -1,0 +1,131 @@
+//! Turning a batch's records into transactions with declared keys.
+
+use bytes::Bytes;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{Declaration, StreamId};
+
+use crate::batch::Batch;
+use crate::codec::{Malformed, Put, Reader};
+use crate::source::Record;
+use crate::transaction::{Key, Transaction};
+use crate::{Partition, Ticket};
+
+/// A batch, made ready for a scheduler.
+///
+/// Its transactions are its events, less those rejected while being declared, and then its reads.
+pub(crate) struct Declared {
+    /// Whether the epoch ends in a checkpoint, if this lane is the one that says so.
+    pub checkpoint: bool,
+    /// How many transactions there are.
+    pub count: usize,
+    /// For each transaction, a count and that many [`Key`]s.
+    pub keys: Bytes,
+    /// Each [`Transaction`].
+    pub transactions: Bytes,
+    /// How many keys the events declare in all.
+    pub event_keys: usize,
+    pub(super) runs: Vec<(Partition, u32)>,
+    /// An [`Envelope`] for each event.
+    pub(super) envelopes: Vec<u8>,
+    pub(super) reads: Vec<Ticket>,
+}
+
+impl Declared {
+    pub fn events(&self) -> usize {
+        self.runs.iter().map(|(_, count)| *count as usize).sum()
+    }
+}
+
+/// What stays at home while an event runs, to be put around its outcome.
+pub(super) struct Envelope<'a> {
+    pub offset: i64,
+    pub id: Option<&'a [u8]>,
+    pub ticket: Option<Ticket>,
+    /// The outcome, if the event never became a transaction.
+    pub rejection: Option<&'a [u8]>,
+}
+
+impl<'a> Envelope<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        out.put_number(self.offset as u64);
+        out.put_optional(self.id);
+        out.put_optional(self.ticket.map(Ticket::to_bytes).as_ref().map(|bytes| &bytes[..]));
+        out.put_optional(self.rejection);
+    }
+
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Envelope<'a>, Malformed> {
+        Ok(Envelope {
+            offset: reader.number()?,
+            id: reader.optional()?,
+            ticket: reader.optional()?.and_then(Ticket::from_bytes),
+            rejection: reader.optional()?,
+        })
+    }
+}
+
+pub(super) fn declare(application: &Application, batch: &Batch) -> Result<Declared, Malformed> {
+    let record_bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
+    let mut out = Buffers {
+        keys: Vec::with_capacity(record_bytes / 2),
+        transactions: Vec::with_capacity(record_bytes / 2),
+        envelopes: Vec::with_capacity(record_bytes / 3),
+        ..Buffers::default()
+    };
+    for run in &batch.runs {
+        if usize::from(run.partition.stream.0) >= application.streams().len() {
+            return Err(Malformed("a batch holds events of an unknown stream"));
+        }
+        let mut reader = Reader(&run.records);
+        for _ in 0..run.count {
+            out.add_event(application, run.partition.stream, Record::read(&mut reader)?);
+        }
+    }
+    for read in &batch.reads {
+        out.count += 1;
+        out.keys.put_count(read.keys.len());
+        read.keys.iter().for_each(|bytes| Key { bytes, writes: false }.write(&mut out.keys));
+        Transaction::Read.write(&mut out.transactions);
+    }
+    Ok(Declared {
+        checkpoint: batch.header.checkpoint,
+        count: out.count,
+        keys: out.keys.into(),
+        transactions: out.transactions.into(),
+        event_keys: out.event_keys,
+        runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
+        envelopes: out.envelopes,
+        reads: batch.reads.iter().map(|read| read.ticket).collect(),
+    })
+}
+
+#[derive(Default)]
+struct Buffers {
+    count: usize,
+    event_keys: usize,
+    keys: Vec<u8>,
+    transactions: Vec<u8>,
+    envelopes: Vec<u8>,
+    declaration: Declaration,
+}
+
+impl Buffers {
+    #[inline]
+    fn add_event(&mut self, application: &Application, stream: StreamId, record: Record) {
+        application.declare(stream, record.payload, &mut self.declaration);
+        let declaration = &self.declaration;
+        let (id, rejection) = (declaration.id().map(str::as_bytes), declaration.rejection());
+        Envelope { offset: record.offset, id, ticket: record.ticket, rejection }
+            .write(&mut self.envelopes);
+        if rejection.is_none() {
+            self.count += 1;
+            self.event_keys += declaration.keys().len();
+            self.keys.put_count(declaration.keys().len());
+            for (bytes, writes) in declaration.keys() {
+                Key { bytes, writes }.write(&mut self.keys);
+            }
+            Transaction::Event(stream, declaration.packed()).write(&mut self.transactions);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! A batch's stay at its home: declared on its way to the scheduler, answered on its way back.
+
+mod answer;
+mod declare;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+pub(crate) use self::answer::{Answers, Outcomes};
+pub(crate) use self::declare::Declared;
+use crate::context::{Context, Urgency};
+use crate::job::Product;
+use crate::lane::Ordered;
+use crate::{Epoch, LaneId, LaneState, LogCommand, MeshCommand, Message, Output, Results};
+
+pub(crate) struct Home {
+    /// For each of this shard's lanes, the last epoch whose answers have left.
+    released: BTreeMap<LaneId, Epoch>,
+    batches: BTreeMap<(Epoch, LaneId), Stay>,
+}
+
+struct Stay {
+    /// Whether this replica appended the batch.
+    ours: bool,
+    first_results: Vec<u64>,
+    state_after: LaneState,
+    stage: Stage,
+}
+
+enum Stage {
+    Declaring,
+    Running(Arc<Declared>),
+    Answering,
+    /// Waits for the lane's earlier epochs.
+    Answered(Answers),
+    Released(Vec<Results>),
+}
+
+impl Home {
+    pub fn new(context: &Context) -> Home {
+        let lanes = context.layout().lanes_of(context.shard());
+        Home {
+            released: lanes.map(|lane| (lane, context.done)).collect(),
+            batches: BTreeMap::new(),
+        }
+    }
+
+    pub fn handle_ordered(&mut self, ordered: Ordered, context: &mut Context) {
+        let Ordered { batch, first_results, state_after } = ordered;
+        let (epoch, lane) = (batch.header.epoch, batch.header.lane);
+        let ours = batch.header.author == context.setup.node.replica;
+        let stay = Stay { ours, first_results, state_after, stage: Stage::Declaring };
+        self.batches.insert((epoch, lane), stay);
+        context.trace(epoch).logged = Some(context.now);
+        context.trace(epoch).events += batch.events() as u32;
+        context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+            Ok(Product::Declared(lane, declare::declare(&setup.application, &batch)?))
+        });
+    }
+
+    pub fn handle_declared(&mut self, epoch: Epoch, lane: LaneId, declared: Arc<Declared>) {
+        self.stay(epoch, lane).stage = Stage::Running(declared);
+    }
+
+    pub fn handle_outcomes(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        outcomes: Outcomes,
+        context: &mut Context,
+    ) {
+        let stay = self.stay(epoch, lane);
+        let Stage::Running(declared) = std::mem::replace(&mut stay.stage, Stage::Answering) else {
+            panic!("outcomes come once, for a declared batch");
+        };
+        let first_results = std::mem::take(&mut stay.first_results);
+        context.spawn(epoch, Urgency::RunsBeside, move |_| {
+            let answers = answer::answer((epoch, lane), &declared, &first_results, &outcomes)?;
+            Ok(Product::Answers(lane, answers))
+        });
+    }
+
+    pub fn handle_answers(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        answers: Answers,
+        context: &mut Context,
+    ) {
+        context.trace(epoch).rejected += answers.rejected;
+        self.stay(epoch, lane).stage = Stage::Answered(answers);
+        let released = self.released.get_mut(&lane).expect("the lane is this home's");
+        while let Some(stay) = self.batches.get_mut(&(released.next(), lane))
+            && let Stage::Answered(answers) = &mut stay.stage
+        {
+            *released = released.next();
+            context.trace(*released).answered = Some(context.now);
+            stay.stage = Stage::Released(release(std::mem::take(answers), stay.ours, context));
+        }
+    }
+
+    pub fn is_done_with(&self, epoch: Epoch) -> bool {
+        self.released.values().all(|&released| released >= epoch)
+    }
+
+    /// Forgets a done epoch. Returns each lane's state after it, and the results that it published.
+    pub fn close(&mut self, epoch: Epoch) -> (Vec<LaneState>, Vec<Results>) {
+        let (mut states, mut all_results) = (Vec::new(), Vec::new());
+        while let Some(entry) = self.batches.first_entry().filter(|entry| entry.key().0 == epoch) {
+            let Stay { state_after, stage: Stage::Released(results), .. } = entry.remove() else {
+                panic!("an epoch is closed only when its answers have left");
+            };
+            states.push(state_after);
+            all_results.extend(results);
+        }
+        (states, all_results)
+    }
+
+    fn stay(&mut self, epoch: Epoch, lane: LaneId) -> &mut Stay {
+        self.batches.get_mut(&(epoch, lane)).expect("a batch stays until its epoch is done")
+    }
+}
+
+/// Sends answers on their way, and returns the results that were published.
+fn release(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
+    for (node, replies) in answers.replies {
+        if node == context.setup.node {
+            context.output(Output::Replies(replies));
+        } else if context.layout().contains(node) {
+            context.mesh(MeshCommand::Send(node, Message::Replies(replies)));
+        }
+    }
+    if !context.settings().publishes || answers.results.is_empty() {
+        return Vec::new();
+    }
+    context.log(LogCommand::Publish { results: answers.results.clone(), leading });
+    answers.results
+}

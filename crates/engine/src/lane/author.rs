@@ -1,0 +1,82 @@
+//! Which of a home's replicas should append. Only speed depends on getting this right.
+//!
+//! The author of the last batch goes on, and announces each batch to its siblings. A sibling steps
+//! in when a batch is due and none is announced, or when an announced one does not reach the log.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::{Epoch, LaneId};
+
+/// An announced batch may take this many times the allowed silence, as it needs an fsync.
+const PATIENCE_WITH_THE_LOG: u32 = 4;
+
+pub(super) struct Author {
+    /// The replica whose batch counted last.
+    replica: u8,
+    /// This replica has stepped in, and has not heard from a sibling since.
+    stepped_in: bool,
+    /// Batches that siblings announced and that are not yet in the log, oldest first.
+    announced: VecDeque<(Epoch, Duration)>,
+    /// Since when a batch has been due without a word from the author.
+    silent_since: Option<Duration>,
+}
+
+impl Author {
+    /// At first a home's lanes are spread over its replicas.
+    pub fn new(lane: LaneId, context: &Context) -> Author {
+        let replica = (lane.0 % u16::from(context.layout().replicas)) as u8;
+        Author { replica, stepped_in: false, announced: VecDeque::new(), silent_since: None }
+    }
+
+    pub fn is_this_replica(&self, context: &Context) -> bool {
+        self.stepped_in || self.replica == context.setup.node.replica
+    }
+
+    /// The newest batch that a sibling has under way.
+    pub fn announced(&self) -> Option<Epoch> {
+        self.announced.back().map(|(epoch, _)| *epoch)
+    }
+
+    pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
+        self.stepped_in = false;
+        self.silent_since = None;
+        if epoch > self.announced().unwrap_or(logged) && epoch <= context.window_end() {
+            self.announced.push_back((epoch, context.now));
+        }
+    }
+
+    pub fn handle_ordered(&mut self, epoch: Epoch, replica: u8) {
+        self.replica = replica;
+        self.silent_since = None;
+        self.announced.retain(|(announced, _)| *announced > epoch);
+    }
+
+    /// Steps in if the author has failed, and otherwise says when to look again. `due_at` is when
+    /// the author should announce its next batch, if one is needed.
+    pub fn watch(&mut self, due_at: Option<Duration>, context: &Context) -> Duration {
+        let now = context.now;
+        let due = due_at.is_some_and(|due_at| due_at <= now);
+        self.silent_since = due.then(|| self.silent_since.unwrap_or(now));
+
+        // With three replicas, the one after the author gets the first chance.
+        let replicas = u32::from(context.layout().replicas);
+        let this = u32::from(context.setup.node.replica);
+        let turn = (this + replicas - u32::from(self.replica) % replicas) % replicas;
+        let patience = context.settings().takeover_after * turn;
+        let silent_too_long = self.silent_since.map(|since| since + patience);
+        let lost = self.announced.front().map(|(_, at)| *at + patience * PATIENCE_WITH_THE_LOG);
+        let step_in_at = silent_too_long.into_iter().chain(lost).min().unwrap_or(Duration::MAX);
+        if step_in_at <= now {
+            self.step_in();
+        }
+        due_at.filter(|_| !due).map_or(step_in_at, |due_at| due_at.min(step_in_at))
+    }
+
+    pub fn step_in(&mut self) {
+        self.stepped_in = true;
+        self.silent_since = None;
+        self.announced.clear();
+    }
+}

@@ -1,0 +1,135 @@
+//! One lane, as a replica of its home sees it: reading its batches, and appending new ones.
+//!
+//! Reading alone decides the order. A batch counts if it is the first with the next epoch number
+//! that names the batch before it; all others are skipped, the same on every replica. So any
+//! replica may append at any time, and a wrong guess about who should costs only a wasted record.
+
+mod author;
+mod queue;
+mod sequencer;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+pub(crate) use self::sequencer::{Pace, Sequencer};
+use crate::batch::Batch;
+use crate::context::Context;
+use crate::{Epoch, LaneId, LaneState, LogCommand, Stop};
+
+pub(crate) struct Lane {
+    pub sequencer: Sequencer,
+    head: Head,
+    /// Batches that count, and are beyond the window.
+    waiting: VecDeque<Ordered>,
+    next_offset: i64,
+    reading: bool,
+    /// Whether it has been read to its end at least once.
+    pub reached_end: bool,
+}
+
+/// The lane after the last batch that counted.
+pub(crate) struct Head {
+    epoch: Epoch,
+    state: LaneState,
+    /// Whether no later batch was in the log when it was last read.
+    at_end: bool,
+}
+
+/// A batch that counts.
+pub(crate) struct Ordered {
+    pub batch: Batch,
+    /// For each run, how many results its partition had before it.
+    pub first_results: Vec<u64>,
+    pub state_after: LaneState,
+}
+
+impl Lane {
+    pub fn new(state: LaneState, context: &Context) -> Lane {
+        Lane {
+            sequencer: Sequencer::new(&state, context),
+            next_offset: state.log_offset,
+            head: Head { epoch: context.done, state, at_end: false },
+            waiting: VecDeque::new(),
+            reading: false,
+            reached_end: false,
+        }
+    }
+
+    pub fn id(&self) -> LaneId {
+        self.head.state.lane
+    }
+
+    /// The last epoch whose batch has been read.
+    pub fn logged(&self) -> Epoch {
+        self.head.epoch
+    }
+
+    pub fn handle_records(
+        &mut self,
+        records: Vec<(i64, Bytes)>,
+        at_end: bool,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        self.reading = false;
+        self.head.at_end = at_end;
+        self.reached_end |= at_end;
+        for (offset, record) in records {
+            if offset < self.next_offset {
+                continue;
+            }
+            self.next_offset = offset + 1;
+            let batch = Batch::decode(context.setup.ledger, &record).map_err(|error| {
+                let lane = self.id();
+                Stop::Corrupt(format!(
+                    "the batch at offset {offset} of lane {lane} is bad: {error}"
+                ))
+            })?;
+            if let Some(batch) = batch.filter(|batch| self.counts(batch)) {
+                self.accept(batch, context);
+            }
+        }
+        Ok(())
+    }
+
+    fn counts(&self, Batch { header, .. }: &Batch) -> bool {
+        header.lane == self.id()
+            && header.epoch == self.head.epoch.next()
+            && header.follows == self.head.state.digest
+    }
+
+    fn accept(&mut self, batch: Batch, context: &mut Context) {
+        let Head { epoch, state, .. } = &mut self.head;
+        *epoch = batch.header.epoch;
+        state.digest = batch.digest;
+        state.log_offset = self.next_offset;
+        let first_results = batch.runs.iter().map(|run| {
+            let source = state.source_mut(run.partition);
+            let first = source.results;
+            source.position = run.to;
+            source.results += u64::from(run.count);
+            first
+        });
+        let first_results = first_results.collect();
+        context.learn_begun(*epoch);
+        self.sequencer.handle_ordered(&batch, context);
+        self.waiting.push_back(Ordered { batch, first_results, state_after: state.clone() });
+    }
+
+    /// The next batch, if its epoch is open.
+    pub fn next_ordered(&mut self, context: &Context) -> Option<Ordered> {
+        self.waiting.pop_front_if(|ordered| context.open.contains_key(&ordered.batch.header.epoch))
+    }
+
+    /// Reads on if there is room, and appends if it is time.
+    pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
+        if self.head.epoch >= context.window_end() {
+            // The log goes on without this replica, which is in no position to append.
+            self.head.at_end = false;
+        } else if !self.reading {
+            self.reading = true;
+            context.log(LogCommand::ReadLog { lane: self.id(), offset: self.next_offset });
+        }
+        self.sequencer.advance(&self.head, pace, context);
+    }
+}

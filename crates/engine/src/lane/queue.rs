@@ -1,0 +1,168 @@
+//! The records of one source partition that have been read and are not yet in the order log.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::codec::Reader;
+use crate::context::Context;
+use crate::source::Record;
+use crate::{Chunk, LogCommand, Partition, Position, Stop};
+
+pub(super) struct Queue {
+    partition: Partition,
+    chunks: VecDeque<Chunk>,
+    /// Everything before this is ordered, in a batch under way, or in `chunks`.
+    tail: Position,
+    pub events: usize,
+    pub bytes: usize,
+    /// Since when it has held something of which nothing was ordered.
+    pub unserved_since: Option<Duration>,
+    reader: ReaderState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ReaderState {
+    Paused,
+    Following,
+    /// Following, but a sibling has ordered records that it has yet to read.
+    Overtaken,
+}
+
+/// How much more a batch may take.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub events: usize,
+    pub bytes: usize,
+}
+
+impl Queue {
+    pub fn new(partition: Partition, ordered: Position) -> Queue {
+        Queue {
+            partition,
+            chunks: VecDeque::new(),
+            tail: ordered,
+            events: 0,
+            bytes: 0,
+            unserved_since: None,
+            reader: ReaderState::Paused,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.chunks.is_empty()
+    }
+
+    pub fn push(&mut self, mut chunk: Chunk, now: Duration) -> Result<(), Stop> {
+        if chunk.from > self.tail {
+            let (partition, tail, from) = (self.partition, self.tail, chunk.from);
+            return Err(Stop::Corrupt(format!("{partition:?} skipped from {tail:?} to {from:?}")));
+        }
+        if chunk.to > self.tail {
+            drop_before(&mut chunk, self.tail);
+            self.tail = chunk.to;
+            self.unserved_since.get_or_insert(now);
+            self.add(&chunk);
+            self.chunks.push_back(chunk);
+        }
+        Ok(())
+    }
+
+    /// Removes records from the front until `room` is used up; the last one may overfill it.
+    pub fn take(&mut self, mut room: Room) -> Vec<Chunk> {
+        let mut taken = Vec::new();
+        while room.events > 0 && room.bytes > 0 {
+            let Some(mut chunk) = self.pop() else { break };
+            if chunk.count > room.events || chunk.bytes() > room.bytes {
+                let fits = |count, bytes, _| count < room.events && bytes < room.bytes;
+                if let Some(rest) = split_off(&mut chunk, fits) {
+                    self.put_back(vec![rest]);
+                }
+            }
+            room.events -= chunk.count;
+            room.bytes = room.bytes.saturating_sub(chunk.bytes());
+            taken.push(chunk);
+        }
+        taken
+    }
+
+    /// Undoes the latest [`Queue::take`], whose batch will not count.
+    pub fn put_back(&mut self, chunks: Vec<Chunk>) {
+        for chunk in chunks.into_iter().rev() {
+            self.add(&chunk);
+            self.chunks.push_front(chunk);
+        }
+    }
+
+    /// Drops what the order log now holds.
+    pub fn handle_ordered(&mut self, ordered: Position, now: Duration) {
+        while let Some(mut chunk) = self.pop() {
+            if chunk.to > ordered {
+                drop_before(&mut chunk, ordered);
+                self.put_back(vec![chunk]);
+                break;
+            }
+        }
+        self.unserved_since = (!self.is_empty()).then_some(now);
+        if ordered > self.tail {
+            self.tail = ordered;
+            if self.reader == ReaderState::Following {
+                self.reader = ReaderState::Overtaken;
+            }
+        }
+    }
+
+    /// Pauses the reader when the queue is full. It follows only from the log's end, as what lies
+    /// before that is ordered already, and may have been deleted from the source.
+    pub fn steer_reader(&mut self, at_end: bool, context: &mut Context) {
+        if self.bytes >= context.settings().source_buffer_bytes {
+            if self.reader != ReaderState::Paused {
+                self.reader = ReaderState::Paused;
+                context.log(LogCommand::Pause(self.partition));
+            }
+        } else if at_end && self.reader != ReaderState::Following {
+            self.reader = ReaderState::Following;
+            context.log(LogCommand::Follow { partition: self.partition, from: self.tail });
+        }
+    }
+
+    fn add(&mut self, chunk: &Chunk) {
+        self.events += chunk.count;
+        self.bytes += chunk.bytes();
+    }
+
+    fn pop(&mut self) -> Option<Chunk> {
+        let chunk = self.chunks.pop_front()?;
+        self.events -= chunk.count;
+        self.bytes -= chunk.bytes();
+        Some(chunk)
+    }
+}
+
+/// Drops the records before `position`, which is before the chunk's end.
+fn drop_before(chunk: &mut Chunk, position: Position) {
+    if chunk.from < position {
+        let to = chunk.to;
+        let rest = split_off(chunk, |_, _, after| after <= position);
+        let (count, records) = rest.map(|rest| (rest.count, rest.records)).unwrap_or_default();
+        *chunk = Chunk { partition: chunk.partition, from: position, to, count, records };
+    }
+}
+
+/// Keeps records while `keep` says so, given the count and bytes kept so far and the position
+/// after the record. Returns the others, if there are any.
+fn split_off(chunk: &mut Chunk, keep: impl Fn(usize, usize, Position) -> bool) -> Option<Chunk> {
+    let (mut count, mut bytes, mut end) = (0, 0, chunk.from);
+    let mut reader = Reader(&chunk.records);
+    while count < chunk.count {
+        let record = Record::read(&mut reader).expect("a chunk holds what was pushed");
+        let after = Position { leader_epoch: chunk.to.leader_epoch, offset: record.offset + 1 };
+        if !keep(count, bytes, after) {
+            let records = chunk.records.split_off(bytes);
+            let rest = Chunk { from: end, count: chunk.count - count, records, ..*chunk };
+            (chunk.to, chunk.count) = (end, count);
+            return Some(rest);
+        }
+        (count, bytes, end) = (count + 1, chunk.bytes() - reader.0.len(), after);
+    }
+    None
+}

@@ -1,0 +1,307 @@
+//! Cutting a lane's next batch out of what its sources hold.
+//!
+//! An idle ledger has no epochs. A home with something to order begins one, and tells the other
+//! homes, which then owe a batch at once, even an empty one. So all lanes cut at about the same
+//! moment, and none waits in the log for the others. An epoch begins only when few enough are
+//! unfinished; under load that makes epochs longer, and the rest of the load waits in the sources.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Head;
+use super::author::Author;
+use super::queue::{Queue, Room};
+use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
+use crate::context::Context;
+use crate::{Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Read};
+use crate::{Stop, Ticket};
+
+/// More reads than this are dropped, and their clients ask again.
+const MOST_QUEUED_READS: usize = 4096;
+
+/// Until a batch has shown how many keys events declare, batches stay this small.
+const FIRST_BATCH_EVENTS: usize = 256;
+
+/// If the author orders nothing of a partition for this many times the allowed silence, though
+/// this replica holds records of it, the author probably cannot reach that source.
+const PATIENCE_WITH_A_SOURCE: u32 = 40;
+
+/// What the rest of the replica asks of its lanes.
+pub(crate) struct Pace {
+    /// No new events, only reads and checkpoints.
+    pub holding: bool,
+    /// A checkpoint at or after this epoch is wanted without waiting for its time.
+    pub checkpoint_wanted: Epoch,
+}
+
+pub(crate) struct Sequencer {
+    lane: LaneId,
+    queues: BTreeMap<Partition, Queue>,
+    reads: VecDeque<Read>,
+    /// A read can reach the log through a sibling before it reaches this replica.
+    ordered_reads: VecDeque<Ticket>,
+    author: Author,
+    /// This replica's batches after the head, each following the one before.
+    under_way: VecDeque<UnderWay>,
+    /// When `under_way` last made headway or was appended again.
+    appended_at: Duration,
+    batch_events: usize,
+    /// The last checkpoint that this lane named, and when that was read.
+    checkpoint: (Epoch, Duration),
+    deadline: Duration,
+}
+
+struct UnderWay {
+    header: Header,
+    digest: u64,
+    record: Bytes,
+    runs: Vec<Vec<Chunk>>,
+    reads: Vec<Read>,
+}
+
+impl Sequencer {
+    pub(super) fn new(state: &LaneState, context: &Context) -> Sequencer {
+        let queues =
+            state.sources.iter().map(|s| (s.partition, Queue::new(s.partition, s.position)));
+        Sequencer {
+            lane: state.lane,
+            queues: queues.collect(),
+            reads: VecDeque::new(),
+            ordered_reads: VecDeque::new(),
+            author: Author::new(state.lane, context),
+            under_way: VecDeque::new(),
+            appended_at: context.now,
+            batch_events: FIRST_BATCH_EVENTS.min(context.settings().batch_events),
+            checkpoint: (context.done, context.now),
+            deadline: Duration::MAX,
+        }
+    }
+
+    pub fn add_partition(&mut self, partition: Partition) {
+        self.queue(partition);
+    }
+
+    pub fn handle_chunk(&mut self, chunk: Chunk, context: &Context) -> Result<(), Stop> {
+        self.queue(chunk.partition).push(chunk, context.now)
+    }
+
+    pub fn handle_read(&mut self, read: Read) {
+        if self.reads.len() < MOST_QUEUED_READS && !self.ordered_reads.contains(&read.ticket) {
+            self.reads.push_back(read);
+        }
+    }
+
+    pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
+        self.author.handle_announced(epoch, logged, context);
+    }
+
+    /// Keys are known only once a batch is declared, so each batch bounds the ones after it.
+    pub fn handle_declared(&mut self, events: usize, keys: usize, context: &Context) {
+        if events > 0 {
+            let settings = context.settings();
+            let most = settings.batch_events.min(POSITIONS_PER_LANE - MOST_QUEUED_READS);
+            let fitting = settings.batch_keys.saturating_mul(events) / keys.max(1);
+            self.batch_events = fitting.min(self.batch_events * 2).clamp(1, most);
+        }
+    }
+
+    pub(super) fn handle_ordered(&mut self, batch: &Batch, context: &Context) {
+        if self.under_way.pop_front_if(|ours| ours.digest == batch.digest).is_none() {
+            self.give_up_under_way();
+        }
+        self.appended_at = context.now;
+        self.author.handle_ordered(batch.header.epoch, batch.header.author);
+        if batch.header.checkpoint {
+            self.checkpoint = (batch.header.epoch, context.now);
+        }
+        for run in &batch.runs {
+            self.queue(run.partition).handle_ordered(run.to, context.now);
+        }
+        for ordered in &batch.reads {
+            match self.reads.iter().position(|read| read.ticket == ordered.ticket) {
+                Some(index) => drop(self.reads.remove(index)),
+                None => self.ordered_reads.push_front(ordered.ticket),
+            }
+        }
+        self.ordered_reads.truncate(256);
+    }
+
+    /// Another replica's batch counted, so none of those under way ever will.
+    fn give_up_under_way(&mut self) {
+        while let Some(lost) = self.under_way.pop_back() {
+            for chunks in lost.runs {
+                self.queue(chunks[0].partition).put_back(chunks);
+            }
+            lost.reads.into_iter().rev().for_each(|read| self.reads.push_front(read));
+        }
+    }
+
+    pub(super) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
+        self.deadline = Duration::MAX;
+        if head.at_end {
+            if !self.is_leading(context) {
+                self.watch_author(head, pace, context);
+            }
+            if self.is_leading(context) {
+                self.append_due(head, pace, context);
+            }
+        }
+        self.queues.values_mut().for_each(|queue| queue.steer_reader(head.at_end, context));
+    }
+
+    pub fn is_leading(&self, context: &Context) -> bool {
+        !self.under_way.is_empty() || self.author.is_this_replica(context)
+    }
+
+    pub fn queued_events(&self) -> usize {
+        self.queues.values().map(|queue| queue.events).sum()
+    }
+
+    pub fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    fn watch_author(&mut self, head: &Head, pace: &Pace, context: &Context) {
+        let due_at = match self.author.announced() {
+            // What this replica has queued may well be in the announced batches.
+            Some(announced) => (announced < context.begun).then_some(context.now),
+            None => self.due_at(head.epoch.next(), pace, context),
+        };
+        self.deadline = self.author.watch(due_at, context);
+        let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE;
+        let unserved_since = self.queues.values().filter_map(|queue| queue.unserved_since).min();
+        if !pace.holding && unserved_since.is_some_and(|since| since + patience <= context.now) {
+            self.author.step_in();
+        }
+    }
+
+    fn append_due(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
+        self.deadline = loop {
+            let epoch = head.epoch.plus(self.under_way.len() as u64).next();
+            match self.due_at(epoch, pace, context) {
+                Some(due_at) if due_at <= context.now => self.append(epoch, head, pace, context),
+                due_at => break due_at.unwrap_or(Duration::MAX),
+            }
+        };
+        if !self.under_way.is_empty() {
+            let patience = context.settings().append_again_after;
+            if self.appended_at + patience <= context.now {
+                self.appended_at = context.now;
+                for UnderWay { record, .. } in &self.under_way {
+                    context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
+                }
+            }
+            self.deadline = self.deadline.min(self.appended_at + patience);
+        }
+    }
+
+    /// When the batch for `epoch` should be cut, if anything calls for one.
+    fn due_at(&self, epoch: Epoch, pace: &Pace, context: &Context) -> Option<Duration> {
+        if epoch <= context.begun {
+            return (epoch <= context.window_end()).then_some(context.now);
+        }
+        if epoch > context.done.plus(context.settings().epochs_in_flight) {
+            return None;
+        }
+        let has_events = !pace.holding && self.queues.values().any(|queue| !queue.is_empty());
+        let wanted_at = match has_events || !self.reads.is_empty() {
+            true => context.now,
+            false => self.checkpoint_due_at(epoch, pace, context)?,
+        };
+        // Lanes take their turns a little apart, so that usually one begins and the others follow.
+        let interval = context.settings().epoch_interval;
+        let stagger = interval * u32::from(self.lane.0) / (4 * u32::from(context.layout().lanes));
+        Some(wanted_at.max(context.begun_at + interval + stagger))
+    }
+
+    /// From when on `epoch` should end in a checkpoint. One must complete before the next begins.
+    fn checkpoint_due_at(&self, epoch: Epoch, pace: &Pace, context: &Context) -> Option<Duration> {
+        let (last, last_at) = self.checkpoint;
+        let unfinished =
+            last > context.complete || self.under_way.iter().any(|b| b.header.checkpoint);
+        if self.lane != LaneId(0) || unfinished {
+            None
+        } else if pace.checkpoint_wanted > last {
+            Some(context.now)
+        } else {
+            (epoch > last.next()).then_some(last_at + context.settings().checkpoint_interval)
+        }
+    }
+
+    fn append(&mut self, epoch: Epoch, head: &Head, pace: &Pace, context: &mut Context) {
+        let checkpoint_at = self.checkpoint_due_at(epoch, pace, context);
+        let header = Header {
+            lane: self.lane,
+            epoch,
+            follows: self.under_way.back().map_or(head.state.digest, |last| last.digest),
+            author: context.setup.node.replica,
+            checkpoint: checkpoint_at.is_some_and(|at| at <= context.now),
+        };
+        if epoch > context.begun {
+            begin(epoch, context);
+        }
+        context.tell(context.siblings(), Message::Appending(self.lane, epoch));
+
+        let mut room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
+        let reads = self.take_reads(&mut room, context);
+        let runs = if pace.holding { Vec::new() } else { self.take_runs(room) };
+        let (record, digest) = Batch::encode(context.setup.ledger, header, &runs, &reads);
+        context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
+        if self.under_way.is_empty() {
+            self.appended_at = context.now;
+        }
+        self.under_way.push_back(UnderWay { header, digest, record, runs, reads });
+    }
+
+    /// Reads get up to half of a batch.
+    fn take_reads(&mut self, room: &mut Room, context: &Context) -> Vec<Read> {
+        let (mut reads, mut bytes, mut keys) = (Vec::new(), 0, 0);
+        while bytes <= room.bytes / 2
+            && keys <= context.settings().batch_keys / 2
+            && reads.len() < MOST_QUEUED_READS
+        {
+            let Some(read) = self.reads.pop_front() else { break };
+            bytes += read.keys.iter().map(Vec::len).sum::<usize>();
+            keys += read.keys.len();
+            reads.push(read);
+        }
+        room.bytes = room.bytes.saturating_sub(bytes);
+        reads
+    }
+
+    /// Shares the room fairly: short queues go first, and leave what they don't need to the rest.
+    fn take_runs(&mut self, mut room: Room) -> Vec<Vec<Chunk>> {
+        let mut queues: Vec<_> = self.queues.values_mut().filter(|q| !q.is_empty()).collect();
+        queues.sort_by_key(|queue| std::cmp::Reverse(queue.bytes));
+        let mut runs = Vec::new();
+        while let Some(queue) = queues.pop() {
+            let sharing = queues.len() + 1;
+            let events = (room.events / sharing).max(1);
+            let chunks = queue.take(Room { events, bytes: room.bytes.div_ceil(sharing) });
+            for chunk in &chunks {
+                room.events = room.events.saturating_sub(chunk.count);
+                room.bytes = room.bytes.saturating_sub(chunk.bytes());
+            }
+            runs.extend((!chunks.is_empty()).then_some(chunks));
+        }
+        runs
+    }
+
+    fn queue(&mut self, partition: Partition) -> &mut Queue {
+        self.queues.entry(partition).or_insert_with(|| Queue::new(partition, Position::START))
+    }
+}
+
+/// Begins an epoch, and tells the other homes. Siblings learn of it with the batch's announcement.
+fn begin(epoch: Epoch, context: &mut Context) {
+    context.learn_begun(epoch);
+    let layout = context.layout();
+    let mut homes: Vec<_> = layout.all_lanes().map(|lane| layout.home_of(lane)).collect();
+    homes.dedup();
+    homes.retain(|&home| home != context.shard());
+    for home in homes {
+        context.tell(context.layout().nodes_of(home), Message::Begun(epoch));
+    }
+}

@@ -1,0 +1,87 @@
+//! What a replica last heard from each other node. All of it is a hint, and may be out of date.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::{Epoch, Layout, NodeId, Progress, ShardId};
+
+/// Beyond this many nodes, progress is told less often, so that each node's share stays the same.
+const NODES_PER_INTERVAL: usize = 64;
+
+/// A peer that has missed this many turns may be dead, and its last word no longer counts.
+const TURNS_TRUSTED: u32 = 3;
+
+pub(crate) struct Peers {
+    /// By shard, and then by replica.
+    peers: Vec<Peer>,
+    replicas: usize,
+    /// The time between two tellings of progress.
+    pub interval: Duration,
+    /// The result of the last look over all peers' `unsaved_bytes`.
+    most_unsaved_bytes: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    progress: Progress,
+    heard_at: Option<Duration>,
+    /// It has sent its data up to about this epoch, so what is missing will not come unasked.
+    sent: Epoch,
+}
+
+impl Peers {
+    pub fn new(layout: &Layout, progress_interval: Duration) -> Peers {
+        let peers = vec![Peer::default(); layout.all_nodes().count()];
+        let interval = progress_interval * peers.len().div_ceil(NODES_PER_INTERVAL) as u32;
+        Peers { peers, replicas: layout.replicas.into(), interval, most_unsaved_bytes: 0 }
+    }
+
+    /// Notes a peer's progress. It may step back, as when the peer has restarted.
+    pub fn note_progress(&mut self, node: NodeId, progress: Progress, context: &Context) {
+        let index = self.index(node);
+        self.peers[index] = Peer { progress, heard_at: Some(context.now), sent: progress.done };
+        if progress.complete >= context.complete {
+            self.most_unsaved_bytes = self.most_unsaved_bytes.max(progress.unsaved_bytes);
+        }
+    }
+
+    /// Notes that a peer's data came before there was room for it.
+    pub fn note_dropped(&mut self, node: NodeId, epoch: Epoch) {
+        let index = self.index(node);
+        self.peers[index].sent = self.peers[index].sent.max(epoch);
+    }
+
+    pub fn is_done_with(&self, node: NodeId, epoch: Epoch) -> bool {
+        self.peers[self.index(node)].progress.done >= epoch
+    }
+
+    /// The replica of `shard` that is furthest past sending its data for `epoch`, if any is.
+    pub fn that_sent(&self, shard: ShardId, epoch: Epoch) -> Option<NodeId> {
+        let sent = |node: &NodeId| self.peers[self.index(*node)].sent;
+        let nodes = (0..self.replicas as u8).map(|replica| NodeId { shard, replica });
+        nodes.max_by_key(sent).filter(|node| sent(node) >= epoch)
+    }
+
+    pub fn heard_from(&self, shard: ShardId) -> bool {
+        let first = self.index(NodeId { shard, replica: 0 });
+        self.peers[first..][..self.replicas].iter().any(|peer| peer.heard_at.is_some())
+    }
+
+    /// The most that any live peer must keep until another checkpoint is complete.
+    pub fn most_unsaved_bytes(&self) -> u64 {
+        self.most_unsaved_bytes
+    }
+
+    /// Stops counting peers that are silent, or that spoke before the last complete checkpoint.
+    pub fn forget_stale(&mut self, context: &Context) {
+        let trusted = self.peers.iter().filter(|peer| {
+            peer.progress.complete >= context.complete
+                && peer.heard_at.is_some_and(|at| context.now < at + self.interval * TURNS_TRUSTED)
+        });
+        self.most_unsaved_bytes = trusted.map(|p| p.progress.unsaved_bytes).max().unwrap_or(0);
+    }
+
+    fn index(&self, node: NodeId) -> usize {
+        usize::from(node.shard.0) * self.replicas + usize::from(node.replica)
+    }
+}

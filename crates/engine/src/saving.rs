@@ -1,0 +1,82 @@
+//! A replica's side of checkpoints: handing over parts, and noticing when it has been left behind.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::scheduler::Shard;
+use crate::{Epoch, LaneState, MeshCommand, Output, Part, Results};
+
+pub(crate) struct Saving {
+    /// The checkpoint in the local store.
+    pub stored: Epoch,
+    /// The last checkpoint that this replica has passed.
+    passed: Epoch,
+    /// The results since then, and their size.
+    results: Vec<Results>,
+    results_bytes: u64,
+    /// The size of the results in each part that was handed over and is not yet complete.
+    incomplete: VecDeque<(Epoch, u64)>,
+    /// Since when the replica has been behind a complete checkpoint without finishing an epoch.
+    stuck_since: Option<Duration>,
+}
+
+impl Saving {
+    pub fn new(checkpoint: Epoch) -> Saving {
+        Saving {
+            stored: checkpoint,
+            passed: checkpoint,
+            results: Vec::new(),
+            results_bytes: 0,
+            incomplete: VecDeque::new(),
+            stuck_since: None,
+        }
+    }
+
+    /// Notes the epoch that was just done, and hands over a part if it ends in a checkpoint.
+    pub fn handle_done(&mut self, lanes: Vec<LaneState>, results: Vec<Results>, shard: &mut Shard) {
+        let Context { done: epoch, complete, now, .. } = shard.context;
+        self.stuck_since = (complete > epoch).then_some(now);
+        self.results_bytes += results.iter().map(|results| results.bytes() as u64).sum::<u64>();
+        self.results.extend(results);
+        if let Some(rows) = shard.rows.sealed_at(epoch) {
+            let previous = std::mem::replace(&mut self.passed, epoch);
+            let results = std::mem::take(&mut self.results);
+            let results_bytes = std::mem::take(&mut self.results_bytes);
+            self.incomplete.extend((epoch > complete).then_some((epoch, results_bytes)));
+            shard.context.output(Output::Save(Part { epoch, previous, lanes, results, rows }));
+        }
+    }
+
+    /// Notes that a checkpoint is complete, and says whether that is news.
+    pub fn handle_complete(&mut self, complete: Epoch, context: &mut Context) -> bool {
+        if complete <= context.complete {
+            return false;
+        }
+        context.complete = complete;
+        context.learn_begun(complete);
+        context.output(Output::Complete(complete));
+        context.mesh(MeshCommand::Retire(complete));
+        self.incomplete.retain(|(epoch, _)| *epoch > complete);
+        if complete > context.done {
+            self.stuck_since.get_or_insert(context.now);
+        }
+        true
+    }
+
+    /// What this replica must keep until another checkpoint is complete.
+    pub fn unsaved_bytes(&self, shard: &Shard) -> u64 {
+        if shard.context.complete > shard.context.done {
+            return 0;
+        }
+        let handed_over: u64 = self.incomplete.iter().map(|(_, bytes)| bytes).sum();
+        let rows = shard.rows.bytes_after(shard.context.complete);
+        rows + shard.exchange.kept_bytes() + self.results_bytes + handed_over
+    }
+
+    /// When to give up replaying. Peers and the log drop what a complete checkpoint covers, and
+    /// nobody says so: a replica that needs such things simply gets stuck.
+    pub fn jump_at(&self, context: &Context) -> Duration {
+        self.stuck_since.map_or(Duration::MAX, |since| since + context.settings().jump_after)
+    }
+}

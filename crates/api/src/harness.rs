@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 
-use crate::erased::{Cell, Declaration, Effects, Payload, RowError, TableSchema, table_of};
+use crate::erased::{Cell, Declaration, Effects, Payload, RowError, Slots, TableSchema, table_of};
 use crate::{Application, Record, Table, stored};
 
 /// Runs an application in memory. It is for tests, so a name or table that the application lacks
@@ -109,7 +109,7 @@ impl Harness {
     #[track_caller]
     fn stored_key<K: Record, R: Record>(&self, table: Table<K, R>, key: &K) -> Vec<u8> {
         let mut bytes = Vec::new();
-        TableSchema::append_key(self.application.tables(), table, key, &mut bytes)
+        TableSchema::append_key(self.application.tables(), table, key, Slots::Placed, &mut bytes)
             .expect("the key fits a table of the application");
         bytes
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{KEY_PREFIX_BYTES, MAX_KEYS, TableSchema};
+use crate::erased::{KEY_PREFIX_BYTES, MAX_KEYS, Slots, TableSchema};
 use crate::{Record, Rejection, Table};
 
 /// Up to this many keys are found by scanning, which beats hashing them.
@@ -14,6 +14,7 @@ const SCANNED_KEYS: usize = 16;
 /// Collects an event's keys. A key named twice is one row, with the rights of both mentions.
 pub struct Keys<'a> {
     tables: &'a [TableSchema],
+    slots: Slots,
     declared: &'a mut KeySet,
     fault: Option<Rejection>,
 }
@@ -22,10 +23,11 @@ impl<'a> Keys<'a> {
     /// Fills `declared` with what `declare` names.
     pub(crate) fn collect(
         tables: &'a [TableSchema],
+        slots: Slots,
         declared: &'a mut KeySet,
         declare: impl FnOnce(&mut Self),
     ) -> Result<(), Rejection> {
-        let mut keys = Self { tables, declared, fault: None };
+        let mut keys = Self { tables, slots, declared, fault: None };
         declare(&mut keys);
         keys.fault.map_or(Ok(()), Err)
     }
@@ -54,8 +56,14 @@ impl<'a> Keys<'a> {
     ) -> &mut Self {
         if self.fault.is_none() {
             let start = self.declared.bytes.len();
-            let added = TableSchema::append_key(self.tables, table, key, &mut self.declared.bytes)
-                .and_then(|()| self.declared.adopt(start, access));
+            let added = TableSchema::append_key(
+                self.tables,
+                table,
+                key,
+                self.slots,
+                &mut self.declared.bytes,
+            )
+            .and_then(|()| self.declared.adopt(start, access));
             if let Err(fault) = added {
                 self.fault = Some(fault);
             }
@@ -101,7 +109,7 @@ impl KeySet {
 
     #[inline]
     pub fn find(&self, key: &[u8]) -> Option<usize> {
-        // The prefix holds a hash of the key, so it tells most keys apart in one comparison.
+        // Most keys differ in their prefix, which takes no call to compare.
         let prefix = key.first_chunk::<KEY_PREFIX_BYTES>();
         let matches = |index: &usize| {
             let candidate = &self.bytes[self.keys[*index].0.clone()];

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::erased::{MAX_ROW_BYTES, TableSchema};
+use crate::erased::{MAX_ROW_BYTES, Slots, TableSchema};
 use crate::keys::KeySet;
 use crate::{Record, Rejection, Table, stored};
 
@@ -137,7 +137,7 @@ impl<'a> Transaction<'a> {
         key: &K,
     ) -> Result<Option<usize>, Rejection> {
         self.writes.sought_key.clear();
-        TableSchema::append_key(self.tables, table, key, &mut self.writes.sought_key)?;
+        TableSchema::append_key(self.tables, table, key, Slots::Zero, &mut self.writes.sought_key)?;
         Ok(self.declared.find(&self.writes.sought_key))
     }
 }

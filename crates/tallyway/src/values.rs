@@ -7,10 +7,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The largest integer that every JSON reader holds exactly.
 pub(crate) const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+const ACCOUNT_ID_BYTES: usize = 7;
 
 /// The number of a wallet or of a merchant, from 0 to 2^53 - 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "u64")]
+///
+/// It is stored as seven plain bytes, which are much quicker to write than a long varint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccountId(pub(crate) u64);
 
 impl TryFrom<u64> for AccountId {
@@ -23,6 +25,33 @@ impl TryFrom<u64> for AccountId {
         } else {
             Err("an account id is at most 2^53 - 1")
         }
+    }
+}
+
+impl Serialize for AccountId {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_u64(self.0)
+        } else {
+            serializer.serialize_bytes(&self.0.to_le_bytes()[..ACCOUNT_ID_BYTES])
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for AccountId {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let number = if deserializer.is_human_readable() {
+            u64::deserialize(deserializer)?
+        } else {
+            deserializer.deserialize_bytes(Checked("seven bytes", |stored: &[u8]| {
+                let mut bytes = [0; 8];
+                *bytes.first_chunk_mut::<ACCOUNT_ID_BYTES>()? = stored.try_into().ok()?;
+                Some(u64::from_le_bytes(bytes))
+            }))?
+        };
+        number.try_into().map_err(Error::custom)
     }
 }
 

@@ -12,6 +12,7 @@ mod table;
 use serde::{Deserialize, Serialize};
 
 pub use self::stream::{Declaration, Effects, StreamSchema};
+pub(crate) use self::table::Slots;
 pub use self::table::TableSchema;
 pub use crate::columns::{Cell, Column, ColumnKind, RowError};
 

@@ -5,7 +5,7 @@
 use std::fmt::Write;
 use std::marker::PhantomData;
 
-use super::{MAX_EVENT_BYTES, MAX_ID_BYTES, Payload, TableSchema};
+use super::{MAX_EVENT_BYTES, MAX_ID_BYTES, Payload, Slots, TableSchema};
 use crate::keys::KeySet;
 use crate::transaction::Writes;
 use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, panics};
@@ -165,7 +165,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
             }
             out.has_id = true;
         }
-        Keys::collect(tables, &mut out.keys, |keys| event.declare(keys))?;
+        Keys::collect(tables, Slots::Placed, &mut out.keys, |keys| event.declare(keys))?;
         self.codec.pack(&event, value, &mut out.packed);
         if out.packed.len() > MAX_EVENT_BYTES {
             let bytes = out.packed.len() as u64;
@@ -186,7 +186,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         let unpacked = self.codec.unpack(packed);
         let event =
             unpacked.ok_or_else(|| Rejection::encoding_failed("the event can't be unpacked"))?;
-        Keys::collect(tables, &mut out.keys, |keys| event.declare(keys))?;
+        Keys::collect(tables, Slots::Zero, &mut out.keys, |keys| event.declare(keys))?;
         if out.keys.len() != keys {
             let detail =
                 format!("the event declared {keys} keys, and {} once unpacked", out.keys.len());

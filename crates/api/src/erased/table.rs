@@ -157,6 +157,7 @@ impl TableSchema {
         tables: &[TableSchema],
         table: Table<K, R>,
         key: &K,
+        slots: Slots,
         out: &mut Vec<u8>,
     ) -> Result<(), Rejection> {
         let schema = tables.iter().find(|schema| schema.name_hash == table.name_hash);
@@ -165,15 +166,23 @@ impl TableSchema {
             Some((schema.id, typed.downcast_ref::<Table<K, R>>()?))
         });
         let (id, table) = registered.ok_or_else(|| unregistered(table.name))?;
-        append_placed_key(id, table, key, out)
+        append_key(id, table, key, slots, out)
     }
 }
 
+/// Whether keys get their slots. An executor only compares keys with each other, so it needs none.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Slots {
+    Placed,
+    Zero,
+}
+
 #[inline]
-fn append_placed_key<K: Record, R>(
+fn append_key<K: Record, R>(
     id: TableId,
     table: &Table<K, R>,
     key: &K,
+    slots: Slots,
     out: &mut Vec<u8>,
 ) -> Result<(), Rejection> {
     let (start, name) = (out.len(), table.name);
@@ -186,11 +195,13 @@ fn append_placed_key<K: Record, R>(
         let what = format!("a key of {name}");
         return Err(Rejection::too_large(&what, stored.len() as u64, MAX_KEY_BYTES));
     }
-    let placement = match table.placement {
-        Some(place) => place(key),
-        None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
-    };
-    stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
+    if slots == Slots::Placed {
+        let placement = match table.placement {
+            Some(place) => place(key),
+            None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
+        };
+        stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
+    }
     Ok(())
 }
 
@@ -239,7 +250,7 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     ) -> Result<(), RowError> {
         let key: K = columns::read(schema.key_columns(), cells)?;
         out.clear();
-        append_placed_key(schema.id, self, &key, out).map_err(|rejection| {
+        append_key(schema.id, self, &key, Slots::Placed, out).map_err(|rejection| {
             RowError::new(rejection.detail.unwrap_or_default()).in_column(&schema.columns[0])
         })
     }

@@ -1,9 +1,12 @@
 //! The shell around the engine: logs, store, checkpoints, mesh and HTTP.
 
 pub mod archive;
+mod background;
+pub mod checkpoint;
 pub mod config;
 pub mod identity;
 mod inputs;
+pub mod store;
 pub mod tables;
 
 pub use inputs::Inputs;

@@ -1,0 +1,210 @@
+//! Taking the engine's parts to the archive and then into the store, one after the other.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use ledgerline_engine::{Epoch, Input, Layout, NodeId, Part};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::failure::{Failure, persist};
+use super::tidy::{self, Retire, Stored};
+use crate::archive::{Archive, ArchiveError, Retention, SortedPart};
+use crate::store::{Store, StoreError, Writer};
+use crate::{Inputs, background};
+
+/// How long a replica gives the one before it to upload, plus so much for each row.
+const TURN: Duration = Duration::from_millis(300);
+const TURN_PER_ROW: Duration = Duration::from_nanos(500);
+/// Peers tell of a completion at once. Polling is for when its finder died, so it slows down.
+const FIRST_POLL: Duration = Duration::from_millis(500);
+const SLOWEST_POLL: Duration = Duration::from_secs(5);
+/// The engine lets go of a part soon after it is stored. Holding it for longer makes the freeing ours.
+const HOLD_STORED_PART: Duration = Duration::from_millis(500);
+/// A node that must stop does not wait out an outage first.
+const HALT_WITHIN: Duration = Duration::from_secs(10);
+
+/// What a [`Checkpointer`] works with.
+pub struct Setup {
+    /// The store, just restored.
+    pub store: Arc<Store>,
+    /// The archive.
+    pub archive: Archive,
+    /// The ledger's shape.
+    pub layout: Layout,
+    /// This node.
+    pub node: NodeId,
+    /// How much the archive keeps.
+    pub retention: Retention,
+    /// Gets [`Input::CheckpointComplete`], [`Input::CheckpointStored`] and fatal errors.
+    pub inputs: Inputs,
+    /// Is told of the oldest checkpoint that is kept, whenever that moves.
+    pub retire: Retire,
+}
+
+/// Saves one replica's checkpoints. It stops when dropped, and none of its methods block.
+pub struct Checkpointer {
+    /// Bounded by the engine, which counts a part against its memory until it is stored.
+    parts: mpsc::UnboundedSender<Part>,
+    complete: watch::Sender<Epoch>,
+    _tasks: JoinSet<()>,
+}
+
+impl Checkpointer {
+    /// Starts on the current tokio runtime.
+    pub fn start(setup: Setup) -> Checkpointer {
+        let Setup { store, archive, layout, node, retention, inputs, retire } = setup;
+        let epoch = store.epoch().expect("the store is restored before checkpoints are saved");
+        let (parts, unsaved) = mpsc::unbounded_channel();
+        let (complete, completions) = watch::channel(epoch);
+        let (to_ingest, uploaded) = mpsc::channel(1);
+        let (stored, stores) = watch::channel(Stored::default());
+        let uploader = Uploader {
+            archive: archive.clone(),
+            node,
+            replicas: layout.replicas,
+            completions,
+            inputs: inputs.clone(),
+        };
+        let mut tasks = JoinSet::new();
+        let upload = uploader.run(unsaved, to_ingest);
+        tasks.spawn(supervise(upload, archive.clone(), inputs.clone()));
+        let ingest = ingest_all(store.writer(), uploaded, stored, inputs.clone());
+        tasks.spawn(supervise(ingest, archive.clone(), inputs.clone()));
+        let merge = tidy::merge(archive.clone(), node, stores.clone());
+        tasks.spawn(supervise(merge, archive.clone(), inputs.clone()));
+        let collect = tidy::collect(archive.clone(), node, retention, retire, stores);
+        tasks.spawn(supervise(collect, archive, inputs));
+        Checkpointer { parts, complete, _tasks: tasks }
+    }
+
+    /// Handles [`Output::Save`](ledgerline_engine::Output::Save).
+    pub fn save(&self, part: Part) {
+        // This fails only after an error that is already stopping the node.
+        let _ = self.parts.send(part);
+    }
+
+    /// Handles [`Output::Complete`](ledgerline_engine::Output::Complete).
+    pub fn completed(&self, epoch: Epoch) {
+        self.complete.send_modify(|newest| *newest = epoch.max(*newest));
+    }
+}
+
+/// Writes the marker that stops every node at its next checkpoint, and keeps them from starting.
+pub async fn halt(archive: &Archive, reason: &str) {
+    tracing::error!("halting the ledger: {reason}");
+    let written =
+        timeout(HALT_WITHIN, persist("halting the ledger", || archive.halt(reason))).await;
+    if !matches!(written, Ok(Ok(()))) {
+        tracing::error!("cannot write the halt marker to {}; stop all nodes", archive.url());
+    }
+}
+
+/// Stops the node if `task` fails or panics.
+async fn supervise(
+    task: impl Future<Output = Result<(), Failure>>,
+    archive: Archive,
+    inputs: Inputs,
+) {
+    let outcome = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(task)).await;
+    if let Ok(Err(Failure::Archive(diverged @ ArchiveError::Diverged { .. }))) = &outcome {
+        halt(&archive, &diverged.to_string()).await;
+    }
+    match outcome.ok().context("the checkpointer panicked; this is a bug") {
+        Ok(Ok(()) | Err(Failure::Store(StoreError::Superseded))) => {}
+        Ok(Err(failure)) => inputs.fail(failure.into()),
+        Err(panic) => inputs.fail(panic),
+    }
+}
+
+struct Uploader {
+    archive: Archive,
+    node: NodeId,
+    replicas: u8,
+    completions: watch::Receiver<Epoch>,
+    inputs: Inputs,
+}
+
+impl Uploader {
+    async fn run(
+        mut self,
+        mut parts: mpsc::UnboundedReceiver<Part>,
+        to_ingest: mpsc::Sender<(Part, SortedPart)>,
+    ) -> Result<(), Failure> {
+        while let Some(part) = parts.recv().await {
+            let (sorted, part) = background::run("sort", || (SortedPart::new(&part), part)).await;
+            self.complete(&sorted).await?;
+            self.inputs.send(Input::CheckpointComplete(part.epoch));
+            let _ = to_ingest.send((part, sorted)).await;
+        }
+        Ok(())
+    }
+
+    /// Returns once the part's checkpoint is complete. A replica that did not upload still compares
+    /// its part with the archive's first, so rows that diverged never reach its disk.
+    async fn complete(&mut self, part: &SortedPart) -> Result<(), Failure> {
+        const STEP: &str = "uploading a checkpoint";
+        self.hears_of_completion(part.epoch, self.wait_for_turn(part)).await;
+        persist(STEP, || self.archive.check_not_halted()).await?;
+        let mut poll = FIRST_POLL;
+        // Uploading again moves no rows, and writes the manifest if its finder died first.
+        while !persist(STEP, || self.archive.upload_part(self.node.shard, part)).await?
+            && !self.hears_of_completion(part.epoch, poll).await
+        {
+            poll = SLOWEST_POLL.min(poll * 2);
+        }
+        Ok(())
+    }
+
+    /// The replicas take turns at going first, so that most parts are uploaded once.
+    fn wait_for_turn(&self, part: &SortedPart) -> Duration {
+        let shuffle = xxh3_64(&part.epoch.0.to_le_bytes()) >> 1;
+        let place = (shuffle + u64::from(self.node.replica)) % u64::from(self.replicas);
+        (TURN + TURN_PER_ROW.mul_f64(part.delta.len() as f64)) * place as u32
+    }
+
+    async fn hears_of_completion(&mut self, epoch: Epoch, within: Duration) -> bool {
+        let heard = self.completions.wait_for(|&newest| newest >= epoch);
+        matches!(timeout(within, heard).await, Ok(Ok(_)))
+    }
+}
+
+async fn ingest_all(
+    writer: Writer,
+    mut parts: mpsc::Receiver<(Part, SortedPart)>,
+    stored: watch::Sender<Stored>,
+    inputs: Inputs,
+) -> Result<(), Failure> {
+    let mut last_stored_at = Instant::now();
+    while let Some((part, sorted)) = parts.recv().await {
+        let attempt = || {
+            let (writer, sorted) = (writer.clone(), sorted.clone());
+            background::run("ingest", move || ingest(&writer, &sorted))
+        };
+        let bytes = persist("storing a checkpoint", attempt).await?;
+        tracing::debug!(epoch = %part.epoch, rows = sorted.delta.len(), bytes, "stored a checkpoint");
+        inputs.send(Input::CheckpointStored(part.epoch));
+        let interval = std::mem::replace(&mut last_stored_at, Instant::now()).elapsed();
+        stored.send_replace(Stored { bytes, interval });
+        background::spawn("free", move || {
+            drop(sorted);
+            std::thread::sleep(HOLD_STORED_PART);
+            drop(part);
+        });
+    }
+    Ok(())
+}
+
+/// Puts a complete checkpoint's rows into the store, and returns their size.
+fn ingest(writer: &Writer, part: &SortedPart) -> Result<u64, StoreError> {
+    let (store, delta) = (writer.store(), &part.delta);
+    writer.check_follows(part.previous)?;
+    let tables: Vec<_> = delta.tables().collect();
+    let threads = tables.len().min(store.resources().cores / 4);
+    background::share(threads, tables, |table| writer.change(table, || delta.rows_of(table)))?;
+    writer.commit(part.epoch)?;
+    Ok(delta.rows().map(|(key, value)| (key.len() + value.map_or(0, <[u8]>::len)) as u64).sum())
+}

@@ -1,0 +1,123 @@
+//! Bringing the store to the newest complete checkpoint: one path for a restart, an old, empty or
+//! half-written disk, and a jump.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use ledgerline_engine::Checkpoint;
+use tokio_util::sync::CancellationToken;
+
+use super::failure::{Backoff, Failure, persist};
+use crate::archive::{Archive, ArchiveError, Manifest, Piece};
+use crate::background;
+use crate::store::{Store, StoreError, Writer};
+
+const STEP: &str = "restoring the tables";
+/// After a round this long the ledger may be several checkpoints further, and taking those from
+/// the archive is far cheaper than replaying them.
+const LONG_ROUND: Duration = Duration::from_secs(5);
+/// Collection explains a missing file only while the archive changes.
+const TRIES_WITH_FILES_MISSING: u32 = 4;
+/// About what one thread holds while it downloads a piece and writes its file.
+const THREAD_BYTES: u64 = 64 << 20;
+
+/// Brings the store to the newest complete checkpoint, reading only what it lacks, and returns that
+/// checkpoint. Any earlier [`Checkpointer`](super::Checkpointer) loses its right to write.
+///
+/// It waits out outages and a full disk, and may be cancelled or killed at any moment.
+pub async fn restore(store: &Arc<Store>, archive: &Archive) -> anyhow::Result<Checkpoint> {
+    let writer = background::run("restore", {
+        let store = store.clone();
+        move || store.writer()
+    });
+    let writer = writer.await;
+    let mut last_round = Duration::MAX;
+    loop {
+        let (from, start) = (store.epoch(), Instant::now());
+        let reached = reach_newest(&writer, archive).await.context("cannot restore the tables")?;
+        let round = start.elapsed();
+        if from != Some(reached.epoch()) {
+            tracing::info!(epoch = %reached.epoch(), took = ?round, "restored the tables");
+        }
+        if round < LONG_ROUND || round >= last_round {
+            return Ok(reached.checkpoint);
+        }
+        last_round = round;
+    }
+}
+
+async fn reach_newest(writer: &Writer, archive: &Archive) -> Result<Manifest, Failure> {
+    persist(STEP, || archive.check_not_halted()).await?;
+    let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
+    loop {
+        let newest = persist(STEP, || archive.newest_manifest()).await?;
+        tries = if failed_at == Some(newest.epoch()) { tries + 1 } else { 1 };
+        match reach(writer, archive, &newest).await {
+            Err(failure @ Failure::Archive(ArchiveError::Missing { .. }))
+                if tries < TRIES_WITH_FILES_MISSING =>
+            {
+                failed_at = Some(newest.epoch());
+                tokio::time::sleep(backoff.next_wait(&failure)).await;
+            }
+            outcome => return outcome.map(|()| newest),
+        }
+    }
+}
+
+async fn reach(writer: &Writer, archive: &Archive, target: &Manifest) -> Result<(), Failure> {
+    let (store, epoch) = (writer.store(), target.epoch());
+    if store.epoch() > Some(epoch) {
+        tracing::warn!(%epoch, "this disk is ahead of the archive, and is restored from nothing");
+        persist(STEP, || write(writer, Writer::disown)).await?;
+    }
+    if store.epoch() != Some(epoch) {
+        let plan = persist(STEP, || archive.plan(store.slots(), store.epoch(), target)).await?;
+        let cancelled = CancellationToken::new();
+        let _cancel_on_drop = cancelled.clone().drop_guard();
+        let resources = store.resources();
+        let threads = resources.cores.min((resources.memory_bytes / THREAD_BYTES) as usize);
+        let (writer, archive) = (writer.clone(), archive.clone());
+        let load_all = move || {
+            let plan = plan;
+            let load = |piece| load_patiently(&writer, &archive, piece, &cancelled);
+            background::share(threads.min(plan.pieces.len()), &plan.pieces, load)
+        };
+        background::run("restore", load_all).await?;
+    }
+    persist(STEP, || write(writer, move |writer| writer.commit(epoch))).await
+}
+
+async fn write(
+    writer: &Writer,
+    write: impl FnOnce(&Writer) -> Result<(), StoreError> + Send + 'static,
+) -> Result<(), StoreError> {
+    let writer = writer.clone();
+    background::run("restore", move || write(&writer)).await
+}
+
+/// Each piece is retried on its own, so that an outage does not cost the pieces that are done.
+fn load_patiently(
+    writer: &Writer,
+    archive: &Archive,
+    piece: &Piece,
+    cancelled: &CancellationToken,
+) -> Result<(), Failure> {
+    let mut backoff = Backoff::new(STEP);
+    while !cancelled.is_cancelled() {
+        match load(writer, archive, piece) {
+            Ok(()) => return Ok(()),
+            Err(failure) => std::thread::sleep(backoff.after(failure)?),
+        }
+    }
+    Err(StoreError::Superseded.into())
+}
+
+fn load(writer: &Writer, archive: &Archive, piece: &Piece) -> Result<(), Failure> {
+    let mut load = writer.load(piece.table, piece.slots.clone(), piece.replaces)?;
+    let mut rows = archive.read(piece);
+    while let Some((key, value)) = rows.next_row()? {
+        load.push(key, value)?;
+    }
+    Ok(load.finish()?)
+}

@@ -1,0 +1,97 @@
+//! Keeping the archive and the order log small. After each stored checkpoint, layers that are due
+//! are merged into longer ones or new bases, and what nothing needs any more is deleted.
+//!
+//! The two run apart, as a base can take many checkpoints' time. Neither is ever waited for, so
+//! after an outage they simply try again at the next checkpoint.
+
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use ledgerline_engine::{Checkpoint, NodeId};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::failure::Failure;
+use crate::archive::{Archive, ArchiveError, Retention};
+use crate::background;
+
+/// A row is merged a few times in its life, so merging may run this much faster than rows change.
+const MERGE_SPEED_FACTOR: f64 = 6.0;
+const LEAST_MERGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+
+/// Called with the oldest checkpoint that is kept: nothing needs the order log before it. It runs
+/// on the runtime, and must not block.
+pub type Retire = Box<dyn Fn(&Checkpoint) + Send>;
+
+/// The last checkpoint that was stored: its rows' size, and the time since the one before.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Stored {
+    pub bytes: u64,
+    pub interval: Duration,
+}
+
+pub(super) async fn merge(
+    archive: Archive,
+    node: NodeId,
+    mut stores: watch::Receiver<Stored>,
+) -> Result<(), Failure> {
+    let stopped = CancellationToken::new();
+    let _stop_on_drop = stopped.clone().drop_guard();
+    while stores.changed().await.is_ok() {
+        let Some(newest) = unless_passing(archive.newest_manifest().await)? else { continue };
+        let (archive, pace) = (archive.clone(), pace(stores.clone(), stopped.clone()));
+        let merged = background::run("merge", move || archive.merge_layers(node, &newest, pace));
+        if let Some(merged) = unless_passing(merged.await)?.filter(|merged| merged.layers > 0) {
+            tracing::debug!(merged.layers, merged.bases, merged.bytes, "merged layers");
+        }
+    }
+    Ok(())
+}
+
+/// Spreads a merge over time, so that it floods neither the network nor the disk.
+fn pace(
+    stores: watch::Receiver<Stored>,
+    stopped: CancellationToken,
+) -> impl FnMut(u64) -> ControlFlow<()> {
+    let mut resumed_at = Instant::now();
+    move |bytes| {
+        let stored = *stores.borrow();
+        let changing = stored.bytes as f64 / stored.interval.as_secs_f64().max(0.001);
+        let bytes_per_second = LEAST_MERGE_BYTES_PER_SECOND.max(changing * MERGE_SPEED_FACTOR);
+        let due = Duration::from_secs_f64(bytes as f64 / bytes_per_second);
+        std::thread::sleep(due.saturating_sub(resumed_at.elapsed()));
+        resumed_at = Instant::now();
+        if stopped.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}
+
+pub(super) async fn collect(
+    archive: Archive,
+    node: NodeId,
+    retention: Retention,
+    retire: Retire,
+    mut stores: watch::Receiver<Stored>,
+) -> Result<(), Failure> {
+    let mut retired = None;
+    while stores.changed().await.is_ok() {
+        let collected = unless_passing(archive.collect_garbage(node.shard, retention).await)?;
+        if let Some(oldest) = collected.map(|collected| collected.oldest)
+            && retired < Some(oldest.epoch())
+        {
+            retired = Some(oldest.epoch());
+            retire(&oldest.checkpoint);
+        }
+    }
+    Ok(())
+}
+
+/// An outage passes, and a missing object is most likely another collector's doing.
+fn unless_passing<T>(outcome: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
+    match outcome {
+        Err(error) if error.is_retryable() || error.is_missing() => {
+            tracing::warn!("tidying the archive waits for the next checkpoint: {error}");
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
+}

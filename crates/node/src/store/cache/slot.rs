@@ -1,0 +1,271 @@
+//! What the cache knows about one slot of one table, and how it gives way when memory runs short.
+
+use super::filter::{Filter, LEAST_BITS_PER_ROW};
+use super::key_hash;
+use super::rows::{Records, Rows, Size};
+
+/// Bounds the hashes that a scan holds before it can size a filter.
+const MAX_FILTERED_ROWS: usize = 16 << 20;
+
+/// The memory that a slot may take now.
+#[derive(Clone, Copy)]
+pub(super) struct Limit {
+    /// Its even share of the table's allowance.
+    pub share_bytes: usize,
+    /// What it may take in order to stay whole. Placement can make slots very uneven.
+    pub whole_bytes: usize,
+}
+
+impl Limit {
+    /// A slot that evicts stays a little under its share, so that it is not rebuilt each time the
+    /// share dips.
+    fn evicting_bytes(self) -> usize {
+        self.share_bytes - self.share_bytes / 16
+    }
+
+    fn filter_bytes(self) -> usize {
+        self.share_bytes / 4 * 3
+    }
+}
+
+/// What follows when a key is not among a slot's cached rows.
+#[derive(Default)]
+enum Coverage {
+    /// Nothing.
+    #[default]
+    Unknown,
+    /// The row is absent if the filter says so.
+    Filtered(Filter),
+    /// The row is absent.
+    Whole,
+}
+
+/// The cache's answer for one key.
+pub(super) enum Answer<'a> {
+    Present(&'a [u8]),
+    Absent,
+    Unknown,
+}
+
+#[derive(Default)]
+pub(super) struct Slot {
+    rows: Rows,
+    coverage: Coverage,
+    /// Rises with every change of the stored rows. What was read from RocksDB may be cached only
+    /// if this has not moved since before the read.
+    version: u64,
+    /// Roughly what RocksDB holds, unless the slot is whole. Zero until the first scan.
+    stored: Size,
+}
+
+impl Slot {
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn is_whole(&self) -> bool {
+        matches!(self.coverage, Coverage::Whole)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.memory_bytes() + self.filter_bytes()
+    }
+
+    fn filter_bytes(&self) -> usize {
+        if let Coverage::Filtered(filter) = &self.coverage { filter.memory_bytes() } else { 0 }
+    }
+
+    /// Loads the first thing that [`Slot::get`] will need.
+    #[inline]
+    pub fn touch(&self, hash: u64) -> u32 {
+        match &self.coverage {
+            Coverage::Filtered(filter) => filter.touch(hash),
+            _ => self.rows.touch_cell(hash),
+        }
+    }
+
+    /// Where the record that [`Slot::get`] will need most likely is.
+    #[inline]
+    pub fn likely_offset(&self, hash: u64) -> Option<usize> {
+        if self.excludes(hash) { None } else { self.rows.likely_offset(hash) }
+    }
+
+    #[inline]
+    pub fn touch_record(&self, offset: usize) -> u32 {
+        self.rows.touch_record(offset)
+    }
+
+    #[inline]
+    pub fn get(&self, hash: u64, key: &[u8]) -> Answer<'_> {
+        if self.excludes(hash) {
+            return Answer::Absent;
+        }
+        match self.rows.get(hash, key, !self.is_whole()) {
+            Some(value) => Answer::Present(value),
+            None if self.is_whole() => Answer::Absent,
+            None => Answer::Unknown,
+        }
+    }
+
+    #[inline]
+    fn excludes(&self, hash: u64) -> bool {
+        matches!(&self.coverage, Coverage::Filtered(filter) if !filter.may_hold(hash))
+    }
+
+    /// Follows a change that RocksDB has already taken.
+    pub fn change(&mut self, key: &[u8], value: Option<&[u8]>, limit: Limit) {
+        self.version += 1;
+        let hash = key_hash(key);
+        let Some(value) = value else { return self.rows.remove(hash, key) };
+        self.keep(hash, key, value, limit);
+        if let Coverage::Filtered(filter) = &mut self.coverage
+            && !filter.may_hold(hash)
+        {
+            filter.insert(hash);
+            self.stored = self.stored.plus(Size::of_row(key, value));
+        }
+    }
+
+    /// Caches a row, making room if it can.
+    pub fn keep(&mut self, hash: u64, key: &[u8], value: &[u8], limit: Limit) {
+        if self.rows.put(hash, key, value) {
+            return;
+        }
+        let row = Size::of_row(key, value);
+        // One large row must not cost a rebuild that evicts all the others.
+        if !self.is_whole() && row.packed_bytes() > self.evicting_room_bytes(limit) / 4 {
+            return;
+        }
+        self.rebuild(row, limit);
+        let kept = self.rows.put(hash, key, value);
+        assert!(kept || !self.is_whole(), "a whole slot was rebuilt without room for its next row");
+    }
+
+    /// Shrinks the slot if it is over its limit.
+    pub fn trim(&mut self, limit: Limit) {
+        let most_bytes = if self.is_whole() { limit.whole_bytes } else { limit.share_bytes };
+        if self.memory_bytes() > most_bytes {
+            if self.filter_bytes() > limit.evicting_bytes() {
+                self.coverage = Coverage::Unknown;
+            }
+            self.rebuild(Size::default(), limit);
+        }
+    }
+
+    pub fn forget(&mut self) {
+        *self = Slot { version: self.version + 1, ..Slot::default() };
+    }
+
+    fn evicting_room_bytes(&self, limit: Limit) -> usize {
+        limit.evicting_bytes().saturating_sub(self.filter_bytes())
+    }
+
+    /// Moves the rows to a table with room for `extra` and about a third more.
+    fn rebuild(&mut self, extra: Size, limit: Limit) {
+        let needed = self.rows.live().plus(extra);
+        if self.is_whole() && needed.snug_bytes() > limit.whole_bytes {
+            self.stored = needed;
+            self.coverage = filtered(needed.rows, self.rows.hashes(), limit);
+        }
+        let roomy_bytes = needed.packed_bytes() + needed.packed_bytes() / 3;
+        let (bytes, evict_bytes) = if self.is_whole() {
+            (roomy_bytes.min(limit.share_bytes.max(needed.snug_bytes())), 0)
+        } else {
+            let bytes = roomy_bytes.min(self.evicting_room_bytes(limit));
+            (bytes, needed.record_bytes * (roomy_bytes - bytes) / roomy_bytes.max(1))
+        };
+        let mut rows = Rows::with_bytes(bytes, needed);
+        self.rows.copy_to(&mut rows, evict_bytes);
+        self.rows = rows;
+    }
+
+    /// Whether a scan would make the slot whole, or give it a much better filter.
+    pub fn gains_from_scan(&self, limit: Limit, table: Size) -> bool {
+        // Deletions don't show in `stored`, but no slot is larger than its table.
+        let whole_bytes = self.stored.snug_bytes().min(table.snug_bytes());
+        let fits = whole_bytes + whole_bytes / 4 <= limit.whole_bytes;
+        let filter_bytes = Filter::bytes_for(self.stored.rows, limit.filter_bytes());
+        match &self.coverage {
+            Coverage::Whole => false,
+            Coverage::Unknown => fits || filter_bytes.is_some(),
+            Coverage::Filtered(filter) => {
+                let can_grow = filter_bytes >= Some(filter.memory_bytes() * 3 / 2);
+                fits || (can_grow && filter.is_full_with(self.stored.rows))
+            }
+        }
+    }
+
+    /// Takes what a scan found, and returns what that replaces.
+    pub fn adopt(&mut self, mut scanned: Slot) -> Slot {
+        // Rows that were written and read of late are worth more than a scan's first few.
+        if !scanned.is_whole() && self.stored.rows > 0 {
+            std::mem::swap(&mut scanned.rows, &mut self.rows);
+        }
+        scanned.version = self.version;
+        std::mem::replace(self, scanned)
+    }
+}
+
+fn filtered(rows: usize, hashes: impl Iterator<Item = u64>, limit: Limit) -> Coverage {
+    Filter::bytes_for(rows, limit.filter_bytes())
+        .map_or(Coverage::Unknown, |bytes| Coverage::Filtered(Filter::new(bytes, hashes)))
+}
+
+/// Builds a slot from all its stored rows, outside any lock.
+pub(super) struct Scan {
+    limit: Limit,
+    /// The first rows, as many as fit.
+    records: Records,
+    hashes: Vec<u64>,
+    seen: Size,
+}
+
+impl Scan {
+    pub fn new(limit: Limit) -> Scan {
+        Scan { limit, records: Records::default(), hashes: Vec::new(), seen: Size::default() }
+    }
+
+    /// Takes the next row. Returns false once the slot is too large even for a filter.
+    pub fn push(&mut self, key: &[u8], value: &[u8]) -> bool {
+        self.seen = self.seen.plus(Size::of_row(key, value));
+        self.hashes.push(key_hash(key));
+        if self.fits() {
+            self.records.push(key, value);
+        }
+        !self.is_hopeless()
+    }
+
+    fn fits(&self) -> bool {
+        self.seen.snug_bytes() <= self.limit.whole_bytes
+    }
+
+    fn is_hopeless(&self) -> bool {
+        let most_rows = self.limit.filter_bytes() * 8 / LEAST_BITS_PER_ROW;
+        !self.fits() && self.seen.rows > most_rows.min(MAX_FILTERED_ROWS)
+    }
+
+    pub fn finish(self) -> Slot {
+        let mut slot = Slot { stored: self.seen, ..Slot::default() };
+        if self.is_hopeless() {
+            // The size is unknown, so the slot waits for much more memory before another try.
+            slot.stored = self.seen.plus(self.seen);
+            slot.stored.rows = slot.stored.rows.max(self.limit.filter_bytes() * 2);
+        } else if self.fits() {
+            slot.coverage = Coverage::Whole;
+        } else {
+            slot.coverage = filtered(self.seen.rows, self.hashes.iter().copied(), self.limit);
+        }
+        let bytes = match slot.coverage {
+            Coverage::Whole => self.seen.snug_bytes(),
+            _ => slot.evicting_room_bytes(self.limit),
+        };
+        slot.rows = Rows::with_bytes(bytes, self.seen);
+        for ((_, key, value), &hash) in self.records.iter().zip(&self.hashes) {
+            if !slot.rows.put(hash, key, value) {
+                assert!(!slot.is_whole(), "a whole slot was built without room for its rows");
+                break;
+            }
+        }
+        slot
+    }
+}

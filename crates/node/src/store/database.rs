@@ -1,0 +1,175 @@
+//! RocksDB, set up for one way of use: sorted files go in, and single rows and whole slots come out.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, ColumnFamily, DB, DBCompactionStyle, DBCompressionType,
+    DBPinnableSlice, DBRawIterator, Env, Error, IngestExternalFileOptions, LogLevel, Options,
+    ReadOptions, UniversalCompactOptions, properties,
+};
+
+use super::cache::Size;
+
+/// The cache answers most lookups, so a table may have many sorted runs, and is rewritten seldom.
+const SORTED_RUNS: i32 = 10;
+/// A sorted run of several files needs a level of its own, also while compaction lags.
+const LEVELS: i32 = 32;
+/// The size at which files are cut.
+pub(super) const FILE_BYTES: u64 = 128 << 20;
+/// RocksDB takes between a twentieth of this and all of it, as its backlog demands.
+const COMPACTION_BYTES_PER_SECOND: i64 = 256 << 20;
+/// Small, steady writes leave the disk free for the order log's fsyncs.
+const WRITE_BACK_BYTES: u64 = 1 << 20;
+/// What RocksDB adds to each key that it counts.
+const KEY_TRAILER_BYTES: usize = 8;
+
+pub(super) struct Database {
+    database: DB,
+    /// Each table's column family.
+    families: Vec<String>,
+    file_options: Options,
+}
+
+/// The stored keys of some slots of a table: from the first bound up to the second.
+pub(super) fn key_bounds(table: TableId, slots: &Range<u16>) -> [[u8; KEY_PREFIX_BYTES]; 2] {
+    [slots.start, slots.end].map(u16::to_be_bytes).map(|[high, low]| [table.0, high, low])
+}
+
+impl Database {
+    /// Opens the tables with these names, or with `create` makes them.
+    pub fn open(
+        path: &Path,
+        tables: &[&str],
+        create: bool,
+        cache_bytes: usize,
+        cores: usize,
+    ) -> Result<Database, Error> {
+        let mut environment = Env::new()?;
+        environment.lower_thread_pool_cpu_priority();
+        environment.lower_thread_pool_io_priority();
+        let mut options = Options::default();
+        options.set_env(&environment);
+        options.create_if_missing(create);
+        options.create_missing_column_families(create);
+        // A quarter of the jobs, and at least one, is set aside for flushes, of which there are none.
+        options.set_max_background_jobs(1 + (cores / 4).clamp(1, 3) as i32);
+        options.set_auto_tuned_ratelimiter(COMPACTION_BYTES_PER_SECOND, 20_000, 10);
+        options.set_bytes_per_sync(WRITE_BACK_BYTES);
+        // Otherwise the last reader of a compacted file is the one that deletes it.
+        options.set_avoid_unnecessary_blocking_io(true);
+        options.set_log_level(LogLevel::Warn);
+        options.set_max_log_file_size(8 << 20);
+        options.set_keep_log_file_num(4);
+        options.set_max_manifest_file_size(16 << 20);
+        options.set_stats_dump_period_sec(0);
+        options.set_stats_persist_period_sec(0);
+
+        let file_options = file_options(cache_bytes);
+        let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
+        let described = families.iter().map(|name| (name, table_options(&file_options)));
+        let database = DB::open_cf_with_opts(&options, path, described)?;
+        Ok(Database { database, families, file_options })
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
+        (0..=u8::MAX).map(TableId).take(self.families.len())
+    }
+
+    /// How to write a file that will be ingested.
+    pub fn file_options(&self) -> &Options {
+        &self.file_options
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.database.latest_sequence_number()
+    }
+
+    pub fn get<'a>(
+        &self,
+        table: TableId,
+        keys: impl Iterator<Item = &'a [u8]>,
+    ) -> Vec<Result<Option<DBPinnableSlice<'_>>, Error>> {
+        self.database.batched_multi_get_cf(self.family(table), keys, false)
+    }
+
+    /// A cursor on the first row of these slots, which leaves RocksDB's cache alone.
+    pub fn scan(&self, table: TableId, slots: &Range<u16>) -> DBRawIterator<'_> {
+        let [start, end] = key_bounds(table, slots);
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        options.set_iterate_upper_bound(end);
+        let mut cursor = self.database.raw_iterator_cf_opt(self.family(table), options);
+        cursor.seek(start);
+        cursor
+    }
+
+    /// Moves files that don't overlap into a table, all at once and durably.
+    pub fn ingest(&self, table: TableId, files: &[PathBuf]) -> Result<(), Error> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.database.ingest_external_file_cf_opts(self.family(table), &options, files.into())
+    }
+
+    /// What a table would take in the cache if none of its files overwrote another's rows.
+    pub fn size(&self, table: TableId) -> Size {
+        let property = properties::AGGREGATED_TABLE_PROPERTIES;
+        let text = self.database.property_value_cf(self.family(table), property);
+        let text = text.ok().flatten().unwrap_or_default();
+        let number = |name: &str| -> usize {
+            let value = |field: &str| field.trim().strip_prefix(name)?.parse().ok();
+            text.split(';').find_map(value).unwrap_or(0)
+        };
+        let rows = number("# entries=");
+        let bytes = number("raw key size=") + number("raw value size=");
+        Size::of_rows(rows, bytes.saturating_sub(rows * (KEY_TRAILER_BYTES + KEY_PREFIX_BYTES)))
+    }
+
+    pub fn disk_bytes(&self, table: TableId) -> u64 {
+        let property = properties::LIVE_SST_FILES_SIZE;
+        self.database
+            .property_int_value_cf(self.family(table), property)
+            .ok()
+            .flatten()
+            .unwrap_or(0)
+    }
+
+    fn family(&self, table: TableId) -> &ColumnFamily {
+        let name = &self.families[usize::from(table.0)];
+        self.database.cf_handle(name).expect("every table's column family was opened")
+    }
+}
+
+/// Indexes and filters are cut into blocks and compete with rows for one cache, so that RocksDB's
+/// memory does not grow with the tables. That cache takes no locks.
+fn file_options(cache_bytes: usize) -> Options {
+    let mut blocks = BlockBasedOptions::default();
+    blocks.set_block_cache(&rocksdb::Cache::new_hyper_clock_cache(cache_bytes, 4 << 10));
+    blocks.set_bloom_filter(10.0, false);
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    blocks.set_partition_filters(true);
+    blocks.set_cache_index_and_filter_blocks(true);
+    blocks.set_pin_top_level_index_and_filter(true);
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&blocks);
+    options.set_compression_type(DBCompressionType::None);
+    options
+}
+
+fn table_options(file_options: &Options) -> Options {
+    let mut universal = UniversalCompactOptions::default();
+    universal.set_max_size_amplification_percent(100);
+    let mut options = file_options.clone();
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    options.set_universal_compaction_options(&universal);
+    options.set_num_levels(LEVELS);
+    options.set_level_zero_file_num_compaction_trigger(SORTED_RUNS);
+    options.set_target_file_size_base(FILE_BYTES);
+    // Only the oldest run lives long enough to repay compressing it.
+    options.set_bottommost_compression_type(DBCompressionType::Lz4);
+    // Nothing goes through the memtable, whose size also sets how much free disk RocksDB waits for
+    // before it resumes after a full disk.
+    options.set_write_buffer_size(1 << 20);
+    options
+}

@@ -1,0 +1,48 @@
+//! What can go wrong in the store, grouped by what the caller should do about it.
+
+use std::path::PathBuf;
+
+/// The result of a store operation.
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// A failed store operation.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum StoreError {
+    /// Another process has the folder open.
+    #[error("{} is in use by another process; stop that one, or name another folder", .0.display())]
+    Locked(PathBuf),
+    /// The folder is somebody else's.
+    #[error("{} holds {holds}; name another folder, or empty this one", folder.display())]
+    Foreign {
+        /// The store's folder.
+        folder: PathBuf,
+        /// What is there instead.
+        holds: String,
+    },
+    /// The folder's files are not what was written. The node must stop.
+    #[error(
+        "the tables in {} are corrupt: {problem}. They are only a copy: check the disk, move that \
+         folder away and start again, and they are restored from the newest checkpoint \
+         (a cluster's node moves it by itself)",
+        folder.display()
+    )]
+    Corrupt {
+        /// The store's folder.
+        folder: PathBuf,
+        /// The check that failed.
+        problem: String,
+    },
+    /// The disk is full or failing. A change is safe to repeat.
+    #[error("cannot {action} in {}: {reason}; check that the disk has room", folder.display())]
+    Disk {
+        /// The store's folder.
+        folder: PathBuf,
+        /// What was being done.
+        action: &'static str,
+        /// What the system said.
+        reason: String,
+    },
+    /// A newer [`Writer`](super::Writer) has taken over, and this one must do no more.
+    #[error("the store has a newer writer")]
+    Superseded,
+}

@@ -1,0 +1,192 @@
+//! A shard's tables on this node's disk, as of a complete checkpoint.
+//!
+//! The tables lie in RocksDB under a read cache. They change only through a [`Writer`], by whole
+//! sorted files; what is newer than the last stored checkpoint is the engine's to hold. The folder
+//! is only a copy of the archive, and can be lost at any time.
+
+mod cache;
+mod database;
+mod error;
+mod folder;
+mod tables;
+mod warmer;
+mod writer;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_api::Application;
+use ledgerline_api::erased::TableId;
+use ledgerline_engine::{Epoch, Fetch, Fetched, ShardId};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use self::database::Database;
+pub use self::error::{Result, StoreError};
+use self::folder::{Folder, Mark, Owner};
+use self::tables::Tables;
+use self::warmer::Warmer;
+pub use self::writer::{Load, Writer};
+use crate::identity::Identity;
+
+/// RocksDB's cache gets one part in this many of the memory. It mostly holds indexes and filters.
+const DATABASE_MEMORY_PARTS: usize = 8;
+
+/// What a store may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources {
+    /// Bounds the read cache and RocksDB's cache together.
+    pub memory_bytes: u64,
+    /// Bounds the threads of a restore, of warming and of compaction.
+    pub cores: usize,
+}
+
+/// One shard's tables. All threads share one.
+pub struct Store {
+    warmer: Warmer,
+    tables: Arc<Tables>,
+    names: Vec<String>,
+    resources: Resources,
+    mark: Mutex<Option<Mark>>,
+    newest_writer: RwLock<u64>,
+}
+
+impl Store {
+    /// Opens the store in `folder`, or makes an empty one. This blocks.
+    ///
+    /// A folder that is in use or is somebody else's is refused. So is a corrupt one in an embedded
+    /// ledger, whose only archive is likely on the same disk; a cluster's node sets it aside.
+    pub fn open(
+        folder: &Path,
+        identity: &Identity,
+        shard: ShardId,
+        application: &Application,
+        resources: Resources,
+    ) -> Result<Arc<Store>> {
+        let slots = identity.layout.slots_of(shard);
+        let owner = Owner {
+            format: folder::FORMAT,
+            ledger: identity.ledger,
+            application: application.name().into(),
+            fingerprint: application.fingerprint(),
+            shard: shard.0,
+            slots: slots.clone(),
+        };
+        let folder = Folder::lock(folder, owner)?;
+        let names: Vec<_> = application.tables().iter().map(|table| table.name()).collect();
+        let memory_bytes = usize::try_from(resources.memory_bytes).unwrap_or(usize::MAX);
+        let database_bytes = memory_bytes / DATABASE_MEMORY_PARTS;
+        let open = || open_database(&folder, &names, database_bytes, resources.cores);
+        let (database, mark) = match open() {
+            Err(StoreError::Corrupt { problem, folder: path }) if identity.kafka.is_some() => {
+                tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
+                folder.set_aside()?;
+                open()?
+            }
+            opened => opened?,
+        };
+        let tables = Arc::new(Tables::new(folder, database, slots, memory_bytes - database_bytes));
+        Ok(Arc::new(Store {
+            warmer: Warmer::start(tables.clone(), resources.cores),
+            tables,
+            names: names.into_iter().map(String::from).collect(),
+            resources,
+            mark: Mutex::new(mark),
+            newest_writer: RwLock::new(0),
+        }))
+    }
+
+    /// The checkpoint that the store holds; `None` until its first restore is over.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.mark.lock().map(|mark| mark.epoch)
+    }
+
+    /// The shard's slots.
+    pub fn slots(&self) -> Range<u16> {
+        self.tables.slots.clone()
+    }
+
+    pub(crate) fn resources(&self) -> Resources {
+        self.resources
+    }
+
+    /// Reads rows of this shard. It blocks on the disk for rows that are not cached, and never on a
+    /// writer. After an error the node must stop.
+    pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
+        self.tables.fetch(fetch)
+    }
+
+    /// Blocks until the cache holds all that it is going to load. Fetches need not wait for this.
+    pub fn wait_until_warm(&self) {
+        self.warmer.wait_until_idle();
+    }
+
+    /// Describes the store's state.
+    pub fn report(&self) -> StoreReport {
+        let Tables { cache, database, fetched_keys, missed_keys, .. } = &*self.tables;
+        let describe = |(table, name): (TableId, &String)| TableReport {
+            name: name.clone(),
+            disk_bytes: database.disk_bytes(table),
+            cache_bytes: cache.used_bytes(table) as u64,
+            whole: cache.is_whole(table),
+        };
+        StoreReport {
+            epoch: self.epoch(),
+            warming: self.warmer.is_busy(),
+            fetched_keys: fetched_keys.load(Relaxed),
+            missed_keys: missed_keys.load(Relaxed),
+            tables: database.tables().zip(&self.names).map(describe).collect(),
+        }
+    }
+}
+
+fn open_database(
+    folder: &Folder,
+    names: &[&str],
+    cache_bytes: usize,
+    cores: usize,
+) -> Result<(Database, Option<Mark>)> {
+    let mark = folder.recover()?;
+    let opened = Database::open(&folder.tables(), names, mark.is_none(), cache_bytes, cores);
+    let database = opened.map_err(|error| match error.kind() {
+        // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.
+        rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {
+            folder.disk_error("open the tables", error)
+        }
+        _ => folder.corrupt(error),
+    })?;
+    if mark.is_some_and(|mark| database.sequence() < mark.sequence) {
+        return Err(folder.corrupt("they are older than their label"));
+    }
+    Ok((database, mark))
+}
+
+/// A store's state, for `status` and metrics.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// The checkpoint that it holds.
+    pub epoch: Option<Epoch>,
+    /// Whether the cache is being loaded.
+    pub warming: bool,
+    /// How many keys were fetched since the store was opened.
+    pub fetched_keys: u64,
+    /// How many of them the cache could not answer.
+    pub missed_keys: u64,
+    /// Every table, in order.
+    pub tables: Vec<TableReport>,
+}
+
+/// One table's state in a store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableReport {
+    /// The table's name.
+    pub name: String,
+    /// The size of its files.
+    pub disk_bytes: u64,
+    /// The memory of its cached rows and filters.
+    pub cache_bytes: u64,
+    /// Whether all its rows are cached.
+    pub whole: bool,
+}

@@ -1,0 +1,140 @@
+//! RocksDB and the cache together, and the rule that keeps them in step.
+//!
+//! A change goes into RocksDB first and into the cache second, where it moves its slot's version.
+//! Whoever copies from RocksDB notes that version before reading, and gives up if it has moved. So
+//! a stale copy is either refused, or overwritten by the change that made it stale.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_engine::{Fetch, Fetched};
+use parking_lot::Mutex;
+
+use super::cache::{Cache, Lookup, Miss};
+use super::database::Database;
+use super::error::Result;
+use super::folder::Folder;
+
+pub(super) struct Tables {
+    pub slots: Range<u16>,
+    pub cache: Cache,
+    pub database: Database,
+    /// After the database, so that the lock outlasts it.
+    pub folder: Folder,
+    pub fetched_keys: AtomicU64,
+    pub missed_keys: AtomicU64,
+    /// Two threads that shared the memory at once could each hand out the same bytes.
+    rebalancing: Mutex<()>,
+}
+
+impl Tables {
+    pub fn new(
+        folder: Folder,
+        database: Database,
+        slots: Range<u16>,
+        cache_bytes: usize,
+    ) -> Tables {
+        Tables {
+            cache: Cache::new(database.tables().count(), slots.clone(), cache_bytes),
+            slots,
+            database,
+            folder,
+            fetched_keys: AtomicU64::new(0),
+            missed_keys: AtomicU64::new(0),
+            rebalancing: Mutex::new(()),
+        }
+    }
+
+    pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
+        self.folder.check_undamaged()?;
+        let keys: Vec<&[u8]> = fetch.keys().collect();
+        let mut rows = FoundRows::for_keys(keys.len());
+        let mut misses = Vec::new();
+        let mut index = 0;
+        self.cache.look_up(&keys, |lookup| {
+            match lookup {
+                Lookup::Hit(Some(value)) => rows.set(index, value),
+                Lookup::Hit(None) => {}
+                Lookup::Miss(miss) => misses.push((table_of(keys[index]), index, miss)),
+            }
+            index += 1;
+        });
+        self.fetched_keys.fetch_add(keys.len() as u64, Relaxed);
+        self.missed_keys.fetch_add(misses.len() as u64, Relaxed);
+        misses.sort_unstable_by_key(|&(table, ..)| table);
+        for misses in misses.chunk_by(|left, right| left.0 == right.0) {
+            self.read_missed(&keys, misses, &mut rows)?;
+        }
+        let mut fetched = fetch.answer();
+        rows.iter().for_each(|row| fetched.push(row));
+        Ok(fetched)
+    }
+
+    fn read_missed(
+        &self,
+        keys: &[&[u8]],
+        misses: &[(TableId, usize, Miss)],
+        rows: &mut FoundRows,
+    ) -> Result<()> {
+        // Each value pins its block in RocksDB's cache, so only a few are held at a time.
+        for misses in misses.chunks(64) {
+            let values = self.database.get(misses[0].0, misses.iter().map(|miss| keys[miss.1]));
+            for (&(_, index, miss), value) in misses.iter().zip(values) {
+                let value = value.map_err(|error| self.folder.tables_error("read a row", error))?;
+                if let Some(value) = value {
+                    rows.set(index, &value);
+                    self.cache.fill(miss, keys[index], &value);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the rows of some slots to `each` in key order, until it returns false.
+    pub fn scan(
+        &self,
+        table: TableId,
+        slots: &Range<u16>,
+        mut each: impl FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<()> {
+        let mut cursor = self.database.scan(table, slots);
+        while cursor.item().is_some_and(|(key, value)| each(key, value)) {
+            cursor.next();
+        }
+        cursor.status().map_err(|error| self.folder.tables_error("scan a table", error))
+    }
+
+    pub fn warm(&self, table: TableId, slot: u16) -> Result<()> {
+        self.cache.warm(table, slot, |each| self.scan(table, &(slot..slot + 1), each))
+    }
+
+    /// Shares the cache's memory anew. Returns the tables worth warming, smallest first.
+    pub fn rebalance(&self) -> Vec<TableId> {
+        let _alone = self.rebalancing.lock();
+        let sizes: Vec<_> = self.database.tables().map(|table| self.database.size(table)).collect();
+        self.cache.rebalance(&sizes)
+    }
+}
+
+/// The rows of a fetch, which are found in any order.
+struct FoundRows {
+    bytes: Vec<u8>,
+    ranges: Vec<Option<Range<usize>>>,
+}
+
+impl FoundRows {
+    fn for_keys(count: usize) -> FoundRows {
+        FoundRows { bytes: Vec::with_capacity(count * 16), ranges: vec![None; count] }
+    }
+
+    #[inline]
+    fn set(&mut self, index: usize, value: &[u8]) {
+        self.ranges[index] = Some(self.bytes.len()..self.bytes.len() + value.len());
+        self.bytes.extend_from_slice(value);
+    }
+
+    fn iter(&self) -> impl Iterator<Item = Option<&[u8]>> {
+        self.ranges.iter().map(|range| range.clone().map(|range| &self.bytes[range]))
+    }
+}

@@ -1,0 +1,238 @@
+//! Changing the store: rows are staged as sorted files, the files are ingested, and last of all the
+//! label's epoch moves.
+//!
+//! A crash between those steps leaves some rows ahead of the label. That is harmless, because they
+//! are from a complete checkpoint, and the way from the label's epoch to that checkpoint or any
+//! later one sets each of them again.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use ledgerline_api::erased::TableId;
+use ledgerline_engine::Epoch;
+use parking_lot::RwLockReadGuard;
+use rocksdb::SstFileWriter;
+
+use super::Store;
+use super::database::{FILE_BYTES, key_bounds};
+use super::error::{Result, StoreError};
+use super::folder::Mark;
+use super::tables::Tables;
+
+/// The right to change a store. Only the newest has it, so work that outlives a jump does no harm.
+///
+/// Every method blocks. Different tables and slots may be changed from several threads at once.
+#[derive(Clone)]
+pub struct Writer {
+    store: Arc<Store>,
+    number: u64,
+}
+
+impl Store {
+    /// Takes over from every earlier writer, once the changes that it has under way are over.
+    pub fn writer(self: &Arc<Store>) -> Writer {
+        let mut newest = self.newest_writer.write();
+        *newest += 1;
+        Writer { store: self.clone(), number: *newest }
+    }
+}
+
+impl Writer {
+    /// The store that this writes to.
+    pub fn store(&self) -> &Arc<Store> {
+        &self.store
+    }
+
+    /// Checks that the changes since `previous` are the ones that the store lacks.
+    pub fn check_follows(&self, previous: Epoch) -> Result<()> {
+        let _turn = self.turn()?;
+        assert_eq!(self.store.epoch(), Some(previous), "checkpoints are stored in order");
+        Ok(())
+    }
+
+    /// Applies changes to one table, given in key order, and keeps the cache warm. `rows` is called
+    /// twice. `None` deletes a row.
+    pub fn change<'a, I>(&self, table: TableId, rows: impl Fn() -> I) -> Result<()>
+    where
+        I: Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    {
+        let tables = &self.store.tables;
+        let mut files = Files::new(tables, table);
+        rows().try_for_each(|(key, value)| files.push(key, value))?;
+        files.finish()?;
+        let _turn = self.turn()?;
+        files.ingest()?;
+        tables.cache.change(rows());
+        Ok(())
+    }
+
+    /// Begins to change some slots of a table by more rows than memory need hold. With `replace`,
+    /// the rows that they have now are deleted.
+    pub fn load(&self, table: TableId, slots: Range<u16>, replace: bool) -> Result<Load<'_>> {
+        drop(self.turn()?);
+        let tables = &self.store.tables;
+        let mut has_rows = false;
+        if replace {
+            tables.scan(table, &slots, |_, _| {
+                has_rows = true;
+                false
+            })?;
+        }
+        Ok(Load { writer: self, files: Files::new(tables, table), slots, clear_first: has_rows })
+    }
+
+    /// Records, durably, that every table is now as of this checkpoint, and warms the cache.
+    pub fn commit(&self, epoch: Epoch) -> Result<()> {
+        let sequence = self.store.tables.database.sequence();
+        self.set_mark(Some(Mark { epoch, sequence }))?;
+        self.store.tables.rebalance();
+        self.store.warmer.wake();
+        Ok(())
+    }
+
+    /// Records, durably, that the tables are as of no checkpoint. Every slot must then be replaced.
+    pub fn disown(&self) -> Result<()> {
+        self.set_mark(None)
+    }
+
+    fn set_mark(&self, new: Option<Mark>) -> Result<()> {
+        let _turn = self.turn()?;
+        if *self.store.mark.lock() != new {
+            self.store.tables.folder.write_mark(new)?;
+            *self.store.mark.lock() = new;
+        }
+        Ok(())
+    }
+
+    /// While this is held, no newer writer can begin.
+    fn turn(&self) -> Result<RwLockReadGuard<'_, u64>> {
+        self.store.tables.folder.check_undamaged()?;
+        let newest = self.store.newest_writer.read();
+        if *newest == self.number { Ok(newest) } else { Err(StoreError::Superseded) }
+    }
+}
+
+/// A change to some slots of one table, which takes effect at [`Load::finish`].
+pub struct Load<'a> {
+    writer: &'a Writer,
+    files: Files<'a>,
+    slots: Range<u16>,
+    clear_first: bool,
+}
+
+impl Load<'_> {
+    /// Adds the next row in key order. `None` deletes it.
+    #[inline]
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        self.files.push(key, value)
+    }
+
+    /// Puts the rows into the store.
+    pub fn finish(mut self) -> Result<()> {
+        let (tables, table) = (self.files.tables, self.files.table);
+        self.files.finish()?;
+        let mut clearing = Files::new(tables, table);
+        if self.clear_first {
+            let [start, end] = key_bounds(table, &self.slots);
+            clearing.write(|file| file.delete_range(start, end))?;
+            clearing.finish()?;
+        }
+        // In one call, so that no crash falls between the two. Later files win where they overlap.
+        clearing.paths.append(&mut self.files.paths);
+        if clearing.paths.is_empty() {
+            return Ok(());
+        }
+        let _turn = self.writer.turn()?;
+        let ingested = clearing.ingest();
+        tables.cache.forget(table, self.slots);
+        ingested
+    }
+}
+
+/// Sorted files in the staging folder, which are deleted with this.
+struct Files<'a> {
+    tables: &'a Tables,
+    table: TableId,
+    paths: Vec<PathBuf>,
+    /// Writes to the last of the paths.
+    open: Option<SstFileWriter<'a>>,
+    open_bytes: u64,
+}
+
+impl<'a> Files<'a> {
+    fn new(tables: &'a Tables, table: TableId) -> Files<'a> {
+        Files { tables, table, paths: Vec::new(), open: None, open_bytes: 0 }
+    }
+
+    #[inline]
+    fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        if self.open_bytes >= FILE_BYTES {
+            self.finish()?;
+        }
+        self.open_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
+        self.write(|file| match value {
+            Some(value) => file.put(key, value),
+            None => file.delete(key),
+        })
+    }
+
+    #[inline]
+    fn write(
+        &mut self,
+        write: impl FnOnce(&mut SstFileWriter<'a>) -> Result<(), rocksdb::Error>,
+    ) -> Result<()> {
+        let file = match &mut self.open {
+            Some(file) => file,
+            None => self.begin_file()?,
+        };
+        write(file).map_err(|error| self.failed(error))
+    }
+
+    #[cold]
+    fn begin_file(&mut self) -> Result<&mut SstFileWriter<'a>> {
+        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let name = format!("{}.sst", NEXT_NUMBER.fetch_add(1, Relaxed));
+        let path = self.tables.folder.staging().join(name);
+        self.paths.push(path.clone());
+        let file = SstFileWriter::create(self.tables.database.file_options());
+        file.open(path).map_err(|error| self.failed(error))?;
+        Ok(self.open.insert(file))
+    }
+
+    /// Ends and syncs the open file. RocksDB drops what it writes from the page cache, so the file
+    /// is read back here, where no event waits for it.
+    fn finish(&mut self) -> Result<()> {
+        self.open_bytes = 0;
+        let (Some(mut file), Some(path)) = (self.open.take(), self.paths.last()) else {
+            return Ok(());
+        };
+        file.finish().map_err(|error| self.failed(error))?;
+        let read = |file| io::copy(&mut BufReader::with_capacity(1 << 18, file), &mut io::sink());
+        File::open(path).and_then(read).map(drop).map_err(|error| self.failed(error))
+    }
+
+    fn ingest(&self) -> Result<()> {
+        if self.paths.is_empty() {
+            return Ok(());
+        }
+        let ingested = self.tables.database.ingest(self.table, &self.paths);
+        ingested.map_err(|error| self.tables.folder.tables_error("take in a checkpoint", error))
+    }
+
+    fn failed(&self, reason: impl std::fmt::Display) -> StoreError {
+        self.tables.folder.disk_error("stage a checkpoint", reason)
+    }
+}
+
+impl Drop for Files<'_> {
+    fn drop(&mut self) {
+        for path in &self.paths {
+            // Those that were ingested are gone already, and the next start removes any that stay.
+            let _ = fs::remove_file(path);
+        }
+    }
+}

@@ -26,6 +26,7 @@ mod lane;
 mod layout;
 mod message;
 mod peers;
+pub mod publisher;
 mod replica;
 mod report;
 mod results;

@@ -1,0 +1,293 @@
+//! Writes each result to its results partition exactly once, and in order.
+//!
+//! Result number *n* of a partition belongs at offset *n*. A home's replicas share one producer id
+//! and give each batch its first result's number as its sequence, so the broker appends a batch
+//! only where it belongs, whoever sends it. Racing is then safe, and merely wasteful: the leading
+//! replica publishes at once, and the others hedge when it is late.
+//!
+//! A broker that has forgotten the producer accepts *any* sequence, and one that lost power may
+//! have lost acknowledged results. So a batch goes out only if the partition's end
+//!
+//! - was learnt from the same leader, on the same connection, with no error since;
+//! - was learnt recently, counting from when it was asked for, which rules out a pause between;
+//! - equalled the high watermark, so that nobody's batch was under way.
+//!
+//! Ends are also read while idle. A result stays in memory until it is both published and in a
+//! complete checkpoint; after that a lost tail is recalled from the checkpoints.
+//!
+//! Each broker has at most one request under way, which carries all of its ready partitions.
+
+mod io;
+mod outlet;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+pub use io::{
+    Batch, Broker, End, Input, Leader, Outcome, Output, Request, Settings, Stop, sequence_of,
+};
+use outlet::{Need, Outlet};
+
+use crate::{Checkpoint, Epoch, Layout, Partition, ShardId};
+
+/// The publishing side of one node. Times are spans since any fixed moment.
+pub struct Publisher {
+    settings: Settings,
+    outlets: BTreeMap<Partition, Outlet>,
+    links: BTreeMap<Broker, Link>,
+    outputs: VecDeque<Output>,
+    archived: Epoch,
+    backlogged: bool,
+    /// Whether a request has failed since leaders were last asked for.
+    leaders_in_doubt: bool,
+    find_leaders_not_before: Duration,
+    stopped: bool,
+}
+
+#[derive(Default)]
+struct Link {
+    under_way: Option<Sent>,
+    /// Reads and writes take turns when both are due, so that neither starves.
+    wrote_last: bool,
+}
+
+struct Sent {
+    at: Duration,
+    /// Each partition with the leader that it had then, and the counts that were written to it.
+    partitions: Vec<(Partition, Leader, std::ops::Range<u64>)>,
+}
+
+impl Publisher {
+    /// A publisher for a replica of `shard` that resumes after `checkpoint`.
+    pub fn new(
+        settings: Settings,
+        layout: &Layout,
+        shard: ShardId,
+        checkpoint: &Checkpoint,
+    ) -> Publisher {
+        let lanes = checkpoint.lanes.iter().filter(|lane| layout.home_of(lane.lane) == shard);
+        let sources = lanes.flat_map(|lane| &lane.sources);
+        Publisher {
+            settings,
+            outlets: sources
+                .map(|source| (source.partition, Outlet::new(source.results)))
+                .collect(),
+            links: BTreeMap::new(),
+            outputs: VecDeque::new(),
+            archived: checkpoint.epoch,
+            backlogged: false,
+            leaders_in_doubt: true,
+            find_leaders_not_before: Duration::ZERO,
+            stopped: false,
+        }
+    }
+
+    /// Takes in something that happened. Call [`Publisher::poll`] afterwards.
+    pub fn handle(&mut self, input: Input, now: Duration) {
+        match input {
+            Input::Publish { results, leading } => {
+                for results in results {
+                    self.outlet(results.partition).hold(results, leading, now);
+                }
+            }
+            Input::PublishedElsewhere(counts) => {
+                for (partition, count) in counts {
+                    self.outlets.entry(partition).and_modify(|outlet| outlet.hint(count));
+                }
+            }
+            Input::Archived(epoch) => self.archived = self.archived.max(epoch),
+            Input::Leaders(leaders) => {
+                for (partition, leader) in leaders {
+                    self.links.entry(leader.broker).or_default();
+                    self.outlet(partition).follow(leader);
+                }
+            }
+            Input::Ends(broker, ends) => self.handle_ends(broker, &ends, now),
+            Input::Produced(broker, outcomes) => self.handle_produced(broker, &outcomes, now),
+            Input::Disconnected(broker) => {
+                self.take_sent(broker);
+                self.leaders_in_doubt = true;
+                for outlet in self.outlets.values_mut().filter(|outlet| outlet.is_on(broker)) {
+                    outlet.failed(now, &self.settings);
+                }
+            }
+            Input::Recalled(partition, results) => {
+                if let Some(outlet) = self.outlets.get_mut(&partition) {
+                    outlet.recalled(results, now, &self.settings);
+                }
+            }
+        }
+    }
+
+    /// The next thing for the shell to do. Call it until it gives `None`.
+    pub fn poll(&mut self, now: Duration) -> Option<Output> {
+        if self.outputs.is_empty() && !self.stopped {
+            self.send_requests(now);
+            self.recall(now);
+            self.report();
+            if self.find_leaders_at() <= now {
+                self.leaders_in_doubt = false;
+                self.find_leaders_not_before = now + self.settings.find_leaders_interval;
+                self.outputs.push_back(Output::FindLeaders);
+            }
+        }
+        self.outputs.pop_front()
+    }
+
+    /// When to poll again if no input comes first; [`Duration::MAX`] if there is no need.
+    /// Ask once [`Publisher::poll`] has given `None`.
+    pub fn deadline(&self) -> Duration {
+        if self.stopped {
+            return Duration::MAX;
+        }
+        let is_free = |leader: Leader| self.links[&leader.broker].under_way.is_none();
+        let free = self.outlets.values().filter(|outlet| outlet.leader().is_some_and(is_free));
+        free.map(|outlet| outlet.read_at(&self.settings))
+            .fold(self.find_leaders_at(), Duration::min)
+    }
+
+    fn outlet(&mut self, partition: Partition) -> &mut Outlet {
+        self.outlets.entry(partition).or_insert_with(|| Outlet::new(0))
+    }
+
+    fn take_sent(&mut self, broker: Broker) -> Option<Sent> {
+        self.links.get_mut(&broker)?.under_way.take()
+    }
+
+    fn handle_ends(&mut self, broker: Broker, ends: &BTreeMap<Partition, End>, now: Duration) {
+        let Some(sent) = self.take_sent(broker) else { return };
+        for (partition, leader, _) in sent.partitions {
+            let Some(outlet) = led_by(&mut self.outlets, partition, leader) else { continue };
+            match ends.get(&partition) {
+                Some(&end) => outlet.read(end, sent.at, now, &self.settings),
+                None => {
+                    outlet.failed(now, &self.settings);
+                    self.leaders_in_doubt = true;
+                }
+            }
+        }
+    }
+
+    fn handle_produced(
+        &mut self,
+        broker: Broker,
+        outcomes: &BTreeMap<Partition, Outcome>,
+        now: Duration,
+    ) {
+        let Some(sent) = self.take_sent(broker) else { return };
+        for (partition, leader, counts) in sent.partitions {
+            let outcome = outcomes.get(&partition).copied();
+            let count = counts.start;
+            if let Some(Outcome::Committed { offset }) = outcome
+                && offset != count
+            {
+                return self.stop(Stop::Misplaced { partition, count, offset });
+            }
+            let Some(outlet) = led_by(&mut self.outlets, partition, leader) else { continue };
+            match outcome {
+                Some(Outcome::Committed { .. }) => {
+                    outlet.wrote(counts.end, sent.at, now, &self.settings)
+                }
+                Some(Outcome::OutOfSequence) => {
+                    if outlet.refused(count, now, &self.settings) {
+                        return self.stop(Stop::Refused { partition, count });
+                    }
+                }
+                None => {
+                    outlet.failed(now, &self.settings);
+                    self.leaders_in_doubt = true;
+                }
+            }
+        }
+    }
+
+    fn stop(&mut self, reason: Stop) {
+        if !std::mem::replace(&mut self.stopped, true) {
+            self.outputs.clear();
+            self.outputs.push_back(Output::Stop(reason));
+        }
+    }
+
+    fn send_requests(&mut self, now: Duration) {
+        let settings = &self.settings;
+        for (&broker, link) in self.links.iter_mut().filter(|(_, link)| link.under_way.is_none()) {
+            let led = || {
+                self.outlets.iter().filter_map(|(&partition, outlet)| {
+                    let leader = outlet.leader().filter(|leader| leader.broker == broker)?;
+                    Some((partition, leader, outlet))
+                })
+            };
+            let ready = || led().filter(|(.., outlet)| outlet.need(now, settings) == Need::Write);
+            let read_is_due = led().any(|(.., outlet)| outlet.read_at(settings) <= now);
+            let ready_count = ready().count();
+            let mut partitions = Vec::new();
+            let request = if ready_count > 0 && !(read_is_due && link.wrote_last) {
+                let limit_bytes = settings.batch_bytes.min(settings.request_bytes / ready_count);
+                let (mut batches, mut expires) = (Vec::new(), Duration::MAX);
+                for (partition, leader, outlet) in ready() {
+                    let batch = outlet.batch(partition, limit_bytes);
+                    partitions.push((partition, leader, batch.first..batch.end()));
+                    expires = expires.min(outlet.fresh_until(settings));
+                    batches.push(batch);
+                }
+                Request::Produce { batches, expires }
+            } else if read_is_due {
+                partitions.extend(led().map(|(partition, leader, _)| (partition, leader, 0..0)));
+                Request::ReadEnds(led().map(|(partition, leader, _)| (partition, leader)).collect())
+            } else {
+                continue;
+            };
+            link.wrote_last = matches!(request, Request::Produce { .. });
+            link.under_way = Some(Sent { at: now, partitions });
+            self.outputs.push_back(Output::Send(broker, request));
+        }
+    }
+
+    fn recall(&mut self, now: Duration) {
+        for (&partition, outlet) in &mut self.outlets {
+            if let Need::Recall { first } = outlet.need(now, &self.settings) {
+                outlet.recalling();
+                self.outputs.push_back(Output::Recall { partition, first });
+            }
+        }
+    }
+
+    /// Frees what is safe elsewhere, and says what has changed.
+    fn report(&mut self) {
+        let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
+        for (&partition, outlet) in &mut self.outlets {
+            outlet.release(self.archived);
+            published.extend(outlet.newly_published().map(|count| (partition, count)));
+            flushed.extend(outlet.newly_flushed().map(|count| (partition, count)));
+            waiting_bytes += outlet.unpublished_bytes();
+        }
+        self.outputs.extend((!published.is_empty()).then_some(Output::Published(published)));
+        self.outputs.extend((!flushed.is_empty()).then_some(Output::Flushed(flushed)));
+        let bound_bytes = self.settings.backlog_bytes / if self.backlogged { 2 } else { 1 };
+        if self.backlogged != (waiting_bytes > bound_bytes) {
+            self.backlogged = !self.backlogged;
+            self.outputs.push_back(Output::Backlog(self.backlogged));
+        }
+    }
+
+    /// A paused broker gives no error, so a slow answer also casts doubt on the leaders.
+    fn find_leaders_at(&self) -> Duration {
+        let is_lost = |outlet: &Outlet| outlet.leader().is_none();
+        if self.leaders_in_doubt || self.outlets.values().any(is_lost) {
+            return self.find_leaders_not_before;
+        }
+        let oldest = self.links.values().filter_map(|link| Some(link.under_way.as_ref()?.at)).min();
+        oldest.map_or(Duration::MAX, |sent_at| {
+            (sent_at + self.settings.find_leaders_interval).max(self.find_leaders_not_before)
+        })
+    }
+}
+
+/// The partition's outlet, unless its leader has changed, which voids whatever the old one says.
+fn led_by(
+    outlets: &mut BTreeMap<Partition, Outlet>,
+    partition: Partition,
+    leader: Leader,
+) -> Option<&mut Outlet> {
+    outlets.get_mut(&partition).filter(|outlet| outlet.leader() == Some(leader))
+}

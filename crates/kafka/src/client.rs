@@ -40,6 +40,7 @@ struct Shared {
     tracked: Mutex<BTreeSet<String>>,
     metadata: watch::Sender<Arc<Metadata>>,
     hurry: Notify,
+    answered_at: Mutex<Instant>,
     last_failure: Mutex<Option<String>>,
 }
 
@@ -56,6 +57,7 @@ impl Client {
             tracked: Mutex::default(),
             metadata: watch::Sender::default(),
             hurry: Notify::new(),
+            answered_at: Mutex::new(Instant::now()),
             last_failure: Mutex::default(),
         });
         let stop = tokio_util::sync::CancellationToken::new();
@@ -71,6 +73,11 @@ impl Client {
     /// Signals after every refresh: once a second, or more often while something is wrong.
     pub fn watch_metadata(&self) -> watch::Receiver<Arc<Metadata>> {
         self.shared.metadata.subscribe()
+    }
+
+    /// Why no broker has answered for the last few seconds, if none has.
+    pub fn outage(&self) -> Option<Error> {
+        (self.shared.answered_at.lock().elapsed() > REFRESH_TIMEOUT).then(|| self.unreachable())
     }
 
     /// Includes a topic in the metadata from now on.
@@ -221,6 +228,7 @@ impl Shared {
                     |view: &mut Arc<Metadata>| *view = view.updated(response, &address).into();
                 self.metadata.send_modify(update);
                 *self.last_failure.lock() = None;
+                *self.answered_at.lock() = Instant::now();
                 return (address, Some(transport));
             }
             Ok(Err(Error::Unreachable { reason, .. })) => *self.last_failure.lock() = Some(reason),

@@ -58,6 +58,9 @@ pub struct KafkaConfig {
     /// Makes brokers fsync the sources too, at a cost in latency.
     #[serde(default)]
     pub sync_inputs: bool,
+    /// Goes on when unread input was deleted, instead of stopping. Set it for one start only.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_deleted_input: bool,
 }
 
 fn default_replication() -> u8 {

@@ -3,8 +3,10 @@
 //! Everything here sees the ledger from outside, as Tallyway's contract describes it. Nothing here
 //! depends on the application's code, so a mistake in the application is not repeated in its check.
 
+pub mod bench;
 pub mod load;
 pub mod model;
 mod stream;
+pub mod verify;
 
 pub use stream::Stream;

@@ -1,0 +1,236 @@
+//! A run's figures, as text and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::meter::{Durations, Tally};
+use super::usage::Usage;
+use super::{LATENCY_BOUND, Part, Plan};
+
+/// The contract calls a rate held only over a run of this length.
+const CONTRACT_SECONDS: u64 = 60;
+
+/// A generator that hands over 1% of its events this late is a large part of the latency.
+const GENERATOR_BEHIND_MS: f64 = 30.0;
+
+/// One run, or the parts of one run merged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// What was to be sent.
+    pub plan: Plan,
+    /// Why sending stopped early, if it did.
+    pub stopped: Option<String>,
+    /// The figures.
+    pub summary: Summary,
+    /// What the processes on this machine used, by role.
+    usage: BTreeMap<String, Usage>,
+    series: Vec<Point>,
+    /// What the rest is computed from.
+    tally: Tally,
+}
+
+/// The figures of the measured seconds. Latencies are rounded up, by 1% at most.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    /// Whether every event was sent and answered, 99% of them within the latency bound.
+    pub held: bool,
+    /// The events that fell due.
+    pub events: u64,
+    /// Those that missed the latency bound.
+    pub late: u64,
+    /// Events that never got a result, in the warm-up too.
+    pub unanswered: u64,
+    /// The results that arrived in a second, on average, while events were being sent.
+    pub results_per_second: u64,
+    /// The median latency.
+    pub p50_ms: f64,
+    /// The 99th percentile.
+    pub p99_ms: f64,
+    /// The 99.9th percentile.
+    pub p999_ms: f64,
+    /// The highest latency.
+    pub max_ms: f64,
+    /// The highest 99th percentile of any one second's events.
+    pub worst_second_p99_ms: f64,
+    /// The longest time that a partition with events outstanding went without a result.
+    pub longest_wait_ms: f64,
+    /// How many events were rejected, by reason.
+    pub rejections: BTreeMap<String, u64>,
+    /// The 99th percentile of how late the generator itself was. It is part of the latency.
+    pub generator_lag_p99_ms: f64,
+    /// Whether that lag is so large that the run says little about the ledger.
+    pub generator_behind: bool,
+    /// The 99th percentile from the scheduled time until Kafka acknowledged the event.
+    pub input_p99_ms: f64,
+}
+
+/// One second, counted from the end of the warm-up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Point {
+    second: i64,
+    scheduled: u64,
+    results: u64,
+    p50_ms: f64,
+    p99_ms: f64,
+    max_ms: f64,
+}
+
+impl Report {
+    pub(super) fn new(
+        plan: Plan,
+        stopped: Option<String>,
+        tally: Tally,
+        usage: BTreeMap<String, Usage>,
+    ) -> Report {
+        let seconds = (-(plan.warmup_seconds as i64)..).zip(&tally.seconds);
+        let series = seconds.map(|(index, second)| Point {
+            second: index,
+            scheduled: second.scheduled,
+            results: second.arrived,
+            p50_ms: second.latency.quantile_ms(0.5),
+            p99_ms: second.latency.quantile_ms(0.99),
+            max_ms: second.latency.quantile_ms(1.0),
+        });
+        let summary = Summary::new(&plan, stopped.is_some(), &tally);
+        Report { series: series.collect(), plan, stopped, summary, usage, tally }
+    }
+
+    /// The report of a whole run, from those of all its parts.
+    pub fn merge(parts: &[Report]) -> Result<Report> {
+        let whole = |report: &Report| Plan { part: Part::WHOLE, ..report.plan.clone() };
+        let plan = whole(parts.first().context("there is no report to merge")?);
+        ensure!(parts.iter().all(|part| whole(part) == plan), "the reports are of different runs");
+        let count = parts.len();
+        let present = |index| parts.iter().any(|part| part.plan.part == Part { index, count });
+        ensure!((0..count).all(present), "give the report of each part exactly once");
+        let mut tally = Tally::default();
+        parts.iter().for_each(|part| tally.add(&part.tally));
+        let stopped = parts.iter().find_map(|part| part.stopped.clone());
+        Ok(Report::new(plan, stopped, tally, BTreeMap::new()))
+    }
+
+    /// The main figures on one line, as `name=value`.
+    pub fn line(&self) -> String {
+        let (Plan { name, rate, seconds, .. }, summary) = (&self.plan, &self.summary);
+        let mut line = format!(
+            "load={name} rate={rate} seconds={seconds} held={} results_per_s={} p50_ms={:.1} \
+             p99_ms={:.1} p999_ms={:.1} worst_second_ms={:.1} longest_wait_ms={:.0}",
+            if summary.held { "yes" } else { "no" },
+            summary.results_per_second,
+            summary.p50_ms,
+            summary.p99_ms,
+            summary.p999_ms,
+            summary.worst_second_p99_ms,
+            summary.longest_wait_ms,
+        );
+        for (role, usage) in self.usage.iter().filter(|(role, _)| *role != "controller") {
+            line += &format!(" {role}_cpu_us={:.2}", usage.cpu_us_per_event);
+            line += &format!(" {role}_peak_mib={}", usage.peak_memory_mib);
+        }
+        if summary.generator_behind {
+            line += " generator=behind";
+        }
+        line
+    }
+
+    fn verdict(&self) -> String {
+        let Summary { held, events, late, unanswered, .. } = self.summary;
+        if held && self.plan.seconds < CONTRACT_SECONDS {
+            format!("held, though for less than the contract's {CONTRACT_SECONDS} s")
+        } else if held {
+            "held".to_owned()
+        } else if unanswered > 0 {
+            format!("NOT held: {unanswered} events got no result")
+        } else {
+            let percent = percent(late, events);
+            format!("NOT held: {percent:.2}% of results took over {LATENCY_BOUND:?}")
+        }
+    }
+}
+
+impl Summary {
+    fn new(plan: &Plan, stopped: bool, tally: &Tally) -> Summary {
+        let measured = || {
+            let seconds = tally.seconds.iter().skip(plan.warmup_seconds as usize);
+            seconds.filter(|second| second.scheduled > 0)
+        };
+        let mut latency = Durations::default();
+        measured().for_each(|second| latency.add(&second.latency));
+        let events = measured().map(|second| second.scheduled).sum();
+        let late = measured().map(|second| second.late).sum();
+        let arrived: u64 = measured().map(|second| second.arrived).sum();
+        let unanswered =
+            tally.seconds.iter().map(|second| second.scheduled - second.answered).sum();
+        let second_p99s = measured().map(|second| second.latency.quantile_ms(0.99));
+        let generator_lag_p99_ms = tally.generator_lag.quantile_ms(0.99);
+        Summary {
+            held: !stopped && unanswered == 0 && late * 100 <= events,
+            events,
+            late,
+            unanswered,
+            results_per_second: arrived / measured().count().max(1) as u64,
+            p50_ms: latency.quantile_ms(0.5),
+            p99_ms: latency.quantile_ms(0.99),
+            p999_ms: latency.quantile_ms(0.999),
+            max_ms: latency.quantile_ms(1.0),
+            worst_second_p99_ms: second_p99s.fold(0.0, f64::max),
+            longest_wait_ms: tally.longest_wait.as_micros() as f64 / 1e3,
+            rejections: tally.rejections.clone(),
+            generator_lag_p99_ms,
+            generator_behind: generator_lag_p99_ms > GENERATOR_BEHIND_MS,
+            input_p99_ms: tally.input_latency.quantile_ms(0.99),
+        }
+    }
+
+    fn write_figures(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Summary { events, results_per_second, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
+        writeln!(out, "  events     {events}, with {results_per_second} results/s")?;
+        write!(out, "  latency    p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, ")?;
+        writeln!(out, "p99.9 {p999_ms:.1} ms, highest {max_ms:.1} ms")?;
+        write!(out, "  of which   generator p99 {:.1} ms", self.generator_lag_p99_ms)?;
+        if self.input_p99_ms > 0.0 {
+            write!(out, ", until Kafka had the event p99 {:.1} ms", self.input_p99_ms)?;
+        }
+        write!(out, "\n  worst      second's p99 {:.1} ms, ", self.worst_second_p99_ms)?;
+        writeln!(out, "longest wait of a partition {:.1} ms", self.longest_wait_ms)?;
+        write!(out, "  rejected   {:.2}%", percent(self.rejections.values().sum(), *events))?;
+        for (reason, count) in &self.rejections {
+            write!(out, ", {reason} {:.2}", percent(*count, *events))?;
+        }
+        writeln!(out)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Plan { name, rate, seconds, accounts, seed, part, .. } = &self.plan;
+        write!(out, "{name} load at {rate} events/s for {seconds} s, ")?;
+        write!(out, "{} wallets, {} merchants", accounts.wallets(), accounts.merchants())?;
+        if *part != Part::WHOLE {
+            write!(out, ", part {}/{}", part.index, part.count)?;
+        }
+        writeln!(out, ", seed {seed}\n  verdict    {}", self.verdict())?;
+        if let Some(reason) = &self.stopped {
+            writeln!(out, "  cut short  {reason}")?;
+        }
+        if self.summary.generator_behind {
+            writeln!(out, "  WARNING    the generator fell behind; give it more CPU or machines")?;
+        }
+        if self.tally.in_doubt > 0 {
+            writeln!(out, "  resent     {} events whose answer was lost", self.tally.in_doubt)?;
+        }
+        self.summary.write_figures(out)?;
+        for (role, Usage { processes, cores, cpu_us_per_event, peak_memory_mib }) in &self.usage {
+            write!(out, "  {role:10} {processes} in all use {cores:.2} cores, ")?;
+            writeln!(out, "{cpu_us_per_event:.2} µs an event, {peak_memory_mib} MiB at most")?;
+        }
+        Ok(())
+    }
+}
+
+fn percent(count: u64, total: u64) -> f64 {
+    100.0 * count as f64 / total.max(1) as f64
+}

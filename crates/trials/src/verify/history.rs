@@ -1,0 +1,153 @@
+//! One partition's inputs and results, and every check that needs no table.
+
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread::Scope;
+
+use anyhow::{Context, Result};
+
+use super::Promise;
+use crate::Stream;
+use crate::model::{Answer, Event, EventId, Outcome, Place, Reason};
+
+const STEPS_PER_CHUNK: usize = 1024;
+const CHUNKS_AHEAD: usize = 4;
+
+/// An input record or a result.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    /// Its Kafka offset. A record with none came over HTTP, and has no key to check either.
+    pub offset: Option<u64>,
+    /// Its key. Empty if it has none.
+    pub key: Vec<u8>,
+    /// Its value. Empty if it has none.
+    pub value: Vec<u8>,
+}
+
+/// Records in order, from the first.
+pub trait Feed: Send {
+    /// Puts the next record into `record`, or returns false at the end. If one is `expected`, a
+    /// feed that may still grow waits for it a while.
+    fn read(&mut self, record: &mut Record, expected: bool) -> Result<bool>;
+}
+
+impl Feed for std::vec::IntoIter<Record> {
+    fn read(&mut self, record: &mut Record, _expected: bool) -> Result<bool> {
+        Ok(self.next().map(|next| *record = next).is_some())
+    }
+}
+
+/// Events that must take effect in order, with their results: a Kafka partition's, or those of a
+/// client that waits for each answer before it sends again.
+pub struct History {
+    /// What to call it in a report.
+    pub name: String,
+    /// The stream of its events.
+    pub stream: Stream,
+    /// The input records.
+    pub inputs: Box<dyn Feed>,
+    /// Their results.
+    pub results: Box<dyn Feed>,
+}
+
+/// An event, or `None` for a malformed record, and its result.
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    pub event: Option<Event>,
+    pub answer: Answer,
+}
+
+/// The steps of one history, which another thread prepares. Dropping this stops that thread.
+pub(super) struct Steps {
+    pub name: String,
+    chunks: Receiver<Result<Vec<Step>>>,
+    chunk: std::vec::IntoIter<Step>,
+}
+
+impl Steps {
+    pub fn peek(&mut self) -> Result<Option<&Step>> {
+        while self.chunk.as_slice().is_empty() {
+            let Ok(chunk) = self.chunks.recv() else { break };
+            self.chunk = chunk.with_context(|| format!("checking {}", self.name))?.into_iter();
+        }
+        Ok(self.chunk.as_slice().first())
+    }
+
+    pub fn take(&mut self) -> Step {
+        self.chunk.next().expect("a step is peeked at before it is taken")
+    }
+}
+
+impl History {
+    pub(super) fn read_ahead<'scope>(mut self, threads: &'scope Scope<'scope, '_>) -> Steps {
+        let (sender, chunks) = sync_channel(CHUNKS_AHEAD);
+        let steps = Steps { name: self.name.clone(), chunks, chunk: Vec::new().into_iter() };
+        threads.spawn(move || {
+            let mut last_place = None;
+            loop {
+                let chunk = self.next_chunk(&mut last_place);
+                let more = chunk.as_ref().is_ok_and(|steps| steps.len() == STEPS_PER_CHUNK);
+                if sender.send(chunk).is_err() || !more {
+                    break;
+                }
+            }
+        });
+        steps
+    }
+
+    fn next_chunk(&mut self, last_place: &mut Option<Place>) -> Result<Vec<Step>> {
+        let (mut input, mut result) = (Record::default(), Record::default());
+        let mut steps = Vec::with_capacity(STEPS_PER_CHUNK);
+        while steps.len() < STEPS_PER_CHUNK {
+            let has_input = self.inputs.read(&mut input, false)?;
+            let step = match (has_input, self.results.read(&mut result, has_input)?) {
+                (true, true) => pair(self.stream, &input, &result)?,
+                (false, false) => break,
+                (true, false) => {
+                    let evidence = format!("there is no result for {}", show(&input));
+                    return Promise::OneResultEach.broken(evidence);
+                }
+                (false, true) => {
+                    let evidence = format!("there is no input left for {}", show(&result));
+                    return Promise::OneResultEach.broken(evidence);
+                }
+            };
+            let place = step.answer.place;
+            if let Some(last) = last_place.replace(place).filter(|last| *last >= place) {
+                return Promise::SerialOrder.broken(format!("{} follows {last}", show(&result)));
+            }
+            steps.push(step);
+        }
+        Ok(steps)
+    }
+}
+
+fn pair(stream: Stream, input: &Record, result: &Record) -> Result<Step> {
+    let evidence = |what: &str| format!("{} is answered by {}: {what}", show(input), show(result));
+    let answer =
+        Answer::parse(&result.value).or_else(|flaw| Promise::ResultForm.broken(evidence(flaw)))?;
+    if input.offset.is_some_and(|offset| offset != answer.offset) {
+        return Promise::OneResultEach.broken(evidence("one is lost, repeated or out of order"));
+    }
+    let event = Event::parse(stream, &input.value);
+    if event.is_none() != (answer.outcome == Outcome::Rejected(Reason::Malformed)) {
+        return Promise::SerialResults.broken(evidence("rule 1 says otherwise"));
+    }
+    if answer.id != event.map(|event| event.id) {
+        return Promise::ResultForm.broken(evidence("its id is wrong"));
+    }
+    let keyed_by_id =
+        answer.id.map_or(result.key.is_empty(), |id| EventId::parse(&result.key) == Some(id));
+    if result.offset.is_some() && !keyed_by_id {
+        let what = format!("its key is `{}`", result.key.escape_ascii());
+        return Promise::ResultForm.broken(evidence(&what));
+    }
+    Ok(Step { event, answer })
+}
+
+fn show(record: &Record) -> String {
+    let start = String::from_utf8_lossy(&record.value[..record.value.len().min(400)]);
+    match record.offset {
+        Some(offset) => format!("record {offset} `{start}`"),
+        None => format!("`{start}`"),
+    }
+}

@@ -1,0 +1,163 @@
+//! Histories from Kafka, read with librdkafka.
+//!
+//! The contract speaks of what a stock `read_committed` consumer sees, so this uses one, and not the
+//! client that the ledger itself is built on. Each partition has its own, so that all are decoded
+//! in parallel and none is read far ahead of the serial run.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+
+use super::{Feed, History, Record};
+use crate::Stream;
+
+/// A ledger's topics, on which no more input arrives.
+pub struct Topics {
+    config: ClientConfig,
+    prefix: String,
+    patience: Duration,
+    input_ends: Vec<(Stream, i32, i64)>,
+}
+
+impl Topics {
+    /// Finds the partitions. A broker or a result that is silent for `patience` is given up on.
+    pub fn open(brokers: &str, prefix: &str, patience: Duration) -> Result<Topics> {
+        // So many consumers need more than the 1,024 descriptors that many systems start with.
+        rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
+        let mut config = ClientConfig::new();
+        for (name, value) in [
+            ("bootstrap.servers", brokers),
+            // The library wants a group even for partitions assigned by hand. Nothing joins it.
+            ("group.id", "ledgerline-verify"),
+            ("enable.auto.commit", "false"),
+            ("enable.auto.offset.store", "false"),
+            ("isolation.level", "read_committed"),
+            ("auto.offset.reset", "error"),
+            ("enable.partition.eof", "true"),
+            ("check.crcs", "true"),
+            ("queued.min.messages", "10000"),
+            ("queued.max.messages.kbytes", "4096"),
+            ("fetch.queue.backoff.ms", "20"),
+            ("fetch.wait.max.ms", "100"),
+        ] {
+            config.set(name, value);
+        }
+        let mut topics = Topics { config, prefix: prefix.to_owned(), patience, input_ends: vec![] };
+        topics.input_ends =
+            topics.find_input_ends().with_context(|| format!("cannot read Kafka at {brokers}"))?;
+        Ok(topics)
+    }
+
+    /// One history for each partition.
+    pub fn histories(&self) -> Vec<History> {
+        let history = |&(stream, partition, _): &(Stream, i32, i64)| History {
+            name: format!("{}{} partition {partition}", self.prefix, stream.name()),
+            stream,
+            inputs: self.feed(stream.name(), partition),
+            results: self.feed(stream.results_topic(), partition),
+        };
+        self.input_ends.iter().map(history).collect()
+    }
+
+    /// Fails if input has arrived since [`open`](Self::open). The histories then end at different
+    /// points of the serial order, and whatever they seem to show means nothing.
+    pub fn ensure_quiet(&self) -> Result<()> {
+        let quiet = self.find_input_ends()? == self.input_ends;
+        ensure!(quiet, "input arrived during the check; stop all producers, and verify again");
+        Ok(())
+    }
+
+    fn find_input_ends(&self) -> Result<Vec<(Stream, i32, i64)>> {
+        let consumer: BaseConsumer = self.config.create()?;
+        let mut ends = Vec::new();
+        for stream in Stream::ALL {
+            let topic = format!("{}{}", self.prefix, stream.name());
+            let metadata = consumer.fetch_metadata(Some(&topic), self.patience)?;
+            let count = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
+            ensure!(count > 0, "there is no topic `{topic}`; run `init` first");
+            for partition in 0..count as i32 {
+                ends.push((stream, partition, self.end_of(&consumer, &topic, partition)?));
+            }
+        }
+        Ok(ends)
+    }
+
+    /// Waits out an election.
+    fn end_of(&self, consumer: &BaseConsumer, topic: &str, partition: i32) -> Result<i64> {
+        let deadline = Instant::now() + self.patience;
+        loop {
+            match consumer.fetch_watermarks(topic, partition, Duration::from_secs(2)) {
+                Ok((_, end)) => return Ok(end),
+                Err(error) if Instant::now() > deadline => bail!("{topic} {partition}: {error}"),
+                Err(_) => std::thread::sleep(Duration::from_millis(100)),
+            }
+        }
+    }
+
+    fn feed(&self, topic: &str, partition: i32) -> Box<dyn Feed> {
+        Box::new(PartitionFeed {
+            config: self.config.clone(),
+            topic: format!("{}{topic}", self.prefix),
+            partition,
+            patience: self.patience,
+            consumer: None,
+            at_end: false,
+        })
+    }
+}
+
+struct PartitionFeed {
+    config: ClientConfig,
+    topic: String,
+    partition: i32,
+    patience: Duration,
+    /// Made at the first read, so that all histories connect at once on their own threads.
+    consumer: Option<BaseConsumer>,
+    at_end: bool,
+}
+
+impl PartitionFeed {
+    fn connect(&self) -> Result<BaseConsumer> {
+        let consumer: BaseConsumer = self.config.create()?;
+        let mut assignment = TopicPartitionList::new();
+        assignment.add_partition_offset(&self.topic, self.partition, Offset::Offset(0))?;
+        consumer.assign(&assignment)?;
+        Ok(consumer)
+    }
+}
+
+impl Feed for PartitionFeed {
+    fn read(&mut self, record: &mut Record, expected: bool) -> Result<bool> {
+        let consumer = match &self.consumer {
+            Some(consumer) => consumer,
+            None => self.consumer.insert(self.connect()?),
+        };
+        let deadline = Instant::now() + self.patience;
+        let mut last_error = anyhow!("no broker answered");
+        while expected || !self.at_end {
+            match consumer.poll(Duration::from_millis(200)) {
+                Some(Ok(message)) => {
+                    record.offset = Some(message.offset() as u64);
+                    message.key().unwrap_or_default().clone_into(&mut record.key);
+                    message.payload().unwrap_or_default().clone_into(&mut record.value);
+                    self.at_end = false;
+                    return Ok(true);
+                }
+                Some(Err(KafkaError::PartitionEOF(_))) => self.at_end = true,
+                Some(Err(KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset))) => {
+                    bail!("records of {} were deleted, and the check needs them all", self.topic)
+                }
+                Some(Err(error)) => last_error = error.into(),
+                None => {}
+            }
+            if Instant::now() > deadline {
+                ensure!(self.at_end, last_error.context(format!("cannot read {}", self.topic)));
+                break;
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,198 @@
+//! Checks what a ledger was sent, what it answered and what it holds against the contract.
+//!
+//! A [`History`] is one partition's inputs and results, from Kafka or from a recording. Each is read,
+//! paired and parsed on its own thread. One thread merges them by epoch and position, runs the
+//! serial model, and stops at each snapshot's epoch to compare the tables. Apart from the model's
+//! tables, memory does not grow with the length of the run.
+
+mod history;
+pub mod kafka;
+pub mod recording;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use self::history::{Feed, History, Record};
+use self::history::{Step, Steps};
+use crate::model::{Model, Outcome, Place, Reason, Totals};
+
+/// A statement of the contract.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// Every input record gets exactly one result, in input order.
+    OneResultEach,
+    /// A result has the fields that the contract gives, and its event's id as `id` and as its key.
+    ResultForm,
+    /// Epoch and position are unique, and rise within a partition.
+    SerialOrder,
+    /// Running the events one at a time in that order gives exactly these results.
+    SerialResults,
+    /// A snapshot equals the serial run at its epoch, and is no older than the call that took it.
+    Snapshots,
+    /// The money in each currency never changes.
+    MoneyConserved,
+}
+
+/// A broken promise. Any other error from this module means that the check could not be made.
+#[derive(Debug, thiserror::Error)]
+#[error("the contract is broken ({promise:?}): {evidence}")]
+pub struct Violation {
+    /// What was promised.
+    pub promise: Promise,
+    /// What was found, and where.
+    pub evidence: String,
+}
+
+impl Promise {
+    fn broken<T>(self, evidence: String) -> Result<T> {
+        Err(Violation { promise: self, evidence }.into())
+    }
+}
+
+/// A folder of exported tables.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Snapshot {
+    epoch: u64,
+    #[serde(skip)]
+    folder: PathBuf,
+}
+
+impl Snapshot {
+    /// Reads the folder's `snapshot.json`.
+    pub fn open(folder: &Path) -> Result<Snapshot> {
+        let path = folder.join("snapshot.json");
+        let read = || anyhow::Ok(serde_json::from_slice::<Snapshot>(&std::fs::read(&path)?)?);
+        let snapshot = read().with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Snapshot { folder: folder.to_owned(), ..snapshot })
+    }
+}
+
+/// How much has been checked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Checked {
+    /// Input records, each with its result.
+    pub events: u64,
+    /// How many of them were rejected.
+    pub rejected: u64,
+    /// Snapshots.
+    pub snapshots: u64,
+    /// The rows in those snapshots.
+    pub snapshot_rows: u64,
+}
+
+impl fmt::Display for Checked {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Checked { events, rejected, snapshots, snapshot_rows } = self;
+        write!(formatter, "{events} events ({rejected} rejected), ")?;
+        write!(formatter, "{snapshots} snapshot(s) with {snapshot_rows} rows")
+    }
+}
+
+/// The serial run that a ledger is held to.
+pub struct SerialRun {
+    model: Model,
+    starting_totals: Totals,
+    last_place: Option<Place>,
+    checked: Checked,
+}
+
+impl SerialRun {
+    /// Starts from the ledger's starting tables.
+    pub fn new(model: Model) -> SerialRun {
+        let starting_totals = model.totals();
+        SerialRun { model, starting_totals, last_place: None, checked: Checked::default() }
+    }
+
+    /// Checks the histories, which together hold every event, and snapshots taken at any time.
+    /// `progress` is called now and then.
+    pub fn replay(
+        &mut self,
+        histories: Vec<History>,
+        mut snapshots: Vec<Snapshot>,
+        progress: impl Fn(Checked),
+    ) -> Result<()> {
+        snapshots.sort_by_key(|snapshot| Reverse(snapshot.epoch));
+        std::thread::scope(|threads| {
+            let mut sources: Vec<Steps> =
+                histories.into_iter().map(|history| history.read_ahead(threads)).collect();
+            let mut heads = BinaryHeap::new();
+            for (index, source) in sources.iter_mut().enumerate() {
+                heads.extend(source.peek()?.map(|step| Reverse((step.answer.place, index))));
+            }
+            while let Some(Reverse((place, index))) = heads.pop() {
+                while let Some(snapshot) = snapshots.pop_if(|next| next.epoch < place.epoch) {
+                    self.compare(&snapshot)?;
+                }
+                let source = &mut sources[index];
+                let step = source.take();
+                self.run(&source.name, &step)?;
+                heads.extend(source.peek()?.map(|step| Reverse((step.answer.place, index))));
+                if self.checked.events.is_multiple_of(1 << 16) {
+                    progress(self.checked);
+                }
+            }
+            snapshots.iter().try_for_each(|snapshot| self.compare(snapshot))
+        })
+    }
+
+    /// Checks a snapshot that was asked for after every replayed result was seen.
+    pub fn check_final(&mut self, snapshot: &Snapshot) -> Result<()> {
+        if let Some(last) = self.last_place.filter(|last| last.epoch > snapshot.epoch) {
+            let (folder, epoch) = (snapshot.folder.display(), snapshot.epoch);
+            return Promise::Snapshots
+                .broken(format!("{folder} is of epoch {epoch}, yet {last} was seen before it"));
+        }
+        self.compare(snapshot)
+    }
+
+    /// What has been checked so far.
+    pub fn checked(&self) -> Checked {
+        self.checked
+    }
+
+    /// The tables after the last replayed event.
+    pub fn model(&self) -> &Model {
+        &self.model
+    }
+
+    fn run(&mut self, history: &str, Step { event, answer }: &Step) -> Result<()> {
+        let at = || format!("{history}, offset {}, at {}", answer.offset, answer.place);
+        if self.last_place.replace(answer.place) >= Some(answer.place) {
+            return Promise::SerialOrder.broken(format!("{}: another event has that place", at()));
+        }
+        let malformed = Outcome::Rejected(Reason::Malformed);
+        let serial = event.as_ref().map_or(malformed, |event| self.model.apply(event));
+        if serial != answer.outcome {
+            return Promise::SerialResults.broken(format!(
+                "{}: the ledger answered {}, but the serial run {serial}, to {event:?}",
+                at(),
+                answer.outcome
+            ));
+        }
+        self.checked.events += 1;
+        self.checked.rejected += u64::from(matches!(serial, Outcome::Rejected(_)));
+        Ok(())
+    }
+
+    fn compare(&mut self, snapshot: &Snapshot) -> Result<()> {
+        let found = self.model.compare(&snapshot.folder)?;
+        let name = format!("{} (epoch {})", snapshot.folder.display(), snapshot.epoch);
+        let differences = found.differences.join("; ");
+        if found.totals != self.starting_totals {
+            let (found, start) = (&found.totals, &self.starting_totals);
+            return Promise::MoneyConserved
+                .broken(format!("{name} holds {found:?}, and the start {start:?}; {differences}"));
+        }
+        if !differences.is_empty() {
+            return Promise::Snapshots.broken(format!("in {name}, {differences}"));
+        }
+        self.checked.snapshots += 1;
+        self.checked.snapshot_rows += found.rows;
+        Ok(())
+    }
+}

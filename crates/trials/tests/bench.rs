@@ -1,0 +1,153 @@
+//! `bench` and `verify` on real brokers, against a ledger that is known to be right.
+
+mod support;
+
+use std::time::{Duration, SystemTime};
+
+use ledgerline_local::TestCluster;
+use ledgerline_trials::bench::{Bench, KafkaTarget, Part, Plan, Report, Search, Target};
+use ledgerline_trials::load::{Accounts, Load};
+use ledgerline_trials::model::Model;
+use ledgerline_trials::verify::kafka::Topics;
+use ledgerline_trials::verify::{Promise, SerialRun, Violation};
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+
+use crate::support::{SerialLedger, create_topics, stock_config};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+fn plan(rate: u64, seconds: u64) -> Plan {
+    Plan {
+        name: "standard".into(),
+        load: Load::STANDARD,
+        accounts: Accounts::new(1_000).unwrap(),
+        seed: 7,
+        rate,
+        warmup_seconds: 1,
+        seconds,
+        burst: None,
+        part: Part::WHOLE,
+    }
+}
+
+fn starting_tables() -> Model {
+    let folder = tempfile::tempdir().unwrap();
+    plan(1, 1).accounts.write_tables(folder.path()).unwrap();
+    Model::load(folder.path()).unwrap()
+}
+
+async fn kafka_and_bench(brokers: u16) -> (TestCluster, Bench) {
+    let kafka = TestCluster::kafka(brokers);
+    create_topics(&kafka.bootstrap(), brokers as i16).await;
+    let target =
+        KafkaTarget { brokers: kafka.bootstrap(), topic_prefix: String::new(), compress: true };
+    (kafka, Bench { max_wait: PATIENCE, patience: PATIENCE, ..Bench::new(Target::Kafka(target)) })
+}
+
+/// The number of events in Kafka, if they and their results keep the contract.
+fn verify(kafka: &TestCluster, patience: Duration) -> anyhow::Result<u64> {
+    let topics = Topics::open(&kafka.bootstrap(), "", patience)?;
+    let mut run = SerialRun::new(starting_tables());
+    run.replay(topics.histories(), vec![], |_| ())?;
+    topics.ensure_quiet()?;
+    Ok(run.checked().events)
+}
+
+fn broken_promise(verdict: anyhow::Result<u64>) -> Promise {
+    verdict.unwrap_err().downcast::<Violation>().unwrap().promise
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_event_is_sent_exactly_once_while_brokers_fail() {
+    let (kafka, bench) = kafka_and_bench(3).await;
+    let _ledger = SerialLedger::start(&kafka.bootstrap(), starting_tables());
+    let report = bench.run(plan(2_000, 9), |progress| match progress.second {
+        2 => kafka.pause_broker(0),
+        5 => kafka.resume_broker(0),
+        8 => kafka.kill_broker(1),
+        _ => {}
+    });
+    let summary = report.await.unwrap().summary;
+    assert_eq!((summary.events, summary.unanswered), (18_000, 0));
+    assert!(!summary.held && summary.longest_wait_ms > 500.0, "the stall shows: {summary:?}");
+    kafka.restart();
+    assert_eq!(verify(&kafka, PATIENCE).unwrap(), 20_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parts_together_send_the_whole_load_with_its_burst() {
+    let (kafka, bench) = kafka_and_bench(1).await;
+    let _ledger = SerialLedger::start(&kafka.bootstrap(), starting_tables());
+    let bench = Bench { start_at: Some(SystemTime::now() + Duration::from_secs(15)), ..bench };
+    let part = |part: &str| {
+        let burst = Some("3:1:1".parse().unwrap());
+        bench.run(Plan { part: part.parse().unwrap(), burst, ..plan(1_000, 3) }, |_| ())
+    };
+    let (first, second) = tokio::try_join!(part("0/2"), part("1/2")).unwrap();
+    let saved = serde_json::to_string(&[first, second]).unwrap();
+    let parts: Vec<Report> = serde_json::from_str(&saved).unwrap();
+
+    let whole = Report::merge(&parts).unwrap().summary;
+    assert_eq!((whole.events, whole.unanswered), (5_000, 0));
+    assert_eq!(whole.max_ms, parts[0].summary.max_ms.max(parts[1].summary.max_ms));
+    assert!(Report::merge(&parts[..1]).is_err());
+    assert_eq!(verify(&kafka, PATIENCE).unwrap(), 6_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_with_no_ledger_ends_on_its_own_and_fails_verification() {
+    let (kafka, bench) = kafka_and_bench(1).await;
+    let second = Duration::from_secs(1);
+    let bench = Bench { max_wait: second * 5, patience: second, ..bench };
+    let report = bench.run(plan(100, 3_600), |_| ()).await.unwrap();
+    assert!(report.stopped.is_some() && !report.summary.held);
+    assert_eq!(report.summary.late, report.summary.events);
+    assert!(report.summary.unanswered > 0 && report.summary.longest_wait_ms > 5_000.0);
+    assert_eq!(broken_promise(verify(&kafka, second * 20)), Promise::OneResultEach);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_passes_over_aborted_input_and_catches_a_result_too_many() {
+    let (kafka, bench) = kafka_and_bench(1).await;
+    let _ledger = SerialLedger::start(&kafka.bootstrap(), starting_tables());
+    let mut config = stock_config(&kafka.bootstrap());
+    let producer: BaseProducer = config.set("transactional.id", "planter").create().unwrap();
+    producer.init_transactions(PATIENCE).unwrap();
+    let write = |topic| {
+        producer.begin_transaction().unwrap();
+        producer.send(BaseRecord::<(), _>::to(topic).partition(0).payload("{}")).unwrap();
+        producer.flush(PATIENCE).unwrap();
+    };
+    write("payments");
+    producer.abort_transaction(PATIENCE).unwrap();
+    bench.run(plan(500, 1), |_| ()).await.unwrap();
+    assert_eq!(verify(&kafka, PATIENCE).unwrap(), 1_000);
+
+    write("payments.results");
+    producer.commit_transaction(PATIENCE).unwrap();
+    // A new transaction's writes are accepted only once the last one's markers are in place.
+    write("payments");
+    producer.abort_transaction(PATIENCE).unwrap();
+    assert_eq!(broken_promise(verify(&kafka, PATIENCE)), Promise::OneResultEach);
+}
+
+#[test]
+fn the_search_ends_just_under_the_limit_of_a_full_run() {
+    for (short_limit, full_limit) in [(730_000, 730_000), (31_000, 31_000), (900_000, 600_000)] {
+        let mut search = Search::new(250_000, 60);
+        while let Some((rate, seconds)) = search.next_run() {
+            search.record(rate <= if seconds < 60 { short_limit } else { full_limit });
+        }
+        let found = search.highest_held().unwrap();
+        assert!((full_limit * 9 / 10..=full_limit).contains(&found), "{found} of {full_limit}");
+    }
+}
+
+#[test]
+fn the_search_ends_if_no_rate_is_held() {
+    let mut search = Search::new(250_000, 60);
+    while search.next_run().is_some() {
+        search.record(false);
+    }
+    assert_eq!(search.highest_held(), None);
+}

@@ -250,9 +250,8 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     ) -> Result<(), RowError> {
         let key: K = columns::read(schema.key_columns(), cells)?;
         out.clear();
-        append_key(schema.id, self, &key, Slots::Placed, out).map_err(|rejection| {
-            RowError::new(rejection.detail.unwrap_or_default()).in_column(&schema.columns[0])
-        })
+        append_key(schema.id, self, &key, Slots::Placed, out)
+            .map_err(|rejection| RowError::new(rejection.detail.unwrap_or_default()))
     }
 
     fn encode_row(

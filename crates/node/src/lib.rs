@@ -6,6 +6,7 @@ pub mod checkpoint;
 pub mod config;
 pub mod identity;
 mod inputs;
+pub mod log;
 pub mod store;
 pub mod tables;
 

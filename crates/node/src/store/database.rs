@@ -22,6 +22,8 @@ pub(super) const FILE_BYTES: u64 = 128 << 20;
 const COMPACTION_BYTES_PER_SECOND: i64 = 256 << 20;
 /// Small, steady writes leave the disk free for the order log's fsyncs.
 const WRITE_BACK_BYTES: u64 = 1 << 20;
+/// RocksDB's cache cannot be made with no room at all.
+const LEAST_CACHE_BYTES: usize = 1 << 20;
 /// What RocksDB adds to each key that it counts.
 const KEY_TRAILER_BYTES: usize = 8;
 
@@ -145,7 +147,10 @@ impl Database {
 /// memory does not grow with the tables. That cache takes no locks.
 fn file_options(cache_bytes: usize) -> Options {
     let mut blocks = BlockBasedOptions::default();
-    blocks.set_block_cache(&rocksdb::Cache::new_hyper_clock_cache(cache_bytes, 4 << 10));
+    blocks.set_block_cache(&rocksdb::Cache::new_hyper_clock_cache(
+        cache_bytes.max(LEAST_CACHE_BYTES),
+        4 << 10,
+    ));
     blocks.set_bloom_filter(10.0, false);
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     blocks.set_partition_filters(true);

@@ -199,6 +199,10 @@ pub enum Message {
     Replies(Vec<Reply>),
     /// Replicas disagreed, for this reason: stop.
     Diverged(String),
+    /// Calvin's batch of rows that the receiver's transactions of this epoch read.
+    Reads(Epoch, Bytes),
+    /// Asks for Calvin's reads of these epochs again.
+    WantReads(Epoch, Epoch),
 }
 
 impl Message {
@@ -235,6 +239,11 @@ impl Message {
                 out.put_fixed(reply.number);
                 out.put_bytes(&reply.body);
             }),
+            Message::Reads(epoch, batch) => {
+                put_numbers(out, 11, [epoch.0]);
+                return batch.clone();
+            }
+            Message::WantReads(first, last) => put_numbers(out, 12, [first.0, last.0]),
             Message::Diverged(reason) => {
                 out.push(10);
                 out.put_bytes(reason.as_bytes());
@@ -268,6 +277,8 @@ impl Message {
                 Ok(Reply { number: item.fixed()?, body: bytes.slice_ref(item.bytes()?) })
             })?),
             10 => Message::Diverged(String::from_utf8_lossy(reader.bytes()?).into_owned()),
+            11 => return Ok(Message::Reads(Epoch(reader.number()?), bytes.slice_ref(reader.0))),
+            12 => Message::WantReads(Epoch(reader.number()?), Epoch(reader.number()?)),
             _ => return Err(Malformed("unknown kind of message")),
         };
         if reader.is_empty() { Ok(message) } else { Err(Malformed("bytes follow its end")) }

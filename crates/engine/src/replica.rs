@@ -120,7 +120,10 @@ impl Replica {
         }
         let lanes = self.lanes.iter().map(|lane| lane.sequencer.deadline());
         let others = [self.shard.exchange.deadline(), self.saving.jump_at(&self.shard.context)];
-        lanes.chain(others).fold(self.tell_progress_at, Duration::min)
+        lanes
+            .chain(others)
+            .chain([self.schedule.deadline()])
+            .fold(self.tell_progress_at, Duration::min)
     }
 
     fn route(&mut self, input: Input) -> Result<(), Stop> {
@@ -208,6 +211,11 @@ impl Replica {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
             Message::Replies(replies) => context.output(Output::Replies(replies)),
+            Message::Reads(epoch, _) | Message::WantReads(epoch, _) => {
+                context.learn_begun(epoch);
+                self.open_epochs();
+                self.schedule.handle_message(from, message, &mut self.shard)?;
+            }
             Message::Diverged(reason) => return Err(Stop::Diverged(reason)),
         }
         Ok(())

@@ -1,13 +1,15 @@
 //! What a scheduler is given, and what it must do: take declared batches to outcomes and new rows.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use crate::calvin::Calvin;
 use crate::context::Context;
 use crate::exchange::{Exchange, Gather};
 use crate::groups::Groups;
 use crate::home::{Declared, Home};
 use crate::rows::Rows;
-use crate::{Data, Epoch, LaneId, Malformed, Name, Scheduler, Stop};
+use crate::{Data, Epoch, LaneId, Malformed, Message, Name, NodeId, Scheduler, Stop};
 
 /// The parts of a replica that a scheduler works with.
 pub(crate) struct Shard {
@@ -45,6 +47,16 @@ pub(crate) trait Schedule: Send {
     /// Data may have arrived for an epoch.
     fn handle_data(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop>;
 
+    /// A message that only this scheduler knows.
+    fn handle_message(&mut self, _: NodeId, _: Message, _: &mut Shard) -> Result<(), Stop> {
+        Ok(())
+    }
+
+    /// When to take a step though nothing has happened.
+    fn deadline(&self) -> Duration {
+        Duration::MAX
+    }
+
     /// Takes one step with the rows, and says whether there was one to take.
     fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop>;
 
@@ -55,6 +67,7 @@ pub(crate) trait Schedule: Send {
 impl Scheduler {
     pub(crate) fn start(self, done: Epoch) -> Box<dyn Schedule> {
         match self {
+            Scheduler::Calvin => Box::new(Calvin::new(done)),
             Scheduler::Groups { events_per_executor } => {
                 Box::new(Groups::new(events_per_executor, done))
             }

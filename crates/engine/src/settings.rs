@@ -64,6 +64,8 @@ impl Default for Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scheduler {
+    /// Ordered locks and an exchange of reads.
+    Calvin,
     /// Conflict groups.
     Groups {
         /// An epoch gets one executor for about this many events.
@@ -73,6 +75,6 @@ pub enum Scheduler {
 
 impl Default for Scheduler {
     fn default() -> Scheduler {
-        Scheduler::Groups { events_per_executor: 1500 }
+        Scheduler::Calvin
     }
 }

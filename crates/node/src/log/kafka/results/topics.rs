@@ -1,0 +1,76 @@
+//! Where in Kafka a shard's results go, and under whose name.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use ledgerline_api::erased::StreamId;
+use ledgerline_engine::publisher::{Broker, Leader};
+use ledgerline_engine::{Layout, Partition, ShardId};
+use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
+
+use crate::identity::Identity;
+
+pub struct ResultsTopics {
+    /// Each stream's results topic, with the id that it had when the ledger was created.
+    topics: Vec<(Arc<str>, TopicId)>,
+    layout: Layout,
+    shard: ShardId,
+    pub producer_id: i64,
+    pub producer_epoch: i16,
+}
+
+impl ResultsTopics {
+    pub fn new(names: Vec<String>, identity: &Identity, shard: ShardId) -> Result<ResultsTopics> {
+        let kafka = identity.kafka.as_ref().context("an embedded ledger has no results topics")?;
+        let with_id = |name: String| {
+            let id = kafka.topic_ids.get(&name).and_then(|id| id.parse().ok());
+            let id = id.with_context(|| format!("`{name}` is not a topic of this ledger"))?;
+            Ok((name.into(), id))
+        };
+        Ok(ResultsTopics {
+            topics: names.into_iter().map(with_id).collect::<Result<_>>()?,
+            layout: identity.layout.clone(),
+            shard,
+            producer_id: kafka.producer_id,
+            producer_epoch: kafka.producer_epoch,
+        })
+    }
+
+    pub fn partition(&self, partition: Partition) -> TopicPartition {
+        let (name, _) = &self.topics[usize::from(partition.stream.0)];
+        TopicPartition::new(name.clone(), partition.index as i32)
+    }
+
+    pub fn topic_id(&self, partition: Partition) -> TopicId {
+        self.topics[usize::from(partition.stream.0)].1
+    }
+
+    /// The leaders of those of this shard's partitions that have one.
+    pub fn leaders(&self, metadata: &Metadata) -> Vec<(Partition, Leader)> {
+        let mut leaders = Vec::new();
+        for ((name, id), stream) in self.topics.iter().zip(0..) {
+            // A topic that is missing or was replaced gets no results, and its watcher stops the node.
+            let Some(topic) = metadata.topic(name).ok().filter(|it| it.id == *id) else { continue };
+            for (described, index) in topic.partitions.iter().zip(0..) {
+                let partition = Partition { stream: StreamId(stream), index };
+                let is_ours = self.layout.home_of(self.layout.lane_of(partition)) == self.shard;
+                if let Some(broker) = described.leader.filter(|_| is_ours) {
+                    let leader = Leader { broker: Broker(broker), epoch: described.leader_epoch };
+                    leaders.push((partition, leader));
+                }
+            }
+        }
+        leaders
+    }
+
+    /// The error for a partition whose offsets no longer equal the count of its results.
+    pub fn spoiled(&self, partition: Partition, evidence: impl Display) -> anyhow::Error {
+        anyhow!(
+            "{} holds a record that does not belong there: {evidence}. Nothing but the ledger may \
+             write to a results topic. The tables are intact: find the other writer, and start a \
+             new ledger from a snapshot",
+            self.partition(partition)
+        )
+    }
+}

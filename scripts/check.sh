@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Runs every check: format, clippy, docs and tests. One profile serves them all, so that RocksDB
+# is compiled once.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+scripts/setup.sh
+if command -v rustup >/dev/null && ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
+  rustup component add rustfmt clippy
+fi
+
+cargo fmt --all --check
+cargo build --release --locked --workspace --all-targets
+cargo clippy --release --locked --workspace --all-targets -- -D warnings
+RUSTDOCFLAGS='-D warnings' cargo doc --release --locked --workspace --no-deps
+cargo test --release --locked --workspace --no-fail-fast

@@ -1,0 +1,7 @@
+#!/usr/bin/env bash
+# Builds Ledgerline and runs its demo. Arguments go to `ledgerline demo`.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+scripts/setup.sh --build-only
+cargo build --release --locked
+exec "${CARGO_TARGET_DIR:-target}/release/ledgerline" demo "$@"

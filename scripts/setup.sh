@@ -1,0 +1,44 @@
+#!/usr/bin/env bash
+# Installs what building and testing Ledgerline needs, or says exactly how.
+#
+#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka
+set -euo pipefail
+
+if ! command -v cargo >/dev/null; then
+  echo "Rust is missing. Install Rust 1.95 or newer with rustup (https://rustup.rs), and run this again." >&2
+  exit 1
+fi
+
+has_libclang() {
+  [ -n "${LIBCLANG_PATH:-}" ] ||
+    compgen -G '/usr/lib/llvm-*/lib/libclang.so' >/dev/null ||
+    compgen -G '/usr/lib*/libclang.so*' >/dev/null
+}
+
+missing=()
+command -v c++ >/dev/null || missing+=(g++)
+command -v make >/dev/null || missing+=(make)
+command -v cmake >/dev/null || missing+=(cmake)
+has_libclang || missing+=(libclang-dev)
+echo '#include <zlib.h>' | cc -E - >/dev/null 2>&1 || missing+=(zlib1g-dev)
+if [ "${1:-}" != --build-only ]; then
+  command -v java >/dev/null || missing+=(default-jre-headless)
+  command -v mvn >/dev/null || missing+=(maven)
+fi
+[ ${#missing[@]} -gt 0 ] || exit 0
+
+as_root=()
+[ "$(id -u)" = 0 ] || as_root=(sudo)
+if command -v apt-get >/dev/null && { [ "$(id -u)" = 0 ] || command -v sudo >/dev/null; }; then
+  echo "Installing ${missing[*]}" >&2
+  "${as_root[@]}" apt-get update -qq &&
+    "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "${missing[@]}" >&2 &&
+    exit 0
+fi
+cat >&2 <<TEXT
+Some tools are missing. On Debian or Ubuntu, run:
+  sudo apt-get install ${missing[*]}
+On Fedora:
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel java-latest-openjdk-headless maven
+TEXT
+exit 1

@@ -6,6 +6,7 @@
 
 mod commands;
 mod process;
+pub mod snapshot;
 
 use std::process::ExitCode;
 use std::sync::Arc;

@@ -1,5 +1,7 @@
 //! The commands that every application gets, one file each.
 
+mod snapshot;
+
 use std::sync::Arc;
 
 use crate::Application;
@@ -7,11 +9,17 @@ use crate::Application;
 /// The engine's commands. Flatten this into a `clap` parser to offer them beside your own.
 #[derive(Debug, clap::Subcommand)]
 #[non_exhaustive]
-pub enum Command {}
+pub enum Command {
+    /// Exports consistent snapshots of the tables.
+    #[command(subcommand)]
+    Snapshot(snapshot::Snapshot),
+}
 
 impl Command {
     /// Carries out the command for `application`.
-    pub async fn run(self, _application: Arc<Application>) -> anyhow::Result<()> {
-        match self {}
+    pub async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
+        match self {
+            Self::Snapshot(command) => command.run(application).await,
+        }
     }
 }

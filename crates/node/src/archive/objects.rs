@@ -269,7 +269,7 @@ impl Objects {
 }
 
 fn open_s3(config: &StoreConfig, location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    use object_store::ClientConfigKey::{ConnectTimeout, Timeout};
+    use object_store::ClientConfigKey::{ConnectTimeout, NoSystemCertificates, Timeout};
     use object_store::aws::AmazonS3ConfigKey::Client;
 
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
@@ -281,9 +281,13 @@ fn open_s3(config: &StoreConfig, location: &str) -> anyhow::Result<Arc<dyn Objec
         .with_config(Client(Timeout), format!("{}s", REQUEST_TIMEOUT.as_secs()))
         .with_retry(retry);
     if let Some(endpoint) = &config.endpoint {
-        let is_url = endpoint.starts_with("http://") || endpoint.starts_with("https://");
+        let is_plain = endpoint.starts_with("http://");
+        let is_url = is_plain || endpoint.starts_with("https://");
         anyhow::ensure!(is_url, "its endpoint must start with http:// or https://");
-        builder = builder.with_endpoint(endpoint).with_allow_http(true);
+        builder = builder
+            .with_endpoint(endpoint)
+            .with_allow_http(is_plain)
+            .with_config(Client(NoSystemCertificates), is_plain.to_string());
     }
     if let Some(region) = &config.region {
         builder = builder.with_region(region);

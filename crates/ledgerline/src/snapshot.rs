@@ -1,0 +1,113 @@
+//! Consistent snapshots of a running ledger.
+//!
+//! A snapshot is a checkpoint, read from the object store. The nodes are asked only to make one,
+//! so exporting neither stops nor loads them.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_engine::Epoch;
+use ledgerline_node::archive::Archive;
+use ledgerline_node::config::{Config, NodeConfig};
+use ledgerline_node::tables;
+pub use ledgerline_node::tables::{Format, Snapshot};
+use serde::Deserialize;
+use tokio::time::{sleep, timeout};
+
+use crate::Application;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Long enough for a shard to recover and then make the checkpoint.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Writes the tables and then `snapshot.json` into the folder `out`. The snapshot includes every
+/// event whose result was seen before the call.
+pub async fn export(
+    application: Arc<Application>,
+    config: &Config,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let archive = open(&application, config).await?;
+    let asked = timeout(CHECKPOINT_TIMEOUT, request_checkpoint(&config.nodes)).await;
+    let epoch = asked.with_context(|| {
+        let seconds = CHECKPOINT_TIMEOUT.as_secs();
+        format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
+    })??;
+    ensure!(
+        archive.newest_manifest().await?.epoch() >= epoch,
+        "a node completed checkpoint {epoch}, but {} lacks it; use the nodes' own configuration",
+        archive.url(),
+    );
+    write(application, archive, out, format).await
+}
+
+/// As [`export`], but of the newest checkpoint that exists, without asking any node. It works on a
+/// stopped ledger, and may lack events that already have a result.
+pub async fn export_last_checkpoint(
+    application: Arc<Application>,
+    config: &Config,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let archive = open(&application, config).await?;
+    write(application, archive, out, format).await
+}
+
+async fn open(application: &Application, config: &Config) -> Result<Archive> {
+    let archive = Archive::open(&config.store)?;
+    let identity = archive.identity().await?;
+    let identity = identity.with_context(|| format!("{} holds no ledger", archive.url()))?;
+    identity.check(application, config)?;
+    Ok(archive)
+}
+
+async fn write(
+    application: Arc<Application>,
+    archive: Archive,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let out = out.to_owned();
+    let export = move || tables::export_newest(&application, &archive, &out, format);
+    tokio::task::spawn_blocking(export).await?
+}
+
+/// Asks every node at once and takes the first answer, so a dead or paused node delays nothing.
+async fn request_checkpoint(nodes: &[NodeConfig]) -> Result<Epoch> {
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+    let client = &client.connect_timeout(CONNECT_TIMEOUT).build()?;
+    let requests = nodes.iter().map(|node| async move { (node, ask(client, node).await) });
+    let mut answers: FuturesUnordered<_> = requests.collect();
+    let mut failures = String::new();
+    while let Some((NodeConfig { name, http, .. }, answer)) = answers.next().await {
+        match answer {
+            Ok(epoch) => return Ok(epoch),
+            Err(error) => failures += &format!("\n  {name} at {http}: {}", error.root_cause()),
+        }
+    }
+    bail!(
+        "no node can make a checkpoint; start the ledger, or pass --last-checkpoint to export \
+         what it last saved{failures}"
+    )
+}
+
+/// Keeps asking for as long as the node says that it is catching up or busy.
+async fn ask(client: &reqwest::Client, node: &NodeConfig) -> Result<Epoch> {
+    #[derive(Deserialize)]
+    struct Answer {
+        epoch: Epoch,
+    }
+    loop {
+        let response = client.post(format!("http://{}/v1/checkpoints", node.http)).send().await?;
+        match response.status().as_u16() {
+            429 | 503 | 504 => sleep(RETRY_INTERVAL).await,
+            _ => return Ok(response.error_for_status()?.json::<Answer>().await?.epoch),
+        }
+    }
+}

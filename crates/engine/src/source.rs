@@ -1,5 +1,7 @@
 //! Input records on their way from a source partition into a batch.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use ledgerline_api::erased::{MAX_EVENT_BYTES, Payload};
 use serde::{Deserialize, Serialize};
@@ -98,6 +100,20 @@ impl Chunk {
     /// The partition that the records come from.
     pub fn partition(&self) -> Partition {
         self.partition
+    }
+
+    /// The two positions.
+    pub fn span(&self) -> Range<Position> {
+        self.from..self.to
+    }
+
+    /// Each record's offset, value and ticket.
+    pub fn records(&self) -> impl Iterator<Item = (i64, Payload<'_>, Option<Ticket>)> {
+        let mut reader = Reader(&self.records);
+        (0..self.count).map(move |_| {
+            let record = Record::read(&mut reader).expect("a chunk holds what was pushed");
+            (record.offset, record.payload, record.ticket)
+        })
     }
 
     /// The size of the records.

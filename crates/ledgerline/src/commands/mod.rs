@@ -1,5 +1,6 @@
 //! The commands that every application gets, one file each.
 
+mod init;
 mod snapshot;
 
 use std::sync::Arc;
@@ -10,6 +11,8 @@ use crate::Application;
 #[derive(Debug, clap::Subcommand)]
 #[non_exhaustive]
 pub enum Command {
+    /// Creates or checks a cluster's topics, and loads its starting tables.
+    Init(init::Init),
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -19,6 +22,7 @@ impl Command {
     /// Carries out the command for `application`.
     pub async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
         match self {
+            Self::Init(command) => command.run(application).await,
             Self::Snapshot(command) => command.run(application).await,
         }
     }

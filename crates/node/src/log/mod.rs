@@ -3,12 +3,14 @@
 //! A cluster keeps all three in Kafka. The embedded ledger queues its events in memory, keeps its
 //! order log in local files, and hands results only to the clients that wait for them.
 
+pub mod kafka;
+
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Checkpoint, LogCommand, Ticket};
+use ledgerline_engine::{Checkpoint, Epoch, LogCommand, Ticket};
 
 /// One replica's sources, order log and publisher. It answers through [`Inputs`](crate::Inputs),
 /// and stops when it is dropped. None of its methods may block.
@@ -21,6 +23,9 @@ pub trait Log: Send + Sync {
     /// Success promises nothing yet: only a ticket's reply says that its event is durable. The
     /// caller bounds how much is submitted and unanswered, and drops the future when it gives up.
     fn submit(&self, events: Submission) -> BoxFuture<'static, Result<(), SubmitError>>;
+
+    /// Says that a checkpoint is complete, so that the results up to it need not stay in memory.
+    fn completed(&self, _checkpoint: Epoch) {}
 
     /// Deletes, in the background, what the order log holds before `oldest_kept`. No node will
     /// ever start from an older checkpoint. Failing to delete is not an error.

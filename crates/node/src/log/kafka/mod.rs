@@ -1,0 +1,206 @@
+//! The log of a cluster: sources, the order log and results, all in Kafka.
+//!
+//! ```text
+//! HTTP -> submit -> source topics -> sources -> replica -> results -> results topics
+//!                                               |     ^
+//!                                               order log
+//! ```
+//!
+//! [`prepare`] creates the topics of a new ledger, and [`KafkaLog::start`] checks them before a
+//! replica may use them. Broker faults are waited out. Only what no retry can cure stops the node.
+
+mod order;
+pub mod results;
+mod sources;
+mod submit;
+mod topics;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::{BoxFuture, join_all};
+use ledgerline_api::Application;
+use ledgerline_engine::{Checkpoint, Epoch, LaneId, Layout, LogCommand, ShardId};
+use ledgerline_kafka::Client;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::order::{Appender, Reader};
+use self::results::Publishing;
+use self::sources::{Sources, Wishes};
+use self::submit::Submitter;
+pub use self::topics::{Prepared, TopicNames, check, prepare};
+use self::topics::{Topics, UNREACHABLE};
+use super::{Log, Submission, SubmitError};
+use crate::Inputs;
+use crate::archive::Archive;
+use crate::config::KafkaConfig;
+use crate::identity::{Identity, KafkaIdentity};
+
+/// The record header in which an event posted over HTTP carries its ticket.
+pub const TICKET_HEADER: &str = "ledgerline-ticket";
+
+type Tasks = JoinSet<anyhow::Result<()>>;
+
+/// One replica's use of Kafka.
+pub struct KafkaLog {
+    client: Client,
+    config: KafkaConfig,
+    topics: Arc<Topics>,
+    wishes: Arc<Wishes>,
+    reader: Arc<Reader>,
+    appenders: BTreeMap<LaneId, Arc<Appender>>,
+    submitter: Submitter,
+    publishing: Publishing,
+    /// For each of this shard's lanes, the offset before which nothing is needed.
+    retired: watch::Sender<Vec<(LaneId, i64)>>,
+    _tasks: AbortOnDropHandle<()>,
+}
+
+impl KafkaLog {
+    /// Waits until the brokers answer, however long that takes, and checks the ledger's topics.
+    /// Then it starts the work for a replica of `shard` that resumes from `checkpoint`.
+    pub async fn start(
+        config: &KafkaConfig,
+        application: &Application,
+        identity: &Identity,
+        shard: ShardId,
+        checkpoint: &Checkpoint,
+        archive: &Archive,
+        inputs: &Inputs,
+    ) -> anyhow::Result<Self> {
+        let client = Client::new(&config.brokers);
+        let names = TopicNames::new(config, application);
+        let ids =
+            identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
+        let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
+        let results = names.streams().map(|stream| names.results(stream).to_owned()).collect();
+        let (archive, sink) = (archive.clone(), inputs.clone());
+        let publishing =
+            Publishing::start(&client, results, identity, shard, checkpoint, archive, sink)?;
+
+        let mut tasks = Tasks::new();
+        tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
+        let reader = Reader::start(&client, topics.clone(), inputs.clone(), &mut tasks);
+        let appenders = (identity.layout.lanes_of(shard))
+            .map(|lane| (lane, Appender::start(&client, names.lane(lane), &mut tasks)))
+            .collect();
+        let sources =
+            Sources::new(&client, topics.clone(), inputs.clone(), config.skip_deleted_input);
+        let wishes = start_sources(sources, reader.clone(), identity.layout.clone(), &mut tasks);
+        let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
+        let retired = watch::Sender::default();
+        tasks.spawn(delete_retired(client.clone(), names, retired.subscribe()));
+
+        let _tasks = AbortOnDropHandle::new(tokio::spawn(supervise(tasks, inputs.clone())));
+        let config = config.clone();
+        Ok(Self {
+            client,
+            config,
+            topics,
+            wishes,
+            reader,
+            appenders,
+            submitter,
+            publishing,
+            retired,
+            _tasks,
+        })
+    }
+}
+
+impl Log for KafkaLog {
+    fn handle(&self, command: LogCommand) {
+        match command {
+            LogCommand::Follow { partition, from } => self.wishes.follow(partition, from),
+            LogCommand::Pause(partition) => self.wishes.pause(partition),
+            LogCommand::ReadLog { lane, offset } => self.reader.read(lane, offset),
+            LogCommand::Append { lane, batch } => self.appenders[&lane].append(batch),
+            LogCommand::Publish { results, leading } => self.publishing.publish(results, leading),
+            LogCommand::PublishedElsewhere(counts) => self.publishing.published_elsewhere(counts),
+        }
+    }
+
+    fn submit(&self, events: Submission) -> BoxFuture<'static, Result<(), SubmitError>> {
+        self.submitter.submit(events)
+    }
+
+    fn completed(&self, checkpoint: Epoch) {
+        self.publishing.archived(checkpoint);
+    }
+
+    fn retire(&self, oldest_kept: &Checkpoint) {
+        let ours = oldest_kept.lanes.iter().filter(|it| self.appenders.contains_key(&it.lane));
+        self.retired.send_replace(ours.map(|it| (it.lane, it.log_offset)).collect());
+    }
+
+    fn problem(&self) -> Option<String> {
+        match self.client.outage() {
+            Some(error) => Some(format!("{UNREACHABLE}: {error}")),
+            None => self.topics.stalled(&self.client.metadata(), &self.config),
+        }
+    }
+}
+
+async fn wait_for_topics(
+    client: &Client,
+    config: &KafkaConfig,
+    names: &TopicNames,
+    identity: &KafkaIdentity,
+) -> anyhow::Result<Topics> {
+    loop {
+        match Topics::check(client, config, names, Some(identity)).await {
+            Err(error)
+                if error.downcast_ref().is_some_and(ledgerline_kafka::Error::is_retriable) =>
+            {
+                tracing::warn!("waiting for Kafka: {error:#}");
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            checked => return checked,
+        }
+    }
+}
+
+fn start_sources(
+    sources: Sources,
+    reader: Arc<Reader>,
+    layout: Layout,
+    tasks: &mut Tasks,
+) -> Arc<Wishes> {
+    let wishes = Arc::<Wishes>::default();
+    let caught_up = move |partition| reader.is_caught_up(layout.lane_of(partition));
+    tasks.spawn(sources.run(wishes.clone(), caught_up));
+    wishes
+}
+
+/// A deletion that fails is made good by the next one.
+async fn delete_retired(
+    client: Client,
+    names: TopicNames,
+    mut retired: watch::Receiver<Vec<(LaneId, i64)>>,
+) -> anyhow::Result<()> {
+    while retired.changed().await.is_ok() {
+        let lanes = retired.borrow_and_update().clone();
+        let deletions = lanes.into_iter().map(async |(lane, offset)| {
+            if let Err(error) = client.delete_records(&names.lane(lane), offset).await {
+                tracing::warn!("the order log's retired records stay for now: {error}");
+            }
+        });
+        join_all(deletions).await;
+    }
+    Ok(())
+}
+
+/// Stops the node if any task fails or panics.
+async fn supervise(mut tasks: Tasks, inputs: Inputs) {
+    while let Some(ended) = tasks.join_next().await {
+        match ended {
+            Ok(Err(error)) => return inputs.fail(error),
+            Err(error) if error.is_panic() => return inputs.fail(error.into()),
+            Ok(Ok(())) | Err(_) => {}
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Cuts what was fetched from one source partition into chunks.
+
+use ledgerline_engine::{Chunk, ChunkBuilder, Partition, Position, Ticket};
+use ledgerline_kafka::{Batch, Error, Fetched, Scratch};
+
+use crate::log::kafka::TICKET_HEADER;
+
+const CHUNK_BYTES: usize = 256 << 10;
+/// One fetch can expand a thousandfold. What lies beyond this much is fetched again.
+const FETCH_BYTES: usize = 16 << 20;
+
+/// Builds the chunks that lead on from a position. A chunk never spans two leader epochs.
+pub struct Cutter {
+    partition: Partition,
+    /// Where the open chunk starts, and how far it has come.
+    from: Position,
+    to: Position,
+    open: ChunkBuilder,
+    chunks: Vec<Chunk>,
+    cut_bytes: usize,
+}
+
+/// What a fetch held.
+pub struct Cut {
+    pub chunks: Vec<Chunk>,
+    /// Where the last chunk ends.
+    pub to: Position,
+    /// False if some of the fetch was left unread.
+    pub whole: bool,
+}
+
+impl Cutter {
+    /// Cuts the committed records after `from`.
+    pub fn cut(
+        partition: Partition,
+        from: Position,
+        fetched: &Fetched,
+        scratch: &mut Scratch,
+    ) -> Result<Cut, Error> {
+        let open = ChunkBuilder::with_capacity(fetched.bytes.len().min(CHUNK_BYTES));
+        let mut cutter = Self { partition, from, to: from, open, chunks: Vec::new(), cut_bytes: 0 };
+        let mut whole = true;
+        for batch in fetched.committed() {
+            if cutter.cut_bytes >= FETCH_BYTES {
+                whole = false;
+                break;
+            }
+            cutter.add(&batch?, scratch)?;
+        }
+        if whole && fetched.next != fetched.from {
+            let leader_epoch = fetched.next.leader_epoch.unwrap_or(-1);
+            cutter.advance(Position { leader_epoch, offset: fetched.next.offset });
+        }
+        cutter.close(0);
+        Ok(Cut { chunks: cutter.chunks, to: cutter.to, whole })
+    }
+
+    fn add(&mut self, batch: &Batch<'_>, scratch: &mut Scratch) -> Result<(), Error> {
+        let leader_epoch = batch.leader_epoch();
+        let end = Position { leader_epoch, offset: batch.end_offset() };
+        if end <= self.to {
+            return Ok(());
+        }
+        for record in batch.records(scratch)? {
+            let record = record?;
+            if self.advance(Position { leader_epoch, offset: record.offset + 1 }) {
+                let ticket = record.header(TICKET_HEADER).and_then(Ticket::from_bytes);
+                self.open.push(record.offset, record.value, ticket);
+            }
+        }
+        self.advance(end);
+        Ok(())
+    }
+
+    /// Moves on to `position`, unless that is not new.
+    #[inline]
+    fn advance(&mut self, position: Position) -> bool {
+        // The position before a partition's first record has no leader epoch, and may be mid-batch.
+        let before_start = self.to.leader_epoch < 0 && position.offset <= self.to.offset;
+        if position <= self.to || before_start {
+            return false;
+        }
+        let size_bytes = self.open.bytes();
+        let new_epoch = position.leader_epoch != self.to.leader_epoch;
+        if size_bytes >= CHUNK_BYTES || (new_epoch && size_bytes > 0) {
+            self.close(size_bytes);
+        }
+        self.to = position;
+        true
+    }
+
+    fn close(&mut self, next_capacity_bytes: usize) {
+        if self.to != self.from {
+            let next = ChunkBuilder::with_capacity(next_capacity_bytes.min(2 * CHUNK_BYTES));
+            let chunk = std::mem::replace(&mut self.open, next);
+            self.cut_bytes += chunk.bytes();
+            self.chunks.push(chunk.finish(self.partition, self.from, self.to));
+            self.from = self.to;
+        }
+    }
+}

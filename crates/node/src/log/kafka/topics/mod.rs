@@ -1,0 +1,268 @@
+//! A ledger's topics: their names, how they are created, and how they are checked.
+//!
+//! Kafka is trusted only as far as it is checked. `init` and every starting node run the same
+//! checks, and a running node keeps watching that no topic is deleted or replaced.
+
+mod settings;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use futures::future::try_join_all;
+use ledgerline_api::Application;
+use ledgerline_api::erased::StreamId;
+use ledgerline_engine::{LaneId, Partition, Position};
+use ledgerline_kafka::{
+    Client, ErrorCode, Metadata, NewTopic, OffsetOf, Topic, TopicId, TopicPartition,
+};
+use tokio::time::{Instant, sleep};
+
+use self::settings::Role;
+pub(super) use self::watch::watch;
+use crate::config::KafkaConfig;
+use crate::identity::{Identity, KafkaIdentity};
+
+/// A broker that has just woken may not know a topic yet, so absence must last to count.
+const MISSING_PATIENCE: Duration = Duration::from_secs(3);
+
+/// The names of a ledger's topics.
+#[derive(Clone, Debug)]
+pub struct TopicNames {
+    sources: Vec<String>,
+    results: Vec<String>,
+    order: String,
+}
+
+impl TopicNames {
+    /// The topics of this application under this configuration.
+    pub fn new(config: &KafkaConfig, application: &Application) -> Self {
+        let prefix = &config.topic_prefix;
+        let sources = application.streams().iter().map(|it| format!("{prefix}{}", it.name));
+        Self {
+            results: sources.clone().map(|source| format!("{source}.results")).collect(),
+            sources: sources.collect(),
+            order: format!("{prefix}{}.order-log", application.name()),
+        }
+    }
+
+    /// The topic that a stream's events arrive in.
+    pub fn source(&self, stream: StreamId) -> &str {
+        &self.sources[usize::from(stream.0)]
+    }
+
+    /// The topic that a stream's results go to.
+    pub fn results(&self, stream: StreamId) -> &str {
+        &self.results[usize::from(stream.0)]
+    }
+
+    /// The order log.
+    pub fn order(&self) -> &str {
+        &self.order
+    }
+
+    /// Every stream.
+    pub fn streams(&self) -> impl Iterator<Item = StreamId> + use<> {
+        (0..self.sources.len() as u16).map(StreamId)
+    }
+
+    pub(super) fn source_partition(&self, partition: Partition) -> TopicPartition {
+        TopicPartition::new(self.source(partition.stream), partition.index as i32)
+    }
+
+    pub(super) fn lane(&self, lane: LaneId) -> TopicPartition {
+        TopicPartition::new(self.order(), lane.0.into())
+    }
+
+    fn all(&self) -> impl Iterator<Item = (&str, Role)> {
+        let sources = self.sources.iter().map(|name| (name.as_str(), Role::Source));
+        let results = self.results.iter().map(|name| (name.as_str(), Role::Results));
+        sources.chain(results).chain([(self.order(), Role::Order)])
+    }
+}
+
+/// A ledger's topics, found to be its own and safely set up.
+#[derive(Debug)]
+pub(super) struct Topics {
+    pub names: TopicNames,
+    checked: BTreeMap<String, Checked>,
+}
+
+#[derive(Debug)]
+struct Checked {
+    id: TopicId,
+    max_batch_bytes: usize,
+}
+
+/// What a new ledger must remember of Kafka.
+#[derive(Debug)]
+pub struct Prepared {
+    /// The topics' ids and the publishers' producer id.
+    pub identity: KafkaIdentity,
+    /// The first record that each source partition still holds.
+    pub starts: Vec<(Partition, Position)>,
+}
+
+/// Creates whichever topics a new ledger lacks, and checks them all. It may be repeated.
+pub async fn prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
+    let client = Client::new(&config.brokers);
+    let names = TopicNames::new(config, application);
+    let mut starts = Vec::new();
+    for (stream, schema) in names.streams().zip(application.streams()) {
+        let (source, results) = (names.source(stream), names.results(stream));
+        let count = create(&client, config, source, Role::Source, schema.partitions).await?;
+        if create(&client, config, results, Role::Results, count).await? < count {
+            client.grow_topic(results, count as i32).await?;
+        }
+        for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
+            starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
+        }
+    }
+    create(&client, config, names.order(), Role::Order, config.lanes.into()).await?;
+    for (name, _) in names.all().filter(|(_, role)| *role != Role::Source) {
+        ensure!(
+            client.offsets(name, OffsetOf::End).await?.iter().all(|end| *end == 0),
+            "topic `{name}` has been written to, probably by another ledger, and a new ledger \
+             needs it unused; set another `topic_prefix` under [kafka], or delete the topic",
+        );
+    }
+    let topics = Topics::check(&client, config, &names, None).await?;
+    let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
+    let producer_id = client.new_producer_id().await?;
+    let identity = KafkaIdentity { topic_ids: topic_ids.collect(), producer_id, producer_epoch: 0 };
+    Ok(Prepared { identity, starts })
+}
+
+/// Checks an existing ledger's topics, as a starting node does, but without waiting for brokers.
+pub async fn check(
+    config: &KafkaConfig,
+    application: &Application,
+    identity: &Identity,
+) -> anyhow::Result<()> {
+    let (client, names) = (Client::new(&config.brokers), TopicNames::new(config, application));
+    Topics::check(&client, config, &names, identity.kafka.as_ref()).await.map(drop)
+}
+
+/// Creates a topic unless it exists, and returns how many partitions it has.
+async fn create(
+    client: &Client,
+    config: &KafkaConfig,
+    name: &str,
+    role: Role,
+    partitions: u32,
+) -> anyhow::Result<u32> {
+    // Looking first lets `init` work where somebody else must create the topics.
+    if client.describe(&[name]).await.context(UNREACHABLE)?.topic(name).is_err() {
+        let topic = NewTopic {
+            name: name.to_owned(),
+            partitions: partitions as i32,
+            replicas: config.replication.into(),
+            settings: settings::for_new_topic(role, config),
+        };
+        client.create_topic(&topic).await.map_err(|error| match error.code() {
+            Some(ErrorCode::InvalidReplicationFactor) => anyhow!(
+                "cannot keep {} copies of topic `{name}` on {} brokers; start more brokers, or \
+                 lower `replication` under [kafka]",
+                config.replication,
+                client.metadata().brokers().len(),
+            ),
+            _ => anyhow!(error).context(format!("cannot create topic `{name}`")),
+        })?;
+    }
+    Ok(find(client, name).await?.partitions.len() as u32)
+}
+
+pub(super) const UNREACHABLE: &str =
+    "cannot reach Kafka; start the brokers, or correct `brokers` under [kafka]";
+
+impl Topics {
+    /// Checks every topic's settings, and its id if the ledger has an identity already.
+    pub async fn check(
+        client: &Client,
+        config: &KafkaConfig,
+        names: &TopicNames,
+        identity: Option<&KafkaIdentity>,
+    ) -> anyhow::Result<Topics> {
+        let checks = names.all().map(|(name, role)| async move {
+            let expected = identity.map(|identity| recorded_id(identity, name)).transpose()?;
+            let topic = find(client, name).await?;
+            ensure!(expected.is_none_or(|id| id == topic.id), replaced(name));
+            let actual = client.topic_settings(name).await?;
+            let problems = settings::problems(name, role, config, &topic, &actual);
+            let checked =
+                Checked { id: topic.id, max_batch_bytes: settings::max_batch_bytes(&actual) };
+            Ok(((name.to_owned(), checked), problems))
+        });
+        let (checked, problems): (_, Vec<_>) = try_join_all(checks).await?.into_iter().unzip();
+        let problems = problems.concat();
+        ensure!(problems.is_empty(), "Kafka is not safe to use:\n- {}", problems.join("\n- "));
+        Ok(Topics { names: names.clone(), checked })
+    }
+
+    /// A partition that cannot take or serve records at the moment, if there is one.
+    pub fn stalled(&self, metadata: &Metadata, config: &KafkaConfig) -> Option<String> {
+        let least = settings::least_in_sync(config);
+        self.checked.keys().find_map(|name| {
+            let partitions = &metadata.topic(name).ok()?.partitions;
+            let index =
+                partitions.iter().position(|it| it.leader.is_none() || it.in_sync.len() < least)?;
+            let partition = TopicPartition::new(name.as_str(), index as i32);
+            let brokers = &partitions[index].replicas;
+            Some(format!(
+                "{partition} waits for its brokers {brokers:?}; start those that are down"
+            ))
+        })
+    }
+
+    pub fn id(&self, name: &str) -> TopicId {
+        self.checked[name].id
+    }
+
+    /// The largest record batch that the topic takes.
+    pub fn max_batch_bytes(&self, name: &str) -> usize {
+        self.checked[name].max_batch_bytes
+    }
+}
+
+fn recorded_id(identity: &KafkaIdentity, name: &str) -> anyhow::Result<TopicId> {
+    let id = identity.topic_ids.get(name).with_context(|| {
+        let names: Vec<_> = identity.topic_ids.keys().map(String::as_str).collect();
+        format!(
+            "the ledger has no topic `{name}`, only {}; set `topic_prefix` under [kafka] as it \
+             was when the ledger was created",
+            names.join(", ")
+        )
+    })?;
+    id.parse().map_err(|_| anyhow!("the ledger's identity has a damaged id for topic `{name}`"))
+}
+
+async fn find(client: &Client, name: &str) -> anyhow::Result<Topic> {
+    let mut missing_since = None;
+    loop {
+        match client.describe(&[name]).await.context(UNREACHABLE)?.topic(name) {
+            Ok(topic) => return Ok(topic.clone()),
+            Err(error) if error.code() != Some(ErrorCode::UnknownTopicOrPartition) => bail!(error),
+            Err(_) => {
+                let missing_for = missing_since.get_or_insert_with(Instant::now).elapsed();
+                ensure!(missing_for < MISSING_PATIENCE, missing(name));
+            }
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+const START_OVER: &str = "If `brokers` under [kafka] names the wrong cluster, correct it. \
+    Otherwise the ledger cannot go on: export its last snapshot, and `init` a new ledger from \
+    that, with an empty store and another `topic_prefix`";
+
+fn missing(name: &str) -> String {
+    format!("the ledger's topic `{name}` does not exist. {START_OVER}")
+}
+
+fn replaced(name: &str) -> String {
+    format!(
+        "topic `{name}` is not the one that the ledger was created with: it was deleted and \
+         recreated, so its offsets mean something else. {START_OVER}"
+    )
+}

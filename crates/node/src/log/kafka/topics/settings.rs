@@ -1,0 +1,143 @@
+//! The settings that each kind of topic needs. One table both creates and checks them.
+
+use std::collections::BTreeMap;
+
+use ledgerline_kafka::Topic;
+
+use crate::config::KafkaConfig;
+
+const MIB: i64 = 1 << 20;
+const HOUR_MS: i64 = 3_600_000;
+const MAX_BATCH_BYTES: &str = "max.message.bytes";
+
+/// What a topic is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Source,
+    Results,
+    Order,
+}
+
+struct Rule {
+    name: &'static str,
+    /// What a new topic gets, and what an error suggests.
+    value: String,
+    accepts: Accepts,
+    /// Completes "…, so".
+    harm: &'static str,
+}
+
+enum Accepts {
+    OnlyThat,
+    AtLeast(i64),
+    UnlimitedOrAtLeast(i64),
+    /// The setting helps, and no promise depends on it.
+    Anything,
+}
+
+/// How many replicas must hold a record before it counts.
+pub fn least_in_sync(config: &KafkaConfig) -> usize {
+    if config.replication >= 3 { 2 } else { 1 }
+}
+
+fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
+    use Accepts::{Anything, AtLeast, OnlyThat, UnlimitedOrAtLeast};
+    let rule = |name, value: &dyn ToString, accepts, harm| Rule {
+        name,
+        value: value.to_string(),
+        accepts,
+        harm,
+    };
+    let in_sync = least_in_sync(config) as i64;
+    let mut rules = vec![
+        rule("min.insync.replicas", &in_sync, AtLeast(in_sync), "one lost disk can lose records"),
+        rule("unclean.leader.election.enable", &false, OnlyThat, "an election can lose records"),
+        rule("cleanup.policy", &"delete", OnlyThat, "compaction can remove records"),
+    ];
+    let synced = || rule("flush.messages", &1, OnlyThat, "a power cut can lose records");
+    let retained = |harm| rule("retention.ms", &(168 * HOUR_MS), UnlimitedOrAtLeast(HOUR_MS), harm);
+    let stamped = |accepts, harm| rule("message.timestamp.type", &"LogAppendTime", accepts, harm);
+    match role {
+        Role::Source => {
+            rules.push(retained("a short outage can lose unread events"));
+            rules.push(rule(MAX_BATCH_BYTES, &(2 * MIB), Anything, ""));
+            rules.extend(config.sync_inputs.then(synced));
+        }
+        Role::Results => rules.extend([
+            retained("brokers can forget the publisher and take a result twice"),
+            stamped(OnlyThat, "a slow clock can make brokers take a result twice"),
+            rule(MAX_BATCH_BYTES, &(2 * MIB), AtLeast(MIB), "batches of results do not fit"),
+        ]),
+        Role::Order => rules.extend([
+            synced(),
+            rule("retention.ms", &-1, OnlyThat, "Kafka can delete what recovery needs"),
+            rule("retention.bytes", &-1, OnlyThat, "Kafka can delete what recovery needs"),
+            rule(MAX_BATCH_BYTES, &(8 * MIB), AtLeast(8 * MIB), "large batches do not fit"),
+            // Disk is freed a whole segment at a time.
+            rule("segment.bytes", &(64 * MIB), Anything, ""),
+            rule("segment.ms", &HOUR_MS, Anything, ""),
+            rule("compression.type", &"producer", Anything, ""),
+            // Brokers refuse a record whose own timestamp is far from their clock.
+            stamped(Anything, ""),
+        ]),
+    }
+    rules
+}
+
+impl Rule {
+    fn is_met_by(&self, actual: &str) -> bool {
+        let number = actual.parse::<i64>();
+        match self.accepts {
+            Accepts::OnlyThat => actual == self.value,
+            Accepts::AtLeast(least) => number.is_ok_and(|n| n >= least),
+            Accepts::UnlimitedOrAtLeast(least) => number.is_ok_and(|n| n < 0 || n >= least),
+            Accepts::Anything => true,
+        }
+    }
+}
+
+pub fn for_new_topic(role: Role, config: &KafkaConfig) -> Vec<(String, String)> {
+    rules(role, config).into_iter().map(|rule| (rule.name.to_owned(), rule.value)).collect()
+}
+
+/// Everything that is unsafe about a topic, each with its fix.
+pub fn problems(
+    name: &str,
+    role: Role,
+    config: &KafkaConfig,
+    topic: &Topic,
+    settings: &BTreeMap<String, String>,
+) -> Vec<String> {
+    let mut problems = Vec::new();
+    let (partitions, lanes) = (topic.partitions.len(), usize::from(config.lanes));
+    if role == Role::Order && partitions < lanes {
+        problems.push(format!(
+            "topic `{name}` has {partitions} partitions, but `lanes` under [kafka] is {lanes}. \
+             Fix: add partitions, or lower `lanes`"
+        ));
+    }
+    let copies = topic.partitions.iter().map(|it| it.replicas.len()).min().unwrap_or(0);
+    if copies < config.replication.into() {
+        problems.push(format!(
+            "topic `{name}` has a replication factor of {copies}, but `replication` under [kafka] \
+             is {}. Fix: add replicas with kafka-reassign-partitions.sh",
+            config.replication
+        ));
+    }
+    for rule in rules(role, config) {
+        let actual = settings.get(rule.name).map_or("nothing", String::as_str);
+        if !rule.is_met_by(actual) {
+            let (Rule { name: setting, value, harm, .. }, brokers) =
+                (rule, config.brokers.join(","));
+            problems.push(format!(
+                "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
+                 --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
+            ));
+        }
+    }
+    problems
+}
+
+pub fn max_batch_bytes(settings: &BTreeMap<String, String>) -> usize {
+    settings.get(MAX_BATCH_BYTES).and_then(|value| value.parse().ok()).unwrap_or(MIB as usize)
+}

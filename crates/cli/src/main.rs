@@ -1,3 +1,48 @@
-//! The `ledgerline` binary.
+//! The `ledgerline` binary: the engine's commands with Tallyway built in, and Tallyway's trials.
 
-fn main() {}
+mod bench;
+mod generate;
+mod progress;
+mod verify;
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use clap::{Parser, Subcommand};
+
+/// Serializable multi-key transactions over parallel event streams, with the Tallyway payments
+/// network built in.
+#[derive(Parser)]
+#[command(name = "ledgerline", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Engine(ledgerline::Command),
+    /// Writes the starting tables that `bench` expects
+    Generate(generate::Generate),
+    /// Sends Tallyway's load on a fixed schedule, and measures the latency of its results
+    Bench(Box<bench::BenchCommand>),
+    /// Joins the reports of a `bench` run that was split over several machines
+    MergeReports(bench::MergeReports),
+    /// Checks a quiet ledger's inputs, results and snapshots against a serial run
+    Verify(verify::Verify),
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    ledgerline::run(async {
+        let application = Arc::new(tallyway::application());
+        match arguments.command {
+            Command::Engine(command) => command.run(application).await,
+            Command::Generate(command) => command.run(),
+            Command::Bench(command) => command.run().await,
+            Command::MergeReports(command) => command.run(),
+            Command::Verify(command) => command.run(application).await,
+        }
+    })
+}

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::meter::{Durations, Tally};
 use super::usage::Usage;
 use super::{LATENCY_BOUND, Part, Plan};
+use crate::model::Reason;
 
 /// The contract calls a rate held only over a run of this length.
 const CONTRACT_SECONDS: u64 = 60;
@@ -112,6 +113,19 @@ impl Report {
         Ok(Report::new(plan, stopped, tally, BTreeMap::new()))
     }
 
+    /// Fails if the run shows something worse than a missed rate.
+    pub fn check(&self) -> Result<()> {
+        let Summary { events, unanswered, rejections, .. } = &self.summary;
+        ensure!(*unanswered == 0, "{unanswered} events got no result; see `status` and the logs");
+        let unknown = rejections.get(Reason::UnknownAccount.name()).copied().unwrap_or(0);
+        // The load itself names an unknown account in under 1% of its events.
+        ensure!(
+            unknown <= 10 + events / 50,
+            "{unknown} events name unknown accounts; give the sizes that `generate` was given"
+        );
+        Ok(())
+    }
+
     /// The main figures on one line, as `name=value`.
     pub fn line(&self) -> String {
         let (Plan { name, rate, seconds, .. }, summary) = (&self.plan, &self.summary);
@@ -126,7 +140,8 @@ impl Report {
             summary.worst_second_p99_ms,
             summary.longest_wait_ms,
         );
-        for (role, usage) in self.usage.iter().filter(|(role, _)| *role != "controller") {
+        for role in ["node", "broker", "load"] {
+            let Some(usage) = self.usage.get(role) else { continue };
             line += &format!(" {role}_cpu_us={:.2}", usage.cpu_us_per_event);
             line += &format!(" {role}_peak_mib={}", usage.peak_memory_mib);
         }

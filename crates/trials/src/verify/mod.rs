@@ -114,7 +114,7 @@ impl SerialRun {
         &mut self,
         histories: Vec<History>,
         mut snapshots: Vec<Snapshot>,
-        progress: impl Fn(Checked),
+        mut progress: impl FnMut(Checked),
     ) -> Result<()> {
         snapshots.sort_by_key(|snapshot| Reverse(snapshot.epoch));
         std::thread::scope(|threads| {

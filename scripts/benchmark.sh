@@ -1,0 +1,236 @@
+#!/usr/bin/env bash
+# Builds Ledgerline, starts a ledger on this machine, sends it a load, verifies it, and prints the
+# figures last. Every version is timed with this script, so options are added and never changed.
+set -euo pipefail
+
+usage() {
+  cat <<'TEXT'
+Usage: scripts/benchmark.sh [OPTIONS]
+
+  --wallets N         wallets in the starting tables, with a merchant for every 20  [40000000]
+  --shards N          [4]
+  --replicas N        [2]
+  --brokers N         [3]
+  --embedded          one `serve` process and its HTTP batch API, instead of a cluster
+  --cpus LIST         confines the embedded ledger to these CPUs, such as 0-7
+  --rate N[,N]        events a second; several are run in turn on one ledger         [250000]
+  --load NAME[,NAME]  standard, uniform, hot-merchant, zipf-wallets, all-fx,
+                      one-group, moving or uneven                                    [standard]
+  --seconds N         measured seconds of each run                                   [60]
+  --warmup N          seconds before the first run is measured                       [20]
+  --search            finds the highest held rate, starting from --rate
+  --fault KIND-ROLE   kill, pause or wipe one node or broker halfway through the
+                      first run: kill-node, pause-broker and so on
+  --fault-seconds N   how long it stays down                                         [5]
+  --tune NAME=VALUE   a line for the ledger's [tuning] section; may be repeated
+  --up 'WORDS'        more arguments for `ledgerline local up` or `ledgerline serve`
+  --bench 'WORDS'     more arguments for `ledgerline bench`
+  --dir DIR           works in a new folder under DIR, and deletes that afterwards   [$TMPDIR]
+  --out DIR           keeps the JSON report and the logs here
+  --no-build          uses the binary that is already built
+  --build-only        builds, and stops
+
+A figure counts only if the last line says that verify passed; otherwise the exit status is not 0.
+A rate that is not held is a figure like any other. CPU figures cover all processes of a role:
+divide node_cpu_us by the replicas for the cost of one. Allow 1 GB of disk a million events.
+TEXT
+}
+
+fail() {
+  echo "benchmark: $*" >&2
+  exit 1
+}
+
+wallets=40000000 shards=4 replicas=2 brokers=3 rate=250000 load=standard seconds=60 warmup=20
+embedded='' cpus='' fault='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
+up_arguments=() bench_arguments=()
+
+parse_options() {
+  local words
+  while (($#)); do
+    case $1 in
+      --embedded) embedded=yes ;;
+      --search) bench_arguments+=(--search) ;;
+      --no-build) build=no ;;
+      --build-only) build=only ;;
+      -h | --help) usage && exit ;;
+      *)
+        (($# >= 2)) || fail "$1 is unknown or needs a value; see --help"
+        case $1 in
+          --wallets | --shards | --replicas | --brokers | --cpus | --rate | --load | --seconds | \
+            --warmup | --fault | --dir | --out) printf -v "${1#--}" %s "$2" ;;
+          --fault-seconds) fault_seconds=$2 ;;
+          --tune) up_arguments+=(--tune "$2") ;;
+          --up) read -ra words <<<"$2" && up_arguments+=("${words[@]}") ;;
+          --bench) read -ra words <<<"$2" && bench_arguments+=("${words[@]}") ;;
+          *) fail "$1 is unknown; see --help" ;;
+        esac
+        shift
+        ;;
+    esac
+    shift
+  done
+  [[ $seconds$warmup$fault_seconds =~ ^[0-9]+$ ]] || fail "times are whole seconds"
+  [[ $fault =~ ^((kill|pause|wipe)-(node|broker))?$ ]] || fail "--fault $fault is unknown; see --help"
+  [[ -n $embedded || -z $cpus ]] || fail "--cpus goes with --embedded"
+  [[ -z $embedded || $fault =~ ^((kill|pause)-node)?$ ]] ||
+    fail "an embedded ledger's faults are kill-node and pause-node"
+}
+
+build_binary() (
+  cd "$root"
+  if [[ -f scripts/setup.sh ]]; then bash scripts/setup.sh; fi
+  # The setup may have just installed Rust.
+  PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin
+  cargo build --release --package ledgerline-cli
+  if [[ -z $embedded ]]; then "$built" local fetch >/dev/null; fi
+)
+
+# Prints one field of the first process with this role in cluster.json.
+process_field() {
+  tr -d '\n' <"$ledger/cluster.json" | grep -o "{[^{}]*\"role\": *\"$1\"[^{}]*}" |
+    sed -nE "1s/.*\"$2\": *\"?([^\",}]*[^\",} ]).*/\1/p"
+}
+
+is_alive() {
+  [[ $(cat "/proc/$1/stat" 2>/dev/null) =~ \)\ [^Z] ]]
+}
+
+embedded_is_ready() (
+  exec 2>/dev/null 3<>"/dev/tcp/127.0.0.1/$port"
+  printf 'GET /readyz HTTP/1.0\r\n\r\n' >&3
+  read -r -t 5 _ status _ <&3 && [[ $status == 200 ]]
+)
+
+# Starts the ledger, or whatever of it is down. The arguments matter only the first time.
+bring_up() {
+  if [[ -z $embedded ]]; then
+    "$ledgerline" local up --dir "$ledger" --shards "$shards" --replicas "$replicas" \
+      --brokers "$brokers" "$@"
+    return
+  fi
+  ${cpus:+taskset -c "$cpus"} "$ledgerline" serve --dir "$ledger" --listen "127.0.0.1:$port" "$@" \
+    >>"$work/serve.log" 2>&1 &
+  local pid=$!
+  disown "$pid"
+  echo "$pid" >"$work/serve.pid"
+  until embedded_is_ready; do
+    is_alive "$pid" || fail "serve stopped: $(tail -n 5 "$work/serve.log")"
+    sleep 0.1
+  done
+  echo "{\"processes\": [{\"role\": \"node\", \"pid\": $pid}]}" >"$work/cluster.json"
+  mv "$work/cluster.json" "$ledger/"
+}
+
+inject_fault() {
+  local role=${fault#*-} pid folder
+  pid=$(process_field "$role" pid)
+  folder=$(process_field "$role" dir)
+  sleep $((warmup + seconds / 2))
+  echo "Fault: $fault, process $pid, for $fault_seconds s"
+  if [[ $fault == pause-* ]]; then
+    kill -STOP "$pid"
+    sleep "$fault_seconds"
+    kill -CONT "$pid"
+    return
+  fi
+  kill -KILL "$pid"
+  while is_alive "$pid"; do sleep 0.05; done
+  if [[ $fault == wipe-* ]]; then
+    [[ $folder == "$ledger"/* ]] || fail "refusing to wipe $folder, which is not in $ledger"
+    rm -rf "$folder"
+  fi
+  sleep "$fault_seconds"
+  local since_ms
+  since_ms=$(date +%s%3N)
+  bring_up
+  echo " back_after_ms=$(($(date +%s%3N) - since_ms))" >"$work/recovery"
+}
+
+run_load() {
+  if [[ -n $embedded ]]; then bench_arguments+=(--record "$work/recording"); fi
+  if [[ -n $fault ]]; then
+    bench_arguments+=(--max-wait $((fault_seconds + 60)) --patience $((fault_seconds + 60)))
+    inject_fault &
+    injector=$!
+  fi
+  "$ledgerline" bench --config "$ledger/ledgerline.toml" --processes "$ledger/cluster.json" \
+    --wallets "$wallets" --rate "$rate" --load "$load" --seconds "$seconds" --warmup "$warmup" \
+    --json "$work/report.json" "${bench_arguments[@]}" | tee "$work/bench.log"
+  if [[ -n $injector ]]; then wait "$injector" || fail "the fault, or the repair after it, failed"; fi
+  injector=
+}
+
+verify() {
+  "$ledgerline" verify --config "$ledger/ledgerline.toml" --from "$work/tables" \
+    ${embedded:+--recording "$work/recording"} --final-snapshot "$work/snapshot" >"$work/verify.log"
+}
+
+take_down() {
+  if [[ -n $injector ]]; then
+    kill "$injector" 2>/dev/null
+    wait "$injector"
+  fi
+  if [[ -f $work/serve.pid ]]; then
+    local pid
+    pid=$(<"$work/serve.pid")
+    kill -KILL "$pid" 2>/dev/null
+    while is_alive "$pid"; do sleep 0.05; done
+  elif [[ -f $ledger/ledgerline.toml ]]; then
+    "$ledgerline" local down --dir "$ledger" >/dev/null
+  fi
+}
+
+# Every log but Kafka's segment files, which are named by their offsets.
+list_logs() {
+  (cd "$work" && find . -maxdepth 3 -name '*.log' ! -name '[0-9]*')
+}
+
+finish() {
+  local status=$? log shape="shards=$shards replicas=$replicas brokers=$brokers"
+  set +e
+  trap '' INT TERM HUP PIPE
+  local disk_mib
+  disk_mib=$(du -sm "$ledger" 2>/dev/null | cut -f1)
+  if ((status != 0)); then
+    list_logs | grep -E 'node|serve\.log' | while read -r log; do
+      grep -HEi 'error|panic' "$work/$log" | tail -n 2 | cut -c1-400
+    done
+  fi
+  take_down
+  if [[ -n $out ]] && mkdir -p "$out"; then
+    cp "$work/report.json" "$out/" 2>/dev/null
+    list_logs | tar -cC "$work" -T - | tar -xC "$out"
+  fi
+  if [[ -n $embedded ]]; then shape="embedded${cpus:+ cpus=$cpus}"; fi
+  echo "ledger $shape wallets=$wallets cores=$(nproc) start_s=${start_seconds:--}" \
+    "disk_mib=${disk_mib:--}${fault:+ fault=$fault}$(cat "$work/recovery" 2>/dev/null)"
+  grep -sE '^(run|search) ' "$work/bench.log"
+  grep -s '^verify passed' "$work/verify.log" || echo "NOT verified, so these figures do not count"
+  rm -rf "$work"
+  exit "$status"
+}
+
+parse_options "$@"
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+built=$(cd "$root" && realpath -m "${CARGO_TARGET_DIR:-target}/release/ledgerline")
+if [[ $build != no ]]; then build_binary; fi
+if [[ $build == only ]]; then exit; fi
+[[ -x $built ]] || fail "$built is missing; leave --no-build out"
+
+mkdir -p "$dir"
+work=$(realpath "$(mktemp -d "$dir/ledgerline-benchmark.XXXXXX")")
+ledger=$work/ledger injector=''
+trap finish EXIT
+trap 'exit 130' INT TERM HUP
+# A copy, so that a build in the meantime does not change what a restarted node runs.
+ledgerline=$work/ledgerline
+cp "$built" "$ledgerline"
+until port=$((10000 + RANDOM % 9000)) && ! (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do :; done
+
+"$ledgerline" generate --wallets "$wallets" --out "$work/tables"
+SECONDS=0
+bring_up --from "$work/tables" "${up_arguments[@]}"
+start_seconds=$SECONDS
+run_load
+verify

@@ -19,6 +19,6 @@ mod settings;
 pub use harness::{TestCluster, TestClusterBuilder};
 pub use jars::{JARS_VARIABLE, Jars};
 pub use ports::{Ports, port_is_free};
-pub use process::{Process, Reaper, memory_bytes};
+pub use process::{Process, Reaper};
 pub use server::{BUCKET, Role, Server, Servers, Size};
 pub use service::{Lifetime, Service, bring_up, find, log_tail, shut_down};

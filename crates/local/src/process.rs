@@ -91,14 +91,6 @@ fn matching(candidates: ProcessesToUpdate<'_>, signature: &[OsString]) -> Option
     ours.map(|process| process.pid().as_u32()).min()
 }
 
-/// The memory of this machine, or of its container if that is less.
-pub fn memory_bytes() -> Result<u64> {
-    let mut system = System::new().context("can't tell how much memory this machine has")?;
-    system.refresh_memory();
-    let limit = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
-    Ok(system.total_memory().min(limit))
-}
-
 /// Kills the processes that it adopted when it is dropped, or when this process ends in any way.
 ///
 /// It is a shell that leads a process group and waits for a pipe from this process to close.

@@ -1,0 +1,190 @@
+//! A local cluster's folder, and the processes that belong to it.
+//!
+//! Everything follows from the folder's path and its [`Shape`]. `cluster.json` is written for
+//! other programs, and is never read back.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use ledgerline_local::{BUCKET, Servers, Service, Size, find, shut_down};
+use ledgerline_node::config::{
+    Config, KafkaConfig, NodeConfig, StoreConfig, Tuning, machine_memory_bytes,
+};
+use serde_json::{Value, json};
+
+use super::node::{Node, loopback};
+use super::shape::Shape;
+
+const SHAPE_FILE: &str = "local.json";
+const CONFIG_FILE: &str = "ledgerline.toml";
+const LISTING_FILE: &str = "cluster.json";
+
+/// What a broker takes, with its share of the controllers and the S3 server.
+const MEMORY_PER_BROKER_MIB: u64 = 2048;
+const LEAST_NODE_MEMORY_MIB: u64 = 256;
+
+pub struct Cluster {
+    pub dir: PathBuf,
+    pub shape: Shape,
+    pub servers: Servers,
+    pub nodes: Vec<Node>,
+}
+
+impl Cluster {
+    /// Lays out a cluster under the canonical path `dir`, without touching it.
+    pub fn new(dir: &Path, shape: Shape) -> Cluster {
+        let first_http_port = shape.port_base + Servers::port_count(shape.brokers);
+        let count = shape.shards * shape.replicas;
+        let node = |index| {
+            let (shard, replica) = (index / shape.replicas, index % shape.replicas);
+            let name = format!("node-{shard}-{replica}");
+            Node {
+                dir: dir.join(&name),
+                name,
+                shard,
+                config_file: dir.join(CONFIG_FILE),
+                http: loopback(first_http_port + index),
+                mesh: loopback(first_http_port + count + index),
+            }
+        };
+        Cluster {
+            dir: dir.to_owned(),
+            servers: Servers::new(dir, shape.brokers, shape.port_base, Size::Full),
+            nodes: (0..count).map(node).collect(),
+            shape,
+        }
+    }
+
+    /// The cluster in `dir`, if there is one.
+    pub fn open(dir: &Path) -> Result<Option<Cluster>> {
+        let path = dir.join(SHAPE_FILE);
+        let shape = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => {
+                read.map_err(anyhow::Error::from).and_then(|it| Ok(serde_json::from_slice(&it)?))
+            }
+        };
+        Ok(Some(Cluster::new(
+            dir,
+            shape.with_context(|| format!("can't read {}", path.display()))?,
+        )))
+    }
+
+    pub fn config_file(&self) -> PathBuf {
+        self.dir.join(CONFIG_FILE)
+    }
+
+    /// Everything that the cluster puts in its folder. The shape is last, to be deleted last.
+    fn paths(&self) -> Vec<PathBuf> {
+        let nodes = self.nodes.iter().map(|node| node.dir.clone());
+        let servers = self.servers.all().into_iter().map(|server| server.dir);
+        let files = [CONFIG_FILE, LISTING_FILE, SHAPE_FILE].map(|file| self.dir.join(file));
+        nodes.chain(servers).chain(files).collect()
+    }
+
+    /// Refuses to share a name with anything already there, as [`Self::remove`] would delete it.
+    pub fn check_vacant(&self) -> Result<()> {
+        match self.paths().into_iter().find(|path| path.exists()) {
+            Some(path) => bail!("{} is in the way; move it, or name another --dir", path.display()),
+            None => Ok(()),
+        }
+    }
+
+    /// Brokers go before the controllers, which they need in order to stop cleanly.
+    pub fn stop(&self, patience: Duration) {
+        shut_down(&self.nodes, patience);
+        shut_down(&self.servers.brokers, patience);
+        shut_down(&self.servers.all(), patience);
+    }
+
+    /// Kills every process, and deletes everything that the cluster made.
+    pub fn remove(&self) -> Result<()> {
+        self.stop(Duration::ZERO);
+        for path in self.paths().into_iter().filter(|path| path.exists()) {
+            let removed =
+                if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+            removed.with_context(|| format!("can't delete {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    pub fn write_shape(&self) -> Result<()> {
+        self.write(SHAPE_FILE, &serde_json::to_string_pretty(&self.shape)?)
+    }
+
+    /// Nodes get half of the memory that the servers leave. The rest is for the page cache.
+    pub fn write_config(&self, mut tuning: Tuning) -> Result<()> {
+        let servers_mib = u64::from(self.shape.brokers) * MEMORY_PER_BROKER_MIB;
+        let nodes_mib = (machine_memory_bytes() >> 20).saturating_sub(servers_mib) / 2;
+        let memory_mib = nodes_mib / self.nodes.len() as u64;
+        tuning.memory_mib.get_or_insert(memory_mib.max(LEAST_NODE_MEMORY_MIB));
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        tuning.cores.get_or_insert((cores / self.nodes.len()).max(2));
+        let node = |node: &Node| NodeConfig {
+            name: node.name.clone(),
+            shard: node.shard,
+            dir: node.name.clone().into(),
+            mesh: Some(node.mesh.to_string()),
+            http: node.http.to_string(),
+        };
+        let config = Config {
+            store: StoreConfig {
+                url: format!("s3://{BUCKET}/ledger"),
+                endpoint: Some(self.servers.s3_endpoint()),
+                anonymous: true,
+                ..StoreConfig::default()
+            },
+            kafka: Some(KafkaConfig {
+                brokers: self.servers.brokers.iter().map(|broker| broker.address()).collect(),
+                topic_prefix: String::new(),
+                skip_deleted_input: false,
+                replication: self.shape.brokers.min(3) as u8,
+                lanes: self.shape.lanes,
+                sync_inputs: self.shape.sync_inputs,
+            }),
+            tuning,
+            nodes: self.nodes.iter().map(node).collect(),
+        };
+        self.write(CONFIG_FILE, &toml::to_string(&config)?)
+    }
+
+    /// Writes `cluster.json`. A process that is down has a null `pid`.
+    pub fn write_listing(&self) -> Result<()> {
+        let servers = &self.servers;
+        let nodes = self.nodes.iter().map(|node| entry(node, "node", Some(node)));
+        let processes: Vec<Value> = nodes
+            .chain(servers.brokers.iter().map(|broker| entry(broker, "broker", None)))
+            .chain(servers.controllers.iter().map(|server| entry(server, "controller", None)))
+            .chain([entry(&servers.s3, "s3", None)])
+            .collect();
+        let listing = json!({"kafka": servers.bootstrap(), "s3": servers.s3_endpoint(), "processes": processes});
+        self.write(LISTING_FILE, &serde_json::to_string_pretty(&listing)?)
+    }
+
+    /// Replaces a file whole, even if the power fails.
+    fn write(&self, name: &str, text: &str) -> Result<()> {
+        let (path, draft) = (self.dir.join(name), self.dir.join(format!(".{name}.draft")));
+        let write = || {
+            let mut file = File::create(&draft)?;
+            writeln!(file, "{}", text.trim_end())?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(&self.dir)?.sync_all()
+        };
+        write().with_context(|| format!("can't write {}", path.display()))
+    }
+}
+
+fn entry(service: &impl Service, role: &str, node: Option<&Node>) -> Value {
+    json!({
+        "name": service.name(),
+        "role": role,
+        "pid": find(service).map(|process| process.pid()),
+        "dir": service.dir().to_string_lossy(),
+        "shard": node.map(|node| node.shard),
+        "http": node.map(|node| node.http),
+    })
+}

@@ -1,0 +1,42 @@
+//! `local`: a whole cluster on one machine, or one of its servers, as separate processes.
+
+mod cluster;
+mod node;
+mod shape;
+mod single;
+mod up;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use ledgerline_local::Jars;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Local {
+    /// Starts a cluster, or whatever of it is down, and returns when it serves
+    Up(up::Up),
+    /// Stops a cluster, and keeps its data
+    Down {
+        /// The cluster's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Fetches the jars of Kafka and S3Proxy, and prints their folder
+    ///
+    /// The folder can be copied to machines without Maven, and named there in LEDGERLINE_JARS.
+    Fetch,
+    #[command(flatten)]
+    Single(single::Single),
+}
+
+impl Local {
+    pub(crate) async fn run(self) -> Result<()> {
+        let run = move || match self {
+            Local::Up(up) => up.run(),
+            Local::Down { dir } => up::down(&dir),
+            Local::Fetch => Jars::locate()?.fetch().map(|dir| println!("{}", dir.display())),
+            Local::Single(single) => single.run(),
+        };
+        tokio::task::spawn_blocking(run).await?
+    }
+}

@@ -1,0 +1,70 @@
+//! A node as a background process: this same executable, running `node`.
+
+use std::ffi::OsString;
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ledgerline_local::Service;
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Node {
+    pub name: String,
+    pub shard: u16,
+    pub dir: PathBuf,
+    pub config_file: PathBuf,
+    pub http: SocketAddr,
+    pub mesh: SocketAddr,
+}
+
+pub fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+/// A command that runs this executable again, so that it has the same application.
+pub fn this_executable() -> Result<Command> {
+    Ok(Command::new(std::env::current_exe().context("can't find this program's own file")?))
+}
+
+impl Node {
+    fn readiness_status(&self) -> io::Result<[u8; 3]> {
+        let mut socket = TcpStream::connect_timeout(&self.http, PROBE_TIMEOUT)?;
+        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        socket.write_all(b"GET /readyz HTTP/1.0\r\n\r\n")?;
+        let mut start = *b"HTTP/1.0 ???";
+        socket.read_exact(&mut start)?;
+        let [.., hundreds, tens, ones] = start;
+        Ok([hundreds, tens, ones])
+    }
+}
+
+impl Service for Node {
+    fn name(&self) -> String {
+        self.name.clone()
+    }
+
+    fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    fn ports(&self) -> Vec<u16> {
+        vec![self.http.port(), self.mesh.port()]
+    }
+
+    fn signature(&self) -> Vec<OsString> {
+        let config_file = self.config_file.clone().into();
+        vec!["node".into(), "--config".into(), config_file, "--name".into(), self.name().into()]
+    }
+
+    fn prepare(&self) -> Result<Command> {
+        this_executable()
+    }
+
+    fn is_serving(&self) -> bool {
+        self.readiness_status().is_ok_and(|status| &status == b"200")
+    }
+}

@@ -1,0 +1,96 @@
+//! What is fixed when a local cluster is created. It is kept in `local.json`.
+
+use std::fmt::Display;
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_local::{Servers, port_is_free};
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_PORT_BASE: u16 = 19_092;
+
+/// The flags that shape a cluster. On an existing folder, each may be left out.
+#[derive(Debug, clap::Args)]
+pub struct ShapeFlags {
+    /// How many shards the keys are split into [default: 2]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    shards: Option<u16>,
+    /// How many nodes hold each shard [default: 2]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=3))]
+    replicas: Option<u16>,
+    /// How many Kafka brokers to run [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=32))]
+    brokers: Option<u16>,
+    /// How many partitions the order log has [default: 8]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    lanes: Option<u16>,
+    /// Makes brokers fsync the sources too, at a cost in latency
+    #[arg(long)]
+    sync_inputs: bool,
+    /// The first broker's port; all other ports follow it [default: 19092, or the next free run]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    port_base: Option<u16>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shape {
+    pub shards: u16,
+    pub replicas: u16,
+    pub brokers: u16,
+    pub lanes: u16,
+    pub sync_inputs: bool,
+    pub port_base: u16,
+    /// False until `init` has succeeded. Until then the folder holds nothing worth keeping.
+    pub created: bool,
+}
+
+impl ShapeFlags {
+    /// The shape of a new cluster, on ports that are free now.
+    pub fn new_shape(&self) -> Result<Shape> {
+        let mut shape = Shape {
+            shards: self.shards.unwrap_or(2),
+            replicas: self.replicas.unwrap_or(2),
+            brokers: self.brokers.unwrap_or(3),
+            lanes: self.lanes.unwrap_or(8),
+            sync_inputs: self.sync_inputs,
+            port_base: 0,
+            created: false,
+        };
+        let count = Servers::port_count(shape.brokers) + 2 * shape.shards * shape.replicas;
+        let check = |base: u16| -> Result<u16> {
+            let end = base.checked_add(count).context("there are no ports above 65535")?;
+            match (base..end).find(|&port| !port_is_free(port)) {
+                Some(port) => bail!("port {port} is in use"),
+                None => Ok(base),
+            }
+        };
+        let found = match self.port_base {
+            Some(base) => check(base),
+            None => (DEFAULT_PORT_BASE..32_000)
+                .step_by(100)
+                .find_map(|base| check(base).ok())
+                .context("the usual ports are in use"),
+        };
+        shape.port_base = found.with_context(|| {
+            format!("this cluster needs {count} free ports in a row; give another --port-base")
+        })?;
+        Ok(shape)
+    }
+
+    /// Refuses flags that describe another cluster.
+    pub fn check(&self, shape: &Shape) -> Result<()> {
+        same("--shards", self.shards, shape.shards)?;
+        same("--replicas", self.replicas, shape.replicas)?;
+        same("--brokers", self.brokers, shape.brokers)?;
+        same("--lanes", self.lanes, shape.lanes)?;
+        same("--port-base", self.port_base, shape.port_base)?;
+        ensure!(shape.sync_inputs || !self.sync_inputs, "it was created without --sync-inputs");
+        Ok(())
+    }
+}
+
+fn same<T: PartialEq + Display>(flag: &str, given: Option<T>, fixed: T) -> Result<()> {
+    match given {
+        Some(given) if given != fixed => bail!("it was created with {flag} {fixed}, not {given}"),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,137 @@
+//! `local up` and `local down`.
+//!
+//! A first start either succeeds or leaves nothing behind. Every later one only repairs.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_local::{Jars, Lifetime, bring_up};
+use ledgerline_node::config::Tuning;
+
+use super::cluster::Cluster;
+use super::node::this_executable;
+use super::shape::ShapeFlags;
+
+/// Brokers check their logs after a crash, and a node may have to fetch and replay a whole shard.
+const START_PATIENCE: Duration = Duration::from_secs(600);
+/// A broker that is killed instead has to check its logs at the next start.
+const STOP_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Debug, clap::Args)]
+pub struct Up {
+    /// The folder for everything: settings, data and logs
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    shape: ShapeFlags,
+    /// A folder of starting tables, loaded when the cluster is created
+    #[arg(long, value_name = "TABLES")]
+    from: Option<PathBuf>,
+    /// A line for the [tuning] section of a new cluster's ledgerline.toml; may be repeated
+    #[arg(long, value_name = "NAME=VALUE")]
+    tune: Vec<String>,
+}
+
+impl Up {
+    pub fn run(self) -> Result<()> {
+        let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
+        Jars::locate()?.fetch()?;
+        fs::create_dir_all(&self.dir)
+            .with_context(|| format!("can't create {}", self.dir.display()))?;
+        let (dir, _lock) = lock(&self.dir)?;
+        let cluster = match Cluster::open(&dir)? {
+            Some(cluster) if cluster.shape.created => self.repair(cluster, tuning)?,
+            Some(interrupted) => {
+                interrupted.remove()?;
+                self.create(&dir, tuning)?
+            }
+            None => self.create(&dir, tuning)?,
+        };
+        println!("The cluster is up.");
+        println!("  Kafka:   {}", cluster.servers.bootstrap());
+        println!("  HTTP:    http://{}", cluster.nodes[0].http);
+        println!("  config:  {}", cluster.config_file().display());
+        Ok(())
+    }
+
+    fn repair(&self, cluster: Cluster, tuning: Tuning) -> Result<Cluster> {
+        self.shape.check(&cluster.shape).with_context(|| {
+            let dir = cluster.dir.display();
+            format!("{dir} holds a cluster of another layout; leave those flags out, or name another --dir")
+        })?;
+        if self.from.is_some() || !self.tune.is_empty() {
+            eprintln!("The cluster exists already, so --from and --tune have no effect.");
+        }
+        if !cluster.config_file().exists() {
+            cluster.write_config(tuning)?;
+        }
+        let started = start_servers(&cluster).and_then(|()| start_nodes(&cluster));
+        started.and(cluster.write_listing()).map(|()| cluster)
+    }
+
+    fn create(&self, dir: &Path, tuning: Tuning) -> Result<Cluster> {
+        if let Some(tables) = &self.from {
+            ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
+        }
+        let mut cluster = Cluster::new(dir, self.shape.new_shape()?);
+        cluster.check_vacant()?;
+        if let Err(error) = self.start_first_time(&mut cluster, tuning) {
+            cluster.remove().with_context(|| format!("can't clean up after: {error:#}"))?;
+            return Err(error.context("the cluster did not start, and has been removed"));
+        }
+        Ok(cluster)
+    }
+
+    fn start_first_time(&self, cluster: &mut Cluster, tuning: Tuning) -> Result<()> {
+        cluster.write_shape()?;
+        cluster.write_config(tuning)?;
+        eprintln!("Starting Kafka and the S3 server");
+        start_servers(cluster)?;
+
+        let mut init = this_executable()?;
+        init.arg("init").arg("--config").arg(cluster.config_file()).stdin(Stdio::null());
+        if let Some(tables) = &self.from {
+            init.arg("--from").arg(tables);
+        }
+        let status = init.status().context("can't run `init`")?;
+        ensure!(status.success(), "`init` failed ({status}); its error is above");
+        cluster.shape.created = true;
+        cluster.write_shape()?;
+
+        eprintln!("Starting the nodes");
+        start_nodes(cluster)?;
+        cluster.write_listing()
+    }
+}
+
+fn start_servers(cluster: &Cluster) -> Result<()> {
+    bring_up(&cluster.servers.all(), Lifetime::Detached, START_PATIENCE)
+}
+
+fn start_nodes(cluster: &Cluster) -> Result<()> {
+    bring_up(&cluster.nodes, Lifetime::Detached, START_PATIENCE)
+}
+
+pub fn down(dir: &Path) -> Result<()> {
+    let (dir, _lock) = lock(dir)?;
+    let cluster = Cluster::open(&dir)?.with_context(|| {
+        format!("{} holds no cluster; name the --dir that `local up` was given", dir.display())
+    })?;
+    cluster.stop(STOP_PATIENCE);
+    println!("The cluster is down. `local up --dir {}` starts it again.", dir.display());
+    Ok(())
+}
+
+/// Waits for any other `local` command on this folder. Also returns the folder's canonical path,
+/// by which its processes are recognised.
+fn lock(dir: &Path) -> Result<(PathBuf, File)> {
+    let lock = || -> std::io::Result<_> {
+        let folder = File::open(dir)?;
+        folder.lock()?;
+        Ok((dir.canonicalize()?, folder))
+    };
+    lock().with_context(|| format!("can't open the cluster's folder {}", dir.display()))
+}

@@ -1,0 +1,257 @@
+//! Results reach real brokers exactly once and in order, whatever happens to brokers or publishers.
+
+mod ledger;
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use ledger::{Ledger, PARTITIONS, PER_EPOCH, Replica, TOPIC};
+use ledgerline_engine::Epoch;
+use ledgerline_kafka::{BatchWriter, Compression, ProducerSequence, TopicPartition};
+use ledgerline_local::TestCluster;
+
+/// Stops a load even if the faults beside it panic.
+struct SetOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// Keeps two replicas racing, each believing that it leads and cutting its batches differently,
+/// while `faults` runs. That is given a way to wait for progress. Returns the last epoch.
+fn race(replicas: &mut [Replica; 2], faults: impl FnOnce(&dyn Fn())) -> u64 {
+    let done = AtomicBool::new(false);
+    let (progress, progressed) = mpsc::sync_channel(0);
+    std::thread::scope(|scope| {
+        let done = &done;
+        let load = scope.spawn(move || {
+            let mut epoch = 0;
+            while !done.load(Ordering::Relaxed) {
+                replicas[0].publish(epoch + 1..epoch + 4, true);
+                for step in 1..4 {
+                    replicas[1].publish(epoch + step..epoch + step + 1, true);
+                    replicas[1].await_published(epoch + step - 1);
+                }
+                epoch += 3;
+                replicas[0].await_published(epoch - 1);
+                let _ = progress.try_send(());
+            }
+            replicas.iter_mut().for_each(|replica| replica.await_published(epoch));
+            epoch
+        });
+        let stop = SetOnDrop(done);
+        faults(&|| (0..20).for_each(|_| progressed.recv().expect("a publisher stopped")));
+        drop(stop);
+        load.join().unwrap()
+    })
+}
+
+fn files_of(ledger: &Ledger, index: u32, extension: &str) -> Vec<PathBuf> {
+    let folder = ledger.kafka.broker(0).data_dir().join(format!("{TOPIC}-{index}"));
+    let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == extension)).collect()
+}
+
+/// What a power cut does to the only broker: each partition keeps just a share of its bytes.
+fn cut_power(ledger: &Ledger, kept_percent: [u64; PARTITIONS as usize]) {
+    ledger.kafka.kill_broker(0);
+    for (index, percent) in (0..).zip(kept_percent) {
+        let [segment] = &files_of(ledger, index, "log")[..] else { panic!("several segments") };
+        let segment = fs::File::options().write(true).open(segment).unwrap();
+        segment.set_len(segment.metadata().unwrap().len() * percent / 100).unwrap();
+    }
+    ledger.kafka.restart();
+}
+
+/// Appends a record to partition 0, from outside the publisher.
+fn append(ledger: &Ledger, sequence: Option<ProducerSequence>) -> ledgerline_kafka::Result<i64> {
+    let partition = TopicPartition::new(TOPIC, 0);
+    let mut writer = BatchWriter::default();
+    writer.push(None, Some(b"not a result"), &[]);
+    ledger.within_patience(async {
+        let connection = ledger.client.connect_to_leader(&partition).await?;
+        connection.produce_one(&partition, writer.finish(sequence, Compression::None)).await
+    })
+}
+
+#[test]
+fn racing_publishers_write_each_result_once_while_brokers_are_killed_paused_and_wiped() {
+    let ledger = Ledger::create(TestCluster::kafka(3));
+    let faults: [fn(&TestCluster, usize); 3] =
+        [TestCluster::kill_broker, TestCluster::pause_broker, TestCluster::wipe_broker];
+    let last = race(&mut [ledger.replica(), ledger.replica()], |await_progress| {
+        for fault in faults {
+            await_progress();
+            let partition = TopicPartition::new(TOPIC, 0);
+            let leader = ledger.client.metadata().leader(&partition).unwrap().broker;
+            fault(&ledger.kafka, leader as usize);
+            await_progress();
+            ledger.await_topic(|topic| topic.partitions[0].leader != Some(leader));
+            ledger.kafka.restart();
+            ledger.await_topic(|topic| topic.partitions.iter().all(|it| it.in_sync.len() == 3));
+        }
+        await_progress();
+    });
+    ledger.assert_holds(1..last + 1);
+}
+
+#[test]
+fn a_replica_that_does_not_lead_publishes_what_its_dead_sibling_left() {
+    let ledger = Ledger::create(TestCluster::kafka(1));
+    let (mut leading, mut other) = (ledger.replica(), ledger.replica());
+    leading.publish(1..6, true);
+    leading.await_published(5);
+    drop(leading);
+    other.publish(1..11, false);
+    other.await_published(10);
+    ledger.assert_holds(1..11);
+}
+
+#[test]
+fn a_restarted_node_fills_the_gap_before_its_checkpoint_and_skips_what_is_there() {
+    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    let mut first = ledger.replica();
+    first.publish(1..4, true);
+    first.await_published(3);
+    drop(first);
+    ledger.checkpoint(5);
+    ledger.checkpoint(10);
+
+    let mut second = ledger.replica();
+    second.publish(11..16, true);
+    second.await_published(15);
+    drop(second);
+
+    let mut third = ledger.replica();
+    third.publish(11..21, true);
+    third.await_published(20);
+    ledger.assert_holds(1..21);
+}
+
+#[test]
+fn a_tail_lost_while_idle_is_published_again_from_checkpoints_and_memory() {
+    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    let mut replicas = [ledger.replica(), ledger.replica()];
+    for epoch in 1..=20 {
+        replicas[0].publish(epoch..epoch + 1, true);
+        replicas[0].await_published(epoch);
+    }
+    replicas[1].publish(1..21, false);
+    replicas[1].await_published(20);
+    ledger.checkpoint(10);
+    replicas.iter().for_each(|replica| replica.publishing.archived(Epoch(10)));
+
+    cut_power(&ledger, [0, 30, 80]);
+    ledger.assert_holds(1..21);
+}
+
+/// An emptied partition takes any sequence, so only the publisher can keep these in their place.
+#[test]
+fn new_results_never_land_in_the_place_of_a_lost_tail() {
+    let ledger = Ledger::create(TestCluster::kafka(1));
+    let mut replica = ledger.replica();
+    replica.publish(1..11, true);
+    replica.await_published(10);
+    let frozen = freeze(&ledger.runtime);
+    cut_power(&ledger, [0, 0, 0]);
+    replica.publish(11..21, true);
+    drop(frozen);
+    ledger.assert_holds(1..21);
+}
+
+/// Holds every thread of the runtime until the result is dropped, as a paused process would be.
+fn freeze(runtime: &tokio::runtime::Runtime) -> Vec<mpsc::Sender<()>> {
+    let hold_one_thread = |_| {
+        let ((held, is_held), (thaw, thawed)) = (mpsc::channel(), mpsc::channel());
+        runtime.spawn(async move { held.send(()).map(|()| thawed.recv()) });
+        is_held.recv().unwrap();
+        thaw
+    };
+    (0..runtime.metrics().num_workers()).map(hold_one_thread).collect()
+}
+
+#[test]
+fn a_publisher_that_wakes_after_the_broker_forgot_the_producer_writes_no_duplicate() {
+    const EXPIRY: Duration = Duration::from_secs(4);
+    let expiry_ms = EXPIRY.as_millis().to_string();
+    let kafka = (TestCluster::builder().brokers(1))
+        .setting("producer.id.expiration.ms", &expiry_ms)
+        .setting("producer.id.expiration.check.interval.ms", "100");
+    let ledger = Ledger::create(kafka.start());
+    let own_runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (mut sleeper, mut sibling) = (ledger.replica_on(&own_runtime), ledger.replica());
+    sleeper.publish(1..3, true);
+    sleeper.await_published(2);
+
+    let frozen = freeze(&own_runtime);
+    sleeper.publish(3..8, true);
+    sibling.publish(1..6, false);
+    sibling.await_published(5);
+    // The length of the pause is the fault itself. The end of the test shows that it is enough.
+    std::thread::sleep(EXPIRY * 3 / 2);
+    drop(frozen);
+    sleeper.await_published(7);
+    ledger.assert_holds(1..8);
+
+    std::thread::sleep(EXPIRY * 3 / 2);
+    let producer_id = ledger.identity.kafka.as_ref().unwrap().producer_id;
+    let stale = ProducerSequence { producer_id, producer_epoch: 0, base_sequence: 1 };
+    assert_eq!(append(&ledger, Some(stale)).unwrap() as u64, 7 * PER_EPOCH);
+    assert!(sleeper.await_stop().contains("does not belong there"));
+}
+
+#[test]
+fn publishing_goes_on_after_the_records_and_the_producers_state_are_gone() {
+    let ledger = Ledger::create(TestCluster::kafka(1));
+    let mut replicas = [ledger.replica(), ledger.replica()];
+    replicas[0].publish(1..6, true);
+    replicas[0].await_published(5);
+    for index in 0..PARTITIONS {
+        let partition = TopicPartition::new(TOPIC, index as i32);
+        let end = 5 * PER_EPOCH as i64;
+        ledger.within_patience(ledger.client.delete_records(&partition, end)).unwrap();
+    }
+    ledger.kafka.kill_broker(0);
+    let snapshots = (0..PARTITIONS).flat_map(|index| files_of(&ledger, index, "snapshot"));
+    snapshots.for_each(|snapshot| fs::remove_file(snapshot).unwrap());
+    ledger.kafka.restart();
+
+    replicas[0].publish(6..11, true);
+    replicas[1].publish(1..11, true);
+    replicas.iter_mut().for_each(|replica| replica.await_published(10));
+    ledger.assert_holds(6..11);
+}
+
+#[test]
+fn a_strangers_record_stops_the_node_and_never_passes_for_a_result() {
+    let ledger = Ledger::create(TestCluster::kafka(1));
+    let mut running = ledger.replica();
+    running.publish(1..3, true);
+    running.await_published(2);
+    append(&ledger, None).unwrap();
+    running.publish(3..5, true);
+    for replica in [running, ledger.replica()] {
+        let error = replica.await_stop();
+        assert!(error.contains("partition 0 of topic `events.results` holds a record"), "{error}");
+    }
+}
+
+#[test]
+fn a_raised_producer_epoch_stops_the_node() {
+    let ledger = Ledger::create(TestCluster::kafka(1));
+    let mut replica = ledger.replica();
+    replica.publish(1..3, true);
+    replica.await_published(2);
+    let producer_id = ledger.identity.kafka.as_ref().unwrap().producer_id;
+    let raised = ProducerSequence { producer_id, producer_epoch: 1, base_sequence: 0 };
+    append(&ledger, Some(raised)).unwrap();
+    replica.publish(3..5, true);
+    let error = replica.await_stop();
+    assert!(error.contains("partition 0 of topic `events.results`"), "{error}");
+}

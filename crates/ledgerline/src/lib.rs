@@ -29,3 +29,8 @@ pub fn main(application: Application) -> ExitCode {
     let arguments = Arguments::parse();
     run(arguments.command.run(Arc::new(application)))
 }
+
+/// Keeps the tutorial's code compiling.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/applications.md")]
+struct Tutorial;

@@ -1,0 +1,41 @@
+# What one Tallyway event costs to declare and to apply
+
+**The problem.** At 1M events/s a replica has about 12 µs of CPU for everything that an event needs. `apply` also
+bounds the largest conflict group, which runs on one core. The aim was 0.4 µs for each step.
+
+**Method.** `cargo run --release -p tallyway --example cost`: 20,000 events in the standard mix with rows already
+in memory, all applied. Figures are the best of 100 rounds, in ns an event, on one core of a 32-core Xeon
+(Emerald Rapids) VM, shared with builds. Repeats of `declare` ranged from 350 to 490 ns with no change to it.
+
+| version | declare | apply |
+| --- | --- | --- |
+| first version (f0c2e39) | 375 | 786 |
+| executors skip hashing keys to slots | 376 | 694 |
+| ... and integers copied byte by byte, not by `memcpy` (dropped) | 382 | 691 |
+| ... or one codegen unit (dropped) | 377 | 653 |
+| ... or fat LTO (dropped) | 483 | 714 |
+| **no slot hashing, and account ids as seven plain bytes, not varints (d9a7d46)** | **406** | **598** |
+| ... and a special case for each short copy (dropped) | 353 | 597 |
+
+The dropped variants were a few lines or a build flag each, and were not committed. With the machine's load average
+at 60, `declare` took about 610 ns and `apply` 625 to 995.
+
+`declare` meets the aim, and **`apply` misses it by half**. What is left has no peak in the profile. It encodes each
+key three times (to declare, get and put), and then come the rows and the result. Handles returned by `declare` would
+save two of the three, at the price of a clumsier API. That has not been tried.
+
+Neither step allocates: under valgrind, one round and three rounds made the same number of allocations. A malformed
+event allocates its `detail`.
+
+**Why a parser of our own.** Correctness came before speed. With a derived struct, `serde_json` refused an unpaired
+surrogate in a name, and accepted both invalid UTF-8 and 200 levels of nesting in an unknown field. The contract wants
+the opposite in all three cases. In one run on the loaded machine it took 462 ns into a borrowing struct with no range
+checks, against 210 ns for ours and 73 ns to unpack. Ours agreed with an independent simple parser on 3 million fuzzed
+events, and the fuzzer caught each of five bugs planted to test it.
+
+**Sizes.** An event is 154 bytes as JSON and 45 packed. With its table and slot, a typical wallet is 11 + 7 bytes of
+key and row, and an entry with a UUID 20 + 23. On the loaded machine, text fields became a stored wallet in 137 ns and
+a stored entry in 314 ns.
+
+**Wrong guesses.** Parsing was expected to be the dear step, but `apply` was twice `declare`. And `memmove` topped the
+profile at 18%, yet avoiding the calls gained nothing: the time moved to the callers. Writing fewer varints did help.

@@ -7,6 +7,7 @@ pub mod config;
 pub mod identity;
 mod inputs;
 pub mod log;
+pub mod mesh;
 pub mod store;
 pub mod tables;
 

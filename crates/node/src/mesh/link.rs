@@ -1,0 +1,215 @@
+//! The way to one peer: a bounded queue, and a task that dials and drains it.
+//!
+//! The engine's thread only appends to the queue. Whatever gathers there while the task wakes or
+//! writes goes out in one call, so the cost of a message falls as the load rises.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::time::Duration;
+use std::{io, mem};
+
+use anyhow::{Context, anyhow, ensure};
+use ledgerline_engine::{Input, Message, Name, NodeId};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
+
+use super::frame::{self, Frames};
+use super::handshake::Refusal;
+use super::pulse::{PATIENCE, Pulse};
+use super::{MeshReport, Shared};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+
+pub(super) struct Link {
+    peer: NodeId,
+    address: String,
+    bound_bytes: usize,
+    queue: Mutex<Queue>,
+    /// The queue is no longer empty, or a heartbeat is due.
+    write_now: Notify,
+    dial_now: Notify,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Why there is no connection; `None` while there is one.
+    problem: Option<String>,
+    waiting: Frames,
+    /// The data in `waiting`. A slow peer asks again and again, and needs only one copy.
+    waiting_names: BTreeSet<Name>,
+    writing_bytes: usize,
+    dropped_messages: u64,
+}
+
+impl Queue {
+    fn bytes(&self) -> usize {
+        self.waiting.bytes() + self.writing_bytes
+    }
+
+    fn has_room(&self, bound_bytes: usize) -> bool {
+        self.problem.is_none() && self.bytes() < bound_bytes
+    }
+}
+
+impl Link {
+    pub fn new(peer: NodeId, address: String, bound_bytes: usize) -> Link {
+        let problem = Some(format!("{address}: not connected yet"));
+        let queue = Mutex::new(Queue { problem, ..Queue::default() });
+        let (write_now, dial_now) = Default::default();
+        Link { peer, address, bound_bytes, queue, write_now, dial_now }
+    }
+
+    /// Queues a message, or drops it. Fails only if no frame can hold it.
+    pub fn send(&self, message: &Message) -> anyhow::Result<()> {
+        let mut queue = self.queue.lock();
+        if !queue.has_room(self.bound_bytes) {
+            queue.dropped_messages += 1;
+            return Ok(());
+        }
+        if matches!(message, Message::Data(data) if !queue.waiting_names.insert(data.name)) {
+            return Ok(());
+        }
+        let was_empty = queue.waiting.bytes() == 0;
+        queue.waiting.push(message)?;
+        drop(queue);
+        if was_empty {
+            self.write_now.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Whether this data would be sent, and so is worth reading from disk.
+    pub fn would_send(&self, name: &Name) -> bool {
+        let queue = self.queue.lock();
+        queue.has_room(self.bound_bytes) && !queue.waiting_names.contains(name)
+    }
+
+    /// The peer is known to be up: if there is no connection, dial without waiting.
+    pub fn peer_is_up(&self) {
+        self.dial_now.notify_one();
+    }
+
+    pub fn describe(&self, report: &mut MeshReport) {
+        let queue = self.queue.lock();
+        report.unreachable.extend(queue.problem.clone().map(|problem| (self.peer, problem)));
+        report.queued_bytes += queue.bytes() as u64;
+        report.dropped_messages += queue.dropped_messages;
+    }
+
+    /// Keeps a connection up for as long as it is polled.
+    pub async fn run(&self, shared: &Shared) {
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            let started = Instant::now();
+            let Err(error) = self.connect_and_send(shared).await;
+            self.fall(&error);
+            if started.elapsed() > LONGEST_BACKOFF {
+                backoff = FIRST_BACKOFF;
+            }
+            let _ = timeout(backoff, self.dial_now.notified()).await;
+            backoff = LONGEST_BACKOFF.min(backoff * 2);
+        }
+    }
+
+    async fn connect_and_send(&self, shared: &Shared) -> anyhow::Result<Infallible> {
+        let interval = shared.limits.heartbeat_interval;
+        let mut socket = self.dial(interval * PATIENCE).await?;
+        timeout(interval * PATIENCE, shared.credentials.introduce(&mut socket, self.peer))
+            .await
+            .map_err(|_| anyhow!("it takes connections but does not answer; it may be paused"))??;
+        self.queue.lock().problem = None;
+        tracing::debug!(peer = %self.peer, address = self.address, "connected to a peer");
+        shared.inputs.send(Input::Connected(self.peer));
+
+        let (reader, writer) = socket.split();
+        let pulse = Pulse::default();
+        tokio::select! {
+            biased;
+            ended = self.write(writer) => ended,
+            ended = hear_heartbeats(reader, &pulse) => ended,
+            ended = self.watch(&pulse, interval) => ended,
+        }
+    }
+
+    /// Looks the name up anew each time, since a replaced machine may come back at another address.
+    async fn dial(&self, patience: Duration) -> anyhow::Result<TcpStream> {
+        let addresses = lookup_host(&self.address).await.context("cannot look up its name")?;
+        let mut failure = io::Error::other("its name has no address");
+        for address in addresses {
+            match timeout(patience, connect(address)).await {
+                Ok(Ok(socket)) => return Ok(socket),
+                Ok(Err(error)) => failure = error,
+                Err(_) => failure = io::ErrorKind::TimedOut.into(),
+            }
+        }
+        Err(anyhow!("{failure}; check that the node runs and that its port is open"))
+    }
+
+    async fn write(&self, mut socket: impl AsyncWrite + Unpin) -> anyhow::Result<Infallible> {
+        let mut frames = Frames::default();
+        loop {
+            self.write_now.notified().await;
+            {
+                let mut queue = self.queue.lock();
+                mem::swap(&mut queue.waiting, &mut frames);
+                queue.waiting_names.clear();
+                queue.writing_bytes = frames.bytes();
+            }
+            if frames.bytes() == 0 {
+                socket.write_all(&frame::heartbeat()).await?;
+                socket.flush().await?;
+            } else {
+                frames.write_to(&mut socket).await?;
+                self.queue.lock().writing_bytes = 0;
+            }
+        }
+    }
+
+    async fn watch(&self, pulse: &Pulse, interval: Duration) -> anyhow::Result<Infallible> {
+        loop {
+            pulse.tick(interval).await?;
+            self.write_now.notify_one();
+        }
+    }
+
+    /// Empties the queue, and reports a lost connection or a refusal once.
+    fn fall(&self, error: &anyhow::Error) {
+        let problem = format!("{}: {error:#}", self.address);
+        let mut queue = self.queue.lock();
+        let dropped_messages = queue.dropped_messages;
+        let fallen = Queue { problem: Some(problem.clone()), dropped_messages, ..Queue::default() };
+        let before = mem::replace(&mut *queue, fallen);
+        drop(queue);
+        match before.problem {
+            None => tracing::warn!("lost {} at {problem}", self.peer),
+            Some(known) if known != problem && error.is::<Refusal>() => {
+                tracing::error!("refused by {} at {problem}", self.peer);
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // Otherwise the port that the kernel picks could keep a node on this machine from listening.
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.connect(address).await
+}
+
+/// A listener sends nothing but heartbeats, so any byte will do.
+async fn hear_heartbeats(
+    mut socket: impl AsyncRead + Unpin,
+    pulse: &Pulse,
+) -> anyhow::Result<Infallible> {
+    loop {
+        ensure!(socket.read(&mut [0; 64]).await? > 0, "it closed the connection");
+        pulse.heard();
+    }
+}

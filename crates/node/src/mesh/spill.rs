@@ -1,0 +1,76 @@
+//! Kept data on disk.
+//!
+//! A restarted node recomputes what it sent, so spilled data need not outlive its process. The
+//! files have no names and are never synced, and the system frees each with its last handle. They
+//! hold bare bodies; each body's place and digest stay in memory, where the disk cannot harm them.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+
+use anyhow::{Context, ensure};
+use ledgerline_engine::{Data, Name};
+
+/// A file is freed only as a whole, so it must not grow for ever.
+const FILE_BYTES: u64 = 256 << 20;
+const WRITE_BUFFER_BYTES: usize = 64 << 10;
+
+/// Where one body lies.
+#[derive(Clone)]
+pub(super) struct Spilled {
+    file: Arc<File>,
+    offset: u64,
+    digest: u64,
+    pub bytes: u64,
+}
+
+/// The files in one folder.
+pub(super) struct Spill {
+    pub dir: PathBuf,
+    newest: Weak<File>,
+    newest_bytes: u64,
+}
+
+impl Spill {
+    pub fn new(dir: PathBuf) -> Spill {
+        Spill { dir, newest: Weak::new(), newest_bytes: 0 }
+    }
+
+    /// Writes all of the bodies or none, and says where each one is.
+    pub fn write(&mut self, all: &[Data]) -> io::Result<Vec<Spilled>> {
+        // After an error the file's end is unknown, so it is taken up again only on success.
+        let (file, mut offset) = match std::mem::take(&mut self.newest).upgrade() {
+            Some(file) if self.newest_bytes < FILE_BYTES => (file, self.newest_bytes),
+            _ => (Arc::new(tempfile::tempfile_in(&self.dir)?), 0),
+        };
+        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &*file);
+        let mut places = Vec::with_capacity(all.len());
+        for data in all {
+            writer.write_all(&data.body)?;
+            let bytes = data.body.len() as u64;
+            places.push(Spilled { file: file.clone(), offset, digest: data.digest, bytes });
+            offset += bytes;
+        }
+        writer.flush()?;
+        (self.newest, self.newest_bytes) = (Arc::downgrade(&file), offset);
+        Ok(places)
+    }
+
+    /// Reads a body back and checks it.
+    pub fn read(&self, name: Name, place: &Spilled) -> anyhow::Result<Data> {
+        let failed = || {
+            format!(
+                "cannot read {name} back from {}; check that disk, then restart this node, which \
+                 will recompute it",
+                self.dir.display()
+            )
+        };
+        let mut body = vec![0; place.bytes as usize];
+        place.file.read_exact_at(&mut body, place.offset).with_context(failed)?;
+        let data = Data::new(name, body);
+        ensure!(data.digest == place.digest, "{}: it is damaged", failed());
+        Ok(data)
+    }
+}

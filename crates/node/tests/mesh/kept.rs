@@ -1,0 +1,109 @@
+//! Data that is kept for peers that ask again.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use ledgerline_engine::{Epoch, MeshCommand, Message};
+
+use crate::harness::{Node, Site, data, id, name};
+
+const BODY_BYTES: usize = 100_000;
+const MEMORY_BYTES: u64 = 1 << 20;
+
+fn small_site() -> Site {
+    let mut site = Site::new(2);
+    site.limits.kept_memory_bytes = MEMORY_BYTES;
+    site
+}
+
+fn keep(node: &Node, epochs: RangeInclusive<u64>) {
+    epochs.for_each(|epoch| node.mesh.handle(MeshCommand::Keep(data(epoch, BODY_BYTES))));
+}
+
+fn wait_for_spill(node: &Node) {
+    node.wait_for_report("memory is within its bound", |report| report.kept_bytes <= MEMORY_BYTES);
+}
+
+/// Asks for epochs 1 to 100, and expects these.
+fn assert_resends(from: &Node, to: &Node, epochs: RangeInclusive<u64>) {
+    from.mesh.handle(MeshCommand::Resend(id(1), (1..=100).map(name).collect()));
+    let mut expected: BTreeMap<_, _> = epochs.map(|n| (name(n), data(n, BODY_BYTES))).collect();
+    while !expected.is_empty() {
+        let (_, Message::Data(got)) = to.next_message() else { panic!("only data is resent") };
+        assert!(expected.remove(&got.name).is_some_and(|data| data == got), "{}", got.name);
+    }
+}
+
+#[test]
+fn kept_data_is_resent_from_memory_and_from_disk() {
+    let site = small_site();
+    let (a, b) = site.pair();
+    keep(&a, 1..=90);
+    keep(&a, 1..=90);
+    wait_for_spill(&a);
+    let report = a.mesh.report();
+    assert_eq!(report.kept_bytes + report.spilled_bytes, 90 * BODY_BYTES as u64);
+    assert_resends(&a, &b, 1..=90);
+}
+
+#[test]
+fn retired_data_is_freed_and_later_data_is_not() {
+    let mut site = small_site();
+    site.limits.retire_after = Duration::ZERO;
+    let (a, b) = site.pair();
+    keep(&a, 1..=90);
+    wait_for_spill(&a);
+    a.mesh.handle(MeshCommand::Retire(Epoch(60)));
+    let left = 30 * BODY_BYTES as u64;
+    a.wait_for_report("30 are left", |report| report.kept_bytes + report.spilled_bytes == left);
+    assert_resends(&a, &b, 61..=90);
+}
+
+#[test]
+fn retired_data_lingers_for_a_peer_that_is_nearly_caught_up() {
+    let mut site = small_site();
+    site.limits.retire_after = Duration::from_secs(600);
+    let (a, b) = site.pair();
+    keep(&a, 1..=5);
+    a.mesh.handle(MeshCommand::Retire(Epoch(5)));
+    // The keeper retires before it spills, so after a spill it has seen the command.
+    keep(&a, 6..=50);
+    wait_for_spill(&a);
+    assert_resends(&a, &b, 1..=50);
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_loses_nothing_and_is_tried_again() {
+    let site = small_site();
+    let (a, b) = site.pair();
+    fs::remove_dir(a.dir.path()).unwrap();
+    keep(&a, 1..=90);
+    assert_resends(&a, &b, 1..=90);
+    assert_eq!(a.mesh.report().spilled_bytes, 0);
+
+    fs::create_dir(a.dir.path()).unwrap();
+    wait_for_spill(&a);
+    assert_resends(&a, &b, 1..=90);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn spilled_data_that_the_disk_damaged_stops_the_node_and_is_not_sent() {
+    use std::io::Write;
+
+    let site = small_site();
+    let (a, b) = site.pair();
+    keep(&a, 1..=50);
+    wait_for_spill(&a);
+    let handles = fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    for file in handles.filter(|fd| fs::read_link(fd).is_ok_and(|to| to.starts_with(&a.dir))) {
+        fs::OpenOptions::new().write(true).open(file).unwrap().write_all(b"rot").unwrap();
+    }
+
+    a.mesh.handle(MeshCommand::Resend(id(1), vec![name(1), name(2)]));
+    let error = std::iter::repeat_with(|| a.next_input()).find_map(Result::err).unwrap();
+    assert!(error.to_string().contains("it is damaged"), "{error}");
+    assert!(b.next_message() == (id(0), Message::Data(data(2, BODY_BYTES))));
+}

@@ -1,0 +1,5 @@
+//! The mesh, on real sockets.
+
+mod connections;
+mod harness;
+mod kept;

@@ -15,7 +15,8 @@ use clap::Parser;
 
 pub use commands::Command;
 pub use ledgerline_api::*;
-pub use process::run;
+pub use ledgerline_node::embedded;
+pub use process::{run, shutdown_signal};
 
 /// Runs a ledger: serializable multi-key transactions over parallel event streams.
 #[derive(Parser)]

@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// Batches are allocated on one thread and freed on another, which the system allocator does slowly.
@@ -34,6 +35,19 @@ pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     }
 }
 
+/// Resolves at the next SIGTERM or Ctrl-C. From its first poll on, neither ends the process.
+pub async fn shutdown_signal() {
+    let arrival = async |kind| match signal(kind) {
+        Ok(mut signals) => drop(signals.recv().await),
+        // Without a handler the signal still ends the process, only less gently.
+        Err(_) => std::future::pending().await,
+    };
+    tokio::select! {
+        () = arrival(SignalKind::terminate()) => {}
+        () = arrival(SignalKind::interrupt()) => {}
+    }
+}
+
 fn start_logging() {
     let filter = EnvFilter::try_from_env("LEDGERLINE_LOG")
         .unwrap_or_else(|_| EnvFilter::new("info,object_store=warn"));
@@ -54,7 +68,11 @@ fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result
         .enable_all()
         .build()
         .context("could not start the I/O threads")?;
-    let outcome = runtime.block_on(command);
+    let outcome = runtime.block_on(async {
+        // With this handled, a write past a limit on file size fails as on a full disk.
+        let _file_too_large = signal(SignalKind::from_raw(libc::SIGXFSZ));
+        command.await
+    });
     // Everything on disk survives a kill, so exiting need not wait for background work.
     runtime.shutdown_background();
     outcome

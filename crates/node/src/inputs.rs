@@ -1,5 +1,9 @@
 //! The one queue from every part of the shell to the engine's thread.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread::{self, JoinHandle};
+
+use anyhow::{Context, anyhow};
 use crossbeam_channel::{Receiver, Sender};
 use ledgerline_engine::Input;
 
@@ -25,6 +29,24 @@ impl Inputs {
     /// Stops the node with an error that trying again cannot cure.
     pub fn fail(&self, error: anyhow::Error) {
         let _ = self.0.send(Err(error));
+    }
+
+    /// Starts a thread that the replica depends on. An error or a panic there stops the node.
+    pub(crate) fn spawn(
+        &self,
+        name: &'static str,
+        work: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
+    ) -> anyhow::Result<JoinHandle<()>> {
+        let inputs = self.clone();
+        let supervised = move || match catch_unwind(AssertUnwindSafe(work)) {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => inputs.fail(error),
+            Err(_) => {
+                inputs.fail(anyhow!("the {name} thread panicked. This is a bug; restart the node"))
+            }
+        };
+        let thread = thread::Builder::new().name(name.into());
+        thread.spawn(supervised).with_context(|| format!("could not start a {name} thread"))
     }
 
     /// How many inputs wait for the engine's thread.

@@ -1,14 +1,25 @@
 //! The shell around the engine: logs, store, checkpoints, mesh and HTTP.
+//!
+//! A [`Node`] puts them together. An event that is posted to it passes through `http`, `desk` and
+//! [`log`] to the replica, which `driver` runs, and its result comes back by way of `desk`.
 
 pub mod archive;
 mod background;
 pub mod checkpoint;
 pub mod config;
+mod desk;
+mod driver;
+pub mod embedded;
+mod http;
 pub mod identity;
 mod inputs;
 pub mod log;
 pub mod mesh;
+mod metrics;
+mod node;
+pub mod status;
 pub mod store;
 pub mod tables;
 
 pub use inputs::Inputs;
+pub use node::{Node, listen};

@@ -2,7 +2,10 @@
 
 mod init;
 mod local;
+mod node;
+mod serve;
 mod snapshot;
+mod status;
 
 use std::sync::Arc;
 
@@ -17,6 +20,12 @@ pub enum Command {
     /// Runs Kafka, an S3 server and nodes on this machine, for development and trials.
     #[command(subcommand)]
     Local(local::Local),
+    /// Runs a durable ledger in this process, behind the HTTP API. It needs no other server.
+    Serve(crate::embedded::Options),
+    /// Runs one node of a cluster.
+    Node(node::Node),
+    /// Shows the progress, lag and health of every node.
+    Status(status::Status),
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -28,6 +37,9 @@ impl Command {
         match self {
             Self::Init(command) => command.run(application).await,
             Self::Local(command) => command.run().await,
+            Self::Serve(options) => serve::run(options, application).await,
+            Self::Node(command) => command.run(application).await,
+            Self::Status(command) => command.run().await,
             Self::Snapshot(command) => command.run(application).await,
         }
     }

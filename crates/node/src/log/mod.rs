@@ -3,6 +3,7 @@
 //! A cluster keeps all three in Kafka. The embedded ledger queues its events in memory, keeps its
 //! order log in local files, and hands results only to the clients that wait for them.
 
+pub mod embedded;
 pub mod kafka;
 
 use std::ops::Range;

@@ -1,0 +1,39 @@
+//! `node`: one replica of one shard of a cluster.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use ledgerline_node::config::Config;
+
+use crate::{Application, shutdown_signal};
+
+/// Which node to run.
+#[derive(Debug, clap::Args)]
+pub struct Node {
+    /// The ledger's configuration file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The node's name in that file.
+    #[arg(long)]
+    name: String,
+    /// Binds the HTTP API here instead of at the node's `http`, such as 0.0.0.0:7070.
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<String>,
+}
+
+impl Node {
+    pub(super) async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
+        let config = Config::load(&self.config)?;
+        ensure!(
+            config.kafka.is_some(),
+            "{} has no [kafka] section; run an embedded ledger with `serve`",
+            self.config.display()
+        );
+        let (id, own) = config.member(&self.name)?;
+        let listener = ledgerline_node::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
+        tracing::info!("{} is {id}, at http://{}", self.name, listener.local_addr()?);
+        let node = ledgerline_node::Node::new(application, config, &self.name, listener)?;
+        node.run(shutdown_signal()).await
+    }
+}

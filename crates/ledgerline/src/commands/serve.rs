@@ -1,0 +1,13 @@
+//! `serve`: a whole ledger in one process.
+
+use std::sync::Arc;
+
+use crate::embedded::{EmbeddedLedger, Options};
+use crate::{Application, shutdown_signal};
+
+pub(super) async fn run(options: Options, application: Arc<Application>) -> anyhow::Result<()> {
+    let name = application.name().to_owned();
+    let ledger = EmbeddedLedger::open(application, &options).await?;
+    tracing::info!("serving {name} from {} at http://{}", options.dir.display(), ledger.address());
+    ledger.run(shutdown_signal()).await
+}

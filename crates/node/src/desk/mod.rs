@@ -1,0 +1,199 @@
+//! The front desk: where clients' requests meet whichever replica is running.
+//!
+//! A replica is replaced at every jump, and there is none while the node restores. The desk lasts
+//! as long as the process, and so do its tickets and metrics.
+
+mod tickets;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_api::Application;
+use ledgerline_api::erased::StreamId;
+use ledgerline_engine::{Epoch, Input, NodeId, Read, ReadAnswer, Report};
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
+
+use self::tickets::Tickets;
+use crate::Inputs;
+use crate::log::{Log, Submission, SubmitError};
+use crate::metrics::Metrics;
+use crate::status::{Phase, Status};
+use crate::store::Store;
+
+/// A request that finds no replica waits this long for one, which rides out a short restore.
+const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
+const RESULT_PATIENCE: Duration = Duration::from_secs(30);
+const REPORT_PATIENCE: Duration = Duration::from_secs(1);
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(300);
+const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+/// How long to wait after each try of a read. An answer to any of the tries will do.
+const READ_WAITS_MS: [u64; 5] = [500, 1000, 2000, 4000, 8000];
+
+/// Why a request got no answer from the ledger.
+#[derive(Debug)]
+pub(crate) enum Failure {
+    /// It had no effect, and may succeed later.
+    Unavailable(String),
+    /// It had no effect, and never will succeed.
+    TooLarge(String),
+    /// Its events may or may not take effect.
+    OutcomeUnknown(String),
+}
+
+/// The way to a running replica. It ends when this is dropped.
+pub(crate) struct Running {
+    pub inputs: Inputs,
+    pub questions: crossbeam_channel::Sender<oneshot::Sender<Report>>,
+    pub log: Arc<dyn Log>,
+    pub store: Arc<Store>,
+}
+
+enum State {
+    Waiting(Phase),
+    Running(Running),
+}
+
+pub(crate) struct Desk {
+    pub application: Arc<Application>,
+    pub tickets: Tickets,
+    pub metrics: Metrics,
+    name: String,
+    node: NodeId,
+    started: Instant,
+    state: watch::Sender<State>,
+    newest_complete: watch::Sender<Epoch>,
+}
+
+impl Desk {
+    pub fn new(application: Arc<Application>, name: &str, node: NodeId) -> Desk {
+        Desk {
+            application,
+            tickets: Tickets::new(node),
+            metrics: Metrics::new(),
+            name: name.into(),
+            node,
+            started: Instant::now(),
+            state: watch::Sender::new(State::Waiting(Phase::Starting)),
+            newest_complete: watch::Sender::default(),
+        }
+    }
+
+    /// Sends requests to this replica from now on.
+    pub fn open(&self, running: Running) {
+        self.state.send_replace(State::Running(running));
+    }
+
+    /// Lets go of the replica, if there is one.
+    pub fn close(&self, phase: Phase) {
+        self.state.send_replace(State::Waiting(phase));
+    }
+
+    pub fn note_complete(&self, epoch: Epoch) {
+        self.newest_complete.send_modify(|newest| *newest = epoch.max(*newest));
+    }
+
+    /// Runs the events at `ranges` of `body`, in order, and returns their durable results.
+    pub async fn send_events(
+        &self,
+        stream: StreamId,
+        body: Bytes,
+        ranges: Vec<Range<usize>>,
+    ) -> Result<Vec<Bytes>, Failure> {
+        let claim = self.tickets.claim(ranges.len());
+        let events = Submission { stream, first_ticket: claim.first, body, ranges };
+        let submitting = self.with_replica(|running| running.log.submit(events)).await?;
+        let results = async {
+            let reason = match submitting.await {
+                Ok(()) => "the node stopped before the results came".into(),
+                Err(SubmitError::Unavailable(reason)) => return Err(Failure::Unavailable(reason)),
+                Err(SubmitError::TooLarge(reason)) => return Err(Failure::TooLarge(reason)),
+                // If the events did arrive, their results will.
+                Err(SubmitError::Unknown(reason)) => reason,
+            };
+            claim.replies().await.ok_or(Failure::OutcomeUnknown(reason))
+        };
+        timeout(RESULT_PATIENCE, results).await.unwrap_or_else(|_| {
+            Err(Failure::OutcomeUnknown(format!("no result came within {RESULT_PATIENCE:?}")))
+        })
+    }
+
+    /// Reads stored keys at one point of the serial order, later than any result already seen.
+    pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
+        let mut tries = FuturesUnordered::new();
+        for wait_ms in READ_WAITS_MS {
+            let claim = self.tickets.claim(1);
+            let read = Input::Read(Read { ticket: claim.first, keys: keys.to_vec() });
+            self.with_replica(|running| running.inputs.send(read)).await?;
+            tries.push(claim.replies());
+            let Ok(Some(Some(replies))) =
+                timeout(Duration::from_millis(wait_ms), tries.next()).await
+            else {
+                continue;
+            };
+            match ReadAnswer::decode(&replies[0]) {
+                Ok(answer) if answer.rows.len() == keys.len() => return Ok(answer),
+                _ => tracing::warn!("the answer to a read was malformed"),
+            }
+        }
+        Err(Failure::Unavailable("the ledger is stalled; `status` says what it waits for".into()))
+    }
+
+    /// Waits for a complete checkpoint that includes every result seen before the call.
+    pub async fn checkpoint(&self) -> Result<Epoch, Failure> {
+        let wanted = self.read(&[]).await?.epoch;
+        let deadline = Instant::now() + CHECKPOINT_PATIENCE;
+        let mut newest = self.newest_complete.subscribe();
+        while Instant::now() < deadline {
+            self.with_replica(|running| running.inputs.send(Input::WantCheckpoint(wanted))).await?;
+            let complete = newest.wait_for(|&epoch| epoch >= wanted);
+            if let Ok(Ok(epoch)) = timeout(WANT_CHECKPOINT_INTERVAL, complete).await {
+                return Ok(*epoch);
+            }
+        }
+        Err(Failure::Unavailable(format!(
+            "no checkpoint was completed within {CHECKPOINT_PATIENCE:?}; check the object store"
+        )))
+    }
+
+    pub async fn status(&self) -> Status {
+        let mut status = Status::new(&self.name, self.node, self.application.name());
+        status.uptime_ms = self.started.elapsed().as_millis() as u64;
+        (status.events, status.rejected_events) = self.metrics.events();
+        let (asker, report) = oneshot::channel();
+        match &*self.state.borrow() {
+            State::Waiting(phase) => {
+                status.phase = *phase;
+                return status;
+            }
+            State::Running(Running { questions, log, store, .. }) => {
+                let _ = questions.try_send(asker);
+                status.problems.extend(log.problem());
+                status.store = Some(store.report());
+            }
+        }
+        status.engine = timeout(REPORT_PATIENCE, report).await.ok().and_then(Result::ok);
+        status.phase = match &status.engine {
+            Some(report) if report.caught_up => Phase::Serving,
+            Some(_) => Phase::CatchingUp,
+            None => Phase::Unresponsive,
+        };
+        status
+    }
+
+    /// `act` must not block, and must not keep any part of the replica alive.
+    async fn with_replica<T>(&self, act: impl FnOnce(&Running) -> T) -> Result<T, Failure> {
+        let mut changes = self.state.subscribe();
+        let settled = changes
+            .wait_for(|state| matches!(state, State::Running(_) | State::Waiting(Phase::Stopping)));
+        drop(timeout(REPLICA_PATIENCE, settled).await);
+        match &*self.state.borrow() {
+            State::Running(running) => Ok(act(running)),
+            State::Waiting(phase) => Err(Failure::Unavailable(format!("the node is {phase}"))),
+        }
+    }
+}

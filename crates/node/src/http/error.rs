@@ -1,0 +1,69 @@
+//! Every way in which a request can fail, grouped by what the client should do.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::desk::Failure;
+
+/// The body of every answer other than 200.
+#[derive(Debug, Serialize, ToSchema)]
+pub(super) struct Error {
+    error: Kind,
+    /// What happened, for people.
+    message: String,
+}
+
+/// Only after `outcome_unknown` can the request have had any effect.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Kind {
+    BadRequest,
+    NotFound,
+    TooLarge,
+    Overloaded,
+    Unavailable,
+    OutcomeUnknown,
+    Internal,
+}
+
+impl Kind {
+    pub fn because(self, message: impl Into<String>) -> Error {
+        Error { error: self, message: message.into() }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        match failure {
+            Failure::Unavailable(reason) => Kind::Unavailable.because(reason),
+            Failure::TooLarge(reason) => Kind::TooLarge.because(reason),
+            Failure::OutcomeUnknown(reason) => Kind::OutcomeUnknown.because(format!(
+                "{reason}. The events may still take effect; send them again only if the \
+                 application rejects repeats"
+            )),
+        }
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self.error {
+            Kind::BadRequest => StatusCode::BAD_REQUEST,
+            Kind::NotFound => StatusCode::NOT_FOUND,
+            Kind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Kind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Kind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Kind::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
+            Kind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        let may_retry = matches!(self.error, Kind::Overloaded | Kind::Unavailable);
+        let mut response = (status, Json(self)).into_response();
+        if may_retry {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

@@ -1,0 +1,87 @@
+//! The HTTP API. It is the same on an embedded ledger and on every node of a cluster.
+//!
+//! Handlers turn requests into calls to the [`Desk`]. The router and the OpenAPI document are built
+//! from the same attributes, so neither can have a route that the other lacks.
+
+mod admission;
+mod connections;
+mod error;
+mod events;
+mod operations;
+mod rows;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::admission::{Admission, Room};
+use self::error::Kind;
+use crate::desk::Desk;
+
+const JSON: &str = "application/json";
+
+#[derive(OpenApi)]
+#[openapi(info(
+    title = "Ledgerline",
+    description = "Send events, get their durable results, and read rows."
+))]
+struct Document;
+
+struct Api {
+    desk: Arc<Desk>,
+    admission: Admission,
+}
+
+type Shared = State<Arc<Api>>;
+
+/// Serves until `closing`, and then until the requests in progress are answered.
+pub(crate) async fn serve(
+    listener: TcpListener,
+    desk: Arc<Desk>,
+    memory_bytes: u64,
+    closing: CancellationToken,
+) {
+    let api = Arc::new(Api { desk, admission: Admission::for_memory(memory_bytes) });
+    connections::serve(listener, router(api), closing).await;
+}
+
+fn router(api: Arc<Api>) -> Router {
+    let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(events::send_event))
+        .routes(routes!(events::send_batch))
+        .routes(routes!(rows::read_row))
+        .routes(routes!(rows::read_rows))
+        .routes(routes!(operations::take_checkpoint))
+        .routes(routes!(operations::status))
+        .routes(routes!(operations::health))
+        .routes(routes!(operations::readiness))
+        .routes(routes!(operations::metrics))
+        .split_for_parts();
+    router
+        .route("/openapi.json", get(async move || Json(document)))
+        .route_layer(middleware::from_fn_with_state(api.clone(), measure))
+        .fallback(async || Kind::NotFound.because("there is no such route; see /openapi.json"))
+        .with_state(api)
+}
+
+async fn measure(State(api): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
+    let started = Instant::now();
+    let response = next.run(request).await;
+    api.desk.metrics.record_request(route.as_str(), response.status().as_u16(), started.elapsed());
+    response
+}
+
+fn answer(content_type: &'static str, room: Room, body: Vec<u8>) -> Response {
+    ([(header::CONTENT_TYPE, content_type)], room.hold_for(body)).into_response()
+}

@@ -1,0 +1,81 @@
+//! The routes for operators and their tools.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::Shared;
+use super::error::{Error, Kind};
+use crate::status::Status;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct CompleteCheckpoint {
+    /// The last epoch that it includes.
+    epoch: u64,
+}
+
+/// Take a checkpoint
+///
+/// Answers once a checkpoint is complete that includes every result seen before the request.
+#[utoipa::path(
+    post,
+    path = "/v1/checkpoints",
+    responses(
+        (status = 200, body = CompleteCheckpoint, description = "It is in the object store"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteCheckpoint>, Error> {
+    let _room = api.admission.enter()?;
+    Ok(Json(CompleteCheckpoint { epoch: api.desk.checkpoint().await?.0 }))
+}
+
+/// Describe this node
+#[utoipa::path(
+    get,
+    path = "/v1/status",
+    responses((status = 200, body = Status, description = "Its state, in whatever phase")),
+)]
+pub(super) async fn status(State(api): Shared) -> Json<Status> {
+    Json(api.desk.status().await)
+}
+
+/// Check that the process is alive
+#[utoipa::path(get, path = "/healthz", responses((status = 200, description = "It is")))]
+pub(super) async fn health() -> &'static str {
+    "alive\n"
+}
+
+/// Check that this node has caught up and takes events
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    responses(
+        (status = 200, description = "It does"),
+        (status = 503, body = Error, description = "Why it does not"),
+    ),
+)]
+pub(super) async fn readiness(State(api): Shared) -> Result<&'static str, Error> {
+    let mut status = api.desk.status().await;
+    if status.is_ready() {
+        return Ok("ready\n");
+    }
+    let reason = status.problems.pop().unwrap_or_else(|| format!("the node is {}", status.phase));
+    Err(Kind::Unavailable.because(reason))
+}
+
+/// Metrics for Prometheus
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses((status = 200, body = String, content_type = OPEN_METRICS, description = "All of them")),
+)]
+pub(super) async fn metrics(State(api): Shared) -> impl IntoResponse {
+    let text = api.desk.metrics.encode(&api.desk.status().await);
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+}

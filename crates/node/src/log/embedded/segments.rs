@@ -1,0 +1,235 @@
+//! The embedded order log on disk: a folder of segments, each named for its first offset.
+//!
+//! Batches are numbered from 0 without gaps. Only the newest segment is written, and a segment is
+//! synced in full before the next one is created, so only the newest can end in a torn write.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+
+use super::frame::{self, Contents, HEADER_BYTES, LABEL_BYTES, Salt};
+
+/// Segments are retired whole and replayed whole, so this bounds both dead space and memory.
+const SEGMENT_BYTES: u64 = 32 << 20;
+
+const DAMAGE_ADVICE: &str = "Acknowledged events may be missing, so the ledger will not run. \
+    Restore the data folder from a backup";
+
+/// Why an append did not happen.
+#[derive(Debug, thiserror::Error)]
+pub enum AppendError {
+    /// Nothing was appended and nothing was harmed. The same append may be tried again.
+    #[error("there is no space for the order log: {0}")]
+    NoSpace(io::Error),
+    /// The disk can't be trusted. The log must be opened again before any further use.
+    #[error("could not write the order log: {0}. Check the disk, then start the ledger again")]
+    Disk(io::Error),
+}
+
+impl From<io::Error> for AppendError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                Self::NoSpace(error)
+            }
+            _ => Self::Disk(error),
+        }
+    }
+}
+
+/// A durable sequence of batches.
+pub struct Segments {
+    folder: PathBuf,
+    ledger: u64,
+    /// The first offset of each segment, oldest first. Never empty.
+    first_offsets: VecDeque<u64>,
+    newest: File,
+    synced_bytes: u64,
+    end_offset: u64,
+}
+
+impl Segments {
+    /// Makes an empty log for `ledger` in the new folder `folder`.
+    pub fn create(folder: &Path, ledger: u64) -> Result<()> {
+        let create = || {
+            fs::create_dir(folder)?;
+            create_segment(folder, ledger, 0)?;
+            folder.parent().map_or(Ok(()), sync_folder)
+        };
+        create().with_context(|| format!("could not create the order log in {}", folder.display()))
+    }
+
+    /// Whether `folder` holds a log that has ever been opened, and so may hold events.
+    pub fn was_opened(folder: &Path) -> bool {
+        let is_new = |first_offset| {
+            let metadata = fs::metadata(segment_path(folder, first_offset));
+            first_offset == 0 && metadata.is_ok_and(|file| file.len() <= LABEL_BYTES as u64)
+        };
+        list(folder).is_ok_and(|first_offsets| !first_offsets.into_iter().all(is_new))
+    }
+
+    /// Opens the log of `ledger`, drops a torn tail, and makes all that remains durable.
+    pub fn open(folder: &Path, ledger: u64) -> Result<Self> {
+        let missing = || format!("the order log {} is missing. {DAMAGE_ADVICE}", folder.display());
+        let first_offsets = list(folder).with_context(missing)?;
+        let first_offset = *first_offsets.back().with_context(missing)?;
+        let path = segment_path(folder, first_offset);
+        let (bytes, contents) = read(&path, Salt::new(ledger, first_offset))?;
+        ensure!(
+            contents.synced_bytes <= contents.intact_bytes,
+            "the order log {} is corrupt at byte {}. {DAMAGE_ADVICE}",
+            path.display(),
+            contents.intact_bytes,
+        );
+        let recover = || {
+            let newest = File::options().write(true).open(&path)?;
+            // After a failed fsync the kernel may call pages clean that never reached the disk.
+            // Writing them again is the only way to have the next fsync cover them.
+            let unproven = contents.synced_bytes as usize..contents.intact_bytes as usize;
+            newest.write_all_at(&bytes[unproven], contents.synced_bytes)?;
+            newest.set_len(contents.intact_bytes)?;
+            newest.sync_all()?;
+            sync_folder(folder).map(|()| newest)
+        };
+        let segments = Self {
+            newest: recover().with_context(|| format!("could not sync {}", path.display()))?,
+            folder: folder.to_owned(),
+            ledger,
+            first_offsets,
+            synced_bytes: contents.intact_bytes,
+            end_offset: first_offset + contents.batches.len() as u64,
+        };
+        segments.seal();
+        Ok(segments)
+    }
+
+    /// The offset that the next batch will get.
+    pub fn end_offset(&self) -> u64 {
+        self.end_offset
+    }
+
+    /// Reads from `offset` to the end of its segment. The answer is empty only at the log's end.
+    pub fn read_from(&self, offset: u64) -> Result<Vec<Bytes>> {
+        let kept = self.first_offsets[0]..=self.end_offset;
+        ensure!(
+            kept.contains(&offset),
+            "the order log {} holds offsets {kept:?}, but the checkpoint resumes at {offset}. \
+             {DAMAGE_ADVICE}",
+            self.folder.display(),
+        );
+        if offset == self.end_offset {
+            return Ok(Vec::new());
+        }
+        let index = self.first_offsets.partition_point(|&first| first <= offset) - 1;
+        let first_offset = self.first_offsets[index];
+        let end_offset = self.first_offsets.get(index + 1).copied().unwrap_or(self.end_offset);
+        let path = segment_path(&self.folder, first_offset);
+        let (_, mut contents) = read(&path, Salt::new(self.ledger, first_offset))?;
+        ensure!(
+            contents.batches.len() as u64 == end_offset - first_offset,
+            "the order log {} is corrupt at byte {}, or the segment after it is missing. \
+             {DAMAGE_ADVICE}",
+            path.display(),
+            contents.intact_bytes,
+        );
+        Ok(contents.batches.split_off((offset - first_offset) as usize))
+    }
+
+    /// Appends all of `batches` with one fsync, or none of them.
+    pub fn append(&mut self, batches: &[Bytes]) -> Result<(), AppendError> {
+        if self.synced_bytes >= SEGMENT_BYTES {
+            self.newest = create_segment(&self.folder, self.ledger, self.end_offset)?;
+            self.first_offsets.push_back(self.end_offset);
+            self.synced_bytes = LABEL_BYTES as u64;
+        }
+        match self.write_and_sync(batches) {
+            Ok(end_bytes) => {
+                self.synced_bytes = end_bytes;
+                self.end_offset += batches.len() as u64;
+                self.seal();
+                Ok(())
+            }
+            Err(error) => {
+                // A second fsync could succeed without writing anything, so the pages must go.
+                self.newest.set_len(self.synced_bytes).map_err(AppendError::Disk)?;
+                self.seal();
+                Err(error.into())
+            }
+        }
+    }
+
+    /// Lets go of the segments that hold only batches before `offset`, and returns their files.
+    /// Deleting them is slow, so it is left to a thread that no event waits for.
+    #[must_use]
+    pub fn retire(&mut self, offset: u64) -> Vec<PathBuf> {
+        let kept_from = self.first_offsets.partition_point(|&first| first <= offset);
+        let retired = self.first_offsets.drain(..kept_from.saturating_sub(1));
+        retired.map(|first_offset| segment_path(&self.folder, first_offset)).collect()
+    }
+
+    fn write_and_sync(&self, batches: &[Bytes]) -> io::Result<u64> {
+        let mut position = self.synced_bytes;
+        for batch in batches {
+            let header = frame::header(batch, self.salt(), position, self.synced_bytes);
+            self.newest.write_all_at(&header, position)?;
+            self.newest.write_all_at(batch, position + HEADER_BYTES as u64)?;
+            position += (HEADER_BYTES + batch.len()) as u64;
+        }
+        self.newest.sync_data()?;
+        Ok(position)
+    }
+
+    /// A seal only sharpens the detection of later damage, so failing to write it is no error.
+    fn seal(&self) {
+        let seal = frame::seal(self.salt(), self.synced_bytes);
+        let _ = self.newest.write_all_at(&seal, self.synced_bytes);
+    }
+
+    fn salt(&self) -> Salt {
+        Salt::new(self.ledger, self.first_offsets[self.first_offsets.len() - 1])
+    }
+}
+
+fn segment_path(folder: &Path, first_offset: u64) -> PathBuf {
+    folder.join(format!("{first_offset:020}.log"))
+}
+
+fn list(folder: &Path) -> io::Result<VecDeque<u64>> {
+    let mut first_offsets = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name();
+        let number = name.to_str().and_then(|name| name.strip_suffix(".log"));
+        first_offsets.extend(number.and_then(|number| number.parse::<u64>().ok()));
+    }
+    first_offsets.sort_unstable();
+    Ok(first_offsets.into())
+}
+
+fn read(path: &Path, salt: Salt) -> Result<(Bytes, Contents)> {
+    let shown = path.display();
+    let bytes = fs::read(path).with_context(|| format!("could not read {shown}"))?.into();
+    let contents = frame::parse(&bytes, salt).with_context(|| {
+        format!("the order log {shown} is corrupt, or another ledger's. {DAMAGE_ADVICE}")
+    })?;
+    Ok((bytes, contents))
+}
+
+/// A segment gets its name only once its label is durable, so a bad label is never a torn write.
+fn create_segment(folder: &Path, ledger: u64, first_offset: u64) -> io::Result<File> {
+    let unnamed = folder.join("next");
+    let file = File::create(&unnamed)?;
+    file.write_all_at(&Salt::new(ledger, first_offset).label(), 0)?;
+    file.sync_all()?;
+    fs::rename(unnamed, segment_path(folder, first_offset))?;
+    sync_folder(folder)?;
+    Ok(file)
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}

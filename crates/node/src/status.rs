@@ -1,0 +1,92 @@
+//! What a node says about itself at `GET /v1/status`.
+
+use std::fmt;
+
+use ledgerline_engine::{NodeId, Report};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::store::StoreReport;
+
+/// One node's state at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The node's name in the configuration.
+    pub name: String,
+    /// The shard that it holds.
+    pub shard: u16,
+    /// Which of the shard's replicas it is.
+    pub replica: u8,
+    /// The application that it runs.
+    pub application: String,
+    /// What it is doing.
+    pub phase: Phase,
+    /// How long its process has run.
+    pub uptime_ms: u64,
+    /// Events of its shard's lanes that this process has seen through, replayed ones included.
+    pub events: u64,
+    /// How many of them were rejected.
+    pub rejected_events: u64,
+    /// What needs a person's attention, each with its cure.
+    pub problems: Vec<String>,
+    /// The replica's progress, while there is one.
+    #[schema(value_type = Option<Object>)]
+    pub engine: Option<Report>,
+    /// The local tables and their cache.
+    #[schema(value_type = Option<Object>)]
+    pub store: Option<StoreReport>,
+}
+
+impl Status {
+    pub(crate) fn new(name: &str, node: NodeId, application: &str) -> Status {
+        Status {
+            name: name.into(),
+            shard: node.shard.0,
+            replica: node.replica,
+            application: application.into(),
+            phase: Phase::Starting,
+            uptime_ms: 0,
+            events: 0,
+            rejected_events: 0,
+            problems: Vec::new(),
+            engine: None,
+            store: None,
+        }
+    }
+
+    /// Whether clients should be sent to this node.
+    pub fn is_ready(&self) -> bool {
+        self.phase == Phase::Serving && self.problems.is_empty()
+    }
+}
+
+/// A stage in a node's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is finding its ledger, or loading the starting tables.
+    Starting,
+    /// It is bringing its tables to the newest complete checkpoint.
+    Restoring,
+    /// It is replaying the order log, or waiting to hear from another shard.
+    CatchingUp,
+    /// It keeps up with the ledger.
+    Serving,
+    /// The engine's thread did not answer in time.
+    Unresponsive,
+    /// It is shutting down.
+    Stopping,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Phase::Starting => "starting",
+            Phase::Restoring => "restoring",
+            Phase::CatchingUp => "catching up",
+            Phase::Serving => "serving",
+            Phase::Unresponsive => "unresponsive",
+            Phase::Stopping => "stopping",
+        })
+    }
+}

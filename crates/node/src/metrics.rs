@@ -134,5 +134,11 @@ fn gauges(status: &Status) -> Registry {
         gauge("store_fetched_keys", "Keys fetched since the start", store.fetched_keys);
         gauge("store_missed_keys", "Those of them that the cache lacked", store.missed_keys);
     }
+    if let Some(mesh) = &status.mesh {
+        gauge("unreachable_peers", "Peers with no connection", mesh.unreachable.len() as u64);
+        gauge("mesh_queued_bytes", "What waits to be sent to peers", mesh.queued_bytes);
+        gauge("mesh_kept_bytes", "Data kept in memory for peers", mesh.kept_bytes);
+        gauge("mesh_spilled_bytes", "Data kept on disk for peers", mesh.spilled_bytes);
+    }
     registry
 }

@@ -26,6 +26,7 @@ use crate::identity::Identity;
 use crate::log::Log;
 use crate::log::embedded::EmbeddedLog;
 use crate::log::kafka::KafkaLog;
+use crate::mesh::Mesh;
 use crate::status::Phase;
 use crate::store::{Resources, Store};
 use crate::{Inputs, http};
@@ -33,6 +34,7 @@ use crate::{Inputs, http};
 /// The folders within a node's own.
 pub(crate) const STORE_FOLDER: &str = "store";
 pub(crate) const ORDER_LOG_FOLDER: &str = "order-log";
+const KEPT_DATA_FOLDER: &str = "kept";
 
 /// How long each step of a shutdown may take. Cutting one short loses nothing that had a result.
 const SHUTDOWN_STEP: Duration = Duration::from_secs(3);
@@ -154,9 +156,11 @@ impl Node {
 
         let (inputs, input_queue) = Inputs::new();
         let log = self.start_log(ledger, &checkpoint, &inputs).await?;
+        let mesh = self.start_mesh(identity, &inputs)?;
         let shell = Shell {
             desk: self.desk.clone(),
             log: log.clone(),
+            mesh: mesh.clone(),
             checkpointer: self.start_checkpointer(ledger, &log, &inputs),
             workers: Workers::start(self.config.cores(), store.clone(), &inputs)?,
         };
@@ -169,7 +173,7 @@ impl Node {
             settings: self.config.settings(),
         };
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
-        self.desk.open(Running { inputs, questions, log, store: store.clone() });
+        self.desk.open(Running { inputs, questions, log, mesh, store: store.clone() });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
         Ok(Driver::new(setup, &checkpoint, input_queue, question_queue, shell))
     }
@@ -191,6 +195,12 @@ impl Node {
             (self.own.dir.join(ORDER_LOG_FOLDER), identity.ledger, inputs.clone());
         let start = move || EmbeddedLog::start(&folder, ledger, &application, &inputs);
         Ok(Arc::new(spawn_blocking(start).await??))
+    }
+
+    fn start_mesh(&self, identity: &Identity, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
+        let folder = self.own.dir.join(KEPT_DATA_FOLDER);
+        let start = |_| Mesh::start(&self.config, identity, self.id, &folder, inputs.clone());
+        Ok(self.config.kafka.as_ref().map(start).transpose()?.map(Arc::new))
     }
 
     fn start_checkpointer(

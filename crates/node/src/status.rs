@@ -6,6 +6,7 @@ use ledgerline_engine::{NodeId, Report};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::mesh::MeshReport;
 use crate::store::StoreReport;
 
 /// One node's state at one moment.
@@ -35,6 +36,9 @@ pub struct Status {
     /// The local tables and their cache.
     #[schema(value_type = Option<Object>)]
     pub store: Option<StoreReport>,
+    /// The connections to peers, on a cluster.
+    #[schema(value_type = Option<Object>)]
+    pub mesh: Option<MeshReport>,
 }
 
 impl Status {
@@ -51,6 +55,7 @@ impl Status {
             problems: Vec::new(),
             engine: None,
             store: None,
+            mesh: None,
         }
     }
 

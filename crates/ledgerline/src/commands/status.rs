@@ -163,6 +163,12 @@ impl NodeOverview {
                 remarks.push(format!("waits for {}", engine.waiting_for.join(", ")));
             }
         }
+        if let Some(mesh) = &status.mesh
+            && let Some((peer, reason)) = mesh.unreachable.first()
+        {
+            let count = mesh.unreachable.len();
+            remarks.push(format!("cannot reach {count} of its peers, first {peer}: {reason}"));
+        }
         remarks
     }
 }

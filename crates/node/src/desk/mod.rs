@@ -21,6 +21,7 @@ use tokio::time::timeout;
 use self::tickets::Tickets;
 use crate::Inputs;
 use crate::log::{Log, Submission, SubmitError};
+use crate::mesh::Mesh;
 use crate::metrics::Metrics;
 use crate::status::{Phase, Status};
 use crate::store::Store;
@@ -50,6 +51,7 @@ pub(crate) struct Running {
     pub inputs: Inputs,
     pub questions: crossbeam_channel::Sender<oneshot::Sender<Report>>,
     pub log: Arc<dyn Log>,
+    pub mesh: Option<Arc<Mesh>>,
     pub store: Arc<Store>,
 }
 
@@ -170,9 +172,10 @@ impl Desk {
                 status.phase = *phase;
                 return status;
             }
-            State::Running(Running { questions, log, store, .. }) => {
+            State::Running(Running { questions, log, mesh, store, .. }) => {
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
+                status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 status.store = Some(store.report());
             }
         }

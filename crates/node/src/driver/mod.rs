@@ -19,6 +19,7 @@ use crate::Inputs;
 use crate::checkpoint::Checkpointer;
 use crate::desk::Desk;
 use crate::log::Log;
+use crate::mesh::Mesh;
 use crate::store::Store;
 
 /// A flood of inputs must not keep the replica from acting on the first of them.
@@ -30,6 +31,8 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 pub(crate) struct Shell {
     pub desk: Arc<Desk>,
     pub log: Arc<dyn Log>,
+    /// `None` for an embedded ledger.
+    pub mesh: Option<Arc<Mesh>>,
     pub checkpointer: Checkpointer,
     pub workers: Workers,
 }
@@ -134,7 +137,11 @@ impl Shell {
     fn carry_out(&self, output: Output) -> ControlFlow<Ending> {
         match output {
             Output::Log(command) => self.log.handle(command),
-            Output::Mesh(_) => {}
+            Output::Mesh(command) => {
+                if let Some(mesh) = &self.mesh {
+                    mesh.handle(command);
+                }
+            }
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) => self.workers.other_jobs.run(job),
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),

@@ -68,7 +68,7 @@ impl Limits {
 }
 
 /// The mesh's state at one moment, for `status` and metrics.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct MeshReport {
     /// The peers that this node cannot send to, each with the reason and its cure.
     pub unreachable: Vec<(NodeId, String)>,

@@ -24,6 +24,8 @@ pub(crate) struct Lane {
     waiting: VecDeque<Ordered>,
     next_offset: i64,
     reading: bool,
+    /// Whether the last answer was at the lane's end. If so, the next comes only with a new record.
+    read_to_end: bool,
     /// Whether it has been read to its end at least once.
     pub reached_end: bool,
 }
@@ -32,7 +34,7 @@ pub(crate) struct Lane {
 pub(crate) struct Head {
     epoch: Epoch,
     state: LaneState,
-    /// Whether no later batch was in the log when it was last read.
+    /// Whether this is the lane's last batch, as far as this replica can know.
     at_end: bool,
 }
 
@@ -52,6 +54,7 @@ impl Lane {
             head: Head { epoch: context.done, state, at_end: false },
             waiting: VecDeque::new(),
             reading: false,
+            read_to_end: false,
             reached_end: false,
         }
     }
@@ -72,7 +75,7 @@ impl Lane {
         context: &mut Context,
     ) -> Result<(), Stop> {
         self.reading = false;
-        self.head.at_end = at_end;
+        self.read_to_end = at_end;
         self.reached_end |= at_end;
         for (offset, record) in records {
             if offset < self.next_offset {
@@ -123,10 +126,10 @@ impl Lane {
 
     /// Reads on if there is room, and appends if it is time.
     pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
-        if self.head.epoch >= context.window_end() {
-            // The log goes on without this replica, which is in no position to append.
-            self.head.at_end = false;
-        } else if !self.reading {
+        // Without room the log goes on unread, and this replica is in no position to append.
+        let has_room = self.head.epoch < context.window_end();
+        self.head.at_end = self.read_to_end && has_room;
+        if has_room && !self.reading {
             self.reading = true;
             context.log(LogCommand::ReadLog { lane: self.id(), offset: self.next_offset });
         }

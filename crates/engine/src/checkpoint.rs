@@ -85,6 +85,22 @@ pub struct Part {
 }
 
 impl Part {
+    /// A part with no results that belongs to no replica, for testing a checkpointer. The keys of
+    /// `changes` must be distinct.
+    pub fn of<'a>(
+        previous: Epoch,
+        epoch: Epoch,
+        lanes: Vec<LaneState>,
+        changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Part {
+        let mut rows = Generation::with_room_for(0);
+        for (key, row) in changes {
+            let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
+            rows.set(cell, row);
+        }
+        Part { epoch, previous, lanes, results: Vec::new(), rows: Arc::new(rows) }
+    }
+
     /// Each row written since `previous`, once, with its last value; `None` if it was deleted.
     /// The order differs from replica to replica.
     pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {

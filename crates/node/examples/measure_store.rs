@@ -2,15 +2,17 @@
 //!
 //! `cargo run --release --example measure_store -- FOLDER WALLETS ENTRIES MEMORY_MIB CHECKPOINTS`
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use ledgerline_api::erased::{SLOTS, TableId};
-use ledgerline_engine::{Epoch, Fetch, Layout, Scheduler, ShardId};
+use ledgerline_api::erased::SLOTS;
+use ledgerline_engine::{Checkpoint, Epoch, Fetch, Layout, Scheduler, ShardId};
+use ledgerline_node::archive::{Archive, Delta, SortedPart, StartingTables};
+use ledgerline_node::checkpoint::restore;
+use ledgerline_node::config::StoreConfig;
 use ledgerline_node::identity::Identity;
-use ledgerline_node::store::{Resources, Store, Writer};
+use ledgerline_node::store::{Resources, Store};
 use rand::RngExt;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -23,7 +25,8 @@ const LIMITS: u8 = 2;
 const ENTRIES: u8 = 4;
 const CORES: usize = 8;
 const FETCH_THREADS: usize = 4;
-const FETCH_KEYS: usize = 2048;
+const FETCH_KEYS: usize = 512;
+const PART_ROWS: u64 = 20_000_000;
 const CHECKPOINT_EVENTS: u64 = 2_500_000;
 
 fn main() -> Result<()> {
@@ -42,48 +45,101 @@ fn main() -> Result<()> {
         scheduler: Scheduler::default(),
         kafka: None,
     };
-    let resources = Resources { memory_bytes: memory_mib << 20, cores: CORES };
-    let store = Store::open(&folder, &identity, ShardId(0), &application, resources)?;
-    let writer = store.writer();
+    let runtime = tokio::runtime::Runtime::new()?;
     let sizes =
         [(WALLETS, wallets), (MERCHANTS, wallets / 20), (LIMITS, wallets), (ENTRIES, entries)];
     let rows = sizes.iter().map(|size| size.1).sum();
+    let url = folder.join("archive").to_string_lossy().into();
+    let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() })?;
+    runtime.block_on(fill(&archive, &identity, &sizes))?;
 
-    timed("load", rows, || sizes.iter().try_for_each(|size| load(&writer, size.0, size.1)))?;
-    measure_fetches(&store, wallets, entries, "RocksDB alone", 100);
-    timed("warm", rows, || writer.commit(Epoch(0)).map(|()| store.wait_until_warm()))?;
-    measure_fetches(&store, wallets, entries, "warm", 1000);
-    for epoch in 1..=checkpoints {
-        let changes = changes(wallets, entries + (epoch - 1) * CHECKPOINT_EVENTS);
-        timed("checkpoint, per event", CHECKPOINT_EVENTS, || {
-            for (&table, rows) in &changes {
-                let rows = || rows.iter().map(|(key, value)| (&key[..], Some(&value[..])));
-                writer.change(TableId(table), rows)?;
-            }
-            writer.commit(Epoch(epoch)).map(|()| store.wait_until_warm())
+    let resources = Resources { memory_bytes: memory_mib << 20, cores: CORES };
+    let open =
+        || Store::open(&folder.join("store"), &identity, ShardId(0), &application, resources);
+    let store = open()?;
+    let first = timed("restore", rows, || runtime.block_on(restore(&store, &archive)))?.epoch;
+    timed("warm", rows, || store.wait_until_warm());
+    measure_fetches(&store, wallets, "restored", 4000);
+    let writer = store.writer();
+    for count in 1..=checkpoints {
+        let rows = changes(wallets, entries + (count - 1) * CHECKPOINT_EVENTS);
+        let delta = timed("sort, per event", CHECKPOINT_EVENTS, || rows.sorted());
+        timed("ingest, per event", CHECKPOINT_EVENTS, || {
+            delta.tables().try_for_each(|table| writer.change(table, || delta.rows_of(table)))?;
+            writer.commit(first.plus(count)).map(|()| store.wait_until_warm())
         })?;
     }
-    measure_fetches(&store, wallets, entries + checkpoints * CHECKPOINT_EVENTS, "at the end", 1000);
+    measure_fetches(&store, wallets, "at the end", 4000);
     store.report().tables.iter().for_each(|table| println!("{table:?}"));
+    drop((writer, store));
+    let store = timed("reopen", 1, open)?;
+    measure_fetches(&store, wallets, "RocksDB alone", 1000);
+    Ok(())
+}
+
+/// Makes a ledger whose checkpoints add these tables, some millions of rows at a time.
+async fn fill(archive: &Archive, identity: &Identity, sizes: &[(u8, u64)]) -> Result<()> {
+    let genesis = Checkpoint::genesis(&identity.layout, []);
+    let application = tallyway::application();
+    let names = application.tables().iter().map(|table| table.name());
+    archive
+        .create_ledger(identity, &genesis, &StartingTables::empty(names, &identity.layout))
+        .await?;
+    let mut previous = Epoch(0);
+    for &(table, count) in sizes {
+        for first in (0..count).step_by(PART_ROWS as usize) {
+            let rows =
+                Rows::of((first..count.min(first + PART_ROWS)).map(|number| (table, number)));
+            let (epoch, lanes, delta) =
+                (previous.next(), genesis.lanes.clone(), rows.sorted().into());
+            let part = SortedPart { epoch, previous, lanes, results: Vec::new(), delta };
+            archive.upload_part(ShardId(0), &part).await?;
+            previous = epoch;
+        }
+    }
     Ok(())
 }
 
 /// Row `number` of a table. Entries have keys of 36 random characters.
 fn key(table: u8, number: u64) -> Vec<u8> {
-    let mut key = vec![table];
+    let mut key = Vec::with_capacity(39);
+    key.push(table);
     key.extend(((number % u64::from(SLOTS)) as u16).to_be_bytes());
     let scattered = xxh3_128(&number.to_le_bytes());
     match table {
-        ENTRIES => key.extend(format!("{scattered:032x}----").bytes()),
+        ENTRIES => key.extend(
+            (0..36).map(|at| b"0123456789abcdef"[(scattered.rotate_left(at * 4) & 15) as usize]),
+        ),
         _ => key.extend((scattered as u64 >> 11).to_be_bytes()),
     }
     key
 }
 
-fn value(table: u8) -> Vec<u8> {
-    let mut random = rand::rng();
-    let bytes = if table == ENTRIES { 28 } else { 9 } + random.random_range(0..3);
-    (0..bytes).map(|_| random.random()).collect()
+/// Rows with random values, laid end to end.
+#[derive(Default)]
+struct Rows {
+    bytes: Vec<u8>,
+    lengths: Vec<(u8, u8)>,
+}
+
+impl Rows {
+    fn of(numbers: impl Iterator<Item = (u8, u64)>) -> Rows {
+        let (mut rows, mut random) = (Rows::default(), rand::rng());
+        for (table, number) in numbers {
+            let key = key(table, number);
+            let value_bytes = if table == ENTRIES { 28 } else { 9 } + random.random_range(0..3);
+            rows.bytes.extend(&key);
+            rows.bytes.extend(&random.random::<[u8; 32]>()[..value_bytes.into()]);
+            rows.lengths.push((key.len() as u8, value_bytes));
+        }
+        rows
+    }
+
+    fn sorted(&self) -> Delta {
+        let mut rest = &self.bytes[..];
+        let mut take = |bytes: u8| rest.split_off(..bytes.into()).expect("it was pushed");
+        Delta::new(self.lengths.iter().map(|&(key, value)| (take(key), Some(take(value)))))
+    }
 }
 
 /// Close to Zipf(0.6).
@@ -91,48 +147,21 @@ fn skewed(count: u64) -> u64 {
     (rand::random::<f64>().powf(2.5) * count as f64) as u64
 }
 
-fn load(writer: &Writer, table: u8, rows: u64) -> Result<()> {
-    let step = SLOTS / CORES as u16;
-    let load_from = |first: u16| -> Result<()> {
-        let mut load = writer.load(TableId(table), first..first + step, true)?;
-        for slot in first..first + step {
-            let numbers = (slot.into()..rows).step_by(SLOTS.into());
-            let mut keys: Vec<_> = numbers.map(|number| key(table, number)).collect();
-            keys.sort_unstable();
-            keys.iter().try_for_each(|key| load.push(key, Some(&value(table))))?;
-        }
-        Ok(load.finish()?)
-    };
-    std::thread::scope(|scope| {
-        let firsts = (0..SLOTS).step_by(step.into());
-        let threads: Vec<_> = firsts.map(|first| scope.spawn(move || load_from(first))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a load panicked"))
-    })
-}
-
-type Rows = Vec<(Vec<u8>, Vec<u8>)>;
-
-fn changes(wallets: u64, first_entry: u64) -> BTreeMap<u8, Rows> {
-    let mut keys: BTreeMap<u8, Vec<Vec<u8>>> = BTreeMap::new();
+fn changes(wallets: u64, first_entry: u64) -> Rows {
+    let mut numbers = Vec::new();
     for event in 0..CHECKPOINT_EVENTS {
         let payer = skewed(wallets);
-        let payee = if event % 3 == 0 { (WALLETS, wallets) } else { (MERCHANTS, wallets / 20) };
-        let payee = (payee.0, skewed(payee.1));
-        for (table, number) in
-            [(WALLETS, payer), (LIMITS, payer), payee, (ENTRIES, first_entry + event)]
-        {
-            keys.entry(table).or_default().push(key(table, number));
-        }
+        let (table, count) =
+            if event % 3 == 0 { (WALLETS, wallets) } else { (MERCHANTS, wallets / 20) };
+        numbers.extend([(WALLETS, payer), (LIMITS, payer), (table, skewed(count))]);
+        numbers.push((ENTRIES, first_entry + event));
     }
-    let sorted = |(table, mut keys): (u8, Vec<Vec<u8>>)| {
-        keys.sort_unstable();
-        keys.dedup();
-        (table, keys.into_iter().map(|key| (key, value(table))).collect())
-    };
-    keys.into_iter().map(sorted).collect()
+    numbers.sort_unstable();
+    numbers.dedup();
+    Rows::of(numbers.into_iter())
 }
 
-fn measure_fetches(store: &Store, wallets: u64, entries: u64, when: &str, fetches: usize) {
+fn measure_fetches(store: &Store, wallets: u64, when: &str, fetches: usize) {
     let measure = |what: &str, next_key: &dyn Fn(usize) -> Vec<u8>| {
         let fetch = |_| {
             let keys: Vec<_> = (0..FETCH_KEYS).map(next_key).collect();
@@ -151,7 +180,7 @@ fn measure_fetches(store: &Store, wallets: u64, entries: u64, when: &str, fetche
         println!("    {:.2}% went to RocksDB", missed as f64 * 100.0 / keys as f64);
     };
     measure("present", &|index| key([WALLETS, LIMITS][index % 2], skewed(wallets)));
-    measure("absent", &|_| key(ENTRIES, entries + u64::from(rand::random::<u32>())));
+    measure("absent", &|_| key(ENTRIES, rand::random()));
 }
 
 /// Prints the time of `work`, and the whole process's CPU time meanwhile for each of `count` items.

@@ -51,7 +51,7 @@ pub(crate) fn share<T: Send, E: Send>(
 
 /// On a busy core such a thread gets about a tenth of the time. With less, checkpoints would starve
 /// at the very load that needs them most.
-fn lower_priority() {
+pub(crate) fn lower_priority() {
     // Only on Linux does a thread have a priority of its own.
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10) {

@@ -35,6 +35,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(cores.min(4)).thread_name("archive").enable_all();
+    builder.on_thread_start(crate::background::lower_priority);
     builder.build().expect("the archive's threads can be started")
 });
 

@@ -217,6 +217,11 @@ impl Schedule for Calvin {
         if let Some(dispatches) = shard.exchange.collect(&mut duties.dispatches) {
             duties.dispatched = Some(dispatches);
         }
+        // Even a batch with nothing to run is answered only once every lane's batch is in the log.
+        // Otherwise an event sent after its results could still get an earlier place in the epoch.
+        if duties.dispatches.is_some() {
+            return Ok(());
+        }
         for (lane, gather, reporter_of) in &mut duties.outcomes {
             if let Some(bodies) = shard.exchange.collect(gather) {
                 let outcomes = Outcomes { bodies, body_of: std::mem::take(reporter_of) };

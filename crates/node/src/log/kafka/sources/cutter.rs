@@ -12,6 +12,8 @@ const FETCH_BYTES: usize = 16 << 20;
 /// Builds the chunks that lead on from a position. A chunk never spans two leader epochs.
 pub struct Cutter {
     partition: Partition,
+    /// A fetch brings whole batches, so it may hold records before the one that it asked for.
+    first_offset: i64,
     /// Where the open chunk starts, and how far it has come.
     from: Position,
     to: Position,
@@ -38,7 +40,16 @@ impl Cutter {
         scratch: &mut Scratch,
     ) -> Result<Cut, Error> {
         let open = ChunkBuilder::with_capacity(fetched.bytes.len().min(CHUNK_BYTES));
-        let mut cutter = Self { partition, from, to: from, open, chunks: Vec::new(), cut_bytes: 0 };
+        let first_offset = fetched.from.offset;
+        let mut cutter = Self {
+            partition,
+            first_offset,
+            from,
+            to: from,
+            open,
+            chunks: Vec::new(),
+            cut_bytes: 0,
+        };
         let mut whole = true;
         for batch in fetched.committed() {
             if cutter.cut_bytes >= FETCH_BYTES {
@@ -75,9 +86,7 @@ impl Cutter {
     /// Moves on to `position`, unless that is not new.
     #[inline]
     fn advance(&mut self, position: Position) -> bool {
-        // The position before a partition's first record has no leader epoch, and may be mid-batch.
-        let before_start = self.to.leader_epoch < 0 && position.offset <= self.to.offset;
-        if position <= self.to || before_start {
+        if position <= self.to || position.offset <= self.first_offset {
             return false;
         }
         let size_bytes = self.open.bytes();

@@ -1,0 +1,222 @@
+//! The Kafka log on real brokers. The tests play the replica: they give commands, and read inputs.
+
+mod order;
+mod sources;
+mod stock;
+mod submit;
+mod topics;
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use crossbeam_channel::Receiver;
+use ledgerline_api::erased::{Payload, StreamId};
+use ledgerline_engine::{
+    Checkpoint, Input, LaneId, Layout, LogCommand, Partition, Position, ShardId, Ticket,
+};
+use ledgerline_kafka::Client;
+use ledgerline_local::TestCluster;
+use ledgerline_node::Inputs;
+use ledgerline_node::archive::Archive;
+use ledgerline_node::config::{KafkaConfig, StoreConfig};
+use ledgerline_node::identity::Identity;
+use ledgerline_node::log::Log;
+use ledgerline_node::log::kafka::{self, KafkaLog, TopicNames};
+use parking_lot::Mutex;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const STREAM: StreamId = StreamId(0);
+const LANE: LaneId = LaneId(0);
+
+fn partition(index: u32) -> Partition {
+    Partition { stream: STREAM, index }
+}
+
+/// One broker for those tests that do it no harm.
+fn shared_broker() -> Arc<TestCluster> {
+    static SHARED: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
+    let mut shared = SHARED.lock();
+    let kafka = shared.upgrade().unwrap_or_else(|| Arc::new(TestCluster::kafka(1)));
+    *shared = Arc::downgrade(&kafka);
+    kafka
+}
+
+#[derive(serde::Deserialize)]
+struct Note;
+
+impl ledgerline_api::Event for Note {
+    type Output = ();
+
+    fn declare(&self, _: &mut ledgerline_api::Keys) {}
+
+    fn apply(&self, _: &mut ledgerline_api::Transaction) -> Result<(), ledgerline_api::Rejection> {
+        Ok(())
+    }
+}
+
+/// A ledger of one shard, one lane and one stream of two partitions, under a prefix of its own.
+struct Ledger {
+    kafka: Arc<TestCluster>,
+    client: Client,
+    config: KafkaConfig,
+    application: ledgerline_api::Application,
+    names: TopicNames,
+    created: Option<(Identity, Checkpoint)>,
+}
+
+impl Ledger {
+    fn planned(kafka: Arc<TestCluster>, replication: u8) -> Self {
+        let config = KafkaConfig {
+            brokers: kafka.bootstrap().split(',').map(str::to_owned).collect(),
+            topic_prefix: format!("t{}-", rand::random::<u32>()),
+            replication,
+            lanes: 1,
+            sync_inputs: false,
+            skip_deleted_input: false,
+        };
+        let application =
+            ledgerline_api::Application::builder("desk", 1).stream::<Note>("notes", 2);
+        let application = application.build().unwrap();
+        let (client, names) =
+            (Client::new(&config.brokers), TopicNames::new(&config, &application));
+        Self { kafka, client, config, application, names, created: None }
+    }
+
+    async fn on(kafka: Arc<TestCluster>, replication: u8) -> Self {
+        let mut ledger = Self::planned(kafka, replication);
+        ledger.create().await.unwrap();
+        ledger
+    }
+
+    async fn new() -> Self {
+        Self::on(shared_broker(), 1).await
+    }
+
+    async fn create(&mut self) -> anyhow::Result<()> {
+        let prepared = kafka::prepare(&self.config, &self.application).await?;
+        let identity = Identity {
+            ledger: 1,
+            application: self.application.name().to_owned(),
+            fingerprint: self.application.fingerprint(),
+            layout: Layout::new(&self.application, 1, 1, 1),
+            scheduler: Default::default(),
+            kafka: Some(prepared.identity),
+        };
+        let genesis = Checkpoint::genesis(&identity.layout, prepared.starts);
+        self.created = Some((identity, genesis));
+        Ok(())
+    }
+
+    fn genesis(&self) -> Checkpoint {
+        self.created.as_ref().unwrap().1.clone()
+    }
+
+    fn source(&self) -> &str {
+        self.names.source(STREAM)
+    }
+
+    async fn try_start(&self) -> anyhow::Result<Node> {
+        let (identity, genesis) = self.created.as_ref().unwrap();
+        let url = self.kafka.dir().join(&self.config.topic_prefix).display().to_string();
+        let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() })?;
+        let (sender, inputs) = Inputs::new();
+        let Self { config, application, .. } = self;
+        let log =
+            KafkaLog::start(config, application, identity, ShardId(0), genesis, &archive, &sender);
+        Ok(Node { log: log.await?, inputs })
+    }
+
+    async fn start(&self) -> Node {
+        self.try_start().await.unwrap()
+    }
+}
+
+struct Node {
+    log: KafkaLog,
+    inputs: Receiver<anyhow::Result<Input>>,
+}
+
+/// A record's offset, its value if it has one of a lawful size, and its ticket.
+type Event = (i64, Option<String>, Option<Ticket>);
+
+impl Node {
+    fn follow(&self, index: u32, from: Position) {
+        self.log.handle(LogCommand::Follow { partition: partition(index), from });
+    }
+
+    /// The first input that `pick` wants. The others are dropped.
+    fn wait_for<T>(&self, mut pick: impl FnMut(Input) -> Option<T>) -> T {
+        loop {
+            let input = self.inputs.recv_timeout(PATIENCE).expect("an input comes");
+            if let Some(picked) = pick(input.unwrap_or_else(|error| panic!("stopped: {error:#}"))) {
+                return picked;
+            }
+        }
+    }
+
+    fn wait_for_stop(&self) -> String {
+        loop {
+            if let Err(error) = self.inputs.recv_timeout(PATIENCE).expect("the node stops") {
+                return format!("{error:#}");
+            }
+        }
+    }
+
+    /// Takes chunks up to the record `last`, checks that they join up from `at`, and moves `at` on.
+    fn events_until(&self, at: &mut Position, last: &str) -> Vec<Event> {
+        let mut events: Vec<Event> = Vec::new();
+        while !events.iter().any(|(_, value, _)| value.as_deref() == Some(last)) {
+            let chunk =
+                self.wait_for(|it| if let Input::Source(it) = it { Some(it) } else { None });
+            assert!(chunk.span().start == *at && chunk.span().end > *at, "{:?}", chunk.span());
+            *at = chunk.span().end;
+            events.extend(chunk.records().map(|(offset, payload, ticket)| match payload {
+                Payload::Value(value) => (offset, String::from_utf8(value.to_vec()).ok(), ticket),
+                Payload::Null | Payload::Oversized { .. } => (offset, None, ticket),
+            }));
+        }
+        events
+    }
+
+    fn values_until(&self, at: &mut Position, last: &str) -> Vec<String> {
+        self.events_until(at, last).into_iter().filter_map(|(_, value, _)| value).collect()
+    }
+
+    /// One answer to `ReadLog`.
+    fn read_log(&self, offset: i64) -> (Vec<(i64, bytes::Bytes)>, bool) {
+        self.log.handle(LogCommand::ReadLog { lane: LANE, offset });
+        self.log_answer()
+    }
+
+    fn log_answer(&self) -> (Vec<(i64, bytes::Bytes)>, bool) {
+        self.wait_for(|input| match input {
+            Input::Log { records, at_end, .. } => Some((records, at_end)),
+            _ => None,
+        })
+    }
+
+    /// Reads an empty lane to its end and waits there, as a replica that has caught up does.
+    fn catch_up(&self) {
+        assert_eq!(self.read_log(0), (Vec::new(), true));
+        self.log.handle(LogCommand::ReadLog { lane: LANE, offset: 0 });
+    }
+}
+
+/// The first file of partition 0 of a topic, on broker 0.
+fn first_segment(kafka: &TestCluster, topic: &str) -> std::path::PathBuf {
+    kafka.broker(0).data_dir().join(format!("{topic}-0")).join(format!("{:020}.log", 0))
+}
+
+/// What a power cut does to a file that was not synced past `size_bytes`.
+fn lose_tail(kafka: &TestCluster, topic: &str, size_bytes: u64) {
+    kafka.kill_broker(0);
+    let file = std::fs::File::options().write(true).open(first_segment(kafka, topic)).unwrap();
+    file.set_len(size_bytes).unwrap();
+    kafka.restart();
+}
+
+#[track_caller]
+fn assert_says(message: impl std::fmt::Display, parts: &[&str]) {
+    let message = format!("{message:#}");
+    assert!(parts.iter().all(|part| message.contains(part)), "{parts:?} not all in: {message}");
+}

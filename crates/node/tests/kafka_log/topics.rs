@@ -1,0 +1,120 @@
+//! Topics that are missing, replaced, used or unsafe, and brokers that are down.
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn creating_topics_may_be_repeated_and_syncs_what_it_should() {
+    let mut ledger = Ledger::new().await;
+    let ids = |ledger: &Ledger| ledger.created.clone().unwrap().0.kafka.unwrap().topic_ids;
+    let first_ids = ids(&ledger);
+    ledger.create().await.unwrap();
+    assert_eq!((ids(&ledger), first_ids.len()), (first_ids, 3));
+
+    let mut synced = Ledger::planned(shared_broker(), 1);
+    synced.config.sync_inputs = true;
+    synced.create().await.unwrap();
+    for (topic, fsyncs) in
+        [(ledger.names.order(), true), (ledger.source(), false), (synced.source(), true)]
+    {
+        let settings = ledger.client.topic_settings(topic).await.unwrap();
+        assert_eq!(settings["flush.messages"] == "1", fsyncs, "{topic}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_unsafe_setting_is_refused_with_its_fix() {
+    let mut ledger = Ledger::planned(shared_broker(), 1);
+    let (results, order) =
+        (ledger.names.results(STREAM).to_owned(), ledger.names.order().to_owned());
+    let source = ledger.source().to_owned();
+    ledger
+        .create_topic(&source, 2, &[("cleanup.policy", "compact"), ("retention.ms", "60000")])
+        .await;
+    ledger.create_topic(&results, 2, &[("unclean.leader.election.enable", "true")]).await;
+    ledger.create_topic(&order, 1, &[("retention.bytes", "1000000")]).await;
+    (ledger.config.replication, ledger.config.lanes, ledger.config.sync_inputs) = (3, 2, true);
+
+    let error = ledger.create().await.unwrap_err();
+    for (topic, fix) in [
+        (&source, "cleanup.policy=delete"),
+        (&source, "retention.ms=604800000"),
+        (&source, "flush.messages=1"),
+        (&source, "min.insync.replicas=2"),
+        (&results, "unclean.leader.election.enable=false"),
+        (&results, "message.timestamp.type=LogAppendTime"),
+        (&order, "flush.messages=1"),
+        (&order, "retention.ms=-1"),
+        (&order, "retention.bytes=-1"),
+        (&order, "max.message.bytes=8388608"),
+    ] {
+        assert_says(&error, &[&format!("--topic {topic} --add-config {fix}")]);
+    }
+    assert_says(&error, &["replication factor of 1", "has 1 partitions, but `lanes`"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_starting_node_makes_the_same_checks() {
+    let mut ledger = Ledger::new().await;
+    ledger.config.sync_inputs = true;
+    assert_says(ledger.try_start().await.err().unwrap(), &["--add-config flush.messages=1"]);
+    ledger.config.topic_prefix = "other-".into();
+    assert_says(ledger.try_start().await.err().unwrap(), &["no topic `other-", "topic_prefix"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn too_few_brokers_are_refused() {
+    let error = Ledger::planned(shared_broker(), 3).create().await.unwrap_err();
+    assert_says(error, &["3 copies", "1 brokers", "`replication`"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_topics_of_another_ledger_are_refused() {
+    let mut ledger = Ledger::new().await;
+    let node = ledger.start().await;
+    node.log.handle(LogCommand::Append { lane: LANE, batch: "batch".into() });
+    while node.read_log(0).0.is_empty() {}
+    assert_says(ledger.create().await.unwrap_err(), &[ledger.names.order(), "topic_prefix"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_topic_stops_a_running_node_and_a_starting_one() {
+    let ledger = Ledger::new().await;
+    let node = ledger.start().await;
+    ledger.delete_topic(ledger.source()).await;
+    let says = [ledger.source(), "does not exist", "`init` a new ledger"];
+    assert_says(ledger.try_start().await.err().unwrap(), &says);
+    assert_says(node.wait_for_stop(), &says);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recreated_topic_is_never_read() {
+    let ledger = Ledger::new().await;
+    let node = ledger.start().await;
+    node.follow(0, Position::START);
+    ledger.delete_topic(ledger.source()).await;
+    ledger.create_topic(ledger.source(), 2, &[]).await;
+    ledger.send(0, &["impostor"]);
+    let error = loop {
+        match node.inputs.recv_timeout(PATIENCE).unwrap() {
+            Ok(input) => assert!(!matches!(input, Input::Source(_))),
+            Err(error) => break error,
+        }
+    };
+    assert_says(error, &[ledger.source(), "`init` a new ledger"]);
+    assert_says(ledger.try_start().await.err().unwrap(), &[ledger.source(), "recreated"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreachable_brokers_fail_init_and_are_waited_for_by_a_node() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    ledger.kafka.kill_broker(0);
+    let outage = async {
+        for _ in 0..2 {
+            let error = Ledger::planned(ledger.kafka.clone(), 1).create().await.unwrap_err();
+            assert_says(error, &["cannot reach Kafka", &ledger.kafka.bootstrap(), "`brokers`"]);
+        }
+        ledger.kafka.restart();
+    };
+    let (node, ()) = tokio::join!(ledger.start(), outage);
+    assert_eq!(node.read_log(0), (Vec::new(), true));
+}

@@ -1,0 +1,150 @@
+//! `local up` and `local down`, seen as an outside script sees them.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use ledgerline_local::{Ports, port_is_free};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+/// One broker, its controller, the S3 server, and two nodes with two ports each.
+const PORTS: u16 = 7;
+
+struct Folder {
+    root: TempDir,
+    ports: Ports,
+}
+
+impl Folder {
+    fn new(wallets: &str) -> Folder {
+        let root = TempDir::with_prefix("local cluster é ").unwrap();
+        fs::create_dir(root.path().join("tables")).unwrap();
+        fs::write(
+            root.path().join("tables/wallets.csv"),
+            format!("id,currency,balance\n{wallets}"),
+        )
+        .unwrap();
+        Folder { root, ports: Ports::reserve(PORTS).unwrap() }
+    }
+
+    fn dir(&self) -> PathBuf {
+        self.root.path().join("cluster")
+    }
+
+    /// Captures the output, so it would hang if a started process kept the pipes open.
+    fn local(&self, command: &str, flags: &str) -> Output {
+        Command::new(env!("CARGO_BIN_EXE_ledgerline"))
+            .current_dir(self.root.path())
+            .args(["local", command, "--dir", "cluster"])
+            .args(flags.split_whitespace())
+            .output()
+            .unwrap()
+    }
+
+    fn create(&self) -> Output {
+        let base = self.ports.base();
+        self.local(
+            "up",
+            &format!("--shards 1 --replicas 2 --brokers 1 --from tables --port-base {base}"),
+        )
+    }
+
+    fn process(&self, name: &str) -> Value {
+        let listing = fs::read(self.dir().join("cluster.json")).unwrap();
+        let listing: Value = serde_json::from_slice(&listing).unwrap();
+        assert_eq!(listing["kafka"], format!("127.0.0.1:{}", self.ports.base()));
+        let mut processes = listing["processes"].as_array().unwrap().iter();
+        processes.find(|process| process["name"] == name).unwrap().clone()
+    }
+
+    fn signal(&self, name: &str, signal: &str) {
+        let kill = format!("kill -s {signal} {}", self.process(name)["pid"].as_u64().unwrap());
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
+    /// Sends 100 from wallet 1 to wallet 2, and returns what is left.
+    fn transfer(&self, node: &str, id: &str) -> Value {
+        let event =
+            json!({"id": id, "time": 0, "from": 1, "to": 2, "amount": 100, "currency": "USD"});
+        let event = event.to_string();
+        let mut socket = TcpStream::connect(self.process(node)["http"].as_str().unwrap()).unwrap();
+        let head = "POST /v1/streams/transfers/events HTTP/1.0\r\nContent-Type: application/json";
+        write!(socket, "{head}\r\nContent-Length: {}\r\n\r\n{event}", event.len()).unwrap();
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer).unwrap();
+        assert!(answer.starts_with("HTTP/1.0 200"), "{answer}");
+        let (_, body) = answer.split_once("\r\n\r\n").unwrap();
+        serde_json::from_str::<Value>(body).unwrap()["balance"].clone()
+    }
+
+    fn nothing_listens(&self) -> bool {
+        (0..PORTS).all(|index| port_is_free(self.ports.port(index)))
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        self.local("down", "");
+    }
+}
+
+fn assert_succeeds(output: Output) {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn assert_fails(output: Output, saying: &str) {
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error.contains(saying), "{error}");
+}
+
+#[test]
+fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
+    let folder = Folder::new("1,USD,1000\n2,USD,0\n");
+    assert_succeeds(folder.create());
+    assert_eq!(folder.transfer("node-0-0", "a"), 900);
+    let (wiped, paused) = (folder.process("node-0-0"), folder.process("node-0-1"));
+    assert_eq!((&wiped["role"], &wiped["shard"]), (&json!("node"), &json!(0)));
+
+    folder.signal("node-0-0", "KILL");
+    fs::remove_dir_all(Path::new(wiped["dir"].as_str().unwrap())).unwrap();
+    folder.signal("node-0-1", "STOP");
+    folder.signal("broker-0", "KILL");
+    folder.signal("s3", "KILL");
+    assert_succeeds(folder.local("up", ""));
+    assert_ne!(folder.process("node-0-0")["pid"], wiped["pid"]);
+    assert_eq!(folder.process("node-0-1")["pid"], paused["pid"]);
+    assert_eq!(folder.transfer("node-0-0", "b"), 800);
+
+    assert_fails(folder.local("up", "--shards 2"), "created with --shards 1, not 2");
+
+    folder.signal("node-0-1", "STOP");
+    assert_succeeds(folder.local("down", ""));
+    assert!(folder.nothing_listens());
+    assert_succeeds(folder.create());
+    assert_eq!(folder.transfer("node-0-1", "c"), 700);
+}
+
+#[test]
+fn a_failed_first_start_leaves_nothing_behind() {
+    let folder = Folder::new("1,USD,plenty\n");
+    assert_fails(folder.create(), "wallets.csv");
+    assert!(folder.nothing_listens());
+    assert_eq!(fs::read_dir(folder.dir()).unwrap().count(), 0);
+}
+
+#[test]
+fn up_touches_nothing_that_is_not_its_own() {
+    let folder = Folder::new("");
+    let taken = TcpListener::bind(("127.0.0.1", folder.ports.port(4))).unwrap();
+    assert_fails(folder.create(), &format!("port {} is in use", folder.ports.port(4)));
+    drop(taken);
+
+    let config = folder.dir().join("ledgerline.toml");
+    fs::write(&config, "mine").unwrap();
+    assert_fails(folder.create(), "ledgerline.toml is in the way");
+    assert_eq!(fs::read_to_string(config).unwrap(), "mine");
+    assert_fails(folder.local("down", ""), "holds no cluster");
+}

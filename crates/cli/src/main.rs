@@ -1,6 +1,7 @@
 //! The `ledgerline` binary: the engine's commands with Tallyway built in, and Tallyway's trials.
 
 mod bench;
+mod demo;
 mod generate;
 mod progress;
 mod verify;
@@ -21,6 +22,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Runs a throwaway ledger with live traffic, and shows its rate, its latency and its money
+    Demo(demo::Demo),
     #[command(flatten)]
     Engine(ledgerline::Command),
     /// Writes the starting tables that `bench` expects
@@ -38,6 +41,7 @@ fn main() -> ExitCode {
     ledgerline::run(async {
         let application = Arc::new(tallyway::application());
         match arguments.command {
+            Command::Demo(command) => command.run(application).await,
             Command::Engine(command) => command.run(application).await,
             Command::Generate(command) => command.run(),
             Command::Bench(command) => command.run().await,

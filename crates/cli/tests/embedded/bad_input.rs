@@ -1,0 +1,131 @@
+//! A ledger that can't be trusted, or can't be made, is refused in words that name the cure.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::support::{Site, TRANSFER, fails, ledgerline, transfer};
+
+/// A stopped ledger whose order log holds two acknowledged events.
+fn used_site() -> Site {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    server.client.post(TRANSFER, transfer("first", 1, 2, 10));
+    server.client.post(TRANSFER, transfer("second", 1, 2, 10));
+    site
+}
+
+fn only_file(folder: PathBuf) -> PathBuf {
+    let files: Vec<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
+    assert_eq!(files.len(), 1, "{files:?}");
+    files[0].clone()
+}
+
+#[test]
+fn a_bad_row_is_named_and_leaves_no_ledger() {
+    let site = Site::with_vectors();
+    let limits = site.tables().join("limits.csv");
+    fs::write(&limits, "wallet,daily_limit,day,spent\n1,5,0,0\n2,plenty,0,0\n").unwrap();
+    let error = fails(&mut site.serve_command());
+    for expected in ["limits.csv", "line 3", "daily_limit"] {
+        assert!(error.contains(expected), "{error}");
+    }
+    assert!(!site.dir().exists());
+
+    fs::remove_file(limits).unwrap();
+    assert_eq!(site.serve().client.balance(1), 10_000);
+}
+
+#[test]
+fn a_bad_setting_is_named_with_its_line() {
+    let site = used_site();
+    let good = fs::read_to_string(site.config()).unwrap();
+    let line = 2 + good.lines().position(|line| line == "[tuning]").unwrap();
+    for setting in ["cores = 0", "cores = \"all\"", "coers = 2"] {
+        let bad = good.replace("[tuning]", &format!("[tuning]\n{setting}"));
+        fs::write(site.config(), bad).unwrap();
+        let error = fails(&mut site.serve_command());
+        for expected in ["ledgerline.toml", &format!("line {line}"), &setting[..5]] {
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+    fs::write(site.config(), good).unwrap();
+    assert_eq!(site.serve().client.balance(1), 9_980);
+}
+
+#[test]
+fn a_folder_in_use_is_refused_and_its_ledger_undisturbed() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let config = fs::read(site.config()).unwrap();
+    assert!(fails(&mut site.serve_command()).contains("in use by another process"));
+    assert_eq!(fs::read(site.config()).unwrap(), config);
+    assert_eq!(server.client.balance(1), 10_000);
+}
+
+#[test]
+fn a_port_in_use_is_refused_and_leaves_no_ledger() {
+    let site = Site::new();
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = taken.local_addr().unwrap().to_string();
+    let error = fails(ledgerline().args(["serve", "--listen", &address, "--dir"]).arg(site.dir()));
+    assert!(error.contains(&address), "{error}");
+    assert!(!site.dir().exists());
+}
+
+#[test]
+fn a_folder_of_other_files_is_refused_and_left_alone() {
+    let site = Site::with_vectors();
+    fs::create_dir(site.dir()).unwrap();
+    fs::write(site.dir().join("thesis.tex"), "mine").unwrap();
+    assert!(fails(&mut site.serve_command()).contains("thesis.tex"));
+    assert!(only_file(site.dir()).ends_with("thesis.tex"));
+}
+
+#[test]
+fn parts_of_another_ledger_are_refused() {
+    for part in ["order-log", "store", "checkpoints"] {
+        let (site, other) = (used_site(), used_site());
+        fs::remove_dir_all(site.dir().join(part)).unwrap();
+        fs::rename(other.dir().join(part), site.dir().join(part)).unwrap();
+        let error = fails(&mut site.serve_command());
+        assert!(error.contains("another ledger"), "{part}: {error}");
+    }
+}
+
+#[test]
+fn a_ledger_that_lost_its_log_or_checkpoints_is_not_started_afresh() {
+    for parts in [&["order-log"][..], &["checkpoints"], &["checkpoints", "store"]] {
+        let site = used_site();
+        parts.iter().for_each(|part| fs::remove_dir_all(site.dir().join(part)).unwrap());
+        let error = fails(&mut site.serve_command());
+        assert!(error.contains("missing") && error.contains("backup"), "{parts:?}: {error}");
+    }
+}
+
+#[test]
+fn a_ledger_that_lost_its_tables_rebuilds_them() {
+    let site = used_site();
+    fs::remove_dir_all(site.dir().join("store")).unwrap();
+    assert_eq!(site.serve().client.balance(1), 9_980);
+}
+
+#[test]
+fn a_corrupt_order_log_is_refused() {
+    for id in ["first", "second"] {
+        let site = used_site();
+        let segment = only_file(site.dir().join("order-log"));
+        let mut bytes = fs::read(&segment).unwrap();
+        let at = bytes.windows(id.len()).position(|window| window == id.as_bytes()).unwrap();
+        bytes[at] ^= 1;
+        fs::write(&segment, bytes).unwrap();
+        let error = fails(&mut site.serve_command());
+        assert!(error.contains("corrupt") && error.contains(segment.to_str().unwrap()), "{error}");
+    }
+}
+
+#[test]
+fn a_halted_ledger_does_not_start() {
+    let site = used_site();
+    fs::write(site.dir().join("checkpoints/HALTED"), "replicas disagree").unwrap();
+    assert!(fails(&mut site.serve_command()).contains("replicas disagree"));
+}

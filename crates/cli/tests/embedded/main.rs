@@ -1,0 +1,8 @@
+//! The embedded ledger as its users see it: the real binary, over HTTP, on a real disk.
+
+mod api;
+mod bad_input;
+mod crashes;
+mod limits;
+mod support;
+mod traffic;

@@ -118,7 +118,7 @@ impl Config {
         }
         let folder = std::path::absolute(path)?.with_file_name("");
         for node in &mut config.nodes {
-            node.dir = folder.join(&node.dir);
+            node.dir = folder.join(&node.dir).components().collect();
         }
         if !config.store.url.contains("://") {
             config.store.url = folder.join(&config.store.url).display().to_string();

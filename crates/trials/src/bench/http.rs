@@ -59,7 +59,7 @@ impl HttpTarget {
         for stream in Stream::ALL {
             for base in self.urls.iter().cycle().take(CLIENTS_PER_STREAM) {
                 let (base, name) = (base.trim_end_matches('/'), stream.name());
-                let url = format!("{base}/v1/streams/{name}/batches").parse()?;
+                let url = format!("{base}/v1/streams/{name}/batch").parse()?;
                 let recorder = self.recording.as_ref().map(|into| Recorder::create(into, stream));
                 let (http, recorder) = (http.clone(), recorder.transpose()?);
                 clients.push(Client { http, url, stream, recorder });

@@ -19,6 +19,8 @@ mod event;
 mod files;
 mod json;
 
+use std::hint::black_box;
+
 use hashbrown::HashMap;
 
 pub use self::answer::{Answer, Outcome, Place, Reason};
@@ -113,6 +115,20 @@ impl Model {
             Some(reason) => Outcome::Rejected(reason),
             None => Outcome::Applied { balance: self.settle(event).expect("judged rows exist") },
         }
+    }
+
+    /// Brings the rows of the next few hundred events into the CPU's cache. Lookups that do not
+    /// depend on each other wait for memory together, where [`apply`](Self::apply) waits for each.
+    pub fn warm<'a>(&self, events: impl Iterator<Item = &'a Event> + Clone) {
+        let payers = || events.clone().map(|event| event.payer);
+        let payees = |stream| {
+            events.clone().filter(move |event| event.stream == stream).map(|event| event.payee)
+        };
+        black_box(payers().filter_map(|id| self.wallet(id)).count());
+        black_box(payers().filter_map(|id| self.limit(id)).count());
+        black_box(payees(Stream::Transfers).filter_map(|id| self.wallet(id)).count());
+        black_box(payees(Stream::Payments).filter_map(|id| self.merchant(id)).count());
+        black_box(events.clone().filter_map(|event| self.entry(event.id)).count());
     }
 
     /// A row of `wallets`.

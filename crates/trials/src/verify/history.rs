@@ -1,7 +1,6 @@
 //! One partition's inputs and results, and every check that needs no table.
 
-use std::sync::mpsc::{Receiver, sync_channel};
-use std::thread::Scope;
+use std::sync::mpsc::SyncSender;
 
 use anyhow::{Context, Result};
 
@@ -10,7 +9,6 @@ use crate::Stream;
 use crate::model::{Answer, Event, EventId, Outcome, Place, Reason};
 
 const STEPS_PER_CHUNK: usize = 1024;
-const CHUNKS_AHEAD: usize = 4;
 
 /// An input record or a result.
 #[derive(Clone, Debug, Default)]
@@ -56,42 +54,18 @@ pub(super) struct Step {
     pub answer: Answer,
 }
 
-/// The steps of one history, which another thread prepares. Dropping this stops that thread.
-pub(super) struct Steps {
-    pub name: String,
-    chunks: Receiver<Result<Vec<Step>>>,
-    chunk: std::vec::IntoIter<Step>,
-}
-
-impl Steps {
-    pub fn peek(&mut self) -> Result<Option<&Step>> {
-        while self.chunk.as_slice().is_empty() {
-            let Ok(chunk) = self.chunks.recv() else { break };
-            self.chunk = chunk.with_context(|| format!("checking {}", self.name))?.into_iter();
-        }
-        Ok(self.chunk.as_slice().first())
-    }
-
-    pub fn take(&mut self) -> Step {
-        self.chunk.next().expect("a step is peeked at before it is taken")
-    }
-}
-
 impl History {
-    pub(super) fn read_ahead<'scope>(mut self, threads: &'scope Scope<'scope, '_>) -> Steps {
-        let (sender, chunks) = sync_channel(CHUNKS_AHEAD);
-        let steps = Steps { name: self.name.clone(), chunks, chunk: Vec::new().into_iter() };
-        threads.spawn(move || {
-            let mut last_place = None;
-            loop {
-                let chunk = self.next_chunk(&mut last_place);
-                let more = chunk.as_ref().is_ok_and(|steps| steps.len() == STEPS_PER_CHUNK);
-                if sender.send(chunk).is_err() || !more {
-                    break;
-                }
+    /// Sends the steps in chunks, until the end, the first error, or nobody listens.
+    pub(super) fn send_steps(mut self, chunks: &SyncSender<Result<Vec<Step>>>) {
+        let mut last_place = None;
+        loop {
+            let chunk = self.next_chunk(&mut last_place);
+            let more = chunk.as_ref().is_ok_and(|steps| steps.len() == STEPS_PER_CHUNK);
+            let chunk = chunk.with_context(|| format!("the check stopped in {}", self.name));
+            if chunks.send(chunk).is_err() || !more {
+                break;
             }
-        });
-        steps
+        }
     }
 
     fn next_chunk(&mut self, last_place: &mut Option<Place>) -> Result<Vec<Step>> {

@@ -7,19 +7,23 @@
 
 mod history;
 pub mod kafka;
+mod merge;
 pub mod recording;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
+use self::history::Step;
 pub use self::history::{Feed, History, Record};
-use self::history::{Step, Steps};
+use self::merge::Merge;
 use crate::model::{Model, Outcome, Place, Reason, Totals};
+
+/// So many steps are warmed together. Their rows fit in the CPU's cache.
+const WINDOW_STEPS: usize = 256;
 
 /// A statement of the contract.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,20 +122,17 @@ impl SerialRun {
     ) -> Result<()> {
         snapshots.sort_by_key(|snapshot| Reverse(snapshot.epoch));
         std::thread::scope(|threads| {
-            let mut sources: Vec<Steps> =
-                histories.into_iter().map(|history| history.read_ahead(threads)).collect();
-            let mut heads = BinaryHeap::new();
-            for (index, source) in sources.iter_mut().enumerate() {
-                heads.extend(source.peek()?.map(|step| Reverse((step.answer.place, index))));
-            }
-            while let Some(Reverse((place, index))) = heads.pop() {
-                while let Some(snapshot) = snapshots.pop_if(|next| next.epoch < place.epoch) {
-                    self.compare(&snapshot)?;
+            let mut merge = Merge::start(histories, threads)?;
+            let mut window = Vec::with_capacity(WINDOW_STEPS);
+            while merge.refill(&mut window, WINDOW_STEPS)? {
+                self.model.warm(window.iter().filter_map(|(_, step)| step.event.as_ref()));
+                for (history, step) in &window {
+                    let epoch = step.answer.place.epoch;
+                    while let Some(snapshot) = snapshots.pop_if(|next| next.epoch < epoch) {
+                        self.compare(&snapshot)?;
+                    }
+                    self.run(merge.name(*history), step)?;
                 }
-                let source = &mut sources[index];
-                let step = source.take();
-                self.run(&source.name, &step)?;
-                heads.extend(source.peek()?.map(|step| Reverse((step.answer.place, index))));
                 if self.checked.events.is_multiple_of(1 << 16) {
                     progress(self.checked);
                 }

@@ -1,10 +1,10 @@
 //! Sorting rows. Slots are hashes, so bucketing by table and slot leaves small, even buckets that
 //! sort inside the processor's cache, by comparing integers.
 
-use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, SLOTS, TableId, slot_of, table_of};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::row_file::{KEY_PREFIX_BYTES, Row, leading_bytes, put_row, rows_in, take_row};
+use super::row_file::{Row, leading_bytes, put_row, rows_in, take_row};
 
 /// The rows that one shard changed between two checkpoints, in key order.
 pub struct Delta {

@@ -10,7 +10,6 @@ use std::cmp::Reverse;
 use std::fmt;
 use std::ops::Range;
 
-use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_engine::Epoch;
 use serde::{Deserialize, Serialize};
@@ -173,7 +172,7 @@ impl LayerWriter {
 
     fn end_file(&mut self) -> Result<()> {
         let file = self.writer.take_file(|checksum| self.name.file_path(checksum, "rows"));
-        let Some((file, bytes)): Option<(RowFile, Bytes)> = file else { return Ok(()) };
+        let Some((file, bytes)) = file else { return Ok(()) };
         self.upload.take().map_or(Ok(()), block_on)?;
         let (objects, path) = (self.objects.clone(), file.path.clone());
         self.upload = Some(spawn(async move { objects.upload(&path, bytes).await }));

@@ -8,6 +8,7 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use ledgerline_api::erased::TableId;
 use ledgerline_engine::NodeId;
 
 use super::layer::{Catalog, LayerName, LayerWriter, overlap};
@@ -58,7 +59,7 @@ impl Archive {
             return Ok(merged);
         }
         let running = block_on(self.running_merges(&catalog, newest, node))?;
-        let (chains, _pin) = block_on(self.chains(slots, None, newest))?;
+        let (chains, pin) = block_on(self.chains(slots, None, newest))?;
         let mut merges: Vec<_> =
             chains.into_iter().filter_map(|it| choose(it, &running, due)).collect();
         merges.sort_by_key(|chain| chain.layers.iter().map(|layer| layer.bytes).sum::<u64>());
@@ -67,6 +68,7 @@ impl Archive {
                 break;
             }
         }
+        block_on(pin.release());
         Ok(merged)
     }
 
@@ -131,7 +133,7 @@ impl Archive {
 
 /// Whether a merge may be due, judging by names alone.
 fn has_unmerged_deltas(catalog: &Catalog, newest: &Manifest, due: usize) -> bool {
-    (0..=u8::MAX).take(newest.tables.len()).map(ledgerline_api::erased::TableId).any(|table| {
+    (0..=u8::MAX).take(newest.tables.len()).map(TableId).any(|table| {
         let deltas = catalog.layers.iter().filter(|name| name.table.is_none());
         let unmerged =
             deltas.filter(|it| !it.is_superseded(table, &catalog.layers, newest.epoch()));

@@ -19,6 +19,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use super::{ArchiveError, Result, folder};
 use crate::config::StoreConfig;
@@ -40,7 +41,7 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 });
 
 /// Work on the archive's threads, which is cancelled when this is dropped.
-pub(super) struct Task<T>(tokio::task::JoinHandle<T>);
+pub(super) struct Task<T>(JoinHandle<T>);
 
 pub(super) fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> Task<T> {
     Task(RUNTIME.spawn(work))
@@ -53,9 +54,9 @@ pub(super) fn spawn_blocking<T: Send + 'static>(
     Task(RUNTIME.spawn_blocking(work))
 }
 
-/// Lets work finish on the archive's threads with nobody waiting for it.
-pub(super) fn detach(work: impl Future<Output = ()> + Send + 'static) {
-    RUNTIME.spawn(work);
+/// Lets work finish on the archive's threads even if nobody waits for it.
+pub(super) fn detach(work: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+    RUNTIME.spawn(work)
 }
 
 /// Waits for archive work from a thread that is not running async code.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_engine::Epoch;
+use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::PINS;
@@ -15,7 +16,8 @@ use super::objects::{Listed, Objects, detach};
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 
 pub(super) struct Pin {
-    _release_on_drop: DropGuard,
+    release_on_drop: DropGuard,
+    keeper: JoinHandle<()>,
 }
 
 impl Pin {
@@ -23,9 +25,9 @@ impl Pin {
         let path = format!("{PINS}/{:020}.{:016x}", epoch.0, rand::random::<u64>());
         write(objects, &path).await;
         let released = CancellationToken::new();
-        let pin = Self { _release_on_drop: released.clone().drop_guard() };
+        let release_on_drop = released.clone().drop_guard();
         let objects = objects.clone();
-        detach(async move {
+        let keeper = detach(async move {
             while tokio::time::timeout(RENEWAL_INTERVAL, released.cancelled()).await.is_err() {
                 write(&objects, &path).await;
             }
@@ -33,7 +35,13 @@ impl Pin {
                 tracing::debug!(%error, "a pin is left to lapse");
             }
         });
-        pin
+        Self { release_on_drop, keeper }
+    }
+
+    /// Like dropping it, but waits for the store.
+    pub async fn release(self) {
+        drop(self.release_on_drop);
+        let _ = self.keeper.await;
     }
 
     pub fn epoch_of(pin: &Listed) -> Option<Epoch> {

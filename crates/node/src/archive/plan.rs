@@ -24,7 +24,14 @@ const LAYER_COST_BYTES: u64 = 64 << 10;
 pub struct Plan {
     /// Disjoint pieces in key order. Slots in which nothing changed may have none.
     pub pieces: Vec<Piece>,
-    _pin: Pin,
+    pin: Pin,
+}
+
+impl Plan {
+    /// Lets the rows be collected. Dropping a plan does so too, unless the process ends first.
+    pub async fn finish(self) {
+        self.pin.release().await;
+    }
 }
 
 /// One table's rows in a range of slots, to be read with [`Archive::read`].
@@ -69,7 +76,7 @@ impl Archive {
         to: &Manifest,
     ) -> Result<Plan> {
         let (chains, pin) = self.chains(slots, from, to).await?;
-        Ok(Plan { pieces: chains.iter().flat_map(Chain::pieces).collect(), _pin: pin })
+        Ok(Plan { pieces: chains.iter().flat_map(Chain::pieces).collect(), pin })
     }
 
     pub(super) async fn chains(

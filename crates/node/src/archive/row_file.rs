@@ -15,6 +15,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,8 +28,6 @@ const MAX_BLOCK_BYTES: usize = 1 << 20;
 const FILE_BYTES: usize = 16 << 20;
 /// How many blocks are stored as they are after one that compressed badly.
 const BLOCKS_BETWEEN_TRIES: u32 = 31;
-/// A stored key starts with its table and slot.
-pub(crate) const KEY_PREFIX_BYTES: usize = 3;
 
 /// A stored key and its value, which is `None` for a deleted row.
 pub type Row<'a> = (&'a [u8], Option<&'a [u8]>);
@@ -178,7 +177,7 @@ pub(super) struct RowFileWriter {
 impl RowFileWriter {
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.last_slot = ledgerline_api::erased::slot_of(key);
+        self.last_slot = slot_of(key);
         if self.block.is_empty() {
             self.block_first_slot = self.last_slot;
         }

@@ -86,6 +86,7 @@ pub fn export(
         source.write(&path, format).with_context(|| unwritable(&path))?;
         rows.insert(table.name().to_owned(), source.rows.into_inner());
     }
+    block_on(plan.finish());
     let application = application.name().to_owned();
     let snapshot = Snapshot { epoch: manifest.epoch(), application, format, rows };
     seal(&snapshot, out).with_context(|| unwritable(out))?;

@@ -1,6 +1,7 @@
 //! Reading a table from Parquet: a row group per thread, a batch of each column at a time.
 
 use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -52,10 +53,16 @@ pub(super) fn scan<State: Default + Send>(
             Some(file) => file,
             None => file.insert(open(path)?),
         };
-        let group = file.get_row_group(index).with_context(|| path.display().to_string())?;
-        scan_group(path, &*group, first_row, table, &places, |row| visit(state, row))?;
-        progress.inc(group.metadata().compressed_size().unsigned_abs());
-        Ok(())
+        let scan = || {
+            let group = file.get_row_group(index).with_context(|| path.display().to_string())?;
+            scan_group(path, &*group, first_row, table, &places, |row| visit(state, row))?;
+            progress.inc(group.metadata().compressed_size().unsigned_abs());
+            Ok(())
+        };
+        // The Parquet library panics on some damaged pages.
+        catch_unwind(AssertUnwindSafe(scan)).unwrap_or_else(|_| {
+            bail!("{} is damaged in or after row {first_row}; write it again", path.display())
+        })
     };
     let states = workers::run(workers::cores(), groups.enumerate(), work)?;
     Ok(states.into_iter().map(|(_, state)| state).collect())

@@ -1,0 +1,7 @@
+//! The archive's promises, checked against a model that keeps every epoch's rows in memory.
+
+mod checkpoints;
+mod damage;
+mod garbage;
+mod ledger;
+mod s3;

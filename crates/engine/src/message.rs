@@ -241,7 +241,7 @@ impl Message {
             }),
             Message::Reads(epoch, batch) => {
                 put_numbers(out, 11, [epoch.0]);
-                return batch.clone();
+                out.extend_from_slice(batch);
             }
             Message::WantReads(first, last) => put_numbers(out, 12, [first.0, last.0]),
             Message::Diverged(reason) => {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ledgerline_api::erased::Effects;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::dispatch::Participants;
 use crate::codec::{Malformed, Put, Reader};
@@ -23,6 +24,8 @@ pub(super) struct Share {
     readers: Vec<ShardId>,
     /// Rows from other shards, and outcomes.
     bytes: Vec<u8>,
+    /// Sums up the writes to local rows, in whatever order they were made.
+    written: u64,
 }
 
 /// A transaction in which this shard takes part.
@@ -170,7 +173,10 @@ impl Share {
             Transaction::Event(stream, packed) => {
                 shard.context.setup.application.apply(stream, packed, keys.len(), &row, effects);
                 for (key, value) in effects.writes() {
-                    keys[key].cell().inspect(|&cell| shard.rows.set(cell, value));
+                    let Some(cell) = keys[key].cell() else { continue };
+                    shard.rows.set(cell, value);
+                    let seed = member.place.rotate_left(16) ^ key as u64;
+                    self.written ^= xxh3_64_with_seed(value.unwrap_or_default(), seed);
                 }
                 if member.outcome.is_some() {
                     self.bytes.put_bytes(effects.outcome());
@@ -181,8 +187,12 @@ impl Share {
         Ok(())
     }
 
-    /// Sends each lane the outcomes that this shard reports.
+    /// Sends each lane the outcomes that this shard reports. Writes never leave their shard, so it
+    /// returns their sum to itself, for its siblings to compare.
     pub fn report(&self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+        let this = shard.context.shard().0;
+        let name = Name { epoch, step: Step::Return, from: this, to: this };
+        shard.send(Data::new(name, self.written.to_le_bytes().to_vec()))?;
         let lane_of = |member: &Member| LaneId((member.place >> 32) as u16);
         for members in self.members.chunk_by(|one, next| lane_of(one) == lane_of(next)) {
             let mut body = Vec::new();
@@ -190,7 +200,7 @@ impl Share {
                 body.extend_from_slice(&self.bytes[outcome]);
             }
             if !body.is_empty() {
-                let (from, to) = (shard.context.shard().0, lane_of(&members[0]).0);
+                let (from, to) = (this, lane_of(&members[0]).0);
                 shard.send(Data::new(Name { epoch, step: Step::Outcomes, from, to }, body))?;
             }
         }

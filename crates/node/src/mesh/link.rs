@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::frame::{self, Frames};
 use super::handshake::Refusal;
@@ -105,12 +105,11 @@ impl Link {
     pub async fn run(&self, shared: &Shared) {
         let mut backoff = FIRST_BACKOFF;
         loop {
-            let started = Instant::now();
             let Err(error) = self.connect_and_send(shared).await;
-            self.fall(&error);
-            if started.elapsed() > LONGEST_BACKOFF {
+            if self.queue.lock().problem.is_none() {
                 backoff = FIRST_BACKOFF;
             }
+            self.fall(&error);
             let _ = timeout(backoff, self.dial_now.notified()).await;
             backoff = LONGEST_BACKOFF.min(backoff * 2);
         }

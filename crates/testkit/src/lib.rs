@@ -1,1 +1,28 @@
 //! Deterministic simulation of a whole cluster, and checks of what it did.
+//!
+//! The engine's `Replica` and `Publisher` have no sockets, clocks or threads, so one thread can run
+//! a cluster of them against a simulated Kafka, object store and network. A seed decides the layout,
+//! the settings, the traffic, every delay and every fault, and so a failure replays exactly.
+//!
+//! ```
+//! use ledgerline_testkit::Scenario;
+//!
+//! let summary = Scenario::from_seed(7).run().expect("the ledger keeps its promises");
+//! assert_eq!(Scenario::from_seed(7).run().unwrap().trace_digest, summary.trace_digest);
+//! ```
+//!
+//! `docs/testing.md` describes a run, and says which check holds which promise.
+
+mod application;
+mod dice;
+mod history;
+mod model;
+mod scenario;
+mod script;
+mod verdict;
+mod workload;
+mod world;
+
+pub use application::Flaw;
+pub use scenario::{Fault, Scenario};
+pub use verdict::{Coverage, Failure, Promise, Summary};

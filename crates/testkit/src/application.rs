@@ -1,0 +1,185 @@
+//! The application that the simulated cluster runs: an interpreter of scripts, on the public API.
+
+use std::fmt::Display;
+
+use ledgerline_api::erased::MAX_RESULT_BYTES;
+use ledgerline_api::{Application, Codec, Event, Keys, Placement, Record};
+use ledgerline_api::{Rejection, Table, Transaction};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::script::{Access, Key, Script, Step, letter, stir};
+
+#[derive(Serialize, Deserialize)]
+struct Account {
+    balance: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Cell {
+    value: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Note {
+    text: String,
+}
+
+const ACCOUNTS: Table<u64, Account> = Table::new("accounts", &["id"]);
+const CELLS: Table<String, Cell> = Table::new("cells", &["name"]);
+const NOTES: Table<(u64, u32), Note> =
+    Table::new("notes", &["account", "number"]).placed_by(|(account, _)| Placement::of(account));
+
+/// A way for an application to differ from one replica to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// It declares a key that it does not use.
+    Keys,
+    /// It writes another value to a row that is never read again.
+    Rows,
+    /// It reports another result.
+    Results,
+}
+
+/// An application with one stream for each of these counts of partitions.
+pub fn build(partitions: &[u32], flaw: Option<Flaw>) -> Application {
+    let tables = Application::builder("scripts", 1).table(ACCOUNTS).table(CELLS).table(NOTES);
+    let streams = partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
+        let codec = Scripts { packs: stream % 2 == 1, flaw };
+        builder.stream_with(&format!("stream-{stream}"), partitions, codec)
+    });
+    streams.build().expect("the application is well formed")
+}
+
+struct Scripts {
+    /// Whether events travel to their executors in a compact form, or as they came.
+    packs: bool,
+    flaw: Option<Flaw>,
+}
+
+impl Codec<Run> for Scripts {
+    fn parse(&self, value: &[u8]) -> Result<Run, Rejection> {
+        let script = serde_json::from_slice(value).map_err(|_| Rejection::MALFORMED)?;
+        Ok(Run { script, flaw: self.flaw })
+    }
+
+    fn pack(&self, run: &Run, value: &[u8], packed: &mut Vec<u8>) {
+        if self.packs {
+            packed.extend(postcard::to_stdvec(&run.script).expect("a script is plain data"));
+        } else {
+            packed.extend_from_slice(value);
+        }
+    }
+
+    fn unpack(&self, packed: &[u8]) -> Option<Run> {
+        if !self.packs {
+            return self.parse(packed).ok();
+        }
+        Some(Run { script: postcard::from_bytes(packed).ok()?, flaw: self.flaw })
+    }
+}
+
+struct Run {
+    script: Script,
+    flaw: Option<Flaw>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    seen: u64,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    boast: String,
+}
+
+impl Event for Run {
+    type Output = Report;
+
+    /// The id needs escaping on its way into a result.
+    fn id(&self) -> Option<impl Display> {
+        Some(format!("\"{}\"", self.script.id))
+    }
+
+    fn declare(&self, keys: &mut Keys) {
+        for &(key, access) in &self.script.declared {
+            match key {
+                Key::Account(id) => declare(keys, ACCOUNTS, &id, access),
+                Key::Cell(number) => declare(keys, CELLS, &cell_name(number), access),
+                Key::Note(account, number) => declare(keys, NOTES, &(account, number), access),
+            }
+        }
+        if self.flaw == Some(Flaw::Keys) {
+            keys.read(ACCOUNTS, &u64::MAX);
+        }
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<Report, Rejection> {
+        let mut report = Report { seen: self.script.id, boast: String::new() };
+        for &step in &self.script.steps {
+            self.take(step, transaction, &mut report)?;
+        }
+        report.seen ^= u64::from(self.flaw == Some(Flaw::Results));
+        Ok(report)
+    }
+}
+
+impl Run {
+    fn take(&self, step: Step, rows: &mut Transaction, out: &mut Report) -> Result<(), Rejection> {
+        let is_even = out.seen.is_multiple_of(2);
+        match step {
+            Step::Read(key) => out.seen = stir(out.seen, read(rows, key)),
+            Step::Set(number) => {
+                let value = out.seen ^ u64::from(self.flaw == Some(Flaw::Rows));
+                rows.put(CELLS, &cell_name(number), &Cell { value });
+            }
+            Step::Grow(key, letters) => {
+                let mut note = rows.get_or_default(NOTES, &key);
+                note.text.extend(std::iter::repeat_n(letter(out.seen), letters));
+                rows.put(NOTES, &key, &note);
+            }
+            Step::Delete(Key::Account(id)) => rows.delete(ACCOUNTS, &id),
+            Step::Delete(Key::Cell(number)) => rows.delete(CELLS, &cell_name(number)),
+            Step::Delete(Key::Note(account, number)) => rows.delete(NOTES, &(account, number)),
+            Step::Transfer { from, to, amount } => {
+                let left = add(rows, from, -amount)?;
+                if left < 0 {
+                    return Err("insufficient_funds".into());
+                }
+                add(rows, to, amount)?;
+                out.seen = stir(out.seen, Some(left as u64));
+            }
+            Step::MaybeAbort if is_even => return Err("aborted".into()),
+            Step::MaybeRefuse if is_even => return Err(Rejection::new("refused").keeping_writes()),
+            // Unlike `panic!`, this prints nothing.
+            Step::MaybePanic if is_even => std::panic::resume_unwind(Box::new("on purpose")),
+            Step::MaybeAbort | Step::MaybeRefuse | Step::MaybePanic => {}
+            Step::Boast => out.boast = "!".repeat(MAX_RESULT_BYTES),
+        }
+        Ok(())
+    }
+}
+
+fn declare<K: Record, R: Record>(keys: &mut Keys, table: Table<K, R>, key: &K, access: Access) {
+    match access {
+        Access::Read => keys.read(table, key),
+        Access::Write => keys.write(table, key),
+        Access::Both => keys.read_write(table, key),
+    };
+}
+
+fn read(rows: &mut Transaction, key: Key) -> Option<u64> {
+    Some(match key {
+        Key::Account(id) => rows.get(ACCOUNTS, &id)?.balance as u64,
+        Key::Cell(number) => rows.get(CELLS, &cell_name(number))?.value,
+        Key::Note(account, number) => xxh3_64(rows.get(NOTES, &(account, number))?.text.as_bytes()),
+    })
+}
+
+fn add(rows: &mut Transaction, id: u64, amount: i64) -> Result<i64, Rejection> {
+    let balance = rows.get(ACCOUNTS, &id).ok_or("unknown_account")?.balance + amount;
+    rows.put(ACCOUNTS, &id, &Account { balance });
+    Ok(balance)
+}
+
+fn cell_name(number: u64) -> String {
+    format!("cell-{number}")
+}

@@ -1,0 +1,184 @@
+//! The serial model: one event at a time, on one map. It is what the cluster must equal.
+//!
+//! It knows the rules of access and the size limits from the documents, and uses the application
+//! only to turn its rows into their stored form for comparison.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ledgerline_api::Application;
+use ledgerline_api::erased::TableSchema;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::script::{Access, Content, Key, Script, Step, letter, stir};
+
+/// A row is at most 64 KiB, and a text of about that length is stored after three bytes.
+const LONGEST_TEXT: usize = 65_536 - 3;
+
+/// Stored keys and their rows.
+pub type Tables = BTreeMap<Bytes, Bytes>;
+
+/// What a script had seen at its end, or why it was rejected.
+pub type Outcome = Result<u64, &'static str>;
+
+#[derive(Clone, Debug)]
+pub enum Row {
+    Number(u64),
+    Text(String),
+}
+
+pub struct Model {
+    application: Arc<Application>,
+    rows: BTreeMap<Key, Row>,
+    /// The same rows as the engine should hold them.
+    pub stored: Tables,
+}
+
+impl Model {
+    pub fn new(application: Arc<Application>, rows: &[(Key, Row)]) -> Model {
+        let mut model = Model { application, rows: BTreeMap::new(), stored: Tables::new() };
+        rows.iter().for_each(|(key, row)| model.set(*key, Some(row.clone())));
+        model
+    }
+
+    pub fn run(&mut self, content: &Content) -> Outcome {
+        let script = match content {
+            Content::Script(script) => script,
+            Content::Garbage | Content::Null => return Err("malformed"),
+            Content::Oversized => return Err("too_large"),
+        };
+        let mut draft = Draft { script, before: &self.rows, changes: BTreeMap::new() };
+        let outcome = draft.run();
+        if matches!(outcome, Ok(_) | Err("refused")) {
+            draft.changes.into_iter().for_each(|(key, row)| self.set(key, row));
+        }
+        outcome
+    }
+
+    fn set(&mut self, key: Key, row: Option<Row>) {
+        let Some(row) = row else {
+            self.stored.remove(stored_key(&self.application, key).as_slice());
+            self.rows.remove(&key);
+            return;
+        };
+        let (table, key_text) = locate(&self.application, key);
+        let value = match &row {
+            Row::Number(number) => number.to_string(),
+            Row::Text(text) => text.clone(),
+        };
+        let (mut key_bytes, mut row_bytes) = (Vec::new(), Vec::new());
+        let cells = key_text.split(',').chain([value.as_str()]);
+        table.encode_text(cells, &mut key_bytes, &mut row_bytes).expect("the row fits its table");
+        self.stored.insert(key_bytes.into(), row_bytes.into());
+        self.rows.insert(key, row);
+    }
+}
+
+pub fn stored_key(application: &Application, key: Key) -> Vec<u8> {
+    let (table, text) = locate(application, key);
+    table.key_from_text(&text).expect("the key fits its table")
+}
+
+/// The sum of all balances in stored tables.
+pub fn money(application: &Application, tables: &Tables) -> i64 {
+    let accounts = locate(application, Key::Account(0)).0.id();
+    let rows = tables.iter().filter(|(key, _)| key[0] == accounts.0);
+    rows.filter_map(|(_, row)| postcard::from_bytes::<i64>(row).ok()).sum()
+}
+
+fn locate(application: &Application, key: Key) -> (&TableSchema, String) {
+    let (table, text) = match key {
+        Key::Account(id) => ("accounts", id.to_string()),
+        Key::Cell(number) => ("cells", format!("cell-{number}")),
+        Key::Note(account, number) => ("notes", format!("{account},{number}")),
+    };
+    (application.table_named(table).expect("the application has this table"), text)
+}
+
+/// One script under way.
+struct Draft<'a> {
+    script: &'a Script,
+    before: &'a BTreeMap<Key, Row>,
+    changes: BTreeMap<Key, Option<Row>>,
+}
+
+impl Draft<'_> {
+    fn run(&mut self) -> Outcome {
+        let (mut seen, mut boasted) = (self.script.id, false);
+        for &step in &self.script.steps {
+            match step {
+                Step::Read(key) => {
+                    let summed_up = self.look(key)?.map(|row| match row {
+                        Row::Number(number) => number,
+                        Row::Text(text) => xxh3_64(text.as_bytes()),
+                    });
+                    seen = stir(seen, summed_up);
+                }
+                Step::Set(cell) => self.change(Key::Cell(cell), Some(Row::Number(seen)))?,
+                Step::Delete(key) => self.change(key, None)?,
+                Step::Grow((account, number), letters) => {
+                    self.grow(
+                        Key::Note(account, number),
+                        letter(seen).to_string().repeat(letters),
+                    )?;
+                }
+                Step::Transfer { from, to, amount } => {
+                    seen = stir(seen, Some(self.transfer(from, to, amount as u64)?));
+                }
+                Step::Boast => boasted = true,
+                _ if seen % 2 == 1 => {}
+                Step::MaybeAbort => return Err("aborted"),
+                Step::MaybeRefuse => return Err("refused"),
+                Step::MaybePanic => return Err("panicked"),
+            }
+        }
+        if boasted { Err("too_large") } else { Ok(seen) }
+    }
+
+    fn grow(&mut self, key: Key, more: String) -> Result<(), &'static str> {
+        let text = match self.look(key)? {
+            Some(Row::Text(text)) => text + &more,
+            _ => more,
+        };
+        let fits = text.len() <= LONGEST_TEXT;
+        self.change(key, Some(Row::Text(text)))?;
+        if fits { Ok(()) } else { Err("too_large") }
+    }
+
+    /// Returns what the payer has left before the payee, who may be the same, is paid.
+    fn transfer(&mut self, from: u64, to: u64, amount: u64) -> Outcome {
+        let left = self.balance(from)?.checked_sub(amount);
+        self.change(Key::Account(from), left.map(Row::Number))?;
+        let left = left.ok_or("insufficient_funds")?;
+        let raised = self.balance(to)? + amount;
+        self.change(Key::Account(to), Some(Row::Number(raised)))?;
+        Ok(left)
+    }
+
+    fn balance(&self, id: u64) -> Outcome {
+        match self.look(Key::Account(id))? {
+            Some(Row::Number(balance)) => Ok(balance),
+            _ => Err("unknown_account"),
+        }
+    }
+
+    /// A script may always read back what it wrote.
+    fn look(&self, key: Key) -> Result<Option<Row>, &'static str> {
+        if let Some(row) = self.changes.get(&key) {
+            return Ok(row.clone());
+        }
+        self.require(key, Access::Read).map(|()| self.before.get(&key).cloned())
+    }
+
+    fn change(&mut self, key: Key, row: Option<Row>) -> Result<(), &'static str> {
+        self.require(key, Access::Write)?;
+        self.changes.insert(key, row);
+        Ok(())
+    }
+
+    fn require(&self, key: Key, access: Access) -> Result<(), &'static str> {
+        let has = |access| self.script.declared.contains(&(key, access));
+        if has(access) || has(Access::Both) { Ok(()) } else { Err("undeclared_access") }
+    }
+}

@@ -1,0 +1,225 @@
+//! All that a seed decides before a run starts.
+//!
+//! Each run has only some kinds of fault and some tiny bounds. With everything at once, runs would
+//! spend their time stalled in the same way, and few would get far enough to be interesting.
+
+use std::time::Duration;
+
+use ledgerline_engine::{Scheduler, Settings, publisher};
+
+use crate::dice::{Dice, millis};
+use crate::verdict::{Failure, Summary};
+use crate::workload::Workload;
+use crate::world::World;
+use crate::{Flaw, world};
+
+/// Something that goes wrong now and then during a run's storm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// A process dies, and starts again later on its own disk, an old one or an empty one.
+    Crash,
+    /// So do all replicas of a shard.
+    CrashShard,
+    /// So do all nodes.
+    CrashAll,
+    /// Every node and broker loses power, and with it what was not synced.
+    Blackout,
+    /// A process stands still.
+    Pause,
+    /// A second process runs under a node's name.
+    Twin,
+    /// Some machines cannot reach the others, in one direction or both.
+    Split,
+    /// One machine cannot reach Kafka.
+    KafkaCut,
+    /// A lane of the order log takes no appends.
+    LaneStall,
+    /// A record that does not belong there is written to the order log.
+    StrayRecord,
+    /// A source partition loses its tail and reuses the offsets.
+    SourceLoss,
+    /// Results partitions get new leaders, perhaps after a broker has come back empty.
+    NewLeaders,
+    /// The brokers lose power, and results partitions their tails.
+    ResultsLoss,
+    /// The object store is down, for one machine or all.
+    StoreOutage,
+}
+
+impl Fault {
+    const ALL: [Fault; 14] = [
+        Fault::Crash,
+        Fault::CrashShard,
+        Fault::CrashAll,
+        Fault::Blackout,
+        Fault::Pause,
+        Fault::Twin,
+        Fault::Split,
+        Fault::KafkaCut,
+        Fault::LaneStall,
+        Fault::StrayRecord,
+        Fault::SourceLoss,
+        Fault::NewLeaders,
+        Fault::ResultsLoss,
+        Fault::StoreOutage,
+    ];
+}
+
+/// One run's cluster, traffic and weather. A test may change the public fields before it runs.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides all that happens during the run.
+    pub seed: u64,
+    /// How many shards there are.
+    pub shards: u16,
+    /// How many replicas each has.
+    pub replicas: u8,
+    /// How many lanes there are.
+    pub lanes: u16,
+    /// How epochs are executed.
+    pub scheduler: Scheduler,
+    /// The kinds of fault in the storm.
+    pub faults: Vec<Fault>,
+    /// Whether some replicas then stay out of action while the rest must carry on.
+    pub loses_replicas: bool,
+    /// The share of messages and requests that are lost in the storm.
+    pub lost_percent: u64,
+    /// The share that come twice.
+    pub doubled_percent: u64,
+    /// The share of messages, requests and jobs that take up to seconds.
+    pub late_percent: u64,
+    /// How the last replica of each shard differs from the others. The run must then halt.
+    pub flaw: Option<Flaw>,
+    /// Whether to print every input and output.
+    pub prints_trace: bool,
+
+    /// How many partitions each stream starts with.
+    pub(crate) partitions: Vec<u32>,
+    pub(crate) brokers: usize,
+    /// Each process takes one of these at its start, as nodes may differ in their settings.
+    pub(crate) settings: Vec<(Settings, publisher::Settings)>,
+    pub(crate) workload: Workload,
+    pub(crate) storm: Duration,
+    pub(crate) storm_events: u64,
+    pub(crate) storm_faults: u64,
+    pub(crate) latencies: Latencies,
+}
+
+/// The longest that things take when nothing is wrong.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Latencies {
+    pub mesh: Duration,
+    pub kafka: Duration,
+    pub job: Duration,
+    pub fetch: Duration,
+    pub store: Duration,
+}
+
+impl Scenario {
+    /// The scenario that a seed stands for.
+    pub fn from_seed(seed: u64) -> Scenario {
+        let (shards, replicas) = draw_shape(&mut Dice::new(seed.rotate_left(32) ^ 1));
+        Scenario::with_shape(seed, shards, replicas)
+    }
+
+    /// A scenario with this many shards and replicas, in which the seed decides the rest.
+    pub fn with_shape(seed: u64, shards: u16, replicas: u8) -> Scenario {
+        let dice = &mut Dice::new(!seed);
+        let lanes = dice.pick(&[1, 2, 3, 4, 8, shards.min(12)]);
+        // The cost of an epoch grows with the nodes, so large clusters get shorter runs.
+        let brevity = 1 + u64::from(shards) * u64::from(replicas) / 16;
+        let fault_percent = dice.pick(&[0, 15, 30, 30, 60, 100]);
+        Scenario {
+            seed,
+            shards,
+            replicas,
+            lanes,
+            scheduler: draw_scheduler(dice),
+            faults: Fault::ALL.into_iter().filter(|_| dice.percent(fault_percent)).collect(),
+            loses_replicas: dice.percent(70),
+            lost_percent: dice.pick(&[0, 0, 1, 5, 20]),
+            doubled_percent: dice.pick(&[0, 2, 20]),
+            late_percent: dice.pick(&[0, 1, 5]),
+            flaw: None,
+            prints_trace: false,
+            partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
+            brokers: dice.pick(&[1, 3]),
+            settings: (0..dice.pick(&[1, 1, 3]))
+                .map(|_| (draw_settings(dice), draw_publisher_settings(dice)))
+                .collect(),
+            workload: Workload::draw(dice),
+            storm: millis(dice.pick(&[500, 2_000, 4_000, 10_000]) / brevity),
+            storm_events: dice.pick(&[60, 300, 1_500]) / brevity,
+            storm_faults: dice.pick(&[3, 10, 30]),
+            latencies: Latencies {
+                mesh: Duration::from_micros(dice.pick(&[100, 1_000, 8_000])),
+                kafka: millis(dice.pick(&[1, 8, 40])),
+                job: Duration::from_micros(dice.pick(&[50, 1_000, 15_000])),
+                fetch: Duration::from_micros(dice.pick(&[50, 2_000, 60_000])),
+                store: millis(dice.pick(&[2, 50, 400])),
+            },
+        }
+    }
+
+    /// The same scenario with no fault and no lost message. Messages still overtake each other.
+    pub fn without_faults(self) -> Scenario {
+        Scenario { faults: Vec::new(), loses_replicas: false, lost_percent: 0, ..self }
+    }
+
+    /// Runs the scenario and checks what happened.
+    pub fn run(&self) -> Result<Summary, Failure> {
+        World::new(self).run()
+    }
+}
+
+fn draw_shape(dice: &mut Dice) -> (u16, u8) {
+    let shards = match dice.within(0..=99) {
+        0..=14 => 1,
+        15..=84 => dice.within(2..=4),
+        85..=97 => dice.within(5..=12),
+        _ => dice.pick(&[16, 31, 64]),
+    };
+    (shards as u16, dice.pick(&[1, 2, 2, 3]))
+}
+
+fn draw_scheduler(dice: &mut Dice) -> Scheduler {
+    let groups = Scheduler::Groups { events_per_executor: dice.pick(&[1, 3, 10, 1500]) };
+    dice.pick(&[groups, groups, Scheduler::Calvin])
+}
+
+fn draw_settings(dice: &mut Dice) -> Settings {
+    let usual = Settings::default();
+    let epochs_in_flight = dice.pick(&[1, 2, 5, 5, 16]);
+    Settings {
+        epoch_interval: millis(dice.pick(&[2, 10, 10, 25])),
+        epochs_in_flight,
+        window_epochs: epochs_in_flight + dice.pick(&[1, 4, 27]),
+        batch_events: usual_or(dice, usual.batch_events, &[2, 5, 20]),
+        batch_bytes: usual_or(dice, usual.batch_bytes, &[300, 2_000]),
+        batch_keys: usual_or(dice, usual.batch_keys, &[8, 40]),
+        source_buffer_bytes: usual_or(dice, usual.source_buffer_bytes, &[1, 1_000]),
+        takeover_after: usual_or(dice, usual.takeover_after, &[millis(2), millis(100)]),
+        append_again_after: usual_or(dice, usual.append_again_after, &[millis(30)]),
+        ask_after: usual_or(dice, usual.ask_after, &[millis(20)]),
+        jump_after: dice.pick(&[millis(50), millis(400), usual.jump_after]),
+        checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),
+        unsaved_bytes: usual_or(dice, usual.unsaved_bytes, &[4_000, 40_000]),
+        ..usual
+    }
+}
+
+fn draw_publisher_settings(dice: &mut Dice) -> publisher::Settings {
+    let usual = publisher::Settings::default();
+    publisher::Settings {
+        hedge_after: usual_or(dice, usual.hedge_after, &[millis(1)]),
+        fresh_for: world::PRODUCER_EXPIRY - world::LONGEST_DELAY * 2,
+        flushed_after: world::FLUSH_TIME,
+        batch_bytes: usual_or(dice, usual.batch_bytes, &[1, 400]),
+        backlog_bytes: usual_or(dice, usual.backlog_bytes, &[1_000]),
+        ..usual
+    }
+}
+
+fn usual_or<T: Copy>(dice: &mut Dice, usual: T, unusual: &[T]) -> T {
+    if dice.one_in(3) { dice.pick(unusual) } else { usual }
+}

@@ -1,0 +1,180 @@
+//! Clients: producers of events, with and without tickets, readers, and those who want a snapshot.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_engine::{
+    Epoch, Input, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket,
+};
+
+use super::World;
+use crate::dice::millis;
+use crate::history::Question;
+use crate::model::stored_key;
+use crate::script::{Access, Content, Key, Script, Step};
+use crate::verdict::{Verdict, broken, check};
+
+const ASK_AGAIN_AFTER: Duration = millis(700);
+
+#[derive(Default)]
+pub struct Clients {
+    /// Every ticket ever given out. Its number is its index.
+    tickets: Vec<(NodeId, Purpose)>,
+    /// The keys of each reader that has had no answer yet.
+    pub readers: BTreeMap<u64, Vec<Vec<u8>>>,
+    readers_made: u64,
+    /// The tickets of events that have had no reply yet.
+    pub unreplied: BTreeSet<usize>,
+    /// Events, reads and snapshots that are yet to be asked for.
+    pub planned: u64,
+    /// The newest epoch that somebody wants a snapshot of.
+    pub wanted_checkpoint: Epoch,
+}
+
+enum Purpose {
+    Event(usize),
+    Read(u64, Question),
+}
+
+impl Clients {
+    /// A node that jumps skips epochs, and so may never learn their replies.
+    pub fn give_up_on(&mut self, node: NodeId) {
+        self.unreplied.retain(|&number| self.tickets[number].0 != node);
+    }
+}
+
+impl World<'_> {
+    /// Plans about this many events over this time, in bursts and one by one, and reads among them.
+    pub(super) fn plan_traffic(&mut self, events: u64, span: Duration) {
+        let largest_burst = self.dice.pick(&[1, 3, 8, 30, events.max(1)]);
+        let mut planned = 0;
+        while planned < events {
+            let count = self.dice.within(1..=largest_burst);
+            planned += count;
+            self.plan(span, move |world| world.send_burst(count));
+        }
+        for _ in 0..self.dice.within(1..=events / 12 + 1) {
+            self.plan(span, |world| world.start_reader());
+        }
+        if self.dice.one_in(3) {
+            self.plan(span, |world| world.want_snapshot());
+        }
+        if self.dice.one_in(3) {
+            self.plan(span, |world| world.add_partition());
+        }
+    }
+
+    fn plan(&mut self, span: Duration, deed: impl FnOnce(&mut World) + 'static) {
+        self.clients.planned += 1;
+        let delay = self.dice.up_to(span);
+        self.after(delay, move |world| {
+            world.clients.planned -= 1;
+            deed(world);
+            Ok(())
+        });
+    }
+
+    fn add_partition(&mut self) {
+        self.coverage.note("late partitions");
+        let stream = self.any_partition().stream;
+        let index = self.sources.keys().filter(|known| known.stream == stream).count() as u32;
+        self.create_partition(Partition { stream, index }, Position::START);
+        self.send_event(Partition { stream, index });
+    }
+
+    pub(super) fn send_burst(&mut self, count: u64) {
+        let only = self.dice.one_in(3).then(|| self.any_partition());
+        for _ in 0..count {
+            let partition = only.unwrap_or_else(|| self.any_partition());
+            self.send_event(partition);
+        }
+    }
+
+    /// An embedded ledger gives results only to tickets, so there every event has one.
+    fn send_event(&mut self, partition: Partition) {
+        let (id, needs_id) = (self.history.next_id(), self.reuses_offset(partition));
+        let content = self.scenario.workload.content(&mut self.dice, id as u64, needs_id);
+        let ticket = (!self.publishes() || self.dice.one_in(5)).then(|| {
+            let node = self.machines[self.dice.index(self.machines.len())].node;
+            self.clients.unreplied.insert(self.clients.tickets.len());
+            self.ticket(node, Purpose::Event(id))
+        });
+        self.produce(partition, content, ticket);
+    }
+
+    pub(super) fn send_script(&mut self, declared: Vec<(Key, Access)>, steps: Vec<Step>) {
+        let (id, partition) = (self.history.next_id() as u64, self.any_partition());
+        self.produce(partition, Content::Script(Script { id, declared, steps }), None);
+    }
+
+    fn ticket(&mut self, node: NodeId, purpose: Purpose) -> Ticket {
+        self.clients.tickets.push((node, purpose));
+        Ticket { node, number: self.clients.tickets.len() as u64 - 1 }
+    }
+
+    fn start_reader(&mut self) {
+        let keys = self.scenario.workload.read(&mut self.dice);
+        let keys = keys.into_iter().map(|key| stored_key(&self.application, key)).collect();
+        self.clients.readers_made += 1;
+        self.clients.readers.insert(self.clients.readers_made, keys);
+        self.read(self.clients.readers_made);
+    }
+
+    /// Asks any node, and then another with a new ticket, until one answers.
+    fn read(&mut self, reader: u64) {
+        let Some(keys) = self.clients.readers.get(&reader).cloned() else { return };
+        if let Some(id) = self.any_process() {
+            let node = self.process(id).node;
+            let ticket = self.ticket(node, Purpose::Read(reader, self.history.ask(keys.clone())));
+            self.give_later(id, Duration::ZERO, Input::Read(Read { ticket, keys }));
+        }
+        self.after(ASK_AGAIN_AFTER, move |world| {
+            world.read(reader);
+            Ok(())
+        });
+    }
+
+    /// Wants a checkpoint that holds everything answered so far.
+    pub(super) fn want_snapshot(&mut self) {
+        self.clients.wanted_checkpoint = self.history.newest_epoch();
+        self.ask_for_checkpoint(self.clients.wanted_checkpoint);
+    }
+
+    fn ask_for_checkpoint(&mut self, epoch: Epoch) {
+        if self.archive.newest() >= epoch {
+            return;
+        }
+        if let Some(id) = self.any_process() {
+            self.give_later(id, Duration::ZERO, Input::WantCheckpoint(epoch));
+        }
+        self.after(ASK_AGAIN_AFTER / 2, move |world| {
+            world.ask_for_checkpoint(epoch);
+            Ok(())
+        });
+    }
+
+    pub(super) fn replied(&mut self, node: NodeId, replies: Vec<Reply>) -> Verdict {
+        for Reply { number, body } in replies.into_iter().filter(|_| self.scenario.flaw.is_none()) {
+            let Some((asker, purpose)) = self.clients.tickets.get(number as usize) else {
+                broken!(Conduct, "{node} got a reply to ticket {number}, which nobody has");
+            };
+            check!(*asker == node, Conduct, "{node} got a reply that is meant for {asker}");
+            match purpose {
+                Purpose::Event(id) => {
+                    self.coverage.note("events replied to");
+                    self.clients.unreplied.remove(&(number as usize));
+                    self.history.resulted(*id, &body)?;
+                }
+                Purpose::Read(reader, question) => {
+                    self.coverage.note("reads answered");
+                    let Ok(answer) = ReadAnswer::decode(&body) else {
+                        broken!(Atomic, "the answer to ticket {number} cannot be read");
+                    };
+                    self.clients.readers.remove(reader);
+                    self.history.answered(question.clone(), answer)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,361 @@
+//! Machines, and the processes on them: the loop that drives a replica and its publisher.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_engine::publisher::{self, Publisher};
+use ledgerline_engine::{Checkpoint, Epoch, Fetch, Input, LogCommand, NodeId, Output};
+use ledgerline_engine::{Partition, Replica, Setup, Stop};
+
+use super::World;
+use super::agenda::Action;
+use super::archive::Checkpointer;
+use super::network::Kept;
+use super::sources::Reader;
+use crate::application;
+use crate::dice::millis;
+use crate::verdict::{Verdict, broken, check};
+
+const LEDGER: u64 = 0x1ed9_e711;
+/// A process that wakes this often in a row with its deadline still due would spin.
+const MOST_SPINS: u32 = 100;
+
+pub type MachineId = usize;
+pub type ProcessId = usize;
+
+pub struct Machine {
+    pub node: NodeId,
+    /// The checkpoint that its disk holds, if any.
+    pub disk: Option<Epoch>,
+    pub process: Option<ProcessId>,
+    /// Rises with every end of a process, which voids a start that is under way.
+    boots: u64,
+    pub halted: bool,
+    /// How many faults keep it switched off, paused, and cut off from Kafka and the object store.
+    pub downs: u32,
+    pub pauses: u32,
+    pub kafka_cuts: u32,
+    pub store_cuts: u32,
+}
+
+impl Machine {
+    pub fn new(node: NodeId) -> Machine {
+        Machine {
+            node,
+            disk: None,
+            process: None,
+            boots: 0,
+            halted: false,
+            downs: 0,
+            pauses: 0,
+            kafka_cuts: 0,
+            store_cuts: 0,
+        }
+    }
+}
+
+/// One replica with the shell's state for it. A jump makes a new one, as a crash does.
+pub struct Process {
+    pub machine: MachineId,
+    pub node: NodeId,
+    pub replica: Replica,
+    publisher: Option<Publisher>,
+    /// How far its clock is ahead of the world's.
+    pub clock_lead: Duration,
+    wakes_at: Duration,
+    spins: u32,
+    /// What came due while it was paused.
+    overdue: Vec<Action>,
+
+    pub kept: Kept,
+    pub readers: BTreeMap<Partition, Reader>,
+    /// For each lane, whether the last answer was at its end.
+    pub lanes_at_end: Vec<bool>,
+    /// For each broker, which of its lives the connection was made in.
+    pub connections: Vec<Option<u64>>,
+    pub checkpointer: Checkpointer,
+    pub done: Epoch,
+}
+
+impl World<'_> {
+    pub(super) fn process(&mut self, id: ProcessId) -> &mut Process {
+        self.processes[id].as_mut().expect("only a live process has tasks")
+    }
+
+    pub(super) fn machine_of(&self, id: ProcessId) -> Option<&Machine> {
+        Some(&self.machines[self.processes[id].as_ref()?.machine])
+    }
+
+    pub(super) fn live_processes(&self) -> Vec<ProcessId> {
+        self.machines.iter().filter_map(|machine| machine.process).collect()
+    }
+
+    pub(super) fn any_process(&mut self) -> Option<ProcessId> {
+        let live = self.live_processes();
+        (!live.is_empty()).then(|| self.dice.pick(&live))
+    }
+
+    pub(super) fn reaches_kafka(&self, id: ProcessId) -> bool {
+        self.machine_of(id).is_some_and(|machine| machine.kafka_cuts == 0)
+    }
+
+    /// Runs a task of a process now, or once its pause is over, or never if it has ended.
+    pub(super) fn within(
+        &mut self,
+        id: ProcessId,
+        task: impl FnOnce(&mut World) -> Verdict + 'static,
+    ) -> Verdict {
+        match self.machine_of(id).map(|machine| machine.pauses) {
+            Some(0) => return task(self),
+            Some(_) => self.process(id).overdue.push(Box::new(task)),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// After a pause, a process's tasks wake in any order.
+    pub(super) fn resume(&mut self, id: ProcessId) {
+        for task in std::mem::take(&mut self.process(id).overdue) {
+            let delay = self.dice.up_to(millis(2));
+            self.later(id, delay, task);
+        }
+    }
+
+    pub(super) fn end_process(&mut self, machine: MachineId) {
+        self.machines[machine].boots += 1;
+        if let Some(id) = self.machines[machine].process.take() {
+            self.trace.note(self.now, machine, "ends");
+            self.processes[id] = None;
+        }
+    }
+
+    /// Brings the disk to the newest complete checkpoint, and starts from there. Newer ones may
+    /// be completed meanwhile, the more so the more the disk lacks.
+    pub(super) fn start_process(&mut self, machine: MachineId) {
+        let (boots, epoch) = (self.machines[machine].boots, self.archive.newest());
+        let lacking = match self.machines[machine].disk {
+            Some(disk) if disk == epoch => 1,
+            Some(_) => 2,
+            None => 4,
+        };
+        let is_held_up = move |world: &World| {
+            world.machines[machine].pauses > 0 || !world.reaches_store(machine)
+        };
+        let usual = self.scenario.latencies.store * lacking;
+        let delay = if is_held_up(self) { millis(100) } else { self.delay(usual) };
+        self.after(delay, move |world| {
+            if world.machines[machine].boots != boots {
+                return Ok(());
+            }
+            if is_held_up(world) {
+                world.start_process(machine);
+                return Ok(());
+            }
+            world.machines[machine].disk = Some(epoch);
+            world.launch(machine, &world.archive.checkpoint(epoch).clone())
+        });
+    }
+
+    fn launch(&mut self, machine: MachineId, checkpoint: &Checkpoint) -> Verdict {
+        let (scenario, node, id) =
+            (self.scenario, self.machines[machine].node, self.processes.len());
+        self.trace.note(self.now, machine, format_args!("starts from epoch {}", checkpoint.epoch));
+        let (mut settings, publishing) =
+            scenario.settings[self.dice.index(scenario.settings.len())].clone();
+        settings.publishes = self.publishes();
+        if scenario.flaw.is_some() {
+            // A replica that jumped over the flawed event would have nothing to disagree about.
+            settings.jump_after = Duration::from_secs(3_600);
+        }
+        let application = match scenario.flaw.filter(|_| node.replica + 1 == scenario.replicas) {
+            Some(flaw) => Arc::new(application::build(&scenario.partitions, Some(flaw))),
+            None => self.application.clone(),
+        };
+        let (layout, scheduler) = (self.layout.clone(), scenario.scheduler);
+        let publishes = settings.publishes && layout.lanes_of(node.shard).next().is_some();
+        let publisher =
+            publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
+        let setup = Setup { application, ledger: LEDGER, layout, scheduler, node, settings };
+        let clock_lead = self.dice.any_scale_up_to(millis(100_000));
+        self.processes.push(Some(Box::new(Process {
+            machine,
+            node,
+            replica: Replica::new(setup, checkpoint, self.now + clock_lead),
+            publisher,
+            clock_lead,
+            wakes_at: Duration::MAX,
+            spins: 0,
+            overdue: Vec::new(),
+            kept: Kept::default(),
+            readers: BTreeMap::new(),
+            lanes_at_end: vec![false; self.lanes.len()],
+            connections: vec![None; scenario.brokers],
+            checkpointer: Checkpointer::new(checkpoint.epoch),
+            done: checkpoint.epoch,
+        })));
+        self.machines[machine].process = Some(id);
+        self.connect_to_all(machine);
+        for partition in self.sources.keys().copied().collect::<Vec<_>>() {
+            self.announce(id, partition);
+        }
+        self.poll(id)
+    }
+
+    /// Hands a replica an input. As in the shell, it sometimes gets several before it is polled.
+    pub(super) fn give(&mut self, id: ProcessId, input: Input) -> Verdict {
+        if self.dice.one_in(3) {
+            let delay = self.dice.up_to(self.scenario.latencies.mesh);
+            self.queue(id, input, delay);
+            return Ok(());
+        }
+        self.handle(id, input);
+        self.poll(id)
+    }
+
+    /// Hands a replica an input now, and polls it within `delay`.
+    pub(super) fn queue(&mut self, id: ProcessId, input: Input, delay: Duration) {
+        self.handle(id, input);
+        self.wake_at(id, self.now + delay);
+    }
+
+    fn handle(&mut self, id: ProcessId, input: Input) {
+        let process = self.processes[id].as_mut().expect("only a live process has tasks");
+        self.trace.input(self.now, process.machine, &input);
+        process.replica.handle(input, self.now + process.clock_lead);
+    }
+
+    pub(super) fn give_later(&mut self, id: ProcessId, delay: Duration, input: Input) {
+        self.later(id, delay, move |world| world.give(id, input));
+    }
+
+    pub(super) fn give_publisher(&mut self, id: ProcessId, input: publisher::Input) {
+        let now = self.now;
+        let process = self.processes[id].as_mut().expect("only a live process has tasks");
+        if let Some(publisher) = &mut process.publisher {
+            self.trace.publisher_input(now, process.machine, &input);
+            publisher.handle(input, now + process.clock_lead);
+            self.wake_at(id, now);
+        }
+    }
+
+    fn wake_at(&mut self, id: ProcessId, at: Duration) {
+        if at >= self.process(id).wakes_at {
+            return;
+        }
+        self.process(id).wakes_at = at;
+        self.later(id, at - self.now, move |world| {
+            if world.process(id).wakes_at != at {
+                return Ok(());
+            }
+            world.process(id).wakes_at = Duration::MAX;
+            world.poll(id)
+        });
+    }
+
+    fn poll(&mut self, id: ProcessId) -> Verdict {
+        let (machine, lead) = (self.process(id).machine, self.process(id).clock_lead);
+        let clock = self.now + lead;
+        while let Some(output) = self.process(id).replica.poll(clock) {
+            self.trace.output(self.now, machine, &output);
+            self.carry_out(id, output)?;
+            if self.processes[id].is_none() {
+                return Ok(());
+            }
+        }
+        while let Some(output) = self.process(id).publisher.as_mut().and_then(|p| p.poll(clock)) {
+            self.trace.publisher_output(self.now, machine, &output);
+            self.carry_out_for_publisher(id, output)?;
+        }
+        let process = self.process(id);
+        if process.wakes_at == clock - lead {
+            return Ok(());
+        }
+        let deadlines =
+            (process.replica.deadline(), process.publisher.as_ref().map(Publisher::deadline));
+        let deadline = deadlines.0.min(deadlines.1.unwrap_or(Duration::MAX));
+        process.spins = if deadline <= clock { process.spins + 1 } else { 0 };
+        check!(
+            process.spins < MOST_SPINS,
+            Conduct,
+            "{} spins at {clock:?} on {deadlines:?}",
+            process.node
+        );
+        self.wake_at(id, deadline.max(clock + Duration::from_micros(1)) - lead);
+        Ok(())
+    }
+
+    fn carry_out(&mut self, id: ProcessId, output: Output) -> Verdict {
+        let (machine, node) = (self.process(id).machine, self.process(id).node);
+        match output {
+            Output::Log(command) => return self.carry_out_for_log(id, command),
+            Output::Mesh(command) => return self.carry_out_for_mesh(id, command),
+            Output::Replies(replies) => return self.replied(node, replies),
+            Output::Save(part) => return self.save(id, &part),
+            Output::Complete(epoch) => return self.learn_complete(id, epoch),
+            Output::Job(job) => {
+                let delay = self.delay(self.scenario.latencies.job);
+                self.later(id, delay, move |world| world.give(id, Input::Finished(job.run())));
+            }
+            Output::Fetch(fetch) => {
+                let delay = self.delay(self.scenario.latencies.fetch);
+                self.later(id, delay, move |world| world.fetch(id, &fetch));
+            }
+            Output::Done(trace) => {
+                let last = std::mem::replace(&mut self.process(id).done, trace.epoch);
+                check!(
+                    trace.epoch == last.next(),
+                    Conduct,
+                    "{node} did {} after {last}",
+                    trace.epoch
+                );
+            }
+            Output::Jump => {
+                self.coverage.note("jumps");
+                self.clients.give_up_on(node);
+                self.end_process(machine);
+                self.start_process(machine);
+            }
+            Output::Stop(Stop::Diverged(_)) if self.scenario.flaw.is_some() => {
+                self.machines[machine].halted = true;
+                self.end_process(machine);
+            }
+            Output::Stop(stop) => broken!(Agreement, "{node} stopped: {stop}"),
+        }
+        Ok(())
+    }
+
+    fn carry_out_for_log(&mut self, id: ProcessId, command: LogCommand) -> Verdict {
+        match command {
+            LogCommand::Follow { partition, from } => self.follow(id, partition, from),
+            LogCommand::Pause(partition) => self.stop_following(id, partition),
+            LogCommand::ReadLog { lane, offset } => self.read_log(id, lane, offset),
+            LogCommand::Append { lane, batch } => self.append(id, lane, &batch),
+            LogCommand::Publish { results, leading } => {
+                if self.scenario.flaw.is_none() {
+                    results.iter().try_for_each(|results| self.history.publishing(results))?;
+                }
+                self.give_publisher(id, publisher::Input::Publish { results, leading });
+            }
+            LogCommand::PublishedElsewhere(counts) => {
+                self.give_publisher(id, publisher::Input::PublishedElsewhere(counts));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads whichever checkpoint the disk holds by now; the answer may be overtaken by the next.
+    fn fetch(&mut self, id: ProcessId, fetch: &Fetch) -> Verdict {
+        let machine = self.machine_of(id).expect("only a live process has tasks");
+        let tables = self.archive.tables(machine.disk.expect("a process starts on a full disk"));
+        let mut fetched = fetch.answer();
+        for key in fetch.keys() {
+            let owns = self.layout.owner_of(key) == machine.node.shard;
+            check!(owns, Conduct, "{} fetched another shard's row", machine.node);
+            fetched.push(tables.get(key).map(|row| &row[..]));
+        }
+        let delay = self.delay(self.scenario.latencies.fetch);
+        self.give_later(id, delay, Input::Fetched(fetched));
+        Ok(())
+    }
+}

@@ -1,0 +1,194 @@
+//! The course of a run.
+//!
+//! 1. A storm: traffic under faults. The ledger may stall, and must only stay right.
+//! 2. Some replicas stay out of action. The others must finish the storm's work, and more.
+//! 3. All come back. They must catch up, answer every ticket, take a snapshot and come to rest.
+//! 4. All that was ever answered is compared with the serial run.
+
+use std::fmt::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use ledgerline_api::erased::StreamId;
+use ledgerline_engine::{Checkpoint, Partition, Position};
+
+use super::World;
+use crate::dice::millis;
+use crate::script::{Access, Key, Step};
+use crate::verdict::{Summary, Verdict, broken, check};
+
+/// How often a goal is looked at.
+const GLANCE: Duration = millis(50);
+/// The ledger has stalled if this passes without one step towards a goal.
+const PATIENCE: Duration = millis(30_000);
+const REST: Duration = millis(1_500);
+
+impl World<'_> {
+    pub fn run(mut self) -> Verdict<Summary> {
+        let ran = catch_unwind(AssertUnwindSafe(|| {
+            self.create_ledger();
+            if self.scenario.flaw.is_some() { self.expect_halt() } else { self.expect_promises() }
+        }));
+        let verdict = ran.unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+            broken!(Agreement, "a panic: {text}")
+        });
+        if let Err(mut failure) = verdict {
+            failure.evidence = format!("at {:?}, {}", self.now, failure.evidence);
+            return Err(failure);
+        }
+        let trace_digest = self.trace.digest();
+        Ok(Summary { trace_digest, simulated: self.now, coverage: self.coverage })
+    }
+
+    fn create_ledger(&mut self) {
+        for (stream, &count) in (0..).map(StreamId).zip(&self.scenario.partitions) {
+            for index in 0..count {
+                let trimmed = Position { leader_epoch: 3, offset: 1 << 40 };
+                let start = self.dice.pick(&[Position::START, Position::START, trimmed]);
+                self.create_partition(Partition { stream, index }, start);
+            }
+        }
+        let starts = self.sources.iter().map(|(&partition, source)| (partition, source.start));
+        let starts = starts.filter(|(_, start)| *start != Position::START);
+        self.archive.begin(Checkpoint::genesis(&self.layout, starts), self.starting_model().stored);
+        (0..self.machines.len()).for_each(|machine| self.start_process(machine));
+    }
+
+    fn expect_promises(&mut self) -> Verdict {
+        let (storm, events) = (self.scenario.storm, self.scenario.storm_events);
+        self.plan_traffic(events, storm);
+        self.plan_faults();
+        self.pass(storm)?;
+
+        self.trace.fault(self.now, "the storm is over");
+        let remedies = if self.scenario.loses_replicas { self.lose_replicas() } else { Vec::new() };
+        self.plan_traffic(events / 4, storm / 4);
+        self.reach("finishing with the replicas that are left", World::work_left)?;
+
+        self.trace.fault(self.now, "every replica is back");
+        remedies.into_iter().for_each(|remedy| self.apply(remedy));
+        self.reach("catching up", World::catching_up_left)?;
+        self.clients.unreplied.clear();
+        self.plan_traffic(events / 10, millis(100));
+        self.reach("the last traffic", |world| world.work_left() + world.replies_left())?;
+        self.want_snapshot();
+        self.reach("a snapshot", |world| world.work_left() + world.catching_up_left())?;
+        self.expect_rest()?;
+
+        if self.publishes() {
+            self.history.check_all_published()?;
+        }
+        let (model, checkpoints) = (self.starting_model(), self.archive.all_tables());
+        self.history.check_serial(model, checkpoints, &mut self.coverage)
+    }
+
+    /// The flaw may show in one event only, and in no result. The ledger must halt all the same.
+    fn expect_halt(&mut self) -> Verdict {
+        self.reach("starting", World::catching_up_left)?;
+        let lone = Key::Cell(u64::MAX);
+        self.send_script(vec![(lone, Access::Write)], vec![Step::Set(u64::MAX)]);
+        self.pass(PATIENCE)?;
+        let running = self.machines.iter().filter(|machine| !machine.halted).count();
+        check!(running == 0, Halts, "{running} of {} nodes still run", self.machines.len());
+        Ok(())
+    }
+
+    /// Epochs that were under way may still land, and then the order log must stand still.
+    fn expect_rest(&mut self) -> Verdict {
+        let records =
+            |world: &World| world.lanes.iter().map(|lane| lane.records.len()).sum::<usize>();
+        for _ in 0..8 {
+            let before = records(self);
+            self.pass(REST)?;
+            if records(self) == before {
+                return Ok(());
+            }
+        }
+        broken!(Conduct, "the order log keeps growing with no traffic{}", self.describe())
+    }
+
+    fn pass(&mut self, span: Duration) -> Verdict {
+        let end = self.now + span;
+        while let Some((at, action)) = self.agenda.next_by(end) {
+            self.now = at;
+            action(self)?;
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    /// Runs until nothing is left of a goal. What is left must keep reaching new lows.
+    fn reach(&mut self, goal: &str, left: impl Fn(&Self) -> u64) -> Verdict {
+        let (mut least, mut since) = (u64::MAX, self.now);
+        loop {
+            self.pass(GLANCE)?;
+            if self.live_processes().into_iter().any(|id| self.process(id).replica.report().holding)
+            {
+                self.coverage.note("holds");
+            }
+            match left(self) {
+                _ if self.clients.planned > 0 => since = self.now,
+                0 => return Ok(()),
+                left if left < least => (least, since) = (left, self.now),
+                _ => check!(
+                    self.now < since + PATIENCE,
+                    Progress,
+                    "stalled on {goal}{}",
+                    self.describe()
+                ),
+            }
+        }
+    }
+
+    fn work_left(&self) -> u64 {
+        let snapshots = u64::from(self.archive.newest() < self.clients.wanted_checkpoint);
+        // An event that gets its result is then unpublished, and that must count as a step.
+        2 * self.history.unanswered as u64
+            + self.unpublished()
+            + self.clients.readers.len() as u64
+            + snapshots
+    }
+
+    fn unpublished(&self) -> u64 {
+        let logs = self.results.partitions.iter();
+        logs.map(|(&partition, log)| self.history.result_count(partition) - log.committed).sum()
+    }
+
+    fn replies_left(&self) -> u64 {
+        self.clients.unreplied.len() as u64
+    }
+
+    fn catching_up_left(&self) -> u64 {
+        let (epoch, checkpoint) = (self.history.newest_epoch(), self.archive.newest());
+        let left = self.machines.iter().filter(|machine| machine.downs == 0).map(|machine| {
+            let Some(process) = machine.process.and_then(|id| self.processes[id].as_ref()) else {
+                return epoch.0 + 3;
+            };
+            let report = process.replica.report();
+            epoch.minus(report.done.0).0
+                + u64::from(!report.caught_up)
+                + u64::from(report.stored < checkpoint)
+        });
+        left.sum()
+    }
+
+    fn describe(&self) -> String {
+        let mut text = format!(
+            ": {} events, {} results, {} reads and {} replies are owed; checkpoint {} is complete, {} wanted",
+            self.history.unanswered,
+            self.unpublished(),
+            self.clients.readers.len(),
+            self.replies_left(),
+            self.archive.newest(),
+            self.clients.wanted_checkpoint,
+        );
+        for (number, machine) in self.machines.iter().enumerate() {
+            let process = machine.process.and_then(|id| self.processes[id].as_ref());
+            let report = process.map(|process| process.replica.report());
+            let _ = write!(text, "\n  machine {number}, {}: {report:?}", machine.node);
+        }
+        text
+    }
+}

@@ -1,0 +1,133 @@
+//! A hash of all that the nodes did, and on request a line for each step.
+
+use std::fmt::Display;
+use std::hash::{Hash, Hasher};
+use std::mem::discriminant;
+use std::time::Duration;
+
+use ledgerline_engine::{Input, LogCommand, MeshCommand, Message, Output, publisher};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::process::MachineId;
+
+const LINE_CHARACTERS: usize = 240;
+
+pub struct Trace {
+    prints: bool,
+    hasher: Xxh3Default,
+}
+
+impl Trace {
+    pub fn new(prints: bool) -> Trace {
+        Trace { prints, hasher: Xxh3Default::new() }
+    }
+
+    pub fn digest(&self) -> u64 {
+        self.hasher.finish()
+    }
+
+    pub fn fault(&self, now: Duration, what: impl Display) {
+        if self.prints {
+            println!("{:>10.6} === {what}", now.as_secs_f64());
+        }
+    }
+
+    pub fn note(&self, now: Duration, machine: MachineId, what: impl Display) {
+        if self.prints {
+            println!(
+                "{:>10.6} m{machine} {:.LINE_CHARACTERS$}",
+                now.as_secs_f64(),
+                what.to_string()
+            );
+        }
+    }
+
+    pub fn input(&self, now: Duration, machine: MachineId, input: &Input) {
+        if self.prints {
+            self.note(now, machine, format_args!("<- {}", describe_input(input)));
+        }
+    }
+
+    pub fn output(&mut self, now: Duration, machine: MachineId, output: &Output) {
+        (now, machine, discriminant(output)).hash(&mut self.hasher);
+        match output {
+            Output::Mesh(MeshCommand::Keep(data)) => {
+                (data.name, data.digest).hash(&mut self.hasher)
+            }
+            Output::Mesh(MeshCommand::Send(to, what)) => {
+                (to, discriminant(what)).hash(&mut self.hasher)
+            }
+            Output::Log(LogCommand::Append { batch, .. }) => batch.hash(&mut self.hasher),
+            _ => {}
+        }
+        if self.prints {
+            self.note(now, machine, format_args!("-> {}", describe_output(output)));
+        }
+    }
+
+    pub fn publisher_input(&self, now: Duration, machine: MachineId, input: &publisher::Input) {
+        if !matches!(input, publisher::Input::Publish { .. }) {
+            self.note(now, machine, format_args!("publisher <- {input:?}"));
+        }
+    }
+
+    pub fn publisher_output(
+        &mut self,
+        now: Duration,
+        machine: MachineId,
+        output: &publisher::Output,
+    ) {
+        (now, machine, discriminant(output)).hash(&mut self.hasher);
+        self.note(now, machine, format_args!("publisher -> {output:?}"));
+    }
+}
+
+fn describe_input(input: &Input) -> String {
+    match input {
+        Input::Partition(partition) => format!("{partition:?}"),
+        Input::Source(chunk) => format!("{chunk:?}"),
+        Input::Log { lane, records, at_end } => {
+            let offsets: Vec<_> = records.iter().map(|(offset, _)| offset).collect();
+            format!("Log lane {lane}, at its end {at_end}, {offsets:?}")
+        }
+        Input::Peer(peer, message) => format!("{peer}: {}", describe_message(message)),
+        Input::Connected(peer) => format!("Connected {peer}"),
+        Input::Finished(_) => "Finished".into(),
+        Input::Fetched(fetched) => format!("Fetched {} rows", fetched.rows().count()),
+        Input::Read(read) => format!("Read, ticket {}", read.ticket.number),
+        Input::WantCheckpoint(epoch) => format!("WantCheckpoint {epoch}"),
+        Input::CheckpointComplete(epoch) => format!("CheckpointComplete {epoch}"),
+        Input::CheckpointStored(epoch) => format!("CheckpointStored {epoch}"),
+        Input::Published(counts) => format!("Published {counts:?}"),
+        Input::Backlog(backlog) => format!("Backlog {backlog}"),
+    }
+}
+
+fn describe_output(output: &Output) -> String {
+    match output {
+        Output::Log(LogCommand::Append { lane, batch }) => {
+            format!("Append lane {lane}, {} bytes", batch.len())
+        }
+        Output::Log(command) => format!("{command:?}"),
+        Output::Mesh(MeshCommand::Send(peer, message)) => {
+            format!("{peer}: {}", describe_message(message))
+        }
+        Output::Mesh(MeshCommand::Keep(data)) => format!("Keep {}", data.name),
+        Output::Mesh(command) => format!("{command:?}"),
+        Output::Job(_) => "Job".into(),
+        Output::Fetch(fetch) => format!("Fetch {} rows", fetch.keys().len()),
+        Output::Replies(replies) => format!("{replies:?}"),
+        Output::Save(part) => format!("Save {} after {}", part.epoch, part.previous),
+        Output::Complete(epoch) => format!("Complete {epoch}"),
+        Output::Done(trace) => format!("Done {}, {} events", trace.epoch, trace.all_events),
+        Output::Jump => "Jump".into(),
+        Output::Stop(stop) => format!("Stop: {stop}"),
+    }
+}
+
+fn describe_message(message: &Message) -> String {
+    match message {
+        Message::Data(data) => format!("{}, {} bytes", data.name, data.body.len()),
+        other => format!("{other:?}"),
+    }
+}

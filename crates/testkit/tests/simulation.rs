@@ -1,0 +1,87 @@
+//! The engine under simulation. Replay a failing seed with `simulate SEED --trace`.
+
+use ledgerline_testkit::{Coverage, Flaw, Scenario};
+use rayon::prelude::*;
+
+/// Runs the scenarios on all cores, and names every one that fails.
+fn run_all(scenarios: impl IntoIterator<Item = Scenario>) -> Coverage {
+    let scenarios: Vec<_> = scenarios.into_iter().collect();
+    let verdicts: Vec<_> = scenarios.par_iter().with_max_len(1).map(Scenario::run).collect();
+    let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
+    for (Scenario { seed, shards, flaw, .. }, verdict) in scenarios.iter().zip(verdicts) {
+        match verdict {
+            Ok(summary) => coverage.add(&summary.coverage),
+            Err(failure) => {
+                failures.push(format!("seed {seed} ({shards} shards, {flaw:?}) {failure}"))
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+    coverage
+}
+
+#[test]
+fn every_promise_holds_under_faults_for_2000_seeds() {
+    let coverage = run_all((0..2000).map(Scenario::from_seed));
+    let outcomes = [
+        "applied",
+        "aborted",
+        "refused",
+        "insufficient_funds",
+        "malformed",
+        "panicked",
+        "too_large",
+        "undeclared_access",
+    ];
+    let rare_paths = [
+        "checkpoints",
+        "crashes",
+        "data resent",
+        "events replied to",
+        "holds",
+        "jumps",
+        "late partitions",
+        "reads answered",
+        "replicas done without",
+        "result backlogs",
+        "result batches refused",
+        "result batches repeated",
+        "result tails lost",
+        "results recalled",
+        "source records lost",
+        "sources paused",
+        "twins",
+    ];
+    for what in outcomes.into_iter().chain(rare_paths) {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 20, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
+fn on_1_to_64_shards_late_and_doubled_messages_leave_the_run_serial() {
+    run_all((1..=64).map(|shards| {
+        let mut scenario = Scenario::with_shape(shards.into(), shards, 1).without_faults();
+        (scenario.late_percent, scenario.doubled_percent) = (1, 20);
+        scenario
+    }));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let [first, second] = [(); 2].map(|()| Scenario::from_seed(seed).run());
+        assert_eq!(first, second, "seed {seed}");
+    });
+}
+
+#[test]
+fn an_application_that_is_not_deterministic_halts_the_ledger() {
+    let flaws = [Flaw::Keys, Flaw::Rows, Flaw::Results].into_iter().cycle();
+    run_all((0..300).zip(flaws).map(|(seed, flaw)| {
+        let (shards, replicas) = (1 + (seed % 5) as u16, 2 + (seed % 2) as u8);
+        let mut scenario = Scenario::with_shape(seed, shards, replicas).without_faults();
+        scenario.flaw = Some(flaw);
+        scenario
+    }));
+}

@@ -1,0 +1,189 @@
+#!/usr/bin/env bash
+# Runs one machine's share of a trial on separate machines. Run the same command on all of them at
+# once, changing only --host. They need Java 17, curl, the binary and the jars, and open ports
+# 9000 to 9999. Nothing is secured, so use a private network.
+set -euo pipefail
+
+usage() {
+  cat <<'TEXT'
+Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
+
+  --host NAME         this machine
+  --brokers HOST,...  Kafka; the first three also run controllers
+  --loaders HOST,...  load generators; the first also runs S3, and prints the figures
+  --nodes HOST,...    each shard's first replica in turn, then their second; a host may repeat
+  --replicas N        [2]
+  --lanes N           [8]
+  --wallets N         [40000000]
+  --tune NAME=VALUE   a line for the [tuning] section; may be repeated
+  --kafka NAME=VALUE  a line for the [kafka] section; may be repeated
+  --set NAME=VALUE    a setting for the brokers; may be repeated
+  --binary FILE       the ledgerline binary
+  --jars DIR          a copy of the folder that `ledgerline local fetch` prints
+  --dir DIR           for all data
+  --logs DIR          [DIR of --dir]
+
+Actions:
+  up                  starts whatever is down, creates the ledger, and returns when it serves
+  start               starts whatever is down on this machine, and returns at once
+  stop-nodes          stops the nodes, as before another --tune or --binary
+  bench ARGUMENTS     sends a load; the arguments go to `ledgerline bench`
+  verify              checks all that was sent against a serial run
+  down                kills everything, and deletes the data
+TEXT
+}
+
+replicas=2 lanes=8 wallets=40000000 logs='' tuning='' kafka='' broker_settings=()
+while [[ ${1:-} == --* ]]; do
+  case $1 in
+    --brokers | --loaders | --nodes) IFS=, read -ra "${1#--}" <<<"$2" ;;
+    --host | --replicas | --lanes | --wallets | --binary | --jars | --dir | --logs)
+      printf -v "${1#--}" %s "$2" ;;
+    --tune) tuning+=$2$'\n' ;;
+    --kafka) kafka+=$2$'\n' ;;
+    --set) broker_settings+=(--set "$2") ;;
+    *) usage && exit 2 ;;
+  esac
+  shift 2
+done
+(($#)) || { usage && exit 2; }
+export LEDGERLINE_JARS=$jars
+logs=${logs:-$dir} config=$dir/ledgerline.toml store=http://${loaders[0]}:9090
+shards=$((${#nodes[@]} / replicas))
+mkdir -p "$dir" "$logs"
+
+join() (IFS=, && echo "$*")
+is_first_loader() { [[ $host == "${loaders[0]}" ]]; }
+is_running() { [[ -f $logs/$1.pid && $(cat "/proc/$(<"$logs/$1.pid")/stat" 2>/dev/null) =~ \)\ [^Z] ]]; }
+
+# Runs a command until it succeeds, for ten minutes at most.
+await() {
+  local deadline=$((SECONDS + 600))
+  until "$@" >/dev/null 2>&1; do
+    ((SECONDS < deadline)) || { echo "gave up waiting for: $*" >&2 && exit 1; }
+    sleep 0.3
+  done
+}
+
+# Starts a ledgerline command in the background under a name, unless it is running.
+launch() {
+  local name=$1
+  shift
+  is_running "$name" && return
+  "$binary" "$@" >>"$logs/$name.log" 2>&1 </dev/null &
+  echo $! >"$logs/$name.pid"
+}
+
+kill_all() {
+  local file name
+  for file in "$logs"/$1.pid; do
+    name=$(basename "$file" .pid)
+    if is_running "$name"; then kill -KILL "$(<"$file")"; fi
+    while is_running "$name"; do sleep 0.05; done
+    rm -f "$file"
+  done
+}
+
+write_config() {
+  local index
+  printf '[store]\nurl = "s3://ledgerline/ledger"\nendpoint = "%s"\nanonymous = true\n' "$store"
+  printf '[kafka]\nbrokers = [%s]\n' "$(printf '"%s:9092",' "${brokers[@]}")"
+  printf 'lanes = %s\n%s[tuning]\n%s' "$lanes" "$kafka" "$tuning"
+  for index in "${!nodes[@]}"; do
+    printf '[[nodes]]\nname = "node-%s"\nshard = %s\ndir = "node-%s"\n' $index $((index % shards)) $index
+    printf 'mesh = "%s:%s"\nhttp = "%s:%s"\n' "${nodes[index]}" $((9200 + index)) "${nodes[index]}" $((9600 + index))
+  done
+}
+
+start_servers() {
+  local index controllers=("${brokers[@]:0:3}")
+  local where=(--controllers "$(join "${controllers[@]/%/:9093}")" --host "$host")
+  for index in "${!brokers[@]}"; do
+    [[ ${brokers[index]} == "$host" ]] || continue
+    if ((index < 3)); then
+      launch controller local controller "${where[@]}" --port 9093 --dir "$dir/controller"
+    fi
+    launch broker local broker "${where[@]}" --port 9092 --dir "$dir/broker" --id $index \
+      --brokers ${#brokers[@]} "${broker_settings[@]}"
+  done
+  if is_first_loader; then launch s3 local s3 --host "$host" --port 9090 --dir "$dir/s3"; fi
+}
+
+create_ledger() {
+  [[ -d $dir/tables ]] || "$binary" generate --wallets "$wallets" --out "$dir/tables" >/dev/null
+  local broker
+  for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/9092"; done
+  await curl -fs "$store/ledgerline"
+  "$binary" init --config "$config" --from "$dir/tables" >/dev/null
+  curl -fs -X PUT -d created "$store/ledgerline/trial/created"
+}
+
+start_nodes() {
+  local index
+  for index in "${!nodes[@]}"; do
+    if [[ ${nodes[index]} == "$host" ]]; then
+      launch "node-$index" node --config "$config" --name "node-$index"
+    fi
+  done
+}
+
+await_nodes() {
+  local index
+  for index in "${!nodes[@]}"; do
+    if [[ ${nodes[index]} == "$host" ]]; then
+      await curl -fs "http://$host:$((9600 + index))/readyz"
+    fi
+  done
+}
+
+# The first loader names the start, and the reports come back to it, both through the store.
+bench() {
+  local index part='' runs run start
+  for index in "${!loaders[@]}"; do [[ ${loaders[index]} != "$host" ]] || part=$index; done
+  [[ -n $part ]] || return 0
+  runs=$(($(cat "$dir/runs" 2>/dev/null || echo 0) + 1))
+  echo $runs >"$dir/runs"
+  run=$store/ledgerline/trial/run-$runs
+  if is_first_loader; then curl -fs -X PUT -d $(($(date +%s) + 4)) "$run-start"; fi
+  await curl -fs "$run-start"
+  start=$(curl -fs "$run-start")
+  local together=(--part "$part/${#loaders[@]}" --start-at "$start")
+  ((${#loaders[@]} > 1)) || together=()
+  "$binary" bench --config "$config" --wallets "$wallets" --json "$logs/run-$runs-$part.json" \
+    "${together[@]}" "$@" >"$logs/run-$runs.log" 2>&1 || tail -n 3 "$logs/run-$runs.log" >&2
+  if ((${#loaders[@]} == 1)); then
+    grep -E '^(run|search) ' "$logs/run-$runs.log"
+  elif is_first_loader; then
+    for ((index = 1; index < ${#loaders[@]}; index++)); do
+      await curl -fs -o "$logs/run-$runs-$index.json" "$run-$index"
+    done
+    "$binary" merge-reports "$logs/run-$runs"-*.json | grep '^run '
+  else
+    curl -fs -T "$logs/run-$runs-$part.json" "$run-$part"
+  fi
+}
+
+write_config >"$config"
+case $1 in
+  up)
+    start_servers
+    if is_first_loader; then create_ledger; fi
+    await curl -fs "$store/ledgerline/trial/created"
+    start_nodes
+    await_nodes
+    ;;
+  start) start_servers && start_nodes ;;
+  stop-nodes) kill_all 'node-*' ;;
+  bench) bench "${@:2}" ;;
+  verify)
+    if is_first_loader; then
+      rm -rf "$dir/snapshot"
+      "$binary" verify --config "$config" --from "$dir/tables" --final-snapshot "$dir/snapshot" | tail -n 3
+    fi
+    ;;
+  down)
+    kill_all '*'
+    rm -rf "$dir"/{node-*,broker,controller,s3,snapshot,runs}
+    ;;
+  *) usage && exit 2 ;;
+esac

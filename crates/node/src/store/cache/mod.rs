@@ -14,6 +14,7 @@ mod slot;
 
 use std::hash::{BuildHasher, RandomState};
 use std::hint::black_box;
+use std::iter::from_fn;
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -161,14 +162,15 @@ impl Cache {
 
     /// Follows sorted changes that RocksDB has already taken.
     pub fn change<'a>(&self, rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) {
-        let mut rows = rows.peekable();
+        let (mut rows, mut group) = (rows.peekable(), Vec::with_capacity(GROUP_KEYS));
         while let Some(&(first, _)) = rows.peek() {
-            let in_slot =
-                |(key, _): &(&[u8], _)| key[..KEY_PREFIX_BYTES] == first[..KEY_PREFIX_BYTES];
+            let in_slot = |(key, _): &(&[u8], _)| key.starts_with(&first[..KEY_PREFIX_BYTES]);
+            group.extend(from_fn(|| rows.next_if(in_slot)).take(GROUP_KEYS).map(|(key, value)| {
+                (key_hash(&key[KEY_PREFIX_BYTES..]), &key[KEY_PREFIX_BYTES..], value)
+            }));
             self.table(table_of(first)).edit(&mut self.slot_for(first).write(), |slot, limit| {
-                while let Some((key, value)) = rows.next_if(in_slot) {
-                    slot.change(&key[KEY_PREFIX_BYTES..], value, limit);
-                }
+                slot.touch_all(group.iter().map(|&(hash, ..)| hash));
+                group.drain(..).for_each(|(hash, key, value)| slot.change(hash, key, value, limit));
             });
         }
     }

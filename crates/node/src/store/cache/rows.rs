@@ -66,6 +66,7 @@ impl Size {
 pub(super) struct Records(Vec<u8>);
 
 impl Records {
+    #[inline]
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         for part in [key, value] {
             if part.len() < LONG.into() {
@@ -92,7 +93,7 @@ impl Records {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn part(&self, offset: usize) -> Range<usize> {
         let bytes = &self.0[offset..];
         let (start, length) = match bytes[0] {
@@ -184,13 +185,15 @@ impl Rows {
                 self.vacate(cell);
                 self.occupy(cell, hash, key, value)
             }
-            Err(cell) if self.free_cells > 0 => {
-                let done = self.occupy(cell, hash, key, value);
-                self.free_cells -= u32::from(done);
-                done
-            }
-            Err(_) => false,
+            Err(cell) => self.occupy_empty(cell, hash, key, value),
         }
+    }
+
+    /// As [`Rows::put`], for a key that is known to be new.
+    #[inline]
+    pub fn add(&mut self, hash: u64, key: &[u8], value: &[u8]) -> bool {
+        let (Ok(cell) | Err(cell)) = self.search(hash, |_| false);
+        self.occupy_empty(cell, hash, key, value)
     }
 
     pub fn remove(&mut self, hash: u64, key: &[u8]) {
@@ -201,32 +204,50 @@ impl Rows {
 
     /// The hash of every row.
     pub fn hashes(&self) -> impl Iterator<Item = u64> {
-        self.live_rows().map(|(hash, ..)| hash)
+        self.live_rows().map(|(_, key, _)| key_hash(key))
     }
 
-    /// Copies the rows to `target`, leaving out `evict_bytes` of records: the oldest that are unread.
+    /// Copies the rows to an empty `target`, leaving out `evict_bytes` of records: the oldest that
+    /// are unread.
     pub fn copy_to(&self, target: &mut Rows, mut evict_bytes: usize) {
         let mut left_bytes = self.live.record_bytes;
-        for (hash, read, key, value) in self.live_rows() {
+        for (read, key, value) in self.live_rows() {
             let bytes = Size::of_row(key, value).record_bytes;
             if evict_bytes > 0 && (!read || left_bytes <= evict_bytes) {
                 evict_bytes = evict_bytes.saturating_sub(bytes);
             } else {
-                target.put(hash, key, value);
+                target.add(key_hash(key), key, value);
             }
             left_bytes -= bytes;
         }
     }
 
-    /// Each row's hash, whether it was read, its key and its value, oldest first.
-    fn live_rows(&self) -> impl Iterator<Item = (u64, bool, &[u8], &[u8])> {
-        self.records.iter().filter_map(|(offset, key, value)| {
-            let hash = key_hash(key);
-            let cell = self.search(hash, |found| found == offset).ok()?;
-            Some((hash, self.cells[cell].load(Relaxed) & READ != 0, key, value))
+    /// Whether each row was read, its key and its value, oldest first.
+    fn live_rows(&self) -> impl Iterator<Item = (bool, &[u8], &[u8])> {
+        // One bit for each byte of the records. A record has at least two bytes: the first one's
+        // bit says that it is live, and the second one's that it was read.
+        let mut marks = vec![0u64; self.records.0.len() / 64 + 1];
+        for bits in self.cells.iter().map(|cell| cell.load(Relaxed)) {
+            let offset = (bits & self.offset_mask) as usize;
+            marks[offset / 64] |= u64::from(bits & OCCUPIED != 0) << (offset % 64);
+            if bits & READ != 0 {
+                marks[(offset + 1) / 64] |= 1 << ((offset + 1) % 64);
+            }
+        }
+        let is_marked = move |offset: usize| marks[offset / 64] >> (offset % 64) & 1 != 0;
+        self.records.iter().filter_map(move |(offset, key, value)| {
+            is_marked(offset).then(|| (is_marked(offset + 1), key, value))
         })
     }
 
+    #[inline]
+    fn occupy_empty(&mut self, cell: usize, hash: u64, key: &[u8], value: &[u8]) -> bool {
+        let done = self.free_cells > 0 && self.occupy(cell, hash, key, value);
+        self.free_cells -= u32::from(done);
+        done
+    }
+
+    #[inline]
     fn occupy(&mut self, cell: usize, hash: u64, key: &[u8], value: &[u8]) -> bool {
         let (offset, size) = (self.records.0.len(), Size::of_row(key, value));
         if offset + size.record_bytes > self.records.0.capacity() {

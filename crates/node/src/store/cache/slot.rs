@@ -1,8 +1,11 @@
 //! What the cache knows about one slot of one table, and how it gives way when memory runs short.
 
+use std::hint::black_box;
+use std::ops::BitXor;
+
 use super::filter::{Filter, LEAST_BITS_PER_ROW};
-use super::key_hash;
 use super::rows::{Records, Rows, Size};
+use super::{GROUP_KEYS, key_hash};
 
 /// Bounds the hashes that a scan holds before it can size a filter.
 const MAX_FILTERED_ROWS: usize = 16 << 20;
@@ -112,10 +115,22 @@ impl Slot {
         matches!(&self.coverage, Coverage::Filtered(filter) if !filter.may_hold(hash))
     }
 
+    /// Loads what changing these keys will need, with all the waits for memory overlapping.
+    pub fn touch_all(&self, hashes: impl Iterator<Item = u64> + Clone) {
+        let cells = hashes.clone().map(|hash| self.touch(hash) ^ self.rows.touch_cell(hash));
+        black_box(cells.fold(0, BitXor::bitxor));
+        let mut offsets = [None; GROUP_KEYS];
+        offsets
+            .iter_mut()
+            .zip(hashes)
+            .for_each(|(offset, hash)| *offset = self.likely_offset(hash));
+        let records = offsets.iter().flatten().map(|&offset| self.touch_record(offset));
+        black_box(records.fold(0, BitXor::bitxor));
+    }
+
     /// Follows a change that RocksDB has already taken.
-    pub fn change(&mut self, key: &[u8], value: Option<&[u8]>, limit: Limit) {
+    pub fn change(&mut self, hash: u64, key: &[u8], value: Option<&[u8]>, limit: Limit) {
         self.version += 1;
-        let hash = key_hash(key);
         let Some(value) = value else { return self.rows.remove(hash, key) };
         self.keep(hash, key, value, limit);
         if let Coverage::Filtered(filter) = &mut self.coverage
@@ -261,7 +276,7 @@ impl Scan {
         };
         slot.rows = Rows::with_bytes(bytes, self.seen);
         for ((_, key, value), &hash) in self.records.iter().zip(&self.hashes) {
-            if !slot.rows.put(hash, key, value) {
+            if !slot.rows.add(hash, key, value) {
                 assert!(!slot.is_whole(), "a whole slot was built without room for its rows");
                 break;
             }

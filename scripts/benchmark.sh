@@ -22,7 +22,7 @@ Usage: scripts/benchmark.sh [OPTIONS]
   --fault KIND-ROLE   kill, pause or wipe one node or broker halfway through the
                       first run: kill-node, pause-broker and so on
   --fault-seconds N   how long it stays down                                         [5]
-  --tune NAME=VALUE   a line for the ledger's [tuning] section; may be repeated
+  --tune NAME=VALUE   a line for a cluster's [tuning] section; may be repeated
   --up 'WORDS'        more arguments for `ledgerline local up` or `ledgerline serve`
   --bench 'WORDS'     more arguments for `ledgerline bench`
   --dir DIR           works in a new folder under DIR, and deletes that afterwards   [$TMPDIR]
@@ -97,7 +97,8 @@ is_alive() {
 }
 
 embedded_is_ready() (
-  exec 2>/dev/null 3<>"/dev/tcp/127.0.0.1/$port"
+  exec 2>/dev/null
+  exec 3<>"/dev/tcp/127.0.0.1/$port" || exit
   printf 'GET /readyz HTTP/1.0\r\n\r\n' >&3
   read -r -t 5 _ status _ <&3 && [[ $status == 200 ]]
 )

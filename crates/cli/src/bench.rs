@@ -72,9 +72,9 @@ struct Destination {
     /// Records what is sent and answered over HTTP in this folder, for `verify`
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
-    /// Events are sent in batches this often, which adds half of it to the median latency
-    #[arg(long, value_name = "MS", default_value_t = 5)]
-    batch_ms: u8,
+    /// Events are sent in batches this often [default: 10 to Kafka, 5 over HTTP]
+    #[arg(long, value_name = "MS")]
+    batch_ms: Option<u64>,
     /// How events are compressed for Kafka
     #[arg(long, value_parser = ["lz4", "none"], default_value = "lz4")]
     compression: String,
@@ -174,9 +174,11 @@ impl BenchCommand {
     pub async fn run(self) -> Result<()> {
         let single = self.rate.len() == 1 && self.shape.load.len() == 1;
         ensure!(single || self.split.start_at.is_none(), "--start-at takes one rate and one load");
+        let usual = Bench::new(self.destination.target()?);
+        let batch_interval = self.destination.batch_ms.map(Duration::from_millis);
         let bench = Bench {
-            target: self.destination.target()?,
-            batch_interval: Duration::from_millis(self.destination.batch_ms.into()),
+            target: usual.target,
+            batch_interval: batch_interval.unwrap_or(usual.batch_interval),
             max_wait: Duration::from_secs(self.max_wait.into()),
             patience: Duration::from_secs(self.patience.into()),
             stop_early: self.search,

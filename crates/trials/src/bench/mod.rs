@@ -69,9 +69,11 @@ pub struct Bench {
 impl Bench {
     /// The usual settings for this target.
     pub fn new(target: Target) -> Bench {
+        // A broker's cost goes by the batch, and every tick makes one for each of 64 partitions.
+        let batch_interval_ms = if matches!(target, Target::Kafka(_)) { 10 } else { 5 };
         Bench {
             target,
-            batch_interval: Duration::from_millis(5),
+            batch_interval: Duration::from_millis(batch_interval_ms),
             max_wait: Duration::from_secs(10),
             patience: Duration::from_secs(30),
             stop_early: false,

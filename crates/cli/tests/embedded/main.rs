@@ -6,3 +6,4 @@ mod crashes;
 mod limits;
 mod support;
 mod traffic;
+mod trials;

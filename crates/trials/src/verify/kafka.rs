@@ -7,12 +7,23 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
-use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
 use super::{Feed, History, Record};
 use crate::Stream;
+
+/// Logs no errors: polling returns them too, and the library counts a partition's end as one.
+struct Quiet;
+
+impl ClientContext for Quiet {
+    fn error(&self, _error: KafkaError, _reason: &str) {}
+}
+
+impl ConsumerContext for Quiet {}
+
+type QuietConsumer = BaseConsumer<Quiet>;
 
 /// A ledger's topics, on which no more input arrives.
 pub struct Topics {
@@ -71,7 +82,7 @@ impl Topics {
     }
 
     fn find_input_ends(&self) -> Result<Vec<(Stream, i32, i64)>> {
-        let consumer: BaseConsumer = self.config.create()?;
+        let consumer: QuietConsumer = self.config.create_with_context(Quiet)?;
         let mut ends = Vec::new();
         for stream in Stream::ALL {
             let topic = format!("{}{}", self.prefix, stream.name());
@@ -86,7 +97,7 @@ impl Topics {
     }
 
     /// Waits out an election.
-    fn end_of(&self, consumer: &BaseConsumer, topic: &str, partition: i32) -> Result<i64> {
+    fn end_of(&self, consumer: &QuietConsumer, topic: &str, partition: i32) -> Result<i64> {
         let deadline = Instant::now() + self.patience;
         loop {
             match consumer.fetch_watermarks(topic, partition, Duration::from_secs(2)) {
@@ -115,13 +126,13 @@ struct PartitionFeed {
     partition: i32,
     patience: Duration,
     /// Made at the first read, so that all histories connect at once on their own threads.
-    consumer: Option<BaseConsumer>,
+    consumer: Option<QuietConsumer>,
     at_end: bool,
 }
 
 impl PartitionFeed {
-    fn connect(&self) -> Result<BaseConsumer> {
-        let consumer: BaseConsumer = self.config.create()?;
+    fn connect(&self) -> Result<QuietConsumer> {
+        let consumer: QuietConsumer = self.config.create_with_context(Quiet)?;
         let mut assignment = TopicPartitionList::new();
         assignment.add_partition_offset(&self.topic, self.partition, Offset::Offset(0))?;
         consumer.assign(&assignment)?;

@@ -1,0 +1,53 @@
+//! `generate`, `bench` and `verify` together, over HTTP.
+
+use std::fs;
+use std::process::Command;
+
+use crate::support::{Server, Site, fails, json, ledgerline, succeeds};
+
+fn generated_site() -> Site {
+    let site = Site::new();
+    succeeds(ledgerline().args(["generate", "--wallets", "1000", "--out"]).arg(site.tables()));
+    site
+}
+
+fn bench(server: &Server, wallets: &str) -> Command {
+    let mut command = ledgerline();
+    command.args(["bench", "--wallets", wallets, "--rate", "2000", "--seconds", "1"]);
+    command.args(["--warmup", "1", "--max-wait", "120", "--patience", "120"]);
+    command.arg("--url").arg(format!("http://{}", server.client.address));
+    command
+}
+
+#[test]
+fn recorded_runs_verify_until_an_event_is_missing_from_the_recording() {
+    let (site, scratch) = (generated_site(), tempfile::tempdir().unwrap());
+    let path = |name: &str| scratch.path().join(name);
+    let server = site.serve();
+    succeeds(bench(&server, "1000").arg("--record").arg(path("recording")));
+    let (midway, _) = site.export();
+    let mut more = bench(&server, "1000");
+    more.args(["--load", "all-fx,one-group", "--record"]).arg(path("recording"));
+    succeeds(more.arg("--json").arg(path("report.json")));
+    let reports = json(&fs::read_to_string(path("report.json")).unwrap());
+    assert_eq!(reports[1]["plan"]["name"], "one-group");
+    assert_eq!(reports[1]["summary"]["events"], 2000);
+
+    let mut verify = ledgerline();
+    verify.args(["verify", "--config"]).arg(site.config()).arg("--from").arg(site.tables());
+    verify.arg("--recording").arg(path("recording")).arg("--snapshot").arg(midway.path());
+    verify.arg("--final-snapshot").arg(path("final"));
+    let verdict = succeeds(&mut verify);
+    assert!(verdict.contains("12000 events") && verdict.contains("2 snapshot"), "{verdict}");
+
+    succeeds(&mut bench(&server, "1000"));
+    let error = fails(&mut verify);
+    assert!(error.contains("the contract is broken"), "{error}");
+}
+
+#[test]
+fn a_run_on_other_tables_than_the_ledgers_is_refused() {
+    let site = generated_site();
+    let error = fails(&mut bench(&site.serve(), "100000"));
+    assert!(error.contains("give the sizes that `generate` was given"), "{error}");
+}

@@ -61,15 +61,20 @@ impl Default for Settings {
 }
 
 /// How epochs are executed. It shapes the data that nodes exchange, so all must agree on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scheduler {
     /// Ordered locks and an exchange of reads.
-    #[default]
     Calvin,
     /// Conflict groups.
     Groups {
         /// An epoch gets one executor for about this many events.
         events_per_executor: u32,
     },
+}
+
+impl Default for Scheduler {
+    fn default() -> Scheduler {
+        Scheduler::Groups { events_per_executor: 1500 }
+    }
 }

@@ -41,6 +41,11 @@ pub enum Flaw {
     Results,
 }
 
+impl Flaw {
+    /// Every flaw.
+    pub const ALL: [Flaw; 3] = [Flaw::Keys, Flaw::Rows, Flaw::Results];
+}
+
 /// An application with one stream for each of these counts of partitions.
 pub fn build(partitions: &[u32], flaw: Option<Flaw>) -> Application {
     let tables = Application::builder("scripts", 1).table(ACCOUNTS).table(CELLS).table(NOTES);

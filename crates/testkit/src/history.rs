@@ -3,6 +3,7 @@
 //! An answer counts from the moment a replica gives it out, whether or not it reaches a client.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_engine::{Epoch, Partition, ReadAnswer, Results};
@@ -24,6 +25,7 @@ pub struct Event {
     lost: bool,
     /// How far answers had come when it was sent.
     sent_at: Point,
+    sent_time: Duration,
     result: Option<(Bytes, Fields)>,
 }
 
@@ -57,6 +59,7 @@ pub struct History {
     newest: Point,
     /// Events that are not lost and have no result yet.
     pub unanswered: usize,
+    pub longest_wait: Duration,
 }
 
 impl History {
@@ -68,13 +71,21 @@ impl History {
         self.newest.0
     }
 
-    pub fn sent(&mut self, partition: Partition, offset: i64, content: Content) {
+    pub fn sent(&mut self, partition: Partition, offset: i64, content: Content, now: Duration) {
         if !matches!(content, Content::Script(_)) {
             self.nameless.insert((partition, offset), self.events.len());
         }
         self.unanswered += 1;
-        let sent_at = self.newest;
-        self.events.push(Event { partition, offset, content, lost: false, sent_at, result: None });
+        let (sent_at, sent_time) = (self.newest, now);
+        self.events.push(Event {
+            partition,
+            offset,
+            content,
+            lost: false,
+            sent_at,
+            sent_time,
+            result: None,
+        });
     }
 
     pub fn lost(&mut self, id: usize) {
@@ -168,6 +179,13 @@ impl History {
     pub fn result_at(&self, partition: Partition, offset: u64) -> Option<&[u8]> {
         let &id = self.published.get(&partition)?.get(offset as usize)?;
         self.events[id].result.as_ref().map(|(json, _)| &json[..])
+    }
+
+    /// A results partition has committed the result at this offset, and perhaps younger ones.
+    pub fn committed(&mut self, partition: Partition, offset: u64, now: Duration) {
+        if let Some(&id) = self.published.get(&partition).and_then(|ids| ids.get(offset as usize)) {
+            self.longest_wait = self.longest_wait.max(now - self.events[id].sent_time);
+        }
     }
 
     /// Runs all events one at a time, and compares every result, read and checkpoint with that run.

@@ -96,6 +96,7 @@ pub struct Scenario {
     /// How many partitions each stream starts with.
     pub(crate) partitions: Vec<u32>,
     pub(crate) brokers: usize,
+    pub(crate) is_failover: bool,
     /// Each process takes one of these at its start, as nodes may differ in their settings.
     pub(crate) settings: Vec<(Settings, publisher::Settings)>,
     pub(crate) workload: Workload,
@@ -118,8 +119,13 @@ pub(crate) struct Latencies {
 impl Scenario {
     /// The scenario that a seed stands for.
     pub fn from_seed(seed: u64) -> Scenario {
-        let (shards, replicas) = draw_shape(&mut Dice::new(seed.rotate_left(32) ^ 1));
-        Scenario::with_shape(seed, shards, replicas)
+        let dice = &mut Dice::new(seed.rotate_left(32) ^ 1);
+        let (shards, replicas) = draw_shape(dice);
+        let scenario = Scenario::with_shape(seed, shards, replicas);
+        if replicas > 1 && dice.one_in(100) {
+            return scenario.with_flaw(dice.pick(&Flaw::ALL));
+        }
+        scenario
     }
 
     /// A scenario with this many shards and replicas, in which the seed decides the rest.
@@ -143,6 +149,7 @@ impl Scenario {
             flaw: None,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
+            is_failover: false,
             brokers: dice.pick(&[1, 3]),
             settings: (0..dice.pick(&[1, 1, 3]))
                 .map(|_| (draw_settings(dice), draw_publisher_settings(dice)))
@@ -161,9 +168,28 @@ impl Scenario {
         }
     }
 
+    /// Steady traffic with the usual settings, during which one replica is lost and comes back.
+    /// [`Summary::longest_wait`] then tells whether clients could notice.
+    pub fn failover(seed: u64, shards: u16, replicas: u8) -> Scenario {
+        let [mesh, kafka, job, fetch, store] = [1, 8, 1, 2, 100].map(millis);
+        let settings = Settings { checkpoint_interval: millis(2_000), ..Settings::default() };
+        Scenario {
+            is_failover: true,
+            storm: Duration::ZERO,
+            settings: vec![(settings, usual_publisher_settings())],
+            latencies: Latencies { mesh, kafka, job, fetch, store },
+            ..Scenario::with_shape(seed, shards, replicas).without_faults()
+        }
+    }
+
     /// The same scenario with no fault and no lost message. Messages still overtake each other.
     pub fn without_faults(self) -> Scenario {
         Scenario { faults: Vec::new(), loses_replicas: false, lost_percent: 0, ..self }
+    }
+
+    /// The same cluster without faults, but each shard's last replica has this flaw. It must halt.
+    pub fn with_flaw(self, flaw: Flaw) -> Scenario {
+        Scenario { flaw: Some(flaw), ..self.without_faults() }
     }
 
     /// Runs the scenario and checks what happened.
@@ -208,12 +234,19 @@ fn draw_settings(dice: &mut Dice) -> Settings {
     }
 }
 
-fn draw_publisher_settings(dice: &mut Dice) -> publisher::Settings {
-    let usual = publisher::Settings::default();
+/// Simulated brokers flush and forget sooner than real ones, so that runs can be short.
+fn usual_publisher_settings() -> publisher::Settings {
     publisher::Settings {
-        hedge_after: usual_or(dice, usual.hedge_after, &[millis(1)]),
         fresh_for: world::PRODUCER_EXPIRY - world::LONGEST_DELAY * 2,
         flushed_after: world::FLUSH_TIME,
+        ..publisher::Settings::default()
+    }
+}
+
+fn draw_publisher_settings(dice: &mut Dice) -> publisher::Settings {
+    let usual = usual_publisher_settings();
+    publisher::Settings {
+        hedge_after: usual_or(dice, usual.hedge_after, &[millis(1)]),
         batch_bytes: usual_or(dice, usual.batch_bytes, &[1, 400]),
         backlog_bytes: usual_or(dice, usual.backlog_bytes, &[1_000]),
         ..usual

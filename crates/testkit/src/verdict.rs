@@ -91,6 +91,8 @@ pub struct Summary {
     pub trace_digest: u64,
     /// How long it took on the simulated clock.
     pub simulated: Duration,
+    /// The longest time from an event's sending until its result was committed.
+    pub longest_wait: Duration,
     /// What happened in it.
     pub coverage: Coverage,
 }

@@ -67,6 +67,15 @@ fn on_1_to_64_shards_late_and_doubled_messages_leave_the_run_serial() {
     }));
 }
 
+/// The time is simulated, so this is about the protocol's timeouts, and not the machine's speed.
+#[test]
+fn losing_any_one_replica_delays_no_result_by_a_quarter_of_a_second() {
+    (0..150).into_par_iter().for_each(|seed| {
+        let wait = Scenario::failover(seed, 4, 2).run().map(|summary| summary.longest_wait);
+        assert!(matches!(wait, Ok(wait) if wait.as_millis() < 250), "seed {seed}: {wait:?}");
+    });
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     (0..40).into_par_iter().for_each(|seed| {
@@ -77,11 +86,9 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn an_application_that_is_not_deterministic_halts_the_ledger() {
-    let flaws = [Flaw::Keys, Flaw::Rows, Flaw::Results].into_iter().cycle();
+    let flaws = Flaw::ALL.into_iter().cycle();
     run_all((0..300).zip(flaws).map(|(seed, flaw)| {
         let (shards, replicas) = (1 + (seed % 5) as u16, 2 + (seed % 2) as u8);
-        let mut scenario = Scenario::with_shape(seed, shards, replicas).without_faults();
-        scenario.flaw = Some(flaw);
-        scenario
+        Scenario::with_shape(seed, shards, replicas).with_flaw(flaw)
     }));
 }

@@ -21,6 +21,9 @@ struct Arguments {
     /// Leaves out the faults, to see whether a failure needs them.
     #[arg(long)]
     without_faults: bool,
+    /// Runs 4 shards of 2 replicas under steady traffic, and loses one replica for a while.
+    #[arg(long)]
+    failover: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -64,7 +67,8 @@ fn main() -> ExitCode {
 }
 
 fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
-    let mut scenario = Scenario::from_seed(seed);
+    let mut scenario =
+        if arguments.failover { Scenario::failover(seed, 4, 2) } else { Scenario::from_seed(seed) };
     if arguments.without_faults {
         scenario = scenario.without_faults();
     }
@@ -72,5 +76,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
         scenario.prints_trace = true;
         println!("{scenario:#?}");
     }
-    scenario.run()
+    scenario.run().inspect(|summary| {
+        if arguments.failover {
+            println!("seed {seed}: the longest wait was {} ms", summary.longest_wait.as_millis());
+        }
+    })
 }

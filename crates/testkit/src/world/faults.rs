@@ -118,14 +118,7 @@ impl World<'_> {
                 if machine == healthy || !self.dice.percent(percent) {
                     continue;
                 }
-                self.coverage.note("replicas done without");
-                remedies.push(match self.dice.within(0..=5) {
-                    0 | 1 => self.switch_off(machine),
-                    2 => self.pause(machine),
-                    3 => self.split(vec![machine]),
-                    4 => self.cut_from_kafka(machine),
-                    _ => self.cut_from_store(machine),
-                });
+                remedies.push(self.lose_replica(machine));
             }
         }
         if self.dice.one_in(5) {
@@ -133,6 +126,17 @@ impl World<'_> {
             remedies.push(self.add_twin(machine));
         }
         remedies
+    }
+
+    pub(super) fn lose_replica(&mut self, machine: MachineId) -> Remedy {
+        self.coverage.note("replicas done without");
+        match self.dice.within(0..=5) {
+            0 | 1 => self.switch_off(machine),
+            2 => self.pause(machine),
+            3 => self.split(vec![machine]),
+            4 => self.cut_from_kafka(machine),
+            _ => self.cut_from_store(machine),
+        }
     }
 
     fn switch_off(&mut self, machine: MachineId) -> Remedy {

@@ -263,7 +263,10 @@ impl World<'_> {
             let log =
                 self.results.partitions.get_mut(&partition).filter(|log| log.leader == leader)?;
             let Some(offsets) = offsets else { return Some((partition, Outcome::OutOfSequence)) };
-            log.committed = log.committed.max(offsets.end);
+            if offsets.end > log.committed {
+                self.history.committed(partition, log.committed, self.now);
+                log.committed = offsets.end;
+            }
             Some((partition, Outcome::Committed { offset: offsets.start }))
         });
         outcomes.collect()

@@ -13,6 +13,7 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Checkpoint, Partition, Position};
 
 use super::World;
+use crate::Scenario;
 use crate::dice::millis;
 use crate::script::{Access, Key, Step};
 use crate::verdict::{Summary, Verdict, broken, check};
@@ -27,7 +28,11 @@ impl World<'_> {
     pub fn run(mut self) -> Verdict<Summary> {
         let ran = catch_unwind(AssertUnwindSafe(|| {
             self.create_ledger();
-            if self.scenario.flaw.is_some() { self.expect_halt() } else { self.expect_promises() }
+            match self.scenario {
+                Scenario { flaw: Some(_), .. } => self.expect_halt(),
+                Scenario { is_failover: true, .. } => self.fail_over().and_then(|()| self.finish()),
+                _ => self.weather_storm().and_then(|()| self.finish()),
+            }
         }));
         let verdict = ran.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
@@ -38,8 +43,8 @@ impl World<'_> {
             failure.evidence = format!("at {:?}, {}", self.now, failure.evidence);
             return Err(failure);
         }
-        let trace_digest = self.trace.digest();
-        Ok(Summary { trace_digest, simulated: self.now, coverage: self.coverage })
+        let (trace_digest, longest_wait) = (self.trace.digest(), self.history.longest_wait);
+        Ok(Summary { trace_digest, simulated: self.now, longest_wait, coverage: self.coverage })
     }
 
     fn create_ledger(&mut self) {
@@ -56,7 +61,7 @@ impl World<'_> {
         (0..self.machines.len()).for_each(|machine| self.start_process(machine));
     }
 
-    fn expect_promises(&mut self) -> Verdict {
+    fn weather_storm(&mut self) -> Verdict {
         let (storm, events) = (self.scenario.storm, self.scenario.storm_events);
         self.plan_traffic(events, storm);
         self.plan_faults();
@@ -69,9 +74,34 @@ impl World<'_> {
 
         self.trace.fault(self.now, "every replica is back");
         remedies.into_iter().for_each(|remedy| self.apply(remedy));
+        Ok(())
+    }
+
+    fn fail_over(&mut self) -> Verdict {
+        self.reach("starting", World::catching_up_left)?;
+        self.trickle(millis(1_000))?;
+        let machine = self.dice.index(self.machines.len());
+        let (remedy, outage) = (self.lose_replica(machine), self.dice.up_to(millis(5_000)));
+        self.trickle(outage)?;
+        self.trace.fault(self.now, "every replica is back");
+        self.apply(remedy);
+        self.trickle(millis(3_000))
+    }
+
+    fn trickle(&mut self, span: Duration) -> Verdict {
+        let end = self.now + span;
+        while self.now < end {
+            self.send_burst(2);
+            let gap = self.dice.up_to(millis(10));
+            self.pass(gap)?;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Verdict {
         self.reach("catching up", World::catching_up_left)?;
         self.clients.unreplied.clear();
-        self.plan_traffic(events / 10, millis(100));
+        self.plan_traffic(self.scenario.storm_events / 10, millis(100));
         self.reach("the last traffic", |world| world.work_left() + world.replies_left())?;
         self.want_snapshot();
         self.reach("a snapshot", |world| world.work_left() + world.catching_up_left())?;

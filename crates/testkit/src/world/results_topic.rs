@@ -109,7 +109,10 @@ impl World<'_> {
         match output {
             Output::FindLeaders => self.find_leaders(id),
             Output::Send(broker, request) => {
-                let delay = self.dice.up_to(Duration::from_micros(200));
+                // The worst moment for a long pause is between deciding on a request and sending it.
+                let dozes = self.in_storm(self.scenario.late_percent) && self.dice.one_in(5);
+                let longest = if dozes { PRODUCER_EXPIRY * 3 } else { Duration::from_micros(200) };
+                let delay = self.dice.up_to(longest);
                 self.later(id, delay, move |world| world.call(id, broker, request));
             }
             Output::Recall { partition, first } => self.recall(id, partition, first),

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Checkpoint, Partition, Position};
 
-use super::World;
+use super::{PRODUCER_EXPIRY, World};
 use crate::Scenario;
 use crate::dice::millis;
 use crate::script::{Access, Key, Step};
@@ -68,9 +68,14 @@ impl World<'_> {
         self.pass(storm)?;
 
         self.trace.fault(self.now, "the storm is over");
+        let busy = self.dice.up_to(self.scenario.latencies.kafka * 10);
+        self.trickle(busy)?;
         let remedies = if self.scenario.loses_replicas { self.lose_replicas() } else { Vec::new() };
         self.plan_traffic(events / 4, storm / 4);
         self.reach("finishing with the replicas that are left", World::work_left)?;
+        // A publisher that wakes after the brokers have forgotten their producer is a danger.
+        let lull = self.dice.pick(&[Duration::ZERO, PRODUCER_EXPIRY * 2]);
+        self.pass(lull)?;
 
         self.trace.fault(self.now, "every replica is back");
         remedies.into_iter().for_each(|remedy| self.apply(remedy));

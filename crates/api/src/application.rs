@@ -1,6 +1,7 @@
 //! An application: a name, a version, tables and streams, checked once when it is built.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,6 +19,7 @@ pub struct Application {
     version: u32,
     tables: Vec<TableSchema>,
     streams: Vec<StreamSchema>,
+    earlier: Option<Arc<Application>>,
 }
 
 /// An application's definition is unusable. The message says what to change.
@@ -39,8 +41,8 @@ impl Application {
     /// Starts a definition. Raise `version` whenever any event would now have another effect or
     /// result, so that old and new code never run the same events.
     pub fn builder(name: &str, version: u32) -> ApplicationBuilder {
-        let application =
-            Self { name: name.to_owned(), version, tables: Vec::new(), streams: Vec::new() };
+        let (tables, streams) = Default::default();
+        let application = Self { name: name.to_owned(), version, tables, streams, earlier: None };
         ApplicationBuilder { application, problem: None }
     }
 
@@ -52,6 +54,11 @@ impl Application {
     /// The application's version.
     pub fn version(&self) -> u32 {
         self.version
+    }
+
+    /// This version and those that it [upgrades](ApplicationBuilder::upgrades), newest first.
+    pub fn versions(self: &Arc<Self>) -> impl Iterator<Item = &Arc<Application>> {
+        std::iter::successors(Some(self), |version| version.earlier.as_ref())
     }
 
     /// A hash of the name, the version, the tables with their columns, and the streams.
@@ -148,6 +155,17 @@ impl ApplicationBuilder {
         self
     }
 
+    /// Keeps the version before this one in the binary. A ledger of that version then goes on
+    /// running it, until `version activate` switches to this one. New ledgers start with this one.
+    ///
+    /// This version may change any logic, and add tables, streams and columns after the existing
+    /// ones. An added column needs `#[serde(default)]`. Existing keys and columns must keep their
+    /// types and their placement, which can be checked only in part.
+    pub fn upgrades(mut self, earlier: Application) -> Self {
+        self.application.earlier = Some(Arc::new(earlier));
+        self
+    }
+
     /// Checks the definition.
     pub fn build(self) -> Result<Application, BuildError> {
         let Self { application, problem } = self;
@@ -170,10 +188,32 @@ fn check(application: &Application) -> Result<(), String> {
     if !(1..=usize::from(u16::MAX)).contains(&application.streams.len()) {
         return Err(format!("it needs from 1 to {} streams", u16::MAX));
     }
-    match application.streams.iter().find(|stream| stream.partitions == 0) {
-        Some(stream) => Err(format!("stream {} needs at least one partition", stream.name)),
-        None => Ok(()),
+    if let Some(stream) = application.streams.iter().find(|stream| stream.partitions == 0) {
+        return Err(format!("stream {} needs at least one partition", stream.name));
     }
+    let Some(earlier) = &application.earlier else { return Ok(()) };
+    check_follows(application, earlier)
+        .map_err(|problem| format!("to upgrade version {}, {problem}", earlier.version))
+}
+
+/// Tables and streams are stored by their numbers, so each must stay in its place.
+fn check_follows(later: &Application, earlier: &Application) -> Result<(), String> {
+    if later.name != earlier.name || later.version <= earlier.version {
+        return Err("it needs the same name and a higher version".into());
+    }
+    for (index, table) in earlier.tables.iter().enumerate() {
+        let name = table.name();
+        let kept = later.tables.get(index).filter(|kept| kept.name() == name);
+        kept.ok_or(format!("table {name} must keep its place; add tables only at the end"))?
+            .check_follows(table)?;
+    }
+    for (index, StreamSchema { name, partitions, .. }) in earlier.streams.iter().enumerate() {
+        let kept = later.streams.get(index);
+        kept.filter(|kept| kept.name == *name && kept.partitions == *partitions).ok_or(format!(
+            "stream {name} must keep its place and its partitions; add streams only at the end"
+        ))?;
+    }
+    Ok(())
 }
 
 /// Names go unescaped into paths, URLs, topic names, CSV headers and JSON.

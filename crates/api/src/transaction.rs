@@ -90,7 +90,7 @@ impl<'a> Transaction<'a> {
                 "a stored row of {name} does not fit the row's type"
             ))
         };
-        bytes.map(|bytes| stored::read(bytes).ok_or_else(unreadable)).transpose()
+        bytes.map(|bytes| crate::columns::read_row(bytes).ok_or_else(unreadable)).transpose()
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 //! [`trace`] learns the columns from a type's `Deserialize`, [`read`] builds a value from cells,
 //! and [`write`] takes one apart.
 
+mod added;
 mod read;
 mod trace;
 mod write;
@@ -12,6 +13,7 @@ use std::fmt::{self, Display};
 use serde::Serialize;
 use serde_json::Value;
 
+pub(crate) use self::added::{lacks_defaults, read_row};
 pub(crate) use self::read::read;
 pub(crate) use self::trace::trace;
 pub(crate) use self::write::{check_complete, write};

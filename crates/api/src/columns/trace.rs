@@ -224,7 +224,7 @@ impl<'de> SeqAccess<'de> for Elements<'_> {
 }
 
 /// Answers any column's type with a value that it is likely to accept.
-struct Sample;
+pub(super) struct Sample;
 
 impl<'de> Deserializer<'de> for Sample {
     type Error = RowError;
@@ -235,6 +235,10 @@ impl<'de> Deserializer<'de> for Sample {
 
     fn deserialize_bool<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
         visitor.visit_bool(true)
+    }
+
+    fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
+        visitor.visit_none()
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, RowError> {
@@ -268,7 +272,7 @@ impl<'de> Deserializer<'de> for Sample {
     }
 
     forward_to_deserialize_any! {
-        i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 bytes byte_buf option unit unit_struct seq
-        tuple tuple_struct map struct identifier ignored_any
+        i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 bytes byte_buf unit unit_struct seq tuple
+        tuple_struct map struct identifier ignored_any
     }
 }

@@ -136,6 +136,18 @@ impl TableSchema {
         Ok(())
     }
 
+    /// Checks that this table can read whatever `earlier` stored.
+    pub(crate) fn check_follows(&self, earlier: &TableSchema) -> Result<(), String> {
+        let (name, kept) = (self.name, earlier.row_columns());
+        if self.key_columns() != earlier.key_columns() || !self.row_columns().starts_with(kept) {
+            return Err(format!("table {name} must keep its columns; add columns only at the end"));
+        }
+        if self.typed.lacks_defaults(kept.len()) {
+            return Err(format!("each column added to table {name} needs #[serde(default)]"));
+        }
+        Ok(())
+    }
+
     fn key_from_cells<'c>(
         &self,
         mut cells: impl Iterator<Item = Cell<'c>>,
@@ -239,6 +251,7 @@ trait TypedTable: Any + Send + Sync {
         row: &[u8],
         visit: Visit,
     ) -> Result<(), RowError>;
+    fn lacks_defaults(&self, stored_fields: usize) -> bool;
 }
 
 impl<K: Record, R: Record> TypedTable for Table<K, R> {
@@ -286,8 +299,12 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
             _ => None,
         };
         let key = key.ok_or_else(|| misfit("key"))?;
-        let row: R = stored::read(row).ok_or_else(|| misfit("row"))?;
+        let row: R = columns::read_row(row).ok_or_else(|| misfit("row"))?;
         columns::write(&key, schema.key_columns(), visit)?;
         columns::write(&row, schema.row_columns(), visit)
+    }
+
+    fn lacks_defaults(&self, stored_fields: usize) -> bool {
+        columns::lacks_defaults::<R>(stored_fields)
     }
 }

@@ -1,0 +1,91 @@
+//! Reading a row that was stored before its table gained columns.
+//!
+//! A stored row is its fields one after the other, each at least a byte long. An older row simply
+//! ends early, and serde fills in the remaining fields from their `#[serde(default)]`.
+
+use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, SeqAccess, Visitor};
+use serde::forward_to_deserialize_any;
+
+use super::RowError;
+use super::trace::Sample;
+use crate::stored;
+
+/// Reads a stored row of this or any earlier version of its table.
+#[inline]
+pub(crate) fn read_row<R: DeserializeOwned>(bytes: &[u8]) -> Option<R> {
+    stored::read(bytes).or_else(|| read_shorter(bytes))
+}
+
+#[inline(never)]
+fn read_shorter<R: DeserializeOwned>(bytes: &[u8]) -> Option<R> {
+    let mut fields = StoredFields(bytes);
+    let row = R::deserialize(Row(&mut fields)).ok()?;
+    (!bytes.is_empty() && fields.0.is_empty()).then_some(row)
+}
+
+/// Whether `R` is certain to refuse a row of only its first `count` fields.
+pub(crate) fn lacks_defaults<R: DeserializeOwned>(count: usize) -> bool {
+    let mut fields = SampleFields { left: count, ended: false };
+    R::deserialize(Row(&mut fields)).is_err() && fields.ended
+}
+
+struct Row<Fields>(Fields);
+
+impl<'de, Fields: SeqAccess<'de>> Deserializer<'de> for Row<Fields> {
+    type Error = Fields::Error;
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
+        visitor.visit_seq(self.0)
+    }
+
+    fn deserialize_newtype_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        visitor: V,
+    ) -> Result<V::Value, Self::Error> {
+        visitor.visit_newtype_struct(self)
+    }
+
+    forward_to_deserialize_any! {
+        bool i8 i16 i32 i64 i128 u8 u16 u32 u64 u128 f32 f64 char str string bytes byte_buf option
+        unit unit_struct seq tuple tuple_struct map struct enum identifier ignored_any
+    }
+}
+
+struct StoredFields<'de>(&'de [u8]);
+
+impl<'de> SeqAccess<'de> for StoredFields<'de> {
+    type Error = postcard::Error;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> postcard::Result<Option<S::Value>> {
+        if self.0.is_empty() {
+            return Ok(None);
+        }
+        let mut field = postcard::Deserializer::from_bytes(self.0);
+        let value = seed.deserialize(&mut field)?;
+        self.0 = field.finalize()?;
+        Ok(Some(value))
+    }
+}
+
+struct SampleFields {
+    left: usize,
+    /// Whether every sample was accepted, and a further field asked for.
+    ended: bool,
+}
+
+impl<'de> SeqAccess<'de> for SampleFields {
+    type Error = RowError;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, RowError> {
+        self.ended = self.left == 0;
+        self.left = self.left.saturating_sub(1);
+        if self.ended { Ok(None) } else { seed.deserialize(Sample).map(Some) }
+    }
+}

@@ -1,0 +1,103 @@
+//! What a later version of an application may change, and how it reads the earlier one's rows.
+
+use ledgerline_api::erased::{Declaration, Effects, Payload, StreamId};
+use ledgerline_api::{Application, ApplicationBuilder, Event, Keys, Record, Rejection};
+use ledgerline_api::{Table, Transaction};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+struct First {
+    name: Option<String>,
+    count: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Second {
+    name: Option<String>,
+    count: u8,
+    #[serde(default = "seven")]
+    limit: u64,
+    #[serde(default)]
+    note: Option<String>,
+}
+
+fn seven() -> u64 {
+    7
+}
+
+const SECOND: Table<u64, Second> = Table::new("things", &["id"]);
+
+#[derive(Deserialize)]
+struct Look(u64);
+
+impl Event for Look {
+    type Output = Second;
+
+    fn declare(&self, keys: &mut Keys) {
+        keys.read(SECOND, &self.0);
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<Second, Rejection> {
+        transaction.get(SECOND, &self.0).ok_or("absent".into())
+    }
+}
+
+fn things<R: Record>(version: u32) -> ApplicationBuilder {
+    let table: Table<u64, R> = Table::new("things", &["id"]);
+    Application::builder("shop", version).table(table).stream::<Look>("looks", 2)
+}
+
+fn first() -> Application {
+    things::<First>(1).build().unwrap()
+}
+
+#[test]
+fn an_older_row_gets_the_defaults_of_added_columns_in_transactions_and_exports() {
+    let (mut key, mut row, mut json) = (Vec::new(), Vec::new(), Vec::new());
+    first().tables()[0].encode_text(["5", "bolt", "200"], &mut key, &mut row).unwrap();
+    let second = things::<Second>(2).upgrades(first()).build().unwrap();
+    let columns = r#""name":"bolt","count":200,"limit":7,"note":null"#;
+
+    second.tables()[0].row_to_json(&key, &row, &mut json).unwrap();
+    assert_eq!(String::from_utf8(json).unwrap(), format!(r#"{{"id":5,{columns}}}"#));
+
+    let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
+    second.declare(StreamId(0), Payload::Value(b"5"), &mut declaration);
+    second.apply(StreamId(0), declaration.packed(), 1, &|_| Some(&row), &mut effects);
+    assert_eq!(effects.outcome(), format!(r#""status":"applied",{columns}"#).as_bytes());
+
+    let cut_short = &row[..row.len() - 1];
+    assert!(second.tables()[0].decode(&key, cut_short, |_, _| {}).is_err());
+}
+
+#[test]
+fn a_version_that_could_not_read_the_earlier_ones_data_is_refused() {
+    #[derive(Serialize, Deserialize)]
+    struct NoDefault {
+        name: Option<String>,
+        count: u8,
+        #[serde(default)]
+        limit: u64,
+        note: Option<String>,
+    }
+    #[derive(Serialize, Deserialize)]
+    struct Reordered {
+        count: u8,
+        name: Option<String>,
+    }
+    let same_table = || Application::builder("shop", 2).table(SECOND);
+    let other: Table<u64, First> = Table::new("others", &["id"]);
+    let cases = [
+        (things::<First>(1), "higher version"),
+        (things::<NoDefault>(2), "#[serde(default)]"),
+        (things::<Reordered>(2), "add columns only at the end"),
+        (Application::builder("shop", 2).table(other).stream::<Look>("looks", 2), "things"),
+        (Application::builder("mall", 2).table(SECOND).stream::<Look>("looks", 2), "same name"),
+        (same_table().stream::<Look>("looks", 3), "stream looks"),
+        (same_table().stream::<Look>("peeks", 1).stream::<Look>("looks", 2), "stream looks"),
+    ];
+    for (builder, expected) in cases {
+        let error = builder.upgrades(first()).build().err().expect(expected).to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}

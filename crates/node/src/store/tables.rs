@@ -66,6 +66,7 @@ impl Tables {
         for misses in misses.chunk_by(|left, right| left.0 == right.0) {
             self.read_missed(&keys, misses, &mut rows)?;
         }
+        self.cache.count_lookups(keys.into_iter().zip(rows.ranges.iter().map(Option::is_some)));
         let mut fetched = fetch.answer();
         rows.iter().for_each(|row| fetched.push(row));
         Ok(fetched)
@@ -109,7 +110,7 @@ impl Tables {
         self.cache.warm(table, slot, |each| self.scan(table, &(slot..slot + 1), each))
     }
 
-    /// Shares the cache's memory anew. Returns the tables worth warming, smallest first.
+    /// Shares the cache's memory anew. Returns the tables worth warming, in order.
     pub fn rebalance(&self) -> Vec<TableId> {
         let _alone = self.rebalancing.lock();
         let sizes: Vec<_> = self.database.tables().map(|table| self.database.size(table)).collect();

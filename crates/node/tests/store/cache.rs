@@ -170,6 +170,31 @@ fn a_table_that_outgrows_memory_gives_way_to_smaller_ones_and_still_knows_absenc
 }
 
 #[test]
+fn of_two_equal_tables_with_room_for_one_the_same_one_stays_whole() {
+    let mut rig = Rig::new(2 << 20);
+    rig.put(&[keys(0, 0..40_000), keys(1, 0..40_000)].concat(), 10);
+    let mut rig = rig.restart();
+    let whole = rig.whole();
+    assert_ne!(whole[0], whole[1]);
+    for table in [0, 1, 1, 0] {
+        rig.put(&keys(table, 0..100), 10);
+        assert_eq!(rig.whole(), whole);
+    }
+}
+
+#[test]
+fn a_table_that_is_mostly_asked_for_absent_rows_leaves_its_memory_to_a_larger_one() {
+    let mut rig = Rig::new(2 << 20);
+    rig.put(&keys(0, 0..30_000), 10);
+    rig.put(&keys(1, 0..45_000), 10);
+    assert_eq!(rig.whole(), [true, false, true]);
+    rig.misses(&keys(0, 100_000..120_000));
+    rig.write(&Changes::new());
+    assert_eq!(rig.whole(), [false, true, true]);
+    assert!(rig.misses(&keys(0, 200_000..210_000)) < 200);
+}
+
+#[test]
 fn rows_that_are_read_often_outlast_a_flood_of_others() {
     let mut rig = Rig::new(1 << 20);
     rig.put(&keys(0, 0..100_000), 60);

@@ -22,7 +22,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
 use parking_lot::{Mutex, RwLock};
 
-use self::budget::Demand;
+use self::budget::{Demand, Lookups};
 pub(super) use self::rows::Size;
 use self::slot::{Answer, Limit, Scan, Slot};
 
@@ -65,6 +65,7 @@ struct Table {
     fits: AtomicBool,
     /// RocksDB's count, which includes overwritten rows and so errs on the large side.
     stored: Mutex<Size>,
+    lookups: Lookups,
 }
 
 impl Table {
@@ -150,6 +151,19 @@ impl Cache {
         }
     }
 
+    /// Notes for each key whether it had a row, which tells what memory is best spent on.
+    pub fn count_lookups<'a>(&self, outcomes: impl Iterator<Item = (&'a [u8], bool)>) {
+        let mut counts = vec![[0; 2]; self.tables.len()];
+        for (key, present) in outcomes {
+            counts[usize::from(table_of(key).0)][usize::from(present)] += 1;
+        }
+        for (table, &[absent, present]) in self.tables.iter().zip(&counts) {
+            if present + absent > 0 {
+                table.lookups.count(present, absent);
+            }
+        }
+    }
+
     /// Caches a row that was read from RocksDB after `miss`.
     pub fn fill(&self, miss: Miss, key: &[u8], value: &[u8]) {
         if let Some(mut slot) = self.slot_for(key).try_write()
@@ -183,10 +197,12 @@ impl Cache {
     }
 
     /// Shares the memory anew, given each table's size in RocksDB, and shrinks the tables that have
-    /// too much. Returns the tables that may be worth scanning, smallest first.
+    /// too much. Returns the tables that may be worth scanning, the most deserving first.
     pub fn rebalance(&self, stored: &[Size]) -> Vec<TableId> {
         let demand = |(table, stored): (&Table, &Size)| Demand {
             rows: stored.rows,
+            used_bytes: table.used_bytes.load(Relaxed),
+            mostly_absent: table.lookups.are_mostly_absent(),
             whole_bytes: match table.is_whole() {
                 true => table.used_bytes.load(Relaxed),
                 false => stored.snug_bytes(),

@@ -1,8 +1,8 @@
 //! Deterministic simulation of a whole cluster, and checks of what it did.
 //!
 //! The engine's `Replica` and `Publisher` have no sockets, clocks or threads, so one thread can run
-//! a cluster of them against a simulated Kafka, object store and network. A seed decides the layout,
-//! the settings, the traffic, every delay and every fault, and so a failure replays exactly.
+//! a cluster of them against a simulated Kafka, object store and network. A seed decides the
+//! layout, the settings, the traffic, every delay and every fault, so a failure replays exactly.
 //!
 //! ```
 //! use ledgerline_testkit::Scenario;

@@ -101,7 +101,7 @@ struct Shared {
 
 impl Mesh {
     /// Listens at the node's address and starts to dial its peers, on the current tokio runtime.
-    /// Kept data spills into `dir`.
+    /// Kept data spills into `dir`, which is made when it is first needed.
     pub fn start(
         config: &Config,
         identity: &Identity,

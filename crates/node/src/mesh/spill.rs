@@ -43,7 +43,10 @@ impl Spill {
         // After an error the file's end is unknown, so it is taken up again only on success.
         let (file, mut offset) = match std::mem::take(&mut self.newest).upgrade() {
             Some(file) if self.newest_bytes < FILE_BYTES => (file, self.newest_bytes),
-            _ => (Arc::new(tempfile::tempfile_in(&self.dir)?), 0),
+            _ => {
+                std::fs::create_dir_all(&self.dir)?;
+                (Arc::new(tempfile::tempfile_in(&self.dir)?), 0)
+            }
         };
         let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &*file);
         let mut places = Vec::with_capacity(all.len());

@@ -98,9 +98,8 @@ impl Site {
         let config: Config = toml::from_str(&text).unwrap();
         let (dir, (sender, inputs)) = (TempDir::new().unwrap(), Inputs::new());
         let _runtime = self.runtime.enter();
-        let limits = self.limits.clone();
-        let mesh =
-            Mesh::start_with(limits, &config, &self.identity, id(shard), dir.path(), sender)?;
+        let (limits, kept) = (self.limits.clone(), dir.path().join("kept"));
+        let mesh = Mesh::start_with(limits, &config, &self.identity, id(shard), &kept, sender)?;
         Ok(Node { mesh, inputs, dir })
     }
 

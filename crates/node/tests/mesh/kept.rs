@@ -78,12 +78,13 @@ fn retired_data_lingers_for_a_peer_that_is_nearly_caught_up() {
 fn a_disk_that_takes_no_writes_loses_nothing_and_is_tried_again() {
     let site = small_site();
     let (a, b) = site.pair();
-    fs::remove_dir(a.dir.path()).unwrap();
+    let obstacle = a.dir.path().join("kept");
+    fs::write(&obstacle, "a file where the folder belongs").unwrap();
     keep(&a, 1..=90);
     assert_resends(&a, &b, 1..=90);
     assert_eq!(a.mesh.report().spilled_bytes, 0);
 
-    fs::create_dir(a.dir.path()).unwrap();
+    fs::remove_file(obstacle).unwrap();
     wait_for_spill(&a);
     assert_resends(&a, &b, 1..=90);
 }

@@ -1,7 +1,7 @@
 //! Results partitions, with Kafka's check of an idempotent producer as it was found in trials.
 //!
 //! A broker appends a batch that continues the producer's sequence, acknowledges a repeat of one of
-//! the last five batches, and refuses any other. One that has forgotten the producer takes anything.
+//! the last five batches, and refuses any other. One that forgot the producer takes anything.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -109,7 +109,7 @@ impl World<'_> {
         match output {
             Output::FindLeaders => self.find_leaders(id),
             Output::Send(broker, request) => {
-                // The worst moment for a long pause is between deciding on a request and sending it.
+                // The worst moment for a long pause is between making a request and sending it.
                 let dozes = self.in_storm(self.scenario.late_percent) && self.dice.one_in(5);
                 let longest = if dozes { PRODUCER_EXPIRY * 3 } else { Duration::from_micros(200) };
                 let delay = self.dice.up_to(longest);

@@ -211,7 +211,8 @@ impl World<'_> {
 
     fn describe(&self) -> String {
         let mut text = format!(
-            ": {} events, {} results, {} reads and {} replies are owed; checkpoint {} is complete, {} wanted",
+            ": {} events, {} results, {} reads and {} replies are owed; \
+             checkpoint {} is complete, {} wanted",
             self.history.unanswered,
             self.unpublished(),
             self.clients.readers.len(),

@@ -38,6 +38,8 @@ const KEPT_DATA_FOLDER: &str = "kept";
 
 /// How long each step of a shutdown may take. Cutting one short loses nothing that had a result.
 const SHUTDOWN_STEP: Duration = Duration::from_secs(3);
+const WARMING_PATIENCE: Duration = Duration::from_secs(8);
+const STORE_POLL: Duration = Duration::from_millis(10);
 const ARCHIVE_RETRY: Duration = Duration::from_secs(1);
 /// How many requests for a report may wait for the engine's thread.
 const MAX_QUESTIONS: usize = 256;
@@ -129,6 +131,7 @@ impl Node {
     }
 
     async fn run_replicas(&self, ledger: &Ledger, stopping: &CancellationToken) -> Result<()> {
+        stopping.run_until_cancelled(self.warm_up(ledger)).await.transpose()?;
         while let Some(driver) = stopping.run_until_cancelled(self.start_replica(ledger)).await {
             match driver?.run().await? {
                 Ending::Dismissed => break,
@@ -144,6 +147,20 @@ impl Node {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// A replay on a cold cache reads rows from RocksDB one by one, and starves the scans that would
+    /// load them far more cheaply. The smallest tables are loaded first, so a short wait gains most.
+    async fn warm_up(&self, Ledger { archive, store, .. }: &Ledger) -> Result<()> {
+        self.desk.close(Phase::Restoring);
+        checkpoint::restore(store, archive).await?;
+        let warm = async {
+            while store.report().warming {
+                sleep(STORE_POLL).await;
+            }
+        };
+        let _ = timeout(WARMING_PATIENCE, warm).await;
         Ok(())
     }
 
@@ -251,7 +268,7 @@ async fn find_identity(archive: &Archive) -> Result<Identity> {
 async fn close_store(store: Arc<Store>) {
     let close = async {
         while Arc::strong_count(&store) > 1 {
-            sleep(Duration::from_millis(10)).await;
+            sleep(STORE_POLL).await;
         }
         spawn_blocking(move || drop(store)).await
     };

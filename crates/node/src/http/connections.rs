@@ -16,6 +16,9 @@ const MAX_CONNECTIONS: usize = 8192;
 const BUFFER_BYTES: usize = 64 << 10;
 /// A connection that sends no request for this long gives up its place.
 const IDLE_PATIENCE: Duration = Duration::from_secs(120);
+/// A client that stops reading its answer for this long gives up the answer's room.
+#[cfg(target_os = "linux")]
+const UNREAD_PATIENCE_MS: u32 = 30_000;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Serves until `closing`, and then until the requests in progress are answered.
@@ -43,6 +46,8 @@ pub(super) async fn serve(listener: TcpListener, router: Router, closing: Cancel
 /// A connection's errors are its client's business, so they are not reported.
 async fn converse(socket: TcpStream, router: Router, closing: CancellationToken) {
     let _ = socket.set_nodelay(true);
+    #[cfg(target_os = "linux")]
+    let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNREAD_PATIENCE_MS);
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_PATIENCE)

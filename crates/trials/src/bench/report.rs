@@ -145,6 +145,9 @@ impl Report {
             line += &format!(" {role}_cpu_us={:.2}", usage.cpu_us_per_event);
             line += &format!(" {role}_peak_mib={}", usage.peak_memory_mib);
         }
+        if self.stopped.is_some() {
+            line += " sending=cut-short";
+        }
         if summary.generator_behind {
             line += " generator=behind";
         }

@@ -23,6 +23,8 @@ pub struct Clients {
     /// The keys of each reader that has had no answer yet.
     pub readers: BTreeMap<u64, Vec<Vec<u8>>>,
     readers_made: u64,
+    /// The tickets of reads that have had an answer.
+    pub answered_reads: BTreeSet<u64>,
     /// The tickets of events that have had no reply yet.
     pub unreplied: BTreeSet<usize>,
     /// Events, reads and snapshots that are yet to be asked for.
@@ -171,6 +173,7 @@ impl World<'_> {
                         broken!(Atomic, "the answer to ticket {number} cannot be read");
                     };
                     self.clients.readers.remove(reader);
+                    self.clients.answered_reads.insert(number);
                     self.history.answered(question.clone(), answer)?;
                 }
             }

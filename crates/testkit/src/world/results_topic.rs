@@ -29,8 +29,8 @@ pub struct Log {
     leader: Leader,
     batches: Vec<(Range<u64>, Duration)>,
     pub committed: u64,
-    /// The leader knows nothing of the producer from before this batch.
-    remembers_from: usize,
+    /// Each broker knows nothing of the producer from before this batch.
+    remembers_from: Vec<usize>,
 }
 
 impl Log {
@@ -48,7 +48,7 @@ impl Log {
     fn elect(&mut self, broker: usize, least: u64, dice: &mut Dice) {
         let safe = self.batches.partition_point(|(offsets, _)| offsets.end <= least);
         self.batches.truncate(safe + dice.index(self.batches.len() - safe + 1));
-        self.remembers_from = self.remembers_from.min(self.batches.len());
+        self.remembers_from.iter_mut().for_each(|from| *from = self.batches.len().min(*from));
         self.committed = self.end();
         self.leader = Leader { broker: Broker(broker as i32), epoch: self.leader.epoch + 1 };
     }
@@ -61,7 +61,8 @@ impl ResultsTopic {
 
     pub fn create(&mut self, partition: Partition, dice: &mut Dice) {
         let leader = Leader { broker: Broker(dice.index(self.lives.len()) as i32), epoch: 0 };
-        let log = Log { leader, batches: Vec::new(), committed: 0, remembers_from: 0 };
+        let remembers_from = vec![0; self.lives.len()];
+        let log = Log { leader, batches: Vec::new(), committed: 0, remembers_from };
         self.partitions.insert(partition, log);
     }
 
@@ -73,7 +74,7 @@ impl ResultsTopic {
             if log.leader.broker == Broker(broker as i32) || dice.one_in(2) {
                 log.elect(broker, log.committed, dice);
                 if was_wiped {
-                    log.remembers_from = log.batches.len();
+                    log.remembers_from[broker] = log.batches.len();
                 }
             }
         }
@@ -232,9 +233,9 @@ impl World<'_> {
         let (partition, offsets, now) = (batch.partition, batch.first..batch.end(), self.now);
         let Some(log) = self.results.led_by(partition, broker) else { return Ok(None) };
         if log.batches.last().is_some_and(|(_, at)| *at + PRODUCER_EXPIRY < now) {
-            log.remembers_from = log.batches.len();
+            log.remembers_from.fill(log.batches.len());
         }
-        let remembered = &log.batches[log.remembers_from..];
+        let remembered = &log.batches[log.remembers_from[broker.0 as usize]..];
         let mut recent = remembered.iter().rev().take(REMEMBERED_BATCHES);
         let taken = |offsets| Ok(Some(Taken { partition, leader: log.leader, offsets }));
         if recent.any(|(earlier, _)| *earlier == offsets) {

@@ -130,16 +130,19 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Epochs that were under way may still land, and then the order log must stand still.
+    /// Reads that were asked again may still be queued, and epochs may still land. After that the
+    /// order log must stand still.
     fn expect_rest(&mut self) -> Verdict {
         let records =
             |world: &World| world.lanes.iter().map(|lane| lane.records.len()).sum::<usize>();
-        for _ in 0..8 {
-            let before = records(self);
+        let mut needless_rounds = 0;
+        while needless_rounds < 8 {
+            let (before, reads_before) = (records(self), self.clients.answered_reads.len());
             self.pass(REST)?;
             if records(self) == before {
                 return Ok(());
             }
+            needless_rounds += u32::from(self.clients.answered_reads.len() == reads_before);
         }
         broken!(Conduct, "the order log keeps growing with no traffic{}", self.describe())
     }

@@ -5,11 +5,13 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::time::{Duration, Instant};
 
-use ledgerline_local::{Ports, port_is_free};
+use ledgerline_local::{Ports, Reaper, Servers, Service, Size, port_is_free};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 /// One broker, its controller, the S3 server, and two nodes with two ports each.
 const PORTS: u16 = 7;
 
@@ -36,7 +38,7 @@ impl Folder {
 
     /// Captures the output, so it would hang if a started process kept the pipes open.
     fn local(&self, command: &str, flags: &str) -> Output {
-        Command::new(env!("CARGO_BIN_EXE_ledgerline"))
+        Command::new(LEDGERLINE)
             .current_dir(self.root.path())
             .args(["local", command, "--dir", "cluster"])
             .args(flags.split_whitespace())
@@ -147,4 +149,33 @@ fn up_touches_nothing_that_is_not_its_own() {
     assert_fails(folder.create(), "ledgerline.toml is in the way");
     assert_eq!(fs::read_to_string(config).unwrap(), "mine");
     assert_fails(folder.local("down", ""), "holds no cluster");
+}
+
+#[test]
+fn single_servers_find_each_other_by_name() {
+    let folder = Folder::new("");
+    let [broker, controller, s3] = [0, 1, 2].map(|index| folder.ports.port(index));
+    let controllers = format!("--controllers localhost:{controller}");
+    assert_succeeds(Command::new(LEDGERLINE).args(["local", "fetch"]).output().unwrap());
+    let reaper = Reaper::start().unwrap();
+    let start = |words: String| {
+        let mut command = Command::new(LEDGERLINE);
+        command.current_dir(folder.root.path()).arg("local").args(words.split_whitespace());
+        reaper.adopt(command.args(["--host", "localhost"]));
+        command.spawn().unwrap()
+    };
+    let mut running = [
+        format!("broker --dir b --port {broker} --id 0 --brokers 1 {controllers}"),
+        format!("controller --dir c --port {controller} {controllers}"),
+        format!("s3 --dir s --port {s3}"),
+    ]
+    .map(start);
+
+    let expected = Servers::new(folder.root.path(), 1, broker, Size::Full).all();
+    let deadline = Instant::now() + Duration::from_secs(300);
+    while !expected.iter().all(Service::is_serving) {
+        assert!(running.iter_mut().all(|server| server.try_wait().unwrap().is_none()));
+        assert!(Instant::now() < deadline, "the servers never came to serve");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }

@@ -68,8 +68,8 @@ impl ResultsTopics {
     pub fn spoiled(&self, partition: Partition, evidence: impl Display) -> anyhow::Error {
         anyhow!(
             "{} holds a record that does not belong there: {evidence}. Nothing but the ledger may \
-             write to a results topic. The tables are intact: find the other writer, and start a \
-             new ledger from a snapshot",
+             write to a results topic. Stop the other writer, and `init` a new ledger from \
+             `snapshot export --last-checkpoint`, which may lack the latest events",
             self.partition(partition)
         )
     }

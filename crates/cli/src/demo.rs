@@ -9,7 +9,7 @@ use ledgerline::Application;
 use ledgerline::embedded::{DEFAULT_ADDRESS, EmbeddedLedger, Options};
 use ledgerline::snapshot::{self, Format};
 use ledgerline_node::config::Config;
-use ledgerline_trials::bench::{Bench, HttpTarget, Part, Plan, Target};
+use ledgerline_trials::bench::{Bench, HttpTarget, Part, Plan, Progress, Target};
 use ledgerline_trials::load::{Accounts, CURRENCIES, Load, fresh_seed};
 use ledgerline_trials::model::{Totals, totals_in};
 use tokio::sync::oneshot;
@@ -61,6 +61,7 @@ impl Demo {
     }
 
     async fn show(&self, accounts: Accounts, url: String, auditor: &Auditor) -> Result<()> {
+        auditor.audit().await?;
         let plan = Plan {
             name: "standard".into(),
             load: Load::STANDARD,
@@ -76,7 +77,7 @@ impl Demo {
         let (traffic_ended, mut ended) = oneshot::channel();
         let traffic = async {
             let report = tokio::select! {
-                report = bench.run(plan, |progress| println!("{progress}")) => Some(report?),
+                report = bench.run(plan, show_second) => Some(report?),
                 () = ledgerline::shutdown_signal() => None,
             };
             let _ = traffic_ended.send(());
@@ -139,6 +140,12 @@ impl Auditor {
             snapshot.epoch,
         );
         Ok(())
+    }
+}
+
+fn show_second(progress: Progress) {
+    if progress.second > 0 {
+        println!("{progress}");
     }
 }
 

@@ -47,7 +47,8 @@ pub fn succeeds(command: &mut Command) -> String {
 
 /// Runs a command that must end with an error, and returns that.
 pub fn fails(command: &mut Command) -> String {
-    let mut process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut process =
+        Process(command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap());
     assert_eq!(process.exit_status().code(), Some(1), "{command:?}");
     let log = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
     log.split_once("error: ").unwrap_or_else(|| panic!("no error in {log}")).1.into()

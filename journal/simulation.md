@@ -1,0 +1,53 @@
+# Simulating the engine, and what that found
+
+**Problem.** The promises are about rare orders of events: a crash between a save and its upload, a
+takeover while the first author's append is still in flight. Tests on real processes meet a few such
+orders a minute, and cannot repeat one.
+
+| option | for | against |
+| --- | --- | --- |
+| Real processes under faults only | Tests the shell too. | Slow, and a failure is gone once seen. |
+| The whole node on a simulated async runtime | Tests the shell too, repeatably. | RocksDB, the Kafka client and the thread pools would all need doubles inside production code. |
+| **The engine's state machines in a simulated world** | No hook in production code. Seconds of cluster time cost milliseconds. | The shell is a model, and the model can be wrong. |
+
+**Choice.** The last, beside tests on real processes; this was reasoned. [docs/testing.md](../docs/testing.md)
+describes it. At f18d78b, seeds 0 to 99,999 all pass: 20 days of simulated time, 94 million events and
+1.9 million crashes, in 4 min 20 s and 92 CPU-minutes on a 32-core Xeon (Emerald Rapids) VM shared
+with builds. At f4645a6 the first 2,000 seeds catch all 16 planted bugs, 13 of them by seed 11.
+
+## Bugs in the engine
+
+Seeds are those of the simulation's first draft, and stand for other runs now.
+
+| seed | symptom | cause | fixed in |
+| --- | --- | --- | --- |
+| 1, and 44 of the first 157 | The ledger stalled for good, most often after a restart. | A lane whose batches filled the window forgot that it had read to the log's end. The log says so only once, and a replica appends only at the end. It is now the planted bug `a-full-window-forgets-the-end`. | ed676e4 |
+| 701 | An event sent after a result was seen ran before that result. | Under Calvin, a batch of only malformed events waited for no other lane, so its results left while the epoch could still take events. | de96b63 |
+| 29 of 100 runs with a flawed row | Replicas wrote different rows, and no node stopped. | Under Calvin, writes never leave their shard, so no message carried them. The archive would have seen it at the next checkpoint, and stopped only some nodes. Siblings now compare a sum of their writes in every epoch. | 7f1df5d |
+
+The guess was that recovery and conflict groups would hold the most bugs. No run has shown a wrong
+result, read or checkpoint from either.
+
+## Mistakes in the simulation
+
+Each of these failures was traced to the simulated world, which was then corrected.
+
+| seed | symptom | cause |
+| --- | --- | --- |
+| 10530 | A read was never answered. | The client kept choosing machines that had been removed. |
+| 7621 | A ticket got no reply. | Its node had jumped over that epoch, which the interface allows. |
+| 143 | A flawed replica stopped nobody. | It had jumped over the flawed event, so nothing differed. Such runs now forbid jumps. |
+| 8333 | A result landed twice. | Forgetting the producer was modelled per partition, so a broker that had lost nothing inherited another's loss. |
+| 27901, 36567, 49101 | The order log grew with no traffic. | Reads that clients had repeated were still queued. The log may now grow while new tickets are answered. |
+
+One planted bug was missed at first: a publisher that trusts a partition's end for ever. It needs a
+long pause in the instant between making a request and sending it, and then silence until the broker
+forgets. Random pauses did not hit that in 2,000 seeds, so the simulation now aims some there.
+
+## Losing a replica
+
+With 4 shards of 2 replicas, the usual timeouts, up to 8 ms for each trip to Kafka and 1 ms for each
+hop, one replica was killed, paused, split off or cut off from Kafka or the store, and later brought
+back. Over 400 seeds at f4645a6, a run's longest wait for a committed result was 70 ms at the median,
+149 ms at the 99th percentile and 170 ms at worst, in simulated time. The worst case is a lane's author
+that can reach its sibling but not Kafka: it announces a batch, and the sibling gives that 100 ms.

@@ -11,7 +11,7 @@ orders a minute, and cannot repeat one.
 | **The engine's state machines in a simulated world** | No hook in production code. Seconds of cluster time cost milliseconds. | The shell is a model, and the model can be wrong. |
 
 **Choice.** The last, beside tests on real processes; this was reasoned. [docs/testing.md](../docs/testing.md)
-describes it. At f18d78b, seeds 0 to 99,999 all pass: 20 days of simulated time, 94 million events and
+describes it. At f18d78b, seeds 0 to 99,999 all pass: 20 days of simulated time, 96 million events and
 1.9 million crashes, in 4 min 20 s and 92 CPU-minutes on a 32-core Xeon (Emerald Rapids) VM shared
 with builds. At f4645a6 the first 2,000 seeds catch all 16 planted bugs, 13 of them by seed 11.
 
@@ -23,7 +23,7 @@ Seeds are those of the simulation's first draft, and stand for other runs now.
 | --- | --- | --- | --- |
 | 1, and 44 of the first 157 | The ledger stalled for good, most often after a restart. | A lane whose batches filled the window forgot that it had read to the log's end. The log says so only once, and a replica appends only at the end. It is now the planted bug `a-full-window-forgets-the-end`. | ed676e4 |
 | 701 | An event sent after a result was seen ran before that result. | Under Calvin, a batch of only malformed events waited for no other lane, so its results left while the epoch could still take events. | de96b63 |
-| 29 of 100 runs with a flawed row | Replicas wrote different rows, and no node stopped. | Under Calvin, writes never leave their shard, so no message carried them. The archive would have seen it at the next checkpoint, and stopped only some nodes. Siblings now compare a sum of their writes in every epoch. | 7f1df5d |
+| 30 of 100 runs with a flawed row | Replicas wrote different rows, and no node stopped. | Under Calvin, writes never leave their shard, so no message carried them. The archive would have seen it at the next checkpoint, and stopped only some nodes. Siblings now compare a sum of their writes in every epoch. | 7f1df5d |
 
 The guess was that recovery and conflict groups would hold the most bugs. No run has shown a wrong
 result, read or checkpoint from either.

@@ -1,6 +1,7 @@
 //! The `ledgerline` binary: the engine's commands with Tallyway built in, and Tallyway's trials.
 
 mod bench;
+mod chaos;
 mod demo;
 mod generate;
 mod progress;
@@ -34,6 +35,8 @@ enum Command {
     MergeReports(bench::MergeReports),
     /// Checks a quiet ledger's inputs, results and snapshots against a serial run
     Verify(verify::Verify),
+    /// Records what clients send and see under faults, and checks it against every promise
+    Chaos(chaos::Chaos),
 }
 
 fn main() -> ExitCode {
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
             Command::Bench(command) => command.run().await,
             Command::MergeReports(command) => command.run(),
             Command::Verify(command) => command.run(application).await,
+            Command::Chaos(command) => command.run().await,
         }
     })
 }

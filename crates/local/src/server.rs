@@ -237,7 +237,7 @@ impl Servers {
     }
 
     /// Keeps only the first `count` controllers.
-    pub(crate) fn keep_controllers(&mut self, count: usize) {
+    pub fn keep_controllers(&mut self, count: usize) {
         self.controllers.truncate(count);
         for server in self.brokers.iter_mut().chain(&mut self.controllers) {
             if let Role::Broker { controllers, .. } | Role::Controller { controllers, .. } =

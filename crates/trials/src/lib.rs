@@ -4,6 +4,7 @@
 //! depends on the application's code, so a mistake in the application is not repeated in its check.
 
 pub mod bench;
+pub mod chaos;
 pub mod load;
 pub mod model;
 mod stream;

@@ -49,7 +49,7 @@ pub struct History {
 
 /// An event, or `None` for a malformed record, and its result.
 #[derive(Clone, Copy)]
-pub(super) struct Step {
+pub(crate) struct Step {
     pub event: Option<Event>,
     pub answer: Answer,
 }

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use self::history::Step;
+pub(crate) use self::history::Step;
 pub use self::history::{Feed, History, Record};
 use self::merge::Merge;
 use crate::model::{Model, Outcome, Place, Reason, Totals};
@@ -25,7 +25,7 @@ use crate::model::{Model, Outcome, Place, Reason, Totals};
 /// So many steps are warmed together. Their rows fit in the CPU's cache.
 const WINDOW_STEPS: usize = 256;
 
-/// A statement of the contract.
+/// A statement of the contract, or one of the ledger's guarantees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Promise {
     /// Every input record gets exactly one result, in input order.
@@ -40,6 +40,18 @@ pub enum Promise {
     Snapshots,
     /// The money in each currency never changes.
     MoneyConserved,
+    /// A result that a client has seen is never lost or changed.
+    Durable,
+    /// An event takes effect once at most for each time it is sent, and never if it was refused.
+    AppliedOnce,
+    /// An event that a source acknowledged gets its result.
+    NothingLost,
+    /// A read sees the serial run at one place.
+    Reads,
+    /// Whatever begins after something was seen comes later in the serial order.
+    RealTimeOrder,
+    /// Results flow whenever one replica of each shard works, and every node recovers.
+    Progress,
 }
 
 /// A broken promise. Any other error from this module means that the check could not be made.
@@ -53,7 +65,7 @@ pub struct Violation {
 }
 
 impl Promise {
-    fn broken<T>(self, evidence: String) -> Result<T> {
+    pub(crate) fn broken<T>(self, evidence: String) -> Result<T> {
         Err(Violation { promise: self, evidence }.into())
     }
 }
@@ -73,6 +85,11 @@ impl Snapshot {
         let read = || anyhow::Ok(serde_json::from_slice::<Snapshot>(&std::fs::read(&path)?)?);
         let snapshot = read().with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Snapshot { folder: folder.to_owned(), ..snapshot })
+    }
+
+    /// The last epoch that it includes.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
     }
 }
 
@@ -161,7 +178,7 @@ impl SerialRun {
         &self.model
     }
 
-    fn run(&mut self, history: &str, Step { event, answer }: &Step) -> Result<()> {
+    pub(crate) fn run(&mut self, history: &str, Step { event, answer }: &Step) -> Result<()> {
         let at = || format!("{history}, offset {}, at {}", answer.offset, answer.place);
         if self.last_place.replace(answer.place) >= Some(answer.place) {
             return Promise::SerialOrder.broken(format!("{}: another event has that place", at()));
@@ -180,7 +197,7 @@ impl SerialRun {
         Ok(())
     }
 
-    fn compare(&mut self, snapshot: &Snapshot) -> Result<()> {
+    pub(crate) fn compare(&mut self, snapshot: &Snapshot) -> Result<()> {
         let found = self.model.compare(&snapshot.folder)?;
         let name = format!("{} (epoch {})", snapshot.folder.display(), snapshot.epoch);
         let differences = found.differences.join("; ");

@@ -1,0 +1,125 @@
+//! Holds a record to every promise.
+//!
+//! The results topics, as they stand in the end, claim a serial order. First every result is traced
+//! to an event that was sent, and every answer that a client saw is looked for among them. Then the
+//! order is compared with the clock, and at last it is run, with each read and snapshot in its place.
+
+mod real_time;
+mod trace;
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use self::trace::Traced;
+use super::{Fate, Partition, Read, Record};
+use crate::Stream;
+use crate::model::{Model, Place};
+use crate::verify::{Checked, Promise, SerialRun};
+
+/// Whether Kafka may have lost events that it had acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sources {
+    /// They are synced, or no power was lost.
+    Whole,
+    /// They are not synced, and brokers may have lost power together.
+    MayLoseTails,
+}
+
+/// What a trial that passed has checked.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Verdict {
+    /// The events and snapshots of the serial run.
+    pub serial: Checked,
+    /// Results seen on Kafka while the faults went on.
+    pub results_seen: u64,
+    /// Results that the HTTP API gave.
+    pub http_results: u64,
+    /// Attempts that were refused.
+    pub refused: u64,
+    /// Attempts whose effect the client never learned.
+    pub in_doubt: u64,
+    /// Reads of several rows.
+    pub reads: u64,
+    /// Acknowledged events that a source lost.
+    pub lost_by_kafka: u64,
+    /// Results whose input record a source lost after it was ordered.
+    pub outlived_source: u64,
+    /// The longest time from an event's acknowledged attempt to its result.
+    pub longest_wait: Duration,
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Verdict { serial, results_seen, http_results, refused, in_doubt, reads, .. } = self;
+        let Verdict { lost_by_kafka, outlived_source, longest_wait, .. } = self;
+        write!(
+            formatter,
+            "{serial}, {reads} reads, {results_seen} results seen live and {http_results} over \
+             HTTP, {refused} attempts refused and {in_doubt} in doubt; Kafka lost {lost_by_kafka} \
+             acknowledged events, and {outlived_source} results outlived their source; \
+             the longest wait was {longest_wait:.1?}"
+        )
+    }
+}
+
+/// Checks what clients sent and saw against the topics and a serial run from the starting tables.
+pub fn check(
+    record: &Record,
+    partitions: &[Partition],
+    sources: Sources,
+    starting_tables: Model,
+) -> Result<Verdict> {
+    let count = |is_it: fn(&Fate) -> bool| {
+        record.sent.iter().filter(|sent| is_it(&sent.fate)).count() as u64
+    };
+    let mut verdict = Verdict {
+        results_seen: record.seen.len() as u64,
+        http_results: count(|fate| matches!(fate, Fate::Answered { .. })),
+        refused: count(|fate| matches!(fate, Fate::Refused)),
+        in_doubt: count(|fate| matches!(fate, Fate::Unknown)),
+        reads: record.reads.len() as u64,
+        ..Verdict::default()
+    };
+    let order = trace::serial_order(record, partitions, sources, &mut verdict)?;
+    real_time::check(record, &order)?;
+    verdict.serial = replay(record, &order, SerialRun::new(starting_tables))?;
+    Ok(verdict)
+}
+
+fn replay(record: &Record, order: &[Traced], mut run: SerialRun) -> Result<Checked> {
+    let mut reads: Vec<_> = record.reads.iter().collect();
+    reads.sort_by_key(|read| std::cmp::Reverse(read.place));
+    let mut snapshots: Vec<_> = record.exports.iter().map(|export| &export.snapshot).collect();
+    snapshots.sort_by_key(|snapshot| std::cmp::Reverse(snapshot.epoch()));
+    let mut look_before = |run: &mut SerialRun, place: Place| {
+        while let Some(read) = reads.pop_if(|read| read.place <= place) {
+            check_read(read, run.model())?;
+        }
+        while let Some(snapshot) = snapshots.pop_if(|snapshot| snapshot.epoch() < place.epoch) {
+            run.compare(snapshot)?;
+        }
+        anyhow::Ok(())
+    };
+    for Traced { step, partition, .. } in order {
+        look_before(&mut run, step.answer.place)?;
+        run.run(partition.0.name(), step).map_err(|error| error.context(name(*partition)))?;
+    }
+    look_before(&mut run, Place { epoch: u64::MAX, position: u64::MAX })?;
+    Ok(run.checked())
+}
+
+fn check_read(Read { span, place, rows }: &Read, model: &Model) -> Result<()> {
+    match rows.iter().find(|(key, row)| key.row_in(model) != *row) {
+        None => Ok(()),
+        Some((key, row)) => Promise::Reads.broken(format!(
+            "a read during {span:.3?}, at {place}, has {row} for {key:?}, and the serial run {}",
+            key.row_in(model)
+        )),
+    }
+}
+
+fn name((stream, index): (Stream, u32)) -> String {
+    format!("{} partition {index}", stream.name())
+}

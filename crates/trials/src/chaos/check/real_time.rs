@@ -1,0 +1,73 @@
+//! The serial order against the clock: what begins after something was seen comes later than it.
+//!
+//! Every answer names its place, so no order has to be searched for. It is enough to know, for each
+//! moment, the furthest point that any client had seen.
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::trace::Traced;
+use crate::chaos::{Export, Fate, Record};
+use crate::model::Place;
+use crate::verify::Promise;
+
+/// A point of the serial order. A read sees only what is before its place.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Point(Place, Kind);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Read,
+    Event,
+    Snapshot,
+}
+
+impl Point {
+    fn of(export: &Export) -> Point {
+        Point(Place { epoch: export.snapshot.epoch(), position: u64::MAX }, Kind::Snapshot)
+    }
+}
+
+impl fmt::Display for Point {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Point(place, Kind::Read) => write!(formatter, "the read at {place}"),
+            Point(place, Kind::Event) => write!(formatter, "the event at {place}"),
+            Point(place, Kind::Snapshot) => write!(formatter, "the snapshot of {}", place.epoch),
+        }
+    }
+}
+
+pub(super) fn check(record: &Record, order: &[Traced]) -> Result<()> {
+    let furthest = furthest_seen(record);
+    let events = order.iter().filter_map(|Traced { step, sent_at, .. }| {
+        Some(((*sent_at)?, Point(step.answer.place, Kind::Event)))
+    });
+    let reads = record.reads.iter().map(|read| (read.span.start, Point(read.place, Kind::Read)));
+    let exports = record.exports.iter().map(|export| (export.span.start, Point::of(export)));
+    for (start, point) in events.chain(reads).chain(exports) {
+        let earlier = &furthest[..furthest.partition_point(|(at, _)| *at < start)];
+        if let Some((at, seen)) = earlier.last().filter(|(_, seen)| *seen > point) {
+            let evidence = format!("{point} began at {start:.3?}, yet {seen} was seen at {at:.3?}");
+            return Promise::RealTimeOrder.broken(evidence);
+        }
+    }
+    Ok(())
+}
+
+/// Each moment at which a client saw further than any had before.
+fn furthest_seen(record: &Record) -> Vec<(Duration, Point)> {
+    let results = record.seen.iter().map(|seen| (seen.at, Point(seen.answer.place, Kind::Event)));
+    let http_results = record.sent.iter().filter_map(|sent| match sent.fate {
+        Fate::Answered { answer, at, .. } => Some((at, Point(answer.place, Kind::Event))),
+        _ => None,
+    });
+    let reads = record.reads.iter().map(|read| (read.span.end, Point(read.place, Kind::Read)));
+    let exports = record.exports.iter().map(|export| (export.span.end, Point::of(export)));
+    let mut sightings: Vec<_> = results.chain(http_results).chain(reads).chain(exports).collect();
+    sightings.sort_unstable();
+    sightings.dedup_by(|(_, later), (_, furthest)| later <= furthest);
+    sightings
+}

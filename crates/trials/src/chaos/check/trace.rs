@@ -1,0 +1,187 @@
+//! Traces every result to its event, and every answer that a client saw to a result.
+//!
+//! A source that lost its tail no longer holds some events that have results, and has given their
+//! offsets to others. Such a result is accepted only if it is of an event that a client sent, no more
+//! often than it was sent, and the source does go on from that offset or an earlier one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use hashbrown::HashMap;
+
+use super::{Sources, Verdict, name};
+use crate::Stream;
+use crate::chaos::{Fate, Partition, Record, Seen, Sent};
+use crate::model::{Answer, Event, EventId};
+use crate::verify::{Promise, Step};
+
+/// A result with its event.
+pub(super) struct Traced {
+    pub step: Step,
+    pub partition: (Stream, u32),
+    /// When the event was first sent, if one of the trial's clients sent it.
+    pub sent_at: Option<Duration>,
+}
+
+/// All the attempts to send one event.
+struct Attempts<'a> {
+    event: &'a Event,
+    first_at: Duration,
+    /// Those that may have taken effect, and that no result has been traced to yet.
+    unspent: u32,
+    acknowledged_at: Option<Duration>,
+}
+
+type AttemptsById<'a> = HashMap<EventId, Attempts<'a>>;
+type PartitionsByName<'a> = BTreeMap<(Stream, u32), &'a Partition>;
+
+/// Every result with its event, by epoch and position.
+pub(super) fn serial_order(
+    record: &Record,
+    partitions: &[Partition],
+    sources: Sources,
+    verdict: &mut Verdict,
+) -> Result<Vec<Traced>> {
+    let by_name = partitions.iter().map(|partition| (partition.name, partition)).collect();
+    let mut attempts = gather(&record.sent);
+    for seen in &record.seen {
+        check_seen(seen, &by_name)?;
+        let sent_at = seen.answer.id.and_then(|id| attempts.get_mut(&id)?.acknowledged_at.take());
+        let wait = sent_at.map(|sent_at| seen.at.saturating_sub(sent_at));
+        verdict.longest_wait = verdict.longest_wait.max(wait.unwrap_or_default());
+    }
+    let mut order = Vec::new();
+    for partition in partitions {
+        check_places_rise(partition)?;
+        verdict.outlived_source += trace(partition, &mut attempts, sources, &mut order)?;
+    }
+    order.sort_unstable_by_key(|traced| traced.step.answer.place);
+    check_http_results(&record.sent, &order)?;
+    verdict.lost_by_kafka = count_lost(&record.sent, &by_name, sources)?;
+    Ok(order)
+}
+
+fn gather(sent: &[Sent]) -> AttemptsById<'_> {
+    let mut by_id = AttemptsById::with_capacity(sent.len());
+    for Sent { event, at, fate } in sent {
+        let none = Attempts { event, first_at: *at, unspent: 0, acknowledged_at: None };
+        let attempts = by_id.entry(event.id).or_insert(none);
+        attempts.first_at = attempts.first_at.min(*at);
+        attempts.unspent += u32::from(!matches!(fate, Fate::Refused));
+        if let Fate::Acknowledged { .. } = fate {
+            attempts.acknowledged_at = Some(*at);
+        }
+    }
+    by_id
+}
+
+fn at_offset<T>(records: &[(u64, T)], offset: u64) -> Option<&T> {
+    let index = records.binary_search_by_key(&offset, |(offset, _)| *offset).ok()?;
+    Some(&records[index].1)
+}
+
+fn check_seen(seen: &Seen, partitions: &PartitionsByName) -> Result<()> {
+    let kept = partitions.get(&seen.partition).and_then(|it| at_offset(&it.results, seen.offset));
+    if kept == Some(&seen.answer) {
+        return Ok(());
+    }
+    Promise::Durable.broken(format!("a consumer had {seen:?}, and now that offset has {kept:?}"))
+}
+
+fn check_places_rise(partition: &Partition) -> Result<()> {
+    match partition.results.windows(2).find(|pair| pair[0].1.place >= pair[1].1.place) {
+        Some(pair) => Promise::SerialOrder.broken(format!("{} has {pair:?}", name(partition.name))),
+        None => Ok(()),
+    }
+}
+
+/// Pairs results with inputs from the end, because of two records that had one offset, the source
+/// holds the later. Returns how many results outlived their input.
+fn trace(
+    partition: &Partition,
+    attempts: &mut AttemptsById,
+    sources: Sources,
+    order: &mut Vec<Traced>,
+) -> Result<u64> {
+    let name = name(partition.name);
+    let mut inputs = partition.inputs.iter().rev().peekable();
+    let mut outlived = 0;
+    for &(_, answer) in partition.results.iter().rev() {
+        let input = inputs.next_if(|(offset, event)| {
+            (*offset, event.map(|event| event.id)) == (answer.offset, answer.id)
+        });
+        let sent = answer.id.and_then(|id| attempts.get_mut(&id));
+        let unanswered = inputs.peek().filter(|(offset, _)| *offset > answer.offset);
+        let event = match (input, &sent) {
+            (Some((_, event)), _) => *event,
+            (None, Some(sent)) if sources == Sources::MayLoseTails && unanswered.is_none() => {
+                outlived += 1;
+                Some(*sent.event)
+            }
+            (None, _) => {
+                let input = inputs.peek();
+                let evidence = format!("{name} has the result {answer:?} for the input {input:?}");
+                return Promise::OneResultEach.broken(evidence);
+            }
+        };
+        let sent_at = sent.map(|sent| spend(sent, event, &answer)).transpose()?;
+        order.push(Traced { step: Step { event, answer }, partition: partition.name, sent_at });
+    }
+    match inputs.next() {
+        Some(input) => Promise::OneResultEach.broken(format!("{name} has no result for {input:?}")),
+        None => Ok(outlived),
+    }
+}
+
+/// Charges a result to one attempt, and returns when its event was first sent.
+fn spend(sent: &mut Attempts, ran: Option<Event>, answer: &Answer) -> Result<Duration> {
+    let event = sent.event;
+    if ran != Some(*event) {
+        return Promise::AppliedOnce.broken(format!("{event:?} was sent, and {ran:?} ran"));
+    }
+    if sent.unspent == 0 {
+        return Promise::AppliedOnce.broken(format!(
+            "{event:?}, first sent at {:.3?}, has more results than attempts that were not \
+             refused; one is {answer:?}",
+            sent.first_at
+        ));
+    }
+    sent.unspent -= 1;
+    Ok(sent.first_at)
+}
+
+fn check_http_results(sent: &[Sent], order: &[Traced]) -> Result<()> {
+    let mut last_place = None;
+    for Sent { event, fate, .. } in sent {
+        let Fate::Answered { answer, at, line } = fate else { continue };
+        let evidence = |flaw: &str| format!("HTTP gave {answer:?} at {at:.3?}, {flaw}");
+        if answer.id != Some(event.id) {
+            return Promise::ResultForm.broken(evidence(&format!("to {event:?}")));
+        }
+        let index = order.binary_search_by_key(&answer.place, |traced| traced.step.answer.place);
+        let kept = index.ok().map(|index| order[index].step.answer);
+        if kept != Some(*answer) {
+            return Promise::Durable.broken(evidence(&format!("and now that place has {kept:?}")));
+        }
+        if last_place.replace(answer.place) >= Some(answer.place) && *line > 0 {
+            return Promise::SerialOrder.broken(evidence("before the line above it in its batch"));
+        }
+    }
+    Ok(())
+}
+
+/// How many acknowledged events the sources lack. Every one that they hold has its result.
+fn count_lost(sent: &[Sent], partitions: &PartitionsByName, sources: Sources) -> Result<u64> {
+    let mut lost = sent.iter().filter(|Sent { event, fate, .. }| {
+        let Fate::Acknowledged { partition, offset } = *fate else { return false };
+        let partition = partitions.get(&(event.stream, partition));
+        partition.and_then(|it| at_offset(&it.inputs, offset)) != Some(&Some(*event))
+    });
+    if sources == Sources::Whole
+        && let Some(sent) = lost.next()
+    {
+        return Promise::NothingLost.broken(format!("the source no longer holds {sent:?}"));
+    }
+    Ok(lost.count() as u64)
+}

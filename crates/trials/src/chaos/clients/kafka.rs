@@ -1,0 +1,200 @@
+//! The producer and the consumer.
+//!
+//! The producer is not idempotent, and never retries in secret. An attempt that fails is recorded as
+//! unknown, and its events are sent again as a new attempt. So the record says exactly how often an
+//! event may be in the source, even after brokers have lost what they knew of producers.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use ledgerline_kafka::{
+    Acks, BatchWriter, BrokerId, Client, Compression, Connection, Consumer, ConsumerOptions,
+    Content, Deliveries, OffsetOf, Position, Scratch, TopicPartition,
+};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use super::Shared;
+use crate::Stream;
+use crate::chaos::{Fate, Ledger, Seen, Sent};
+use crate::load::Draft;
+use crate::model::{Answer, Event};
+use crate::verify::Promise;
+
+const TICK: Duration = Duration::from_millis(20);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Keeps a batch under the megabyte that brokers accept by default.
+const MAX_BATCH_EVENTS: usize = 3_000;
+/// While this many seconds of load wait for Kafka, no more is drawn.
+const MAX_BACKLOG_SECONDS: u64 = 5;
+
+/// A record to be sent.
+#[derive(Clone)]
+pub(super) struct Outgoing {
+    pub partition: (Stream, u32),
+    pub event: Event,
+    value: Bytes,
+}
+
+impl Outgoing {
+    fn new(partition: (Stream, u32), json: String) -> Outgoing {
+        let event = Event::parse(partition.0, json.as_bytes()).expect("our events are well formed");
+        Outgoing { partition, event, value: json.into() }
+    }
+
+    fn drawn(draft: &Draft) -> Outgoing {
+        Outgoing::new((draft.stream, draft.partition), draft.json())
+    }
+
+    /// An event that is well formed in any stream, and moves no money.
+    pub fn probe(partition: (Stream, u32), id: &str) -> Outgoing {
+        let fields = r#""from":0,"to":0,"wallet":0,"merchant":0,"payment":"none""#;
+        let json = format!(r#"{{"id":"{id}","time":0,{fields},"amount":1,"currency":"USD"}}"#);
+        Outgoing::new(partition, json)
+    }
+}
+
+type Batches = BTreeMap<(Stream, u32), Vec<Outgoing>>;
+
+/// Sends the load and the outbox, with one request in flight to each broker, until it is closed.
+pub(super) async fn produce(client: Client, shared: Arc<Shared>) -> Result<()> {
+    // A broker is busy while its connection is `None`.
+    let mut connections: BTreeMap<BrokerId, Option<Connection>> = BTreeMap::new();
+    let mut in_flight = JoinSet::new();
+    let mut ticks = interval(TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut drawn = 0;
+    while shared.closed.run_until_cancelled(ticks.tick()).await.is_some() {
+        while let Some(answered) = in_flight.try_join_next() {
+            match answered? {
+                (broker, None) => connections.remove(&broker),
+                (broker, open) => connections.insert(broker, open),
+            };
+        }
+        let due = (shared.now().as_secs_f64() * shared.trial.rate as f64) as u64;
+        fill_outbox(&shared, due - std::mem::replace(&mut drawn, due));
+        let is_idle = |broker| connections.get(&broker).is_none_or(Option::is_some);
+        for (broker, batches) in take_batches(&client, &shared, is_idle) {
+            let open = connections.insert(broker, None).flatten();
+            let connection = open.or_else(|| client.connect(broker).ok());
+            let shared = shared.clone();
+            in_flight.spawn(async move { (broker, send(connection, batches, &shared).await) });
+        }
+    }
+    in_flight.join_all().await;
+    Ok(())
+}
+
+fn fill_outbox(shared: &Shared, due: u64) {
+    let waiting = shared.outbox.lock().len() as u64;
+    let room = (shared.trial.rate * MAX_BACKLOG_SECONDS).saturating_sub(waiting);
+    if !shared.load_ended.is_cancelled() {
+        let drafts = shared.draw(due.min(room) as usize);
+        shared.outbox.lock().extend(drafts.iter().map(Outgoing::drawn));
+    }
+}
+
+/// Takes from the outbox what can be sent now.
+fn take_batches(
+    client: &Client,
+    shared: &Shared,
+    is_idle: impl Fn(BrokerId) -> bool,
+) -> BTreeMap<BrokerId, Batches> {
+    let metadata = client.metadata();
+    let mut leaders = HashMap::new();
+    let mut requests: BTreeMap<BrokerId, Batches> = BTreeMap::new();
+    shared.outbox.lock().retain(|outgoing| {
+        let leader = leaders.entry(outgoing.partition).or_insert_with(|| {
+            metadata.leader(&shared.ledger.source(outgoing.partition)).map(|leader| leader.broker)
+        });
+        let Some(broker) = leader.filter(|broker| is_idle(*broker)) else { return true };
+        let batch = requests.entry(broker).or_default().entry(outgoing.partition).or_default();
+        let full = batch.len() == MAX_BATCH_EVENTS;
+        batch.extend((!full).then(|| outgoing.clone()));
+        full
+    });
+    if leaders.values().any(Option::is_none) {
+        client.refresh_soon();
+    }
+    requests
+}
+
+/// Makes one attempt, and returns the connection if it is still good.
+async fn send(
+    connection: Option<Connection>,
+    batches: Batches,
+    shared: &Shared,
+) -> Option<Connection> {
+    let Some(connection) = connection else {
+        shared.outbox.lock().extend(batches.into_values().flatten());
+        return None;
+    };
+    let mut writer = BatchWriter::default();
+    let encoded = batches.iter().map(|(partition, batch)| {
+        batch.iter().for_each(|outgoing| writer.push(None, Some(&outgoing.value), &[]));
+        (shared.ledger.source(*partition), writer.finish(None, Compression::Lz4))
+    });
+    let (encoded, at) = (encoded.collect(), shared.now());
+    let answer = timeout(REQUEST_TIMEOUT, connection.produce(Acks::All, encoded)).await;
+    let offsets = answer.ok().and_then(Result::ok);
+    for (index, ((_, partition), batch)) in batches.into_iter().enumerate() {
+        let base = offsets.as_ref().and_then(|offsets| offsets[index].clone().ok());
+        let sent = (0..).zip(&batch).map(|(number, outgoing): (u64, _)| {
+            let acknowledged =
+                |base| Fate::Acknowledged { partition, offset: base as u64 + number };
+            Sent { event: outgoing.event, at, fate: base.map_or(Fate::Unknown, acknowledged) }
+        });
+        shared.record.lock().sent.extend(sent);
+        if base.is_none() {
+            shared.outbox.lock().extend(batch);
+        }
+    }
+    offsets.map(|_| connection)
+}
+
+/// Follows every results partition from its end. What Kafka loses it reads again when it is back.
+pub(super) struct ResultsConsumer {
+    deliveries: Deliveries,
+    names: HashMap<TopicPartition, (Stream, u32)>,
+}
+
+impl ResultsConsumer {
+    pub async fn connect(client: &Client, ledger: &Ledger) -> Result<ResultsConsumer> {
+        let (consumer, deliveries) = Consumer::start(client, ConsumerOptions::default());
+        let mut names = HashMap::new();
+        for stream in Stream::ALL {
+            client.topic(&ledger.source((stream, 0)).topic).await?;
+            let topic = format!("{}{}", ledger.topic_prefix, stream.results_topic());
+            for (index, end) in (0..).zip(client.offsets(&topic, OffsetOf::End).await?) {
+                let partition = TopicPartition::new(&*topic, index as i32);
+                consumer.assign(&partition, Position::at(end));
+                names.insert(partition, (stream, index));
+            }
+        }
+        Ok(ResultsConsumer { deliveries, names })
+    }
+
+    pub async fn run(mut self, shared: Arc<Shared>) -> Result<()> {
+        let (mut scratch, mut results) = (Scratch::default(), Vec::new());
+        while let Some(delivery) = shared.closed.run_until_cancelled(self.deliveries.next()).await {
+            let Content::Records(fetched) = delivery.content else { continue };
+            let (partition, at) = (self.names[&delivery.partition], shared.now());
+            fetched.for_each(&mut scratch, |record| {
+                let answer = Answer::parse(record.value.unwrap_or_default());
+                results.push((record.offset as u64, answer));
+            })?;
+            let (mut record, mut probes) = (shared.record.lock(), shared.probes.lock());
+            for (offset, answer) in results.drain(..) {
+                let answer = answer.or_else(|flaw| {
+                    Promise::ResultForm.broken(format!("{} {offset}: {flaw}", delivery.partition))
+                })?;
+                record.seen.push(Seen { partition, offset, answer, at });
+                answer.id.map(|id| probes.remove(&id));
+            }
+        }
+        Ok(())
+    }
+}

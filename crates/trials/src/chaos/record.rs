@@ -1,0 +1,167 @@
+//! What clients sent and saw, and what the topics held in the end.
+//!
+//! All times are on one process's monotonic clock. A start is read before the request leaves and an
+//! end after the answer has come, so a slow client can hide a wrong order but never invent one.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::Stream;
+use crate::model::{Account, Answer, Currency, Event, EventId, Model, Place, Reason};
+use crate::verify::Snapshot;
+
+/// Everything that clients sent and saw.
+#[derive(Clone, Default)]
+pub struct Record {
+    /// Every attempt to send an event. The lines of one HTTP batch follow one another.
+    pub sent: Vec<Sent>,
+    /// Every result that a consumer saw while the faults went on.
+    pub seen: Vec<Seen>,
+    /// Every read that was answered.
+    pub reads: Vec<Read>,
+    /// Every snapshot that was exported.
+    pub exports: Vec<Export>,
+}
+
+/// One attempt to send an event.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent {
+    /// The event.
+    pub event: Event,
+    /// When the attempt began.
+    pub at: Duration,
+    /// How it ended.
+    pub fate: Fate,
+}
+
+/// How an attempt to send an event ended.
+#[derive(Clone, Copy, Debug)]
+pub enum Fate {
+    /// Kafka acknowledged it, with `acks=all`.
+    Acknowledged {
+        /// The source partition.
+        partition: u32,
+        /// The offset that it was given.
+        offset: u64,
+    },
+    /// The HTTP API gave its result.
+    Answered {
+        /// The result.
+        answer: Answer,
+        /// When it came.
+        at: Duration,
+        /// The event's line in its batch, from 0.
+        line: usize,
+    },
+    /// The HTTP API said that it had no effect, or could not be reached.
+    Refused,
+    /// It may or may not take effect.
+    Unknown,
+}
+
+/// A result, as a consumer of the results topics saw it.
+#[derive(Clone, Copy, Debug)]
+pub struct Seen {
+    /// Its stream and partition.
+    pub partition: (Stream, u32),
+    /// Its offset in the results topic.
+    pub offset: u64,
+    /// The result.
+    pub answer: Answer,
+    /// When it came.
+    pub at: Duration,
+}
+
+/// A read of several rows.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// From the request to the answer.
+    pub span: Range<Duration>,
+    /// It claims to see exactly the events before this place.
+    pub place: Place,
+    /// Each key with its row, or with null.
+    pub rows: Vec<(Key, Value)>,
+}
+
+/// An export of a snapshot.
+#[derive(Clone, Debug)]
+pub struct Export {
+    /// From the call to its return.
+    pub span: Range<Duration>,
+    /// What it wrote.
+    pub snapshot: Snapshot,
+}
+
+/// A source partition and its results, as they stand after all faults.
+#[derive(Clone, Debug)]
+pub struct Partition {
+    /// Its stream and number.
+    pub name: (Stream, u32),
+    /// Each input record's offset and event; `None` if it is malformed.
+    pub inputs: Vec<(u64, Option<Event>)>,
+    /// Each result, with its offset in the results topic.
+    pub results: Vec<(u64, Answer)>,
+}
+
+/// The key of a row in one of Tallyway's tables.
+#[derive(Clone, Debug)]
+pub enum Key {
+    /// In `wallets`.
+    Wallet(u64),
+    /// In `merchants`.
+    Merchant(u64),
+    /// In `limits`.
+    Limit(u64),
+    /// In `fx_positions`.
+    FxPosition(&'static str),
+    /// In `entries`.
+    Entry(String),
+}
+
+impl Key {
+    /// The key as `POST /v1/reads` takes it.
+    pub(super) fn json(&self) -> Value {
+        match self {
+            Key::Wallet(id) => json!({"table": "wallets", "key": id}),
+            Key::Merchant(id) => json!({"table": "merchants", "key": id}),
+            Key::Limit(wallet) => json!({"table": "limits", "key": wallet}),
+            Key::FxPosition(currency) => json!({"table": "fx_positions", "key": currency}),
+            Key::Entry(id) => json!({"table": "entries", "key": id}),
+        }
+    }
+
+    /// The model's row, as the HTTP API would give it.
+    pub fn row_in(&self, model: &Model) -> Value {
+        self.find_row(model).unwrap_or_default()
+    }
+
+    fn find_row(&self, model: &Model) -> Option<Value> {
+        let account = |id: &u64, Account { currency, balance }| json!({"id": id, "currency": format!("{currency:?}"), "balance": balance});
+        Some(match self {
+            Key::Wallet(id) => account(id, model.wallet(*id)?),
+            Key::Merchant(id) => account(id, model.merchant(*id)?),
+            Key::Limit(wallet) => {
+                let row = model.limit(*wallet)?;
+                json!({
+                    "wallet": wallet, "daily_limit": row.daily_limit,
+                    "day": row.day, "spent": row.spent,
+                })
+            }
+            Key::FxPosition(currency) => {
+                let row = model.fx_position(Currency::parse(currency.as_bytes())?)?;
+                json!({"currency": currency, "position": row.position, "floor": row.floor})
+            }
+            Key::Entry(id) => {
+                let row = model.entry(EventId::parse(id.as_bytes())?)?;
+                json!({
+                    "id": id, "kind": row.kind.kind(),
+                    "status": row.rejected.map_or("applied", Reason::name),
+                    "payer": row.payer, "payee": row.payee,
+                    "amount": row.amount, "credited": row.credited, "refunded": row.refunded,
+                })
+            }
+        })
+    }
+}

@@ -1,0 +1,139 @@
+//! The faults, and the order of them that a seed stands for.
+//!
+//! Faults are dealt like a shuffled deck, so a trial of as many rounds as there are faults has all.
+
+use std::fmt;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+
+use super::Shape;
+
+/// Something that goes wrong, and stays so until its round ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    /// A node is killed.
+    KillNode,
+    /// A node is frozen.
+    PauseNode,
+    /// A node is killed, and loses its disk.
+    WipeNode,
+    /// A node is killed, and some of its files are garbled or cut short.
+    CorruptDisk,
+    /// A node is killed, and gets back the disk that it had earlier.
+    OldDisk,
+    /// A node can write no more to any file.
+    FullDisk,
+    /// A second process starts under a node's name, and some peers reach that one.
+    Twin,
+    /// All of a node's connections are slow.
+    SlowNode,
+    /// A node reaches nothing, and no peer reaches it.
+    IsolateNode,
+    /// A node hears its peers, and they do not hear it.
+    MuteNode,
+    /// A node is heard by its peers, and does not hear them.
+    DeafenNode,
+    /// A node reaches everything but Kafka.
+    CutKafka,
+    /// A node reaches everything but the object store.
+    CutStore,
+    /// The nodes fall into two sides that do not reach each other.
+    Split,
+    /// Each link between two nodes is cut or not, one way, by chance.
+    CutLinks,
+    /// Every replica of a shard is killed.
+    KillShard,
+    /// Every replica of a shard is killed, and loses its disk.
+    WipeShard,
+    /// Every node is killed.
+    KillNodes,
+    /// Every node is killed, and loses its disk.
+    WipeNodes,
+    /// The object store is killed or frozen.
+    StoreOutage,
+    /// A broker is killed.
+    KillBroker,
+    /// A broker is frozen.
+    PauseBroker,
+    /// A broker is killed, and loses its disk.
+    WipeBroker,
+    /// Every process is killed at once.
+    KillEverything,
+    /// Nodes and brokers are killed at once, and topics that are not synced lose their tails.
+    PowerLoss,
+}
+
+impl Fault {
+    /// Whether the ledger promises to survive it. A lone broker's disk has no second copy.
+    pub fn suits(self, shape: &Shape) -> bool {
+        self != Fault::WipeBroker || shape.brokers >= 3
+    }
+
+    /// Whether results must go on flowing while it lasts.
+    pub(super) fn is_masked(self, shape: &Shape) -> bool {
+        use Fault::*;
+        match self {
+            KillNode | PauseNode | WipeNode | CorruptDisk | OldDisk | FullDisk | Twin
+            | SlowNode | IsolateNode | MuteNode | DeafenNode | CutKafka | CutStore => {
+                shape.replicas >= 2
+            }
+            KillBroker | PauseBroker | WipeBroker => shape.brokers >= 3,
+            StoreOutage => true,
+            Split | CutLinks | KillShard | WipeShard | KillNodes | WipeNodes | KillEverything
+            | PowerLoss => false,
+        }
+    }
+
+    /// Two such faults together could destroy data beyond what Kafka promises to survive.
+    fn strikes_kafka(self) -> bool {
+        use Fault::*;
+        matches!(self, KillBroker | PauseBroker | WipeBroker | KillEverything | PowerLoss)
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no fault is hidden").get_name())
+    }
+}
+
+/// One or two faults, and then the repair of everything.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Round {
+    /// The faults, in order.
+    pub faults: Vec<Fault>,
+    /// Chooses their victims.
+    pub seed: u64,
+    /// How long each fault lasts before the next step.
+    pub hold: Duration,
+    /// The next round begins this long after the repair. If `None`, once every node has recovered.
+    pub respite: Option<Duration>,
+}
+
+/// The rounds that a seed stands for, drawn from `faults`, which must not be empty.
+pub fn schedule(seed: u64, faults: &[Fault], rounds: usize) -> Vec<Round> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let extras: Vec<_> = faults.iter().copied().filter(|fault| !fault.strikes_kafka()).collect();
+    let mut deck = Vec::new();
+    let deal = |_| {
+        if deck.is_empty() {
+            deck = faults.to_vec();
+            deck.shuffle(&mut random);
+        }
+        let extra = extras.choose(&mut random).copied().filter(|_| random.random_bool(0.3));
+        // Most faults are short. Some outlast the checkpoints and messages that peers keep.
+        let longest_ms = if random.random_bool(0.2) { 12_000 } else { 3_000 };
+        let respite = Duration::from_millis(random.random_range(0..1_500));
+        Round {
+            faults: deck.pop().into_iter().chain(extra).collect(),
+            seed: random.random(),
+            hold: Duration::from_millis(random.random_range(200..longest_ms)),
+            respite: random.random_bool(0.3).then_some(respite),
+        }
+    };
+    (0..rounds).map(deal).collect()
+}

@@ -1,0 +1,256 @@
+//! A cluster of real processes on this machine, built to be broken.
+//!
+//! Each node has a configuration file of its own, in which every other address is that of a
+//! [`Link`]. No process outlives the stage, however the trial ends.
+
+mod disks;
+mod faults;
+mod network;
+mod node;
+
+use std::fmt::Write;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_kafka::Client;
+use ledgerline_local::{BUCKET, Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, shut_down};
+use tokio::runtime::Handle;
+
+use self::network::{Condition, Link};
+use self::node::{Node, Process};
+use super::{Ledger, Trial};
+use crate::Stream;
+use crate::verify::Promise;
+
+const SERVER_PATIENCE: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Above this many events a second, brokers need their full tuning.
+const SMALL_SERVERS_RATE: u64 = 30_000;
+/// Frequent checkpoints put more of them in the way of faults.
+const USUAL_TUNING: [&str; 3] = ["checkpoint_interval_ms = 2000", "memory_mib = 1024", "cores = 2"];
+
+/// The layout of a cluster.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// How many shards it has.
+    pub shards: u16,
+    /// How many nodes hold each.
+    pub replicas: u16,
+    /// How many Kafka brokers it has.
+    pub brokers: u16,
+    /// Whether they fsync the sources.
+    pub sync_inputs: bool,
+    /// Lines for the `[tuning]` section.
+    pub tuning: Vec<String>,
+}
+
+pub(super) struct Stage {
+    trial: Trial,
+    shape: Shape,
+    runtime: Handle,
+    servers: Servers,
+    nodes: Vec<Node>,
+    twin: Option<Process>,
+    /// After the servers' ports come two for each node, and two for a twin.
+    ports: Ports,
+    reaper: Reaper,
+}
+
+impl Stage {
+    /// Starts the cluster from the trial's tables, and returns when it serves.
+    pub fn start(trial: &Trial, shape: &Shape, runtime: &Handle) -> Result<Stage> {
+        Jars::locate()?.fetch()?;
+        let node_count = shape.shards * shape.replicas;
+        let ports = Ports::reserve(Servers::port_count(shape.brokers) + 2 * (node_count + 1))?;
+        let size = if trial.rate > SMALL_SERVERS_RATE { Size::Full } else { Size::Small };
+        let mut servers = Servers::new(&trial.dir, shape.brokers, ports.base(), size);
+        servers.keep_controllers(1);
+        let mut stage = Stage {
+            trial: trial.clone(),
+            shape: shape.clone(),
+            runtime: runtime.clone(),
+            servers,
+            nodes: Vec::new(),
+            twin: None,
+            ports,
+            reaper: Reaper::start()?,
+        };
+        stage.nodes = (0..node_count).map(|index| stage.new_node(index)).collect::<Result<_>>()?;
+        fs::write(stage.config_file(), stage.config(None))?;
+        for (index, node) in stage.nodes.iter().enumerate() {
+            fs::write(node.process.config_file(), stage.config(Some((index, &node.process))))?;
+        }
+        stage.repair_servers()?;
+        stage.init()?;
+        stage.repair()?;
+        stage.await_recovery()?;
+        Ok(stage)
+    }
+
+    /// How clients reach the cluster. Their connections are never cut.
+    pub fn ledger(&self) -> Ledger {
+        Ledger {
+            config: self.config_file(),
+            brokers: self.servers.bootstrap(),
+            topic_prefix: String::new(),
+            nodes: self.nodes.iter().map(|node| loopback(node.process.http_port)).collect(),
+        }
+    }
+
+    /// Ends every fault. Nodes start first, so they meet servers that are not yet back.
+    pub fn repair(&mut self) -> Result<()> {
+        self.supervise()?;
+        self.twin = None;
+        for node in &self.nodes {
+            node.links().for_each(|link| link.set(Condition::Sound));
+            let peers = node.to_peers.iter().zip(&self.nodes);
+            peers.for_each(|(link, peer)| link.lead_to(peer.process.mesh_port));
+        }
+        for node in &mut self.nodes {
+            node.process.repair(&self.trial.binary, &self.reaper)?;
+        }
+        self.repair_servers()
+    }
+
+    /// Restarts a node that has stopped over a damaged disk. Fails if one stops for no reason.
+    pub fn supervise(&mut self) -> Result<()> {
+        for process in self.nodes.iter_mut().map(|node| &mut node.process).chain(&mut self.twin) {
+            if process.has_stopped()? && !process.disk_is_full() {
+                process.repair(&self.trial.binary, &self.reaper)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every node serves, and every broker holds every partition.
+    pub fn await_recovery(&mut self) -> Result<()> {
+        self.await_brokers()?;
+        let (patience, started) = (self.trial.patience, Instant::now());
+        while let Some(node) = self.nodes.iter().find(|node| !node.process.is_ready()) {
+            if started.elapsed() > patience {
+                let name = node.process.name();
+                return Promise::Progress.broken(format!("{name} is not ready in {patience:?}"));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+            self.supervise()?;
+        }
+        Ok(())
+    }
+
+    /// Writes what each node says about itself beside its log.
+    pub fn save_statuses(&self) -> Result<()> {
+        self.nodes.iter().try_for_each(|Node { process, .. }| {
+            Ok(fs::write(process.dir.with_extension("status"), process.get("/v1/status"))?)
+        })
+    }
+
+    fn await_brokers(&self) -> Result<()> {
+        let streams = Stream::ALL.into_iter().flat_map(|it| [it.name(), it.results_topic()]);
+        let topics: Vec<_> = streams.chain(["tallyway.order-log"]).collect();
+        let wait = async {
+            let client = Client::new([self.servers.bootstrap()]);
+            let is_whole = async |name: &str| {
+                let topic = client.topic(name).await;
+                topic.is_ok_and(|it| {
+                    it.partitions.iter().all(|it| it.in_sync.len() == it.replicas.len())
+                })
+            };
+            for topic in topics {
+                while !is_whole(topic).await {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+            }
+        };
+        let waited =
+            self.runtime.block_on(async { tokio::time::timeout(SERVER_PATIENCE, wait).await });
+        waited.context("Kafka's replicas did not get back in sync; see the brokers' logs")
+    }
+
+    fn repair_servers(&self) -> Result<()> {
+        bring_up(&self.servers.all(), Lifetime::TiedTo(&self.reaper), SERVER_PATIENCE)
+    }
+
+    fn init(&self) -> Result<()> {
+        let mut init = Command::new(&self.trial.binary);
+        init.args(["init", "--config"]).arg(self.config_file());
+        let output = init.arg("--from").arg(&self.trial.tables).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    /// The HTTP and mesh ports of a node. Those after the last node's are the twin's.
+    fn node_ports(&self, index: u16) -> (u16, u16) {
+        let first = Servers::port_count(self.shape.brokers) + 2 * index;
+        (self.ports.port(first), self.ports.port(first + 1))
+    }
+
+    fn new_node(&self, index: u16) -> Result<Node> {
+        let Shape { shards, replicas, .. } = self.shape;
+        let name = format!("node-{}-{}", index / replicas, index % replicas);
+        let (http_port, mesh_port) = self.node_ports(index);
+        let to_peer = |peer| Link::open(self.node_ports(peer).1, &self.runtime);
+        let broker_ports: Vec<_> = self.servers.brokers.iter().map(|broker| broker.port).collect();
+        Ok(Node {
+            shard: index / replicas,
+            process: Process::new(&name, self.trial.dir.join(&name), http_port, mesh_port),
+            to_peers: (0..shards * replicas).map(to_peer).collect::<Result<_>>()?,
+            to_brokers: Link::open_to_brokers(&broker_ports, &self.runtime)?,
+            to_store: Link::open(self.servers.s3.port, &self.runtime)?,
+        })
+    }
+
+    fn config_file(&self) -> PathBuf {
+        self.trial.dir.join("ledgerline.toml")
+    }
+
+    /// The configuration of a process that runs as the node of that index, or else that of clients.
+    fn config(&self, own: Option<(usize, &Process)>) -> String {
+        let links = own.map(|(index, _)| &self.nodes[index]);
+        let store = loopback(links.map_or(self.servers.s3.port, |node| node.to_store.port));
+        let brokers = self.servers.brokers.iter().enumerate().map(|(index, broker)| {
+            loopback(links.map_or(broker.port, |node| node.to_brokers[index].port))
+        });
+        let mut text = format!(
+            "[store]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
+             [kafka]\nbrokers = {:?}\nreplication = {}\nsync_inputs = {}\n[tuning]\n{}\n",
+            brokers.collect::<Vec<_>>(),
+            self.shape.brokers.min(3),
+            self.shape.sync_inputs,
+            self.tuning().join("\n"),
+        );
+        for (index, Node { shard, process, .. }) in self.nodes.iter().enumerate() {
+            let (process, mesh_port) = match own {
+                Some((own, process)) if own == index => (process, process.mesh_port),
+                _ => (process, links.map_or(process.mesh_port, |node| node.to_peers[index].port)),
+            };
+            let (name, dir) = (process.name(), process.dir.file_name().unwrap_or_default());
+            let (mesh, http) = (loopback(mesh_port), loopback(process.http_port));
+            _ = writeln!(text, "[[nodes]]\nname = '{name}'\nshard = {shard}\ndir = {dir:?}");
+            _ = writeln!(text, "mesh = '{mesh}'\nhttp = '{http}'");
+        }
+        text
+    }
+
+    fn tuning(&self) -> Vec<&str> {
+        let name = |line: &str| line.split('=').next().map(|name| name.trim().to_owned());
+        let given = self.shape.tuning.iter().map(String::as_str);
+        let usual = USUAL_TUNING.into_iter();
+        let usual = usual.filter(|usual| given.clone().all(|line| name(line) != name(usual)));
+        usual.chain(given.clone()).collect()
+    }
+}
+
+impl Drop for Stage {
+    fn drop(&mut self) {
+        // The reaper would kill them too, but they must be gone before their folders can be.
+        self.nodes.clear();
+        shut_down(&self.servers.all(), Duration::ZERO);
+    }
+}
+
+fn loopback(port: u16) -> String {
+    format!("127.0.0.1:{port}")
+}

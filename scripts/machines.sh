@@ -29,6 +29,7 @@ Actions:
   stop-nodes          stops the nodes, as before another --tune or --binary
   bench ARGUMENTS     sends a load; the arguments go to `ledgerline bench`
   verify              checks all that was sent against a serial run
+  chaos ARGUMENTS     records and checks a load while you break things; see docs/chaos.md
   down                kills everything, and deletes the data
 TEXT
 }
@@ -181,9 +182,15 @@ case $1 in
       "$binary" verify --config "$config" --from "$dir/tables" --final-snapshot "$dir/snapshot" | tail -n 3
     fi
     ;;
+  chaos)
+    if is_first_loader; then
+      rm -rf "$dir/chaos"
+      "$binary" chaos --config "$config" --from "$dir/tables" --wallets "$wallets" --dir "$dir/chaos" "${@:2}"
+    fi
+    ;;
   down)
     kill_all '*'
-    rm -rf "$dir"/{node-*,broker,controller,s3,snapshot,runs}
+    rm -rf "$dir"/{node-*,broker,controller,s3,snapshot,chaos,runs}
     ;;
   *) usage && exit 2 ;;
 esac

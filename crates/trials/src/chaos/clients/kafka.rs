@@ -15,7 +15,7 @@ use ledgerline_kafka::{
     Content, Deliveries, OffsetOf, Position, Scratch, TopicPartition,
 };
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::Shared;
 use crate::Stream;
@@ -25,6 +25,7 @@ use crate::model::{Answer, Event};
 use crate::verify::Promise;
 
 const TICK: Duration = Duration::from_millis(20);
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Keeps a batch under the megabyte that brokers accept by default.
 const MAX_BATCH_EVENTS: usize = 3_000;
@@ -79,9 +80,11 @@ pub(super) async fn produce(client: Client, shared: Arc<Shared>) -> Result<()> {
         let is_idle = |broker| connections.get(&broker).is_none_or(Option::is_some);
         for (broker, batches) in take_batches(&client, &shared, is_idle) {
             let open = connections.insert(broker, None).flatten();
-            let connection = open.or_else(|| client.connect(broker).ok());
-            let shared = shared.clone();
-            in_flight.spawn(async move { (broker, send(connection, batches, &shared).await) });
+            let (client, shared) = (client.clone(), shared.clone());
+            in_flight.spawn(async move {
+                let connection = if open.is_some() { open } else { connect(&client, broker).await };
+                (broker, send(connection, batches, &shared).await)
+            });
         }
     }
     in_flight.join_all().await;
@@ -122,7 +125,15 @@ fn take_batches(
     requests
 }
 
-/// Makes one attempt, and returns the connection if it is still good.
+/// Waits until the broker has answered once, so that a dead broker leaves no attempt in doubt.
+async fn connect(client: &Client, broker: BrokerId) -> Option<Connection> {
+    sleep(RECONNECT_DELAY).await;
+    let connection = client.connect(broker).ok()?;
+    timeout(REQUEST_TIMEOUT, connection.ends(&[])).await.ok()?.ok()?;
+    Some(connection)
+}
+
+/// Makes one attempt, and returns the connection if all went well.
 async fn send(
     connection: Option<Connection>,
     batches: Batches,
@@ -152,7 +163,7 @@ async fn send(
             shared.outbox.lock().extend(batch);
         }
     }
-    offsets.map(|_| connection)
+    offsets.filter(|offsets| offsets.iter().all(Result::is_ok)).map(|_| connection)
 }
 
 /// Follows every results partition from its end. What Kafka loses it reads again when it is back.

@@ -1,10 +1,14 @@
 //! Taking the engine's parts to the archive and then into the store, one after the other.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use futures::FutureExt;
+use ledgerline_api::erased::TableId;
 use ledgerline_engine::{Epoch, Input, Layout, NodeId, Part};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -109,7 +113,7 @@ async fn supervise(
     archive: Archive,
     inputs: Inputs,
 ) {
-    let outcome = futures::FutureExt::catch_unwind(std::panic::AssertUnwindSafe(task)).await;
+    let outcome = AssertUnwindSafe(task).catch_unwind().await;
     if let Ok(Err(Failure::Archive(diverged @ ArchiveError::Diverged { .. }))) = &outcome {
         halt(&archive, &diverged.to_string()).await;
     }
@@ -180,9 +184,10 @@ async fn ingest_all(
 ) -> Result<(), Failure> {
     let mut last_stored_at = Instant::now();
     while let Some((part, sorted)) = parts.recv().await {
+        let left = Arc::new(Mutex::new(sorted.delta.tables().collect()));
         let attempt = || {
-            let (writer, sorted) = (writer.clone(), sorted.clone());
-            background::run("ingest", move || ingest(&writer, &sorted))
+            let (writer, sorted, left) = (writer.clone(), sorted.clone(), left.clone());
+            background::run("ingest", move || ingest(&writer, &sorted, &left))
         };
         let bytes = persist("storing a checkpoint", attempt).await?;
         tracing::debug!(epoch = %part.epoch, rows = sorted.delta.len(), bytes, "stored a checkpoint");
@@ -198,13 +203,22 @@ async fn ingest_all(
     Ok(())
 }
 
-/// Puts a complete checkpoint's rows into the store, and returns their size.
-fn ingest(writer: &Writer, part: &SortedPart) -> Result<u64, StoreError> {
+/// Puts a complete checkpoint's rows into the store, and returns their size. `left` names the
+/// tables that are still to do, so that retries on a full disk don't fill it further.
+fn ingest(
+    writer: &Writer,
+    part: &SortedPart,
+    left: &Mutex<Vec<TableId>>,
+) -> Result<u64, StoreError> {
     let (store, delta) = (writer.store(), &part.delta);
     writer.check_follows(part.previous)?;
-    let tables: Vec<_> = delta.tables().collect();
+    let tables = left.lock().clone();
     let threads = tables.len().min(store.resources().cores / 4);
-    background::share(threads, tables, |table| writer.change(table, || delta.rows_of(table)))?;
+    background::share(threads, tables, |table| {
+        writer.change(table, || delta.rows_of(table))?;
+        left.lock().retain(|&other| other != table);
+        Ok(())
+    })?;
     writer.commit(part.epoch)?;
     Ok(delta.rows().map(|(key, value)| (key.len() + value.map_or(0, <[u8]>::len)) as u64).sum())
 }

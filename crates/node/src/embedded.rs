@@ -21,6 +21,7 @@ use tokio::task::spawn_blocking;
 use crate::archive::Archive;
 use crate::config::{Config, NodeConfig, StoreConfig, Tuning};
 use crate::identity::Identity;
+use crate::lock::lock_patiently;
 use crate::log::embedded::Segments;
 use crate::node::{self, Node, ORDER_LOG_FOLDER, STORE_FOLDER};
 use crate::tables;
@@ -173,7 +174,7 @@ impl Folder {
         let handle = create_durably(path)
             .and_then(|()| File::open(path))
             .with_context(|| format!("cannot open the folder {shown}"))?;
-        match handle.try_lock() {
+        match lock_patiently(&handle) {
             Err(TryLockError::WouldBlock) => {
                 bail!("{shown} is in use by another process; stop that one, or name another folder")
             }

@@ -13,6 +13,7 @@ pub mod embedded;
 mod http;
 pub mod identity;
 mod inputs;
+mod lock;
 pub mod log;
 pub mod mesh;
 mod metrics;

@@ -14,20 +14,16 @@ use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::time::{Duration, Instant};
 
 use ledgerline_engine::Epoch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::{Result, StoreError};
+use crate::lock::lock_patiently;
 
 /// Covers the label and the way that rows lie in RocksDB.
 pub(super) const FORMAT: u32 = 1;
-
-/// A killed process holds its lock until its memory is freed, and a child that it has just forked
-/// holds it until the child runs its own program.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 const LOCK: &str = "lock";
 const LABEL: &str = "label";
@@ -102,14 +98,10 @@ impl Folder {
             return Err(StoreError::Foreign { folder: path.into(), holds });
         }
         let lock = File::create(path.join(LOCK)).map_err(failed)?;
-        let deadline = Instant::now() + LOCK_PATIENCE;
-        while let Err(error) = lock.try_lock() {
-            match error {
-                TryLockError::Error(error) => return Err(failed(error)),
-                _ if Instant::now() > deadline => return Err(StoreError::Locked(path.into())),
-                TryLockError::WouldBlock => std::thread::sleep(Duration::from_millis(10)),
-            }
-        }
+        lock_patiently(&lock).map_err(|error| match error {
+            TryLockError::WouldBlock => StoreError::Locked(path.into()),
+            TryLockError::Error(error) => failed(error),
+        })?;
         Ok(Folder { path: path.into(), owner, damage: OnceLock::new(), _lock: lock })
     }
 

@@ -21,17 +21,24 @@ struct Rig {
 
 impl Rig {
     fn new(memory_bytes: u64) -> Rig {
-        Rig::open(tempdir().unwrap(), Model::new(), memory_bytes)
+        Rig::open(tempdir().unwrap(), Model::new(), memory_bytes).warmed()
     }
 
     fn open(folder: TempDir, model: Model, memory_bytes: u64) -> Rig {
         let store = open(folder.path(), &narrow_identity(), memory_bytes).unwrap();
-        let mut rig = Rig { writer: store.writer(), store, model, memory_bytes, folder };
-        rig.write(&Changes::new());
-        rig
+        Rig { writer: store.writer(), store, model, memory_bytes, folder }
+    }
+
+    fn warmed(mut self) -> Rig {
+        self.write(&Changes::new());
+        self
     }
 
     fn restart(self) -> Rig {
+        self.reopen_cold().warmed()
+    }
+
+    fn reopen_cold(self) -> Rig {
         drop((self.store, self.writer));
         Rig::open(self.folder, self.model, self.memory_bytes)
     }
@@ -114,6 +121,20 @@ fn a_fetch_that_races_with_changes_and_warming_is_never_stale() {
             }
         });
         check(&rig.store, &history[EPOCHS], &keys);
+    }
+}
+
+#[test]
+fn a_change_made_while_its_slot_is_being_scanned_is_not_lost() {
+    let mut rig = Rig::new(AMPLE_BYTES);
+    // One slot so large that scanning it takes longer than taking in a change.
+    let keys: Vec<_> = (0..600_000).map(|number| key_in_slot(0, 0, number)).collect();
+    rig.put(&keys, 10);
+    for value_bytes in 1..6 {
+        rig = rig.reopen_cold();
+        rig.writer.commit(rig.store.epoch().unwrap()).unwrap();
+        rig.put(&keys[..10], value_bytes);
+        assert_eq!(rig.misses(&keys[..20]), 0);
     }
 }
 

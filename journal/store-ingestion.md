@@ -1,0 +1,52 @@
+# The store changes by whole files, and a label moves last
+
+**Problem.** A checkpoint changes several tables, and RocksDB's Rust interface ingests into one column
+family at a time. A kill or a power loss can fall between two. A jump can also begin a restore while
+the old replica's checkpoint is still being taken in.
+
+## Atomicity
+
+These options were reasoned, not built.
+
+| option | why not |
+| --- | --- |
+| One write batch with the epoch in it | Every row goes through the write-ahead log, a memtable and a flush. |
+| All tables in one column family | Compacting small, busy tables would rewrite the huge one. |
+| **Ingest table by table, then replace a label** | Chosen. |
+
+Only complete checkpoints are ingested, so a row that is ahead of the label is one that every restore
+from the label's epoch sets again. Nothing is ever undone. The label also holds RocksDB's sequence
+number, because RocksDB takes a shortened manifest for an unfinished write, and opens as it was earlier.
+
+A restore or a checkpointer writes through a numbered `Writer`, and only the newest one works.
+
+Bases were first meant to come from a RocksDB snapshot. The archive merges its own layers instead
+(see `archive-layers.md`), so a damaged disk cannot reach it and no snapshot holds old files.
+
+## Costs
+
+`measure_store` at `c6fe095` and `9e49a18`, on a 32-core Xeon (Emerald Rapids) VM shared with builds:
+8 threads, an archive in a folder, files in the page cache, checkpoints of 2.5M events.
+
+| step | time |
+| --- | --- |
+| restore 82M rows to an empty disk | 3.1-5.6 s |
+| restore 121M rows, 8.6 GB | 14 s |
+| open the store again | under 0.1 s |
+| warm the cache with 82M rows | 2.4-4.7 s |
+| sort a checkpoint, CPU per event | 0.3-1.0 µs |
+| write and ingest its files and update the cache, CPU per event | 1.1-3.3 µs, 2.1 on average over 14 |
+| compaction in those 14 checkpoints, CPU per event | 0.4 µs |
+
+The last figure is young: `wallets` had not yet been rewritten whole. Longer runs were not measured.
+
+## Priority
+
+Background threads run at nice 10 and RocksDB's at 19. At 19 a thread gets a seventieth of a busy
+core, and checkpoints would starve at the load that needs them most. This was reasoned; its effect on
+the tail was not measured, nor was that of the limits on compaction's and merging's bytes a second.
+
+## A full disk
+
+The embedded ledger ran under load with its store on a 300 MB file system, which was filled and freed
+eight times. Staging and compaction both failed, checkpoints resumed each time, and `verify` passed.

@@ -236,7 +236,8 @@ impl Rows {
         }
         let is_marked = move |offset: usize| marks[offset / 64] >> (offset % 64) & 1 != 0;
         self.records.iter().filter_map(move |(offset, key, value)| {
-            is_marked(offset).then(|| (is_marked(offset + 1), key, value))
+            let row = (is_marked(offset + 1), key, value);
+            is_marked(offset).then_some(row)
         })
     }
 

@@ -78,6 +78,11 @@ impl<'a> Reader<'a> {
         self.0.split_off_first().copied().ok_or(CUT_SHORT)
     }
 
+    /// A byte that is an index into `values`.
+    pub fn one_of<T: Copy, const N: usize>(&mut self, values: [T; N]) -> Result<T, Malformed> {
+        values.get(usize::from(self.byte()?)).copied().ok_or(OUT_OF_RANGE)
+    }
+
     pub fn flag(&mut self) -> Result<bool, Malformed> {
         Ok(self.byte()? != 0)
     }

@@ -73,7 +73,7 @@ impl Name {
     fn read(reader: &mut Reader) -> Result<Name, Malformed> {
         Ok(Name {
             epoch: Epoch(reader.number()?),
-            step: *Step::ALL.get(usize::from(reader.byte()?)).ok_or(Malformed("unknown step"))?,
+            step: reader.one_of(Step::ALL)?,
             from: reader.number()?,
             to: reader.number()?,
         })
@@ -103,6 +103,28 @@ impl Data {
         let body = body.into();
         Data { name, digest: xxh3_64(&body), body }
     }
+}
+
+/// Several pieces of one epoch's data, on their way through a relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bundle {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// What its receiver is to do with it.
+    pub hop: Hop,
+    /// The data.
+    pub data: Vec<Data>,
+}
+
+/// A leg of a bundle's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hop {
+    /// To a relay: deliver these to the shards of your row.
+    Spread,
+    /// To a relay: these are all my loans. Deliver them once your whole row has lent.
+    Collect,
+    /// From a relay: these are yours.
+    Deliver,
 }
 
 /// Where a node stands, as it tells its peers.
@@ -179,6 +201,8 @@ impl ReadAnswer {
 pub enum Message {
     /// A copy of named data. The first to arrive is used.
     Data(Data),
+    /// Copies of named data, to or from a relay.
+    Bundle(Bundle),
     /// Digests of data that the receiver has, or makes itself, so that it can compare.
     Digests(Vec<(Name, u64)>),
     /// Asks for data again.
@@ -244,6 +268,14 @@ impl Message {
                 out.extend_from_slice(batch);
             }
             Message::WantReads(first, last) => put_numbers(out, 12, [first.0, last.0]),
+            Message::Bundle(Bundle { epoch, hop, data }) => {
+                put_numbers(out, 13, [epoch.0, *hop as u64]);
+                out.put_list(data, |out, data| {
+                    data.name.write(out);
+                    out.put_fixed(data.digest);
+                    out.put_bytes(&data.body);
+                });
+            }
             Message::Diverged(reason) => {
                 out.push(10);
                 out.put_bytes(reason.as_bytes());
@@ -279,6 +311,14 @@ impl Message {
             10 => Message::Diverged(String::from_utf8_lossy(reader.bytes()?).into_owned()),
             11 => return Ok(Message::Reads(Epoch(reader.number()?), bytes.slice_ref(reader.0))),
             12 => Message::WantReads(Epoch(reader.number()?), Epoch(reader.number()?)),
+            13 => Message::Bundle(Bundle {
+                epoch: Epoch(reader.number()?),
+                hop: reader.one_of([Hop::Spread, Hop::Collect, Hop::Deliver])?,
+                data: reader.list(|item| {
+                    let (name, digest) = (Name::read(item)?, item.fixed()?);
+                    Ok(Data { name, digest, body: bytes.slice_ref(item.bytes()?) })
+                })?,
+            }),
             _ => return Err(Malformed("unknown kind of message")),
         };
         if reader.is_empty() { Ok(message) } else { Err(Malformed("bytes follow its end")) }

@@ -11,7 +11,6 @@ use crate::exchange::Exchange;
 use crate::home::Home;
 use crate::job::Product;
 use crate::lane::{Lane, Pace};
-use crate::peers::Peers;
 use crate::rows::Rows;
 use crate::saving::Saving;
 use crate::scheduler::{Schedule, Shard};
@@ -73,7 +72,6 @@ impl Replica {
         };
         let state_of = |lane: LaneId| checkpoint.lanes[usize::from(lane.0)].clone();
         let lanes = context.layout().lanes_of(context.shard());
-        let peers = Peers::new(context.layout(), context.settings().progress_interval);
         Replica {
             lanes: lanes.map(|lane| Lane::new(state_of(lane), &context)).collect(),
             schedule: context.setup.scheduler.start(done),
@@ -83,7 +81,7 @@ impl Replica {
             tell_progress_at: now,
             ended: false,
             shard: Shard {
-                exchange: Exchange::new(peers),
+                exchange: Exchange::new(&context),
                 rows: Rows::new(context.setup.ledger),
                 home: Home::new(&context),
                 context,
@@ -187,6 +185,7 @@ impl Replica {
             Message::Data(data) => {
                 exchange.receive(from, (data.name, data.digest), Some(data.body), context)?;
             }
+            Message::Bundle(bundle) => exchange.handle_bundle(from, bundle, context)?,
             Message::Digests(digests) => {
                 digests
                     .into_iter()
@@ -235,7 +234,7 @@ impl Replica {
                 shard.home.handle_declared(epoch, lane, declared.clone());
                 self.schedule.handle_declared(epoch, lane, declared, shard)
             }
-            Product::Data(all) => all.into_iter().try_for_each(|data| shard.send(data)),
+            Product::Data(all) => shard.exchange.spread(epoch, all, &mut shard.context),
             Product::Answers(lane, answers) => {
                 shard.home.handle_answers(epoch, lane, answers, &mut shard.context);
                 Ok(())
@@ -245,7 +244,8 @@ impl Replica {
 
     fn handle_complete(&mut self, epoch: Epoch) {
         if self.saving.handle_complete(epoch, &mut self.shard.context) {
-            self.tell_progress();
+            let progress = self.refresh_progress();
+            self.shard.exchange.spread_progress(progress, &mut self.shard.context);
         }
     }
 
@@ -323,7 +323,9 @@ impl Replica {
         let now = self.shard.context.now;
         self.shard.exchange.ask_for_overdue(&mut self.shard.context);
         if self.tell_progress_at <= now {
-            self.tell_progress();
+            self.tell_progress_at = now + self.shard.context.settings().progress_interval;
+            let progress = self.refresh_progress();
+            self.shard.exchange.tell_progress(progress, &mut self.shard.context);
             // With stale peers forgotten, a lane that was held may go on.
             let pace = self.pace();
             self.lanes.iter_mut().for_each(|lane| lane.advance(&pace, &mut self.shard.context));
@@ -351,13 +353,11 @@ impl Replica {
         Progress { done, begun, complete, unsaved_bytes: self.saving.unsaved_bytes(&self.shard) }
     }
 
-    fn tell_progress(&mut self) {
+    fn refresh_progress(&mut self) -> Progress {
         let Shard { context, exchange, .. } = &mut self.shard;
         exchange.settle(context);
         exchange.peers.forget_stale(context);
-        self.tell_progress_at = context.now + exchange.peers.interval;
-        let progress = self.progress();
-        self.shard.context.tell_everyone(Message::Progress(progress));
+        self.progress()
     }
 
     fn stop(&mut self, stop: Stop) {

@@ -34,6 +34,9 @@ pub struct Settings {
     /// New events wait while any node must keep more than this for want of a checkpoint.
     /// At a quarter of it, a checkpoint is begun early.
     pub unsaved_bytes: u64,
+    /// With more shards than this, data for or from most of them goes through relays. Unlike the
+    /// other settings it must be the same on all nodes, or they are slow.
+    pub relay_above_shards: u16,
     /// Whether results go to results partitions, and not only to tickets.
     pub publishes: bool,
 }
@@ -55,6 +58,7 @@ impl Default for Settings {
             jump_after: Duration::from_secs(2),
             checkpoint_interval: Duration::from_secs(10),
             unsaved_bytes: 4 << 30,
+            relay_above_shards: 48,
             publishes: true,
         }
     }

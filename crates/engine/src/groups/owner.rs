@@ -108,11 +108,12 @@ fn return_name(epoch: Epoch, executor: ShardId, context: &Context) -> Name {
 impl Reserved {
     fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
         let (epoch, from) = (self.epoch, shard.context.shard().0);
-        for ReservedLoan { executor, cells, .. } in &self.loans {
+        let loans = self.loans.iter().map(|ReservedLoan { executor, cells, .. }| {
             let mut body = Vec::with_capacity(cells.len() * 16);
             cells.iter().for_each(|&cell| body.put_optional(shard.rows.get(cell)));
-            shard.send(Data::new(Name { epoch, step: Step::Lend, from, to: executor.0 }, body))?;
-        }
+            Data::new(Name { epoch, step: Step::Lend, from, to: executor.0 }, body)
+        });
+        shard.exchange.lend(epoch, loans.collect(), &mut shard.context)?;
         shard.context.trace(epoch).lent = Some(shard.context.now);
         self.lent = true;
         Ok(())

@@ -5,8 +5,8 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::{Epoch, Layout, NodeId, Progress, ShardId};
 
-/// Beyond this many nodes, progress is told less often, so that each node's share stays the same.
-const NODES_PER_INTERVAL: usize = 64;
+/// Progress is told to this many peers at a time, so that its cost does not grow with the cluster.
+const TOLD_AT_ONCE: usize = 32;
 
 /// A peer that has missed this many turns may be dead, and its last word no longer counts.
 const TURNS_TRUSTED: u32 = 3;
@@ -15,8 +15,9 @@ pub(crate) struct Peers {
     /// By shard, and then by replica.
     peers: Vec<Peer>,
     replicas: usize,
-    /// The time between two tellings of progress.
-    pub interval: Duration,
+    /// How long it takes to tell them all once.
+    interval: Duration,
+    next_to_tell: usize,
     /// The result of the last look over all peers' `unsaved_bytes`.
     most_unsaved_bytes: u64,
 }
@@ -32,8 +33,25 @@ struct Peer {
 impl Peers {
     pub fn new(layout: &Layout, progress_interval: Duration) -> Peers {
         let peers = vec![Peer::default(); layout.all_nodes().count()];
-        let interval = progress_interval * peers.len().div_ceil(NODES_PER_INTERVAL) as u32;
-        Peers { peers, replicas: layout.replicas.into(), interval, most_unsaved_bytes: 0 }
+        let interval = progress_interval * peers.len().div_ceil(TOLD_AT_ONCE) as u32;
+        Peers {
+            peers,
+            replicas: layout.replicas.into(),
+            interval,
+            next_to_tell: 0,
+            most_unsaved_bytes: 0,
+        }
+    }
+
+    /// The nodes whose turn it is to be told of this one's progress.
+    pub fn next_to_tell(&mut self) -> impl Iterator<Item = NodeId> + use<> {
+        let turn = self.next_to_tell..self.peers.len().min(self.next_to_tell + TOLD_AT_ONCE);
+        self.next_to_tell = turn.end % self.peers.len();
+        let replicas = self.replicas;
+        turn.map(move |index| NodeId {
+            shard: ShardId((index / replicas) as u16),
+            replica: (index % replicas) as u8,
+        })
     }
 
     /// Notes a peer's progress. It may step back, as when the peer has restarted.

@@ -4,14 +4,20 @@
 //! arrive is used. Later copies are only compared. Nothing is acknowledged: senders keep what they
 //! sent, and a receiver asks by name for whatever it still lacks.
 
+mod peers;
+mod relay;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::peers::Peers;
+use self::relay::{Grid, RELAYED_EPOCHS, Relay, by_shard};
 use crate::context::Context;
-use crate::peers::Peers;
-use crate::{Data, Epoch, MeshCommand, Message, Name, NodeId, Stop};
+use crate::{
+    Bundle, Data, Epoch, Hop, MeshCommand, Message, Name, NodeId, Progress, ShardId, Stop,
+};
 
 /// For how many done epochs late copies are still compared.
 const COMPARED_EPOCHS: u64 = 256;
@@ -21,6 +27,8 @@ const MOST_BACKOFF: u32 = 8;
 
 pub(crate) struct Exchange {
     pub peers: Peers,
+    /// `None` if there are too few shards to be worth a hop.
+    relay: Option<Relay>,
     seen: BTreeMap<Name, Seen>,
     /// Data that this replica waits for from other shards.
     wanted: BTreeMap<Name, Wanted>,
@@ -60,35 +68,129 @@ pub(crate) struct Gather {
 }
 
 impl Exchange {
-    pub fn new(peers: Peers) -> Exchange {
-        let (seen, wanted, news, digests, kept) = Default::default();
-        Exchange { peers, seen, wanted, ask_at: Duration::MAX, news, digests, kept, kept_bytes: 0 }
+    pub fn new(context: &Context) -> Exchange {
+        let (shards, settings) = (context.layout().shards, context.settings());
+        Exchange {
+            peers: Peers::new(context.layout(), settings.progress_interval),
+            relay: (shards > settings.relay_above_shards).then(|| Relay::new(Grid::new(shards))),
+            seen: BTreeMap::new(),
+            wanted: BTreeMap::new(),
+            ask_at: Duration::MAX,
+            news: BTreeSet::new(),
+            digests: BTreeMap::new(),
+            kept: BTreeMap::new(),
+            kept_bytes: 0,
+        }
     }
 
+    /// Sends data straight to its receiver.
     pub fn send(&mut self, data: Data, context: &mut Context) -> Result<(), Stop> {
-        let (name, digest) = (data.name, data.digest);
-        let receiver = name.receiver(context.layout());
-        if receiver == context.shard() {
-            // Each replica makes this for itself, and can make it again.
-            for sibling in context.siblings() {
-                self.digests.entry(sibling).or_default().push((name, digest));
+        self.keep([data], context)?.into_iter().for_each(|data| self.push(data, context));
+        Ok(())
+    }
+
+    /// Sends one epoch's data to any number of shards.
+    pub fn spread(
+        &mut self,
+        epoch: Epoch,
+        all: Vec<Data>,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        let grid = self.relay.as_ref().map(|relay| relay.grid);
+        let Some(grid) = grid.filter(|grid| all.len() > usize::from(grid.width)) else {
+            return all.into_iter().try_for_each(|data| self.send(data, context));
+        };
+        let remote = self.keep(all, context)?;
+        let relay_for = |data: &Data| grid.relay_for(data.name.receiver(context.layout()), epoch);
+        by_shard(remote, relay_for).into_iter().try_for_each(|(relay, data)| {
+            self.send_bundle(relay, Bundle { epoch, hop: Hop::Spread, data }, context)
+        })
+    }
+
+    /// Sends all of this shard's loans for an epoch. Every shard does so once, even with none.
+    pub fn lend(
+        &mut self,
+        epoch: Epoch,
+        all: Vec<Data>,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        let Some(relay) = &self.relay else {
+            return all.into_iter().try_for_each(|data| self.send(data, context));
+        };
+        let relay = relay.grid.relay_for(context.shard(), epoch);
+        let data = self.keep(all, context)?;
+        self.send_bundle(relay, Bundle { epoch, hop: Hop::Collect, data }, context)
+    }
+
+    /// Takes in the data that is for this shard itself. Keeps the rest, and returns it.
+    fn keep(
+        &mut self,
+        all: impl IntoIterator<Item = Data>,
+        context: &mut Context,
+    ) -> Result<Vec<Data>, Stop> {
+        let mut remote = Vec::new();
+        for data in all {
+            if data.name.receiver(context.layout()) == context.shard() {
+                // Each replica makes this for itself, and can make it again.
+                for sibling in context.siblings() {
+                    self.digests.entry(sibling).or_default().push((data.name, data.digest));
+                }
+                self.record(context.setup.node, data.name, data.digest, Some(data.body))?;
+            } else {
+                *self.kept.entry(data.name.epoch).or_default() += data.body.len() as u64;
+                self.kept_bytes += data.body.len() as u64;
+                context.mesh(MeshCommand::Keep(data.clone()));
+                remote.push(data);
             }
-            return self.record(context.setup.node, name, digest, Some(data.body));
         }
-        for node in context.layout().nodes_of(receiver) {
-            if self.peers.is_done_with(node, name.epoch) {
-                self.digests.entry(node).or_default().push((name, digest));
+        Ok(remote)
+    }
+
+    fn push(&mut self, data: Data, context: &mut Context) {
+        for node in context.layout().nodes_of(data.name.receiver(context.layout())) {
+            if self.peers.is_done_with(node, data.name.epoch) {
+                self.digests.entry(node).or_default().push((data.name, data.digest));
             } else {
                 context.mesh(MeshCommand::Send(node, Message::Data(data.clone())));
             }
         }
-        *self.kept.entry(name.epoch).or_default() += data.body.len() as u64;
-        self.kept_bytes += data.body.len() as u64;
-        context.mesh(MeshCommand::Keep(data));
+    }
+
+    fn send_bundle(
+        &mut self,
+        to: ShardId,
+        bundle: Bundle,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        if to == context.shard() {
+            return self.handle_bundle(context.setup.node, bundle, context);
+        }
+        let forgotten = bundle.epoch.plus(RELAYED_EPOCHS);
+        let nodes = context.layout().nodes_of(to);
+        let nodes = nodes.filter(|&node| !self.peers.is_done_with(node, forgotten));
+        context.tell(nodes, Message::Bundle(bundle));
         Ok(())
     }
 
-    /// Takes in a peer's copy of some data, or only its digest.
+    pub fn handle_bundle(
+        &mut self,
+        from: NodeId,
+        bundle: Bundle,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        let epoch = bundle.epoch;
+        if bundle.hop == Hop::Deliver {
+            return bundle.data.into_iter().try_for_each(|Data { name, digest, body }| {
+                self.receive(from, (name, digest), Some(body), context)
+            });
+        }
+        let Some(relay) = &mut self.relay else { return Ok(()) };
+        relay.pass_on(from, bundle, context.layout())?.into_iter().try_for_each(|(to, data)| {
+            self.send_bundle(to, Bundle { epoch, hop: Hop::Deliver, data }, context)
+        })
+    }
+
+    /// Takes in a copy of some data, or only its digest.
     pub fn receive(
         &mut self,
         from: NodeId,
@@ -96,15 +198,13 @@ impl Exchange {
         body: Option<Bytes>,
         context: &mut Context,
     ) -> Result<(), Stop> {
-        let layout = context.layout();
-        if name.sender(layout) != from.shard || name.receiver(layout) != context.shard() {
-            return Err(Stop::Corrupt(format!(
-                "{from} sent {name}, which is not its to send here"
-            )));
+        let (sender, receiver) = (name.sender(context.layout()), name.receiver(context.layout()));
+        if sender.0 >= context.layout().shards || receiver != context.shard() {
+            return Err(Stop::Corrupt(format!("{from} sent {name}, which is not for this shard")));
         }
         context.learn_begun(name.epoch);
         if name.epoch > context.window_end() {
-            self.peers.note_dropped(from, name.epoch);
+            self.peers.note_dropped(NodeId { shard: sender, ..from }, name.epoch);
             return Ok(());
         }
         self.record(from, name, digest, body.filter(|_| name.epoch > context.done))
@@ -120,7 +220,7 @@ impl Exchange {
         let first = Seen { digest, witness: from, content: Content::Missing };
         let seen = self.seen.entry(name).or_insert(first);
         if seen.digest != digest {
-            return Err(Stop::Diverged(format!("{} and {from} differ on {name}", seen.witness)));
+            return Err(differ(seen.witness, from, name));
         }
         if let (Content::Missing, Some(body)) = (&seen.content, body) {
             seen.content = Content::Arrived(body);
@@ -218,6 +318,20 @@ impl Exchange {
         }
     }
 
+    /// Tells every peer of this replica's progress in turn, a few at a time.
+    pub fn tell_progress(&mut self, progress: Progress, context: &mut Context) {
+        context.tell(self.peers.next_to_tell(), Message::Progress(progress));
+    }
+
+    /// Tells enough peers at once that all will know after they have done the same.
+    pub fn spread_progress(&mut self, progress: Progress, context: &mut Context) {
+        let (layout, this) = (context.layout(), context.shard());
+        let grid = self.relay.as_ref().map(|relay| relay.grid);
+        let near = |node: &NodeId| grid.is_none_or(|grid| grid.are_neighbours(this, node.shard));
+        let peers: Vec<_> = layout.all_nodes().filter(near).collect();
+        context.tell(peers, Message::Progress(progress));
+    }
+
     /// The size of the data that must be kept until another checkpoint is complete.
     pub fn kept_bytes(&self) -> u64 {
         self.kept_bytes
@@ -227,4 +341,8 @@ impl Exchange {
     pub fn wanted(&self, epoch: Epoch) -> impl Iterator<Item = Name> {
         self.wanted.keys().copied().filter(move |name| name.epoch == epoch)
     }
+}
+
+fn differ(one: NodeId, other: NodeId, name: Name) -> Stop {
+    Stop::Diverged(format!("the copies of {name} from {one} and from {other} differ"))
 }

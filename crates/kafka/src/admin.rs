@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
-use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::create_topics_request::{
+    CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
+};
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DescribeConfigsRequest, InitProducerIdRequest,
@@ -37,14 +39,30 @@ pub struct NewTopic {
 impl Client {
     /// Creates a topic unless one of that name exists, and waits until its partitions have leaders.
     pub async fn create_topic(&self, topic: &NewTopic) -> Result<()> {
+        self.create_topic_on(topic, None).await
+    }
+
+    /// The same, on these brokers for each partition, its leader first. With `None`, Kafka chooses.
+    pub async fn create_topic_on(
+        &self,
+        topic: &NewTopic,
+        placement: Option<Vec<Vec<BrokerId>>>,
+    ) -> Result<()> {
+        let counts =
+            if placement.is_some() { (-1, -1) } else { (topic.partitions, topic.replicas) };
+        let assignments = (0..).zip(placement.unwrap_or_default()).map(|(index, brokers)| {
+            let assignment = CreatableReplicaAssignment::default().with_partition_index(index);
+            assignment.with_broker_ids(brokers.into_iter().map(Into::into).collect())
+        });
         let settings = topic.settings.iter().map(|(name, value)| {
             let setting = CreatableTopicConfig::default().with_name(name.clone().into());
             setting.with_value(Some(value.clone().into()))
         });
         let creatable = CreatableTopic::default()
             .with_name(topic_name(&topic.name))
-            .with_num_partitions(topic.partitions)
-            .with_replication_factor(topic.replicas)
+            .with_num_partitions(counts.0)
+            .with_replication_factor(counts.1)
+            .with_assignments(assignments.collect())
             .with_configs(settings.collect());
         let request = CreateTopicsRequest::default()
             .with_topics(vec![creatable])

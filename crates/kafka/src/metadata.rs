@@ -78,6 +78,7 @@ pub struct Topic {
 pub struct Metadata {
     pub(crate) brokers: BTreeMap<BrokerId, String>,
     pub(crate) topics: BTreeMap<String, Result<Topic, ErrorCode>>,
+    has_racks: bool,
     /// The broker that gave this view, or else some live one.
     pub(crate) answered_by: Option<BrokerId>,
 }
@@ -86,6 +87,11 @@ impl Metadata {
     /// The brokers that the cluster has not fenced, with their addresses.
     pub fn brokers(&self) -> impl ExactSizeIterator<Item = (BrokerId, &str)> {
         self.brokers.iter().map(|(id, address)| (*id, address.as_str()))
+    }
+
+    /// Whether brokers say where they stand, so that Kafka spreads replicas over racks or zones.
+    pub fn has_racks(&self) -> bool {
+        self.has_racks
     }
 
     /// Whether the cluster counts this broker as alive.
@@ -113,6 +119,7 @@ impl Metadata {
     /// The view after a response. Its broker may be behind the one that answered last, as after
     /// a pause, so whatever we know from a later leader epoch is kept.
     pub(crate) fn updated(&self, response: MetadataResponse, asked: &str) -> Self {
+        let has_racks = response.brokers.iter().any(|broker| broker.rack.is_some());
         let mut topics = self.topics.clone();
         let mut brokers: BTreeMap<_, _> = (response.brokers.iter())
             .map(|broker| (broker.node_id.0, address(&broker.host, broker.port)))
@@ -133,7 +140,7 @@ impl Metadata {
         }
         let asked = brokers.iter().find(|(_, address)| *address == asked);
         let answered_by = asked.or(brokers.first_key_value()).map(|(id, _)| *id);
-        Self { brokers, topics, answered_by }
+        Self { brokers, topics, has_racks, answered_by }
     }
 }
 

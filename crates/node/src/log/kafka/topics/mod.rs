@@ -3,6 +3,7 @@
 //! Kafka is trusted only as far as it is checked. `init` and every starting node run the same
 //! checks, and a running node keeps watching that no topic is deleted or replaced.
 
+mod placement;
 mod settings;
 mod watch;
 
@@ -13,7 +14,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use futures::future::try_join_all;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{LaneId, Partition, Position};
+use ledgerline_engine::{LaneId, Layout, Partition, Position};
 use ledgerline_kafka::{
     Client, ErrorCode, Metadata, NewTopic, OffsetOf, Topic, TopicId, TopicPartition,
 };
@@ -108,18 +109,22 @@ pub struct Prepared {
 pub async fn prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
     let client = Client::new(&config.brokers);
     let names = TopicNames::new(config, application);
+    let layout = Layout::new(application, 1, 1, config.lanes);
     let mut starts = Vec::new();
     for (stream, schema) in names.streams().zip(application.streams()) {
         let (source, results) = (names.source(stream), names.results(stream));
-        let count = create(&client, config, source, Role::Source, schema.partitions).await?;
-        if create(&client, config, results, Role::Results, count).await? < count {
+        let lane_of = |index| layout.lane_of(Partition { stream, index });
+        let count =
+            create(&client, config, source, Role::Source, schema.partitions, lane_of).await?;
+        if create(&client, config, results, Role::Results, count, lane_of).await? < count {
             client.grow_topic(results, count as i32).await?;
         }
         for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
             starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
         }
     }
-    create(&client, config, names.order(), Role::Order, config.lanes.into()).await?;
+    let lane_of = |index| LaneId(index as u16);
+    create(&client, config, names.order(), Role::Order, config.lanes.into(), lane_of).await?;
     for (name, _) in names.all().filter(|(_, role)| *role != Role::Source) {
         ensure!(
             client.offsets(name, OffsetOf::End).await?.iter().all(|end| *end == 0),
@@ -151,16 +156,23 @@ async fn create(
     name: &str,
     role: Role,
     partitions: u32,
+    lane_of: impl Fn(u32) -> LaneId,
 ) -> anyhow::Result<u32> {
     // Looking first lets `init` work where somebody else must create the topics.
-    if client.describe(&[name]).await.context(UNREACHABLE)?.topic(name).is_err() {
+    let metadata = client.describe(&[name]).await.context(UNREACHABLE)?;
+    if metadata.topic(name).is_err() {
+        let brokers: Vec<_> = metadata.brokers().map(|(broker, _)| broker).collect();
+        let copies = usize::from(config.replication);
+        // Keeping replicas in different racks matters more, and Kafka sees to that.
+        let placement = (brokers.len() >= copies && !metadata.has_racks())
+            .then(|| placement::place(partitions, (config.lanes, lane_of), &brokers, copies));
         let topic = NewTopic {
             name: name.to_owned(),
             partitions: partitions as i32,
             replicas: config.replication.into(),
             settings: settings::for_new_topic(role, config),
         };
-        client.create_topic(&topic).await.map_err(|error| match error.code() {
+        client.create_topic_on(&topic, placement).await.map_err(|error| match error.code() {
             Some(ErrorCode::InvalidReplicationFactor) => anyhow!(
                 "cannot keep {} copies of topic `{name}` on {} brokers; start more brokers, or \
                  lower `replication` under [kafka]",

@@ -1,0 +1,51 @@
+//! Which brokers get a new topic's partitions.
+//!
+//! A request costs a broker far more than a record does. If one broker leads all of a lane's
+//! sources and results, the lane's home needs one fetch and one produce an epoch, and not one for
+//! every broker. So the lanes are laid end to end, and that line is cut into a piece for each broker.
+
+use ledgerline_engine::LaneId;
+use ledgerline_kafka::BrokerId;
+
+/// Each partition's replicas, its leader first. `lane_of` must deal the partitions out in turn.
+pub(super) fn place(
+    partitions: u32,
+    (lanes, lane_of): (u16, impl Fn(u32) -> LaneId),
+    brokers: &[BrokerId],
+    copies: usize,
+) -> Vec<Vec<BrokerId>> {
+    let (lanes, per_lane) = (usize::from(lanes), partitions.div_ceil(lanes.into()) as usize);
+    let replicas_of = |partition: u32| {
+        let lane = usize::from(lane_of(partition).0);
+        let place = lane * per_lane + partition as usize / lanes;
+        let leader = (2 * place + 1) * brokers.len() / (2 * per_lane * lanes);
+        let mut replicas: Vec<_> =
+            brokers.iter().cycle().skip(leader).take(copies).copied().collect();
+        // When a leader fails, its lanes then go to different brokers.
+        replicas[1..].rotate_left(lane % (copies - 1).max(1));
+        replicas
+    };
+    (0..partitions).map(replicas_of).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leaders_are_spread_evenly_and_a_lane_has_few() {
+        for count in 3..=16 {
+            let brokers: Vec<_> = (0..count).collect();
+            let placed = place(64, (8, |index| LaneId(index as u16 % 8)), &brokers, 3);
+            for broker in &brokers {
+                let led = placed.iter().filter(|replicas| replicas[0] == *broker).count();
+                assert!(led.abs_diff(64 / brokers.len()) <= 1, "{led} of 64 on {count} brokers");
+            }
+            for lane in 0..8 {
+                let mut leaders: Vec<_> = placed[lane..].iter().step_by(8).map(|r| r[0]).collect();
+                leaders.dedup();
+                assert!(leaders.len() <= brokers.len().div_ceil(8) + 1);
+            }
+        }
+    }
+}

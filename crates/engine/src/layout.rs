@@ -19,6 +19,24 @@ pub struct Layout {
     pub lanes: u16,
     /// For each stream, the lane of its partition 0. Later partitions take the lanes in turn.
     pub first_lanes: Vec<u16>,
+    /// An epoch gets one executor for about this many events.
+    pub events_per_executor: u32,
+    /// With more shards than this, data for or from most of them goes through relays.
+    pub relay_above_shards: u16,
+}
+
+impl Default for Layout {
+    /// One node and one lane, for one stream.
+    fn default() -> Layout {
+        Layout {
+            shards: 1,
+            replicas: 1,
+            lanes: 1,
+            first_lanes: vec![0],
+            events_per_executor: 1500,
+            relay_above_shards: 48,
+        }
+    }
 }
 
 impl Layout {
@@ -31,7 +49,7 @@ impl Layout {
             dealt += u64::from(stream.partitions);
             first as u16
         });
-        Layout { shards, replicas, lanes, first_lanes: first_lanes.collect() }
+        Layout { shards, replicas, lanes, first_lanes: first_lanes.collect(), ..Layout::default() }
     }
 
     /// Every shard, in order.

@@ -11,7 +11,6 @@
 //! 5. `saving` hands the changed rows to a checkpoint.
 
 mod batch;
-mod calvin;
 mod checkpoint;
 mod codec;
 mod context;
@@ -32,8 +31,8 @@ mod report;
 mod results;
 mod rows;
 mod saving;
-mod scheduler;
 mod settings;
+mod shard;
 mod source;
 mod transaction;
 
@@ -48,5 +47,5 @@ pub use message::{Bundle, Data, Hop, Message, Name, Progress, Read, ReadAnswer, 
 pub use replica::{Replica, Setup};
 pub use report::{Report, Trace};
 pub use results::Results;
-pub use settings::{Scheduler, Settings};
+pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};

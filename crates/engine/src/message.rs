@@ -223,10 +223,6 @@ pub enum Message {
     Replies(Vec<Reply>),
     /// Replicas disagreed, for this reason: stop.
     Diverged(String),
-    /// Calvin's batch of rows that the receiver's transactions of this epoch read.
-    Reads(Epoch, Bytes),
-    /// Asks for Calvin's reads of these epochs again.
-    WantReads(Epoch, Epoch),
 }
 
 impl Message {
@@ -263,13 +259,8 @@ impl Message {
                 out.put_fixed(reply.number);
                 out.put_bytes(&reply.body);
             }),
-            Message::Reads(epoch, batch) => {
-                put_numbers(out, 11, [epoch.0]);
-                out.extend_from_slice(batch);
-            }
-            Message::WantReads(first, last) => put_numbers(out, 12, [first.0, last.0]),
             Message::Bundle(Bundle { epoch, hop, data }) => {
-                put_numbers(out, 13, [epoch.0, *hop as u64]);
+                put_numbers(out, 11, [epoch.0, *hop as u64]);
                 out.put_list(data, |out, data| {
                     data.name.write(out);
                     out.put_fixed(data.digest);
@@ -309,9 +300,7 @@ impl Message {
                 Ok(Reply { number: item.fixed()?, body: bytes.slice_ref(item.bytes()?) })
             })?),
             10 => Message::Diverged(String::from_utf8_lossy(reader.bytes()?).into_owned()),
-            11 => return Ok(Message::Reads(Epoch(reader.number()?), bytes.slice_ref(reader.0))),
-            12 => Message::WantReads(Epoch(reader.number()?), Epoch(reader.number()?)),
-            13 => Message::Bundle(Bundle {
+            11 => Message::Bundle(Bundle {
                 epoch: Epoch(reader.number()?),
                 hop: reader.one_of([Hop::Spread, Hop::Collect, Hop::Deliver])?,
                 data: reader.list(|item| {

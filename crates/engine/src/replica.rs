@@ -8,16 +8,17 @@ use ledgerline_api::erased::table_of;
 
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
+use crate::groups::Groups;
 use crate::home::Home;
 use crate::job::Product;
 use crate::lane::{Lane, Pace};
 use crate::rows::Rows;
 use crate::saving::Saving;
-use crate::scheduler::{Schedule, Shard};
+use crate::shard::Shard;
 use crate::transaction::is_stored_key;
 use crate::{
     Checkpoint, Epoch, Finished, Input, LaneId, Layout, LogCommand, MeshCommand, Message, NodeId,
-    Output, Progress, Read, Report, Scheduler, Settings, Stop, Trace,
+    Output, Progress, Read, Report, Settings, Stop, Trace,
 };
 
 /// What a replica is told once, at its start.
@@ -29,8 +30,6 @@ pub struct Setup {
     pub ledger: u64,
     /// The ledger's shape.
     pub layout: Layout,
-    /// How epochs are executed.
-    pub scheduler: Scheduler,
     /// This node.
     pub node: NodeId,
     /// Pacing and bounds.
@@ -44,7 +43,7 @@ pub struct Setup {
 pub struct Replica {
     shard: Shard,
     lanes: Vec<Lane>,
-    schedule: Box<dyn Schedule>,
+    groups: Groups,
     saving: Saving,
     /// A client wants a checkpoint at or after this epoch.
     checkpoint_wanted: Epoch,
@@ -74,7 +73,7 @@ impl Replica {
         let lanes = context.layout().lanes_of(context.shard());
         Replica {
             lanes: lanes.map(|lane| Lane::new(state_of(lane), &context)).collect(),
-            schedule: context.setup.scheduler.start(done),
+            groups: Groups::new(done),
             saving: Saving::new(done),
             checkpoint_wanted: done,
             backlog: false,
@@ -118,10 +117,7 @@ impl Replica {
         }
         let lanes = self.lanes.iter().map(|lane| lane.sequencer.deadline());
         let others = [self.shard.exchange.deadline(), self.saving.jump_at(&self.shard.context)];
-        lanes
-            .chain(others)
-            .chain([self.schedule.deadline()])
-            .fold(self.tell_progress_at, Duration::min)
+        lanes.chain(others).fold(self.tell_progress_at, Duration::min)
     }
 
     fn route(&mut self, input: Input) -> Result<(), Stop> {
@@ -210,11 +206,6 @@ impl Replica {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
             Message::Replies(replies) => context.output(Output::Replies(replies)),
-            Message::Reads(epoch, _) | Message::WantReads(epoch, _) => {
-                context.learn_begun(epoch);
-                self.open_epochs();
-                self.schedule.handle_message(from, message, &mut self.shard)?;
-            }
             Message::Diverged(reason) => return Err(Stop::Diverged(reason)),
         }
         Ok(())
@@ -232,7 +223,7 @@ impl Replica {
                 }
                 let declared = Arc::new(declared);
                 shard.home.handle_declared(epoch, lane, declared.clone());
-                self.schedule.handle_declared(epoch, lane, declared, shard)
+                self.groups.handle_declared(epoch, lane, declared, shard)
             }
             Product::Data(all) => shard.exchange.spread(epoch, all, &mut shard.context),
             Product::Answers(lane, answers) => {
@@ -265,7 +256,7 @@ impl Replica {
     fn step(&mut self) -> Result<bool, Stop> {
         self.open_epochs();
         if let Some(epoch) = self.shard.exchange.next_news() {
-            self.schedule.handle_data(epoch, &mut self.shard)?;
+            self.groups.handle_data(epoch, &mut self.shard)?;
             return Ok(true);
         }
         if self.close_epoch() {
@@ -276,7 +267,7 @@ impl Replica {
         if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
             return Ok(true);
         }
-        if self.schedule.step(&mut self.shard)? {
+        if self.groups.step(&mut self.shard)? {
             return Ok(true);
         }
         self.keep_time();
@@ -293,7 +284,7 @@ impl Replica {
             }
             let trace = Trace { epoch, begun: Some(context.now), ..Trace::default() };
             context.open.insert(epoch, OpenEpoch { trace, running_jobs: 0 });
-            self.schedule.open(epoch, shard);
+            self.groups.open(epoch, shard);
         }
         for lane in &mut self.lanes {
             while let Some(ordered) = lane.next_ordered(&shard.context) {
@@ -306,8 +297,7 @@ impl Replica {
         let Shard { context, home, exchange, .. } = &mut self.shard;
         let Some(oldest) = context.open.first_entry() else { return false };
         let epoch = *oldest.key();
-        if oldest.get().running_jobs > 0 || !home.is_done_with(epoch) || !self.schedule.close(epoch)
-        {
+        if oldest.get().running_jobs > 0 || !home.is_done_with(epoch) || !self.groups.close(epoch) {
             return false;
         }
         let trace = oldest.remove().trace;

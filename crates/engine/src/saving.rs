@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::scheduler::Shard;
+use crate::shard::Shard;
 use crate::{Epoch, LaneState, MeshCommand, Output, Part, Results};
 
 pub(crate) struct Saving {

@@ -34,9 +34,6 @@ pub struct Settings {
     /// New events wait while any node must keep more than this for want of a checkpoint.
     /// At a quarter of it, a checkpoint is begun early.
     pub unsaved_bytes: u64,
-    /// With more shards than this, data for or from most of them goes through relays. Unlike the
-    /// other settings it must be the same on all nodes, or they are slow.
-    pub relay_above_shards: u16,
     /// Whether results go to results partitions, and not only to tickets.
     pub publishes: bool,
 }
@@ -58,27 +55,7 @@ impl Default for Settings {
             jump_after: Duration::from_secs(2),
             checkpoint_interval: Duration::from_secs(10),
             unsaved_bytes: 4 << 30,
-            relay_above_shards: 48,
             publishes: true,
         }
-    }
-}
-
-/// How epochs are executed. It shapes the data that nodes exchange, so all must agree on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Scheduler {
-    /// Ordered locks and an exchange of reads.
-    Calvin,
-    /// Conflict groups.
-    Groups {
-        /// An epoch gets one executor for about this many events.
-        events_per_executor: u32,
-    },
-}
-
-impl Default for Scheduler {
-    fn default() -> Scheduler {
-        Scheduler::Groups { events_per_executor: 1500 }
     }
 }

@@ -37,7 +37,7 @@ struct Story {
 impl Story {
     /// One partition, which had `count` results at the checkpoint and is known to hold them.
     fn at(count: u64, settings: Settings) -> Story {
-        let layout = Layout { shards: 1, replicas: 2, lanes: 1, first_lanes: vec![0] };
+        let layout = Layout { replicas: 2, ..Layout::default() };
         let mut checkpoint = Checkpoint::genesis(&layout, [(FIRST, Position::START)]);
         checkpoint.lanes[0].sources[0].results = count;
         let publisher = Publisher::new(settings, &layout, ShardId(0), &checkpoint);

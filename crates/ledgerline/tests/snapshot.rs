@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::routing::post;
 use ledgerline::snapshot::{self, Format};
-use ledgerline_engine::{Checkpoint, Scheduler};
+use ledgerline_engine::Checkpoint;
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::{Config, NodeConfig, StoreConfig};
 use ledgerline_node::identity::Identity;
@@ -37,7 +37,6 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
         application: application.name().into(),
         fingerprint: application.fingerprint(),
         layout,
-        scheduler: Scheduler::default(),
         kafka: None,
     };
     futures::executor::block_on(archive.create_ledger(&identity, &genesis, &tables)).unwrap();

@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Result, bail};
 use futures::executor::block_on;
 use ledgerline_api::erased::{SLOTS, TableSchema};
-use ledgerline_engine::{Checkpoint, Layout, Scheduler, ShardId};
+use ledgerline_engine::{Checkpoint, Layout, ShardId};
 use ledgerline_node::archive::{Archive, Delta, SortedPart};
 use ledgerline_node::config::StoreConfig;
 use ledgerline_node::identity::Identity;
@@ -30,9 +30,8 @@ fn main() -> Result<()> {
     let start = Instant::now();
     let starting = tables::import(&application, &layout, Some(from), &archive)?;
     let genesis = Checkpoint::genesis(&layout, []);
-    let (name, scheduler) = (application.name().into(), Scheduler::default());
-    let identity =
-        Identity { ledger: 1, application: name, fingerprint: 0, layout, scheduler, kafka: None };
+    let name = application.name().into();
+    let identity = Identity { ledger: 1, application: name, fingerprint: 0, layout, kafka: None };
     block_on(archive.create_ledger(&identity, &genesis, &starting))?;
     println!("import: {:.1?}", start.elapsed());
 

@@ -67,8 +67,7 @@ fn start(config: &Config, node: NodeId) -> Result<Node> {
         ledger: 1,
         application: "echo".into(),
         fingerprint: 1,
-        layout: Layout { shards, replicas: 1, lanes: 1, first_lanes: vec![0] },
-        scheduler: Default::default(),
+        layout: Layout { shards, ..Layout::default() },
         kafka: None,
     };
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use ledgerline_api::erased::SLOTS;
-use ledgerline_engine::{Checkpoint, Epoch, Fetch, Layout, Scheduler, ShardId};
+use ledgerline_engine::{Checkpoint, Epoch, Fetch, Layout, ShardId};
 use ledgerline_node::archive::{Archive, Delta, SortedPart, StartingTables};
 use ledgerline_node::checkpoint::restore;
 use ledgerline_node::config::StoreConfig;
@@ -42,7 +42,6 @@ fn main() -> Result<()> {
         application: application.name().into(),
         fingerprint: application.fingerprint(),
         layout: Layout::new(&application, 1, 1, 1),
-        scheduler: Scheduler::default(),
         kafka: None,
     };
     let runtime = tokio::runtime::Runtime::new()?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use ledgerline_api::Application;
 use ledgerline_api::erased::SLOTS;
-use ledgerline_engine::{Layout, NodeId, Scheduler, Settings, ShardId};
+use ledgerline_engine::{Layout, NodeId, Settings, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// A whole ledger.
@@ -85,8 +85,10 @@ pub struct Tuning {
     pub epochs_in_flight: Option<u64>,
     /// The time between checkpoints while events arrive.
     pub checkpoint_interval_ms: Option<u64>,
-    /// How epochs are executed. It is fixed when the ledger is created.
-    pub scheduler: Option<Scheduler>,
+    /// An epoch gets one executor for about this many events. It is part of the layout.
+    pub events_per_executor: Option<u32>,
+    /// With more shards than this, data goes through relays. It is part of the layout.
+    pub relay_above_shards: Option<u16>,
 }
 
 /// One node.
@@ -130,7 +132,14 @@ impl Config {
     pub fn layout(&self, application: &Application) -> Layout {
         let shards = self.shards();
         let lanes = self.kafka.as_ref().map_or(1, |kafka| kafka.lanes);
-        Layout::new(application, shards, (self.nodes.len() / usize::from(shards)) as u8, lanes)
+        let replicas = (self.nodes.len() / usize::from(shards)) as u8;
+        let usual = Layout::new(application, shards, replicas, lanes);
+        let Tuning { events_per_executor, relay_above_shards, .. } = self.tuning;
+        Layout {
+            events_per_executor: events_per_executor.unwrap_or(usual.events_per_executor),
+            relay_above_shards: relay_above_shards.unwrap_or(usual.relay_above_shards),
+            ..usual
+        }
     }
 
     /// Every node with its id.

@@ -147,7 +147,6 @@ async fn create(
         application: application.name().into(),
         fingerprint: application.fingerprint(),
         layout: config.layout(&application),
-        scheduler: config.tuning.scheduler.unwrap_or_default(),
         kafka: None,
     };
     remove(&order_log)?;

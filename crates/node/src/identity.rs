@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use ledgerline_api::Application;
-use ledgerline_engine::{Layout, Scheduler};
+use ledgerline_engine::Layout;
 use serde::{Deserialize, Serialize};
 
 use crate::config::Config;
@@ -20,8 +20,6 @@ pub struct Identity {
     pub fingerprint: u64,
     /// The ledger's shape.
     pub layout: Layout,
-    /// How epochs are executed.
-    pub scheduler: Scheduler,
     /// `None` for an embedded ledger.
     pub kafka: Option<KafkaIdentity>,
 }
@@ -60,7 +58,7 @@ impl Identity {
             format!("{shards} shards, {replicas} replicas and {lanes} lanes")
         };
         ensure!(
-            ours == *theirs,
+            shape(&ours) == shape(theirs),
             "the ledger's layout is {}, but the configuration describes {}; \
              use the configuration that the ledger was created with",
             shape(theirs),

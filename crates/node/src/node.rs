@@ -185,7 +185,6 @@ impl Node {
             application: self.desk.application.clone(),
             ledger: identity.ledger,
             layout: identity.layout.clone(),
-            scheduler: identity.scheduler,
             node: self.id,
             settings: self.config.settings(),
         };

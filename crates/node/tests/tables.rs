@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
-use ledgerline_engine::{Checkpoint, Layout, Scheduler};
+use ledgerline_engine::{Checkpoint, Layout};
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::StoreConfig;
 use ledgerline_node::identity::Identity;
@@ -74,9 +74,8 @@ fn convert(
         format!("{error:#}").replace(&format!("{}/", from.display()), "")
     })?;
     let genesis = Checkpoint::genesis(&layout, []);
-    let (name, scheduler) = (application.name().into(), Scheduler::default());
-    let identity =
-        Identity { ledger: 1, application: name, fingerprint: 0, layout, scheduler, kafka: None };
+    let name = application.name().into();
+    let identity = Identity { ledger: 1, application: name, fingerprint: 0, layout, kafka: None };
     futures::executor::block_on(archive.create_ledger(&identity, &genesis, &starting)).unwrap();
     let snapshot = tables::export_newest(application, &archive, out.path(), to).unwrap();
     Ok((out, snapshot))

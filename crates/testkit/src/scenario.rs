@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::{Scheduler, Settings, publisher};
+use ledgerline_engine::{Settings, publisher};
 
 use crate::dice::{Dice, millis};
 use crate::verdict::{Failure, Summary};
@@ -76,8 +76,10 @@ pub struct Scenario {
     pub replicas: u8,
     /// How many lanes there are.
     pub lanes: u16,
-    /// How epochs are executed.
-    pub scheduler: Scheduler,
+    /// How many events an executor gets.
+    pub events_per_executor: u32,
+    /// With more shards than this, data goes through relays.
+    pub relay_above_shards: u16,
     /// The kinds of fault in the storm.
     pub faults: Vec<Fault>,
     /// Whether some replicas then stay out of action while the rest must carry on.
@@ -140,7 +142,8 @@ impl Scenario {
             shards,
             replicas,
             lanes,
-            scheduler: draw_scheduler(dice),
+            events_per_executor: dice.pick(&[1, 3, 10, 1500]),
+            relay_above_shards: dice.pick(&[1, 48, 48]),
             faults: Fault::ALL.into_iter().filter(|_| dice.percent(fault_percent)).collect(),
             loses_replicas: dice.percent(70),
             lost_percent: dice.pick(&[0, 0, 1, 5, 20]),
@@ -206,11 +209,6 @@ fn draw_shape(dice: &mut Dice) -> (u16, u8) {
         _ => dice.pick(&[16, 31, 64]),
     };
     (shards as u16, dice.pick(&[1, 2, 2, 3]))
-}
-
-fn draw_scheduler(dice: &mut Dice) -> Scheduler {
-    let groups = Scheduler::Groups { events_per_executor: dice.pick(&[1, 3, 10, 1500]) };
-    dice.pick(&[groups, groups, Scheduler::Calvin])
 }
 
 fn draw_settings(dice: &mut Dice) -> Settings {

@@ -16,7 +16,7 @@ use self::peers::Peers;
 use self::relay::{Grid, RELAYED_EPOCHS, Relay, by_shard};
 use crate::context::Context;
 use crate::{
-    Bundle, Data, Epoch, Hop, MeshCommand, Message, Name, NodeId, Progress, ShardId, Stop,
+    Bundle, Data, Epoch, Hop, Layout, MeshCommand, Message, Name, NodeId, Progress, ShardId, Stop,
 };
 
 /// For how many done epochs late copies are still compared.
@@ -69,10 +69,10 @@ pub(crate) struct Gather {
 
 impl Exchange {
     pub fn new(context: &Context) -> Exchange {
-        let (shards, settings) = (context.layout().shards, context.settings());
+        let Layout { shards, relay_above_shards, .. } = *context.layout();
         Exchange {
-            peers: Peers::new(context.layout(), settings.progress_interval),
-            relay: (shards > settings.relay_above_shards).then(|| Relay::new(Grid::new(shards))),
+            peers: Peers::new(context.layout(), context.settings().progress_interval),
+            relay: (shards > relay_above_shards).then(|| Relay::new(Grid::new(shards))),
             seen: BTreeMap::new(),
             wanted: BTreeMap::new(),
             ask_at: Duration::MAX,

@@ -25,12 +25,11 @@ use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::home::{Declared, Outcomes};
 use crate::job::Product;
-use crate::scheduler::{Schedule, Shard};
+use crate::shard::Shard;
 use crate::transaction::Transaction;
 use crate::{Data, Epoch, LaneId, Name, Step, Stop};
 
 pub(crate) struct Groups {
-    events_per_executor: u32,
     epochs: BTreeMap<Epoch, Duties>,
     owner: Owner,
 }
@@ -59,13 +58,12 @@ struct Errand {
 }
 
 impl Groups {
-    pub fn new(events_per_executor: u32, done: Epoch) -> Groups {
-        Groups { events_per_executor, epochs: BTreeMap::new(), owner: Owner::new(done) }
+    pub fn new(done: Epoch) -> Groups {
+        Groups { epochs: BTreeMap::new(), owner: Owner::new(done) }
     }
-}
 
-impl Schedule for Groups {
-    fn open(&mut self, epoch: Epoch, shard: &mut Shard) {
+    /// An epoch has begun and fits into the window. Epochs open and close in order.
+    pub fn open(&mut self, epoch: Epoch, shard: &mut Shard) {
         let (layout, this) = (shard.context.layout(), shard.context.shard());
         let planner = layout.planner_of(epoch);
         let name = |step, from| Name { epoch, step, from, to: this.0 };
@@ -79,7 +77,8 @@ impl Schedule for Groups {
         self.epochs.insert(epoch, duties);
     }
 
-    fn handle_declared(
+    /// One of this home's batches is declared.
+    pub fn handle_declared(
         &mut self,
         epoch: Epoch,
         lane: LaneId,
@@ -95,12 +94,12 @@ impl Schedule for Groups {
         self.handle_data(epoch, shard)
     }
 
-    fn handle_data(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+    /// Data may have arrived for an epoch.
+    pub fn handle_data(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
         if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
-            let events_per_executor = self.events_per_executor;
             shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                planner::plan(setup, epoch, &declarations, events_per_executor).map(Product::Data)
+                planner::plan(setup, epoch, &declarations).map(Product::Data)
             });
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
@@ -121,11 +120,13 @@ impl Schedule for Groups {
         Ok(())
     }
 
-    fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+    /// Takes one step as an owner, and says whether there was one to take.
+    pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         Ok(self.owner.circulate(shard)? || self.owner.reserve(shard)?)
     }
 
-    fn close(&mut self, epoch: Epoch) -> bool {
+    /// Forgets the oldest epoch if no duty in it is left, and says whether it did.
+    pub fn close(&mut self, epoch: Epoch) -> bool {
         let done = self.owner.returned >= epoch && self.epochs[&epoch].borrowed.is_none();
         done && self.epochs.remove(&epoch).is_some()
     }

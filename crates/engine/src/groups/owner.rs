@@ -10,7 +10,7 @@ use crate::codec::{Malformed, Put, Reader};
 use crate::context::Context;
 use crate::exchange::Gather;
 use crate::generation::CellId;
-use crate::scheduler::Shard;
+use crate::shard::Shard;
 use crate::{Data, Epoch, Name, ShardId, Step, Stop};
 
 pub(super) struct Owner {

@@ -11,11 +11,10 @@ pub(super) fn plan(
     setup: &Setup,
     epoch: Epoch,
     declarations: &[Bytes],
-    events_per_executor: u32,
 ) -> Result<Vec<Data>, Malformed> {
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
-    let packing = conflicts.pack(layout.shards.into(), events_per_executor as usize);
+    let packing = conflicts.pack(layout.shards.into(), layout.events_per_executor as usize);
     let blank = |_| Plan {
         checkpoint: conflicts.checkpoint,
         transactions: conflicts.transactions() as u32,

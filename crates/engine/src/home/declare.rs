@@ -10,7 +10,7 @@ use crate::source::Record;
 use crate::transaction::{Key, Transaction};
 use crate::{Partition, Ticket};
 
-/// A batch, made ready for a scheduler.
+/// A batch, made ready to be planned and run.
 ///
 /// Its transactions are its events, less those rejected while being declared, and then its reads.
 pub(crate) struct Declared {

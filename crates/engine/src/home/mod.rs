@@ -1,4 +1,4 @@
-//! A batch's stay at its home: declared on its way to the scheduler, answered on its way back.
+//! A batch's stay at its home: declared on its way to the planner, answered on its way back.
 
 mod answer;
 mod declare;

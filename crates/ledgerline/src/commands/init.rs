@@ -54,7 +54,6 @@ impl Init {
             application: application.name().to_owned(),
             fingerprint: application.fingerprint(),
             layout: config.layout(&application),
-            scheduler: config.tuning.scheduler.unwrap_or_default(),
             kafka: Some(prepared.identity),
         };
         let import = {

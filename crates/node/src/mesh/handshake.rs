@@ -56,7 +56,7 @@ impl fmt::Display for Refusal {
                 "the two hold different applications; run the same binary on every node"
             }
             Refusal::Layout => {
-                "the two differ in layout or scheduler; \
+                "the two differ in layout; \
                  give every node the configuration that the ledger was created with"
             }
             Refusal::Address => {
@@ -77,8 +77,7 @@ pub(super) struct Credentials {
 
 impl Credentials {
     pub fn new(identity: &Identity, node: NodeId) -> Credentials {
-        let shape = serde_json::to_vec(&(&identity.layout, identity.scheduler))
-            .expect("a layout and a scheduler are plain data");
+        let shape = serde_json::to_vec(&identity.layout).expect("a layout is plain data");
         let facts = [VERSION, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
         Credentials { facts, node }
     }

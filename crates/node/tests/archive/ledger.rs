@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_api::erased::{SLOTS, StreamId, slot_of};
 use ledgerline_engine::{
-    Checkpoint, Epoch, LaneState, Layout, NodeId, Partition, Position, Results, Scheduler, ShardId,
+    Checkpoint, Epoch, LaneState, Layout, NodeId, Partition, Position, Results, ShardId,
     SourceState,
 };
 use ledgerline_node::archive::{
@@ -40,9 +40,9 @@ pub fn open_folder(path: &Path) -> Archive {
 }
 
 pub fn identity(ledger: u64, shards: u16) -> Identity {
-    let layout = Layout { shards, replicas: 2, lanes: 1, first_lanes: vec![0] };
-    let (application, scheduler) = ("test".into(), Scheduler::default());
-    Identity { ledger, application, fingerprint: 0, layout, scheduler, kafka: None }
+    let layout = Layout { shards, replicas: 2, ..Layout::default() };
+    let application = "test".into();
+    Identity { ledger, application, fingerprint: 0, layout, kafka: None }
 }
 
 pub fn create(archive: &Archive, identity: &Identity) -> Result<()> {

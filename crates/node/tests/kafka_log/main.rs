@@ -99,7 +99,6 @@ impl Ledger {
             application: self.application.name().to_owned(),
             fingerprint: self.application.fingerprint(),
             layout: Layout::new(&self.application, 1, 1, 1),
-            scheduler: Default::default(),
             kafka: Some(prepared.identity),
         };
         let genesis = Checkpoint::genesis(&identity.layout, prepared.starts);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use ledgerline_engine::{
-    Data, Epoch, Input, Layout, MeshCommand, Message, Name, NodeId, Scheduler, ShardId, Step,
+    Data, Epoch, Input, Layout, MeshCommand, Message, Name, NodeId, ShardId, Step,
 };
 use ledgerline_node::Inputs;
 use ledgerline_node::config::Config;
@@ -54,13 +54,12 @@ pub struct Site {
 
 impl Site {
     pub fn new(shards: u16) -> Site {
-        let layout = Layout { shards, replicas: 1, lanes: 1, first_lanes: vec![0] };
+        let layout = Layout { shards, ..Layout::default() };
         let identity = Identity {
             ledger: 7,
             application: "test".into(),
             fingerprint: 11,
             layout,
-            scheduler: Scheduler::default(),
             kafka: None,
         };
         let mut site = Site {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, Layout, Partition, Results, Scheduler, ShardId, SourceState,
+    Checkpoint, Epoch, Input, Layout, Partition, Results, ShardId, SourceState,
 };
 use ledgerline_kafka::{
     Client, Consumer, ConsumerOptions, Content, NewTopic, OffsetOf, Position, Scratch,
@@ -66,7 +66,7 @@ impl Ledger {
             .unwrap();
         let url = kafka.dir().join("store").display().to_string();
         let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap();
-        let layout = Layout { shards: 1, replicas: 2, lanes: 1, first_lanes: vec![0] };
+        let layout = Layout { replicas: 2, ..Layout::default() };
         let checkpoint = Checkpoint::genesis(&layout, []);
         let (client, identity) = runtime.block_on(async {
             let client = Client::new([kafka.bootstrap()]);
@@ -75,7 +75,6 @@ impl Ledger {
                 application: "test".into(),
                 fingerprint: 1,
                 layout: layout.clone(),
-                scheduler: Scheduler::default(),
                 kafka: Some(create_topic(&client, kafka.bootstrap().split(',').count()).await),
             };
             let tables = StartingTables::empty(["rows"], &layout);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_api::erased::{TableId, table_of};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
-use ledgerline_engine::{Epoch, Fetch, Layout, Scheduler, ShardId};
+use ledgerline_engine::{Epoch, Fetch, Layout, ShardId};
 use ledgerline_node::identity::{Identity, KafkaIdentity};
 use ledgerline_node::store::{Resources, Store, StoreError, Writer};
 use rand::rngs::StdRng;
@@ -53,7 +53,6 @@ pub fn identity(shards: u16) -> Identity {
         application: application.name().into(),
         fingerprint: application.fingerprint(),
         layout: Layout::new(&application, shards, 2, 1),
-        scheduler: Scheduler::default(),
         kafka: None,
     }
 }

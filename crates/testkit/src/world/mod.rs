@@ -77,7 +77,11 @@ impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario) -> World<'a> {
         let mut dice = Dice::new(scenario.seed);
         let application = Arc::new(application::build(&scenario.partitions, None));
-        let layout = Layout::new(&application, scenario.shards, scenario.replicas, scenario.lanes);
+        let layout = Layout {
+            events_per_executor: scenario.events_per_executor,
+            relay_above_shards: scenario.relay_above_shards,
+            ..Layout::new(&application, scenario.shards, scenario.replicas, scenario.lanes)
+        };
         World {
             scenario,
             starting_rows: scenario.workload.starting_rows(&mut dice),

@@ -172,11 +172,11 @@ impl World<'_> {
             Some(flaw) => Arc::new(application::build(&scenario.partitions, Some(flaw))),
             None => self.application.clone(),
         };
-        let (layout, scheduler) = (self.layout.clone(), scenario.scheduler);
+        let layout = self.layout.clone();
         let publishes = settings.publishes && layout.lanes_of(node.shard).next().is_some();
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
-        let setup = Setup { application, ledger: LEDGER, layout, scheduler, node, settings };
+        let setup = Setup { application, ledger: LEDGER, layout, node, settings };
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
             machine,

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
@@ -147,7 +147,7 @@ impl Feed for PartitionFeed {
             None => self.consumer.insert(self.connect()?),
         };
         let deadline = Instant::now() + self.patience;
-        let mut last_error = anyhow!("no broker answered");
+        let mut last_error = None;
         while expected || !self.at_end {
             match consumer.poll(Duration::from_millis(200)) {
                 Some(Ok(message)) => {
@@ -161,11 +161,12 @@ impl Feed for PartitionFeed {
                 Some(Err(KafkaError::MessageConsumption(RDKafkaErrorCode::AutoOffsetReset))) => {
                     bail!("records of {} were deleted, and the check needs them all", self.topic)
                 }
-                Some(Err(error)) => last_error = error.into(),
+                Some(Err(error)) => last_error = Some(error),
                 None => {}
             }
             if Instant::now() > deadline {
-                ensure!(self.at_end, last_error.context(format!("cannot read {}", self.topic)));
+                let why = last_error.map_or("no broker answered".into(), |error| error.to_string());
+                ensure!(self.at_end, "cannot read {}: {why}", self.topic);
                 break;
             }
         }

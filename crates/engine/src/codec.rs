@@ -2,6 +2,7 @@
 
 use ledgerline_api::erased::StreamId;
 
+use crate::transaction::is_stored_key;
 use crate::{Partition, Ticket};
 
 /// Bytes that are not what their place in a batch or message calls for.
@@ -138,6 +139,11 @@ impl<'a> Reader<'a> {
             0 => Ok(None),
             length => self.take(length - 1).map(Some),
         }
+    }
+
+    #[inline]
+    pub fn stored_key(&mut self) -> Result<&'a [u8], Malformed> {
+        Some(self.bytes()?).filter(|key| is_stored_key(key)).ok_or(Malformed("a key is damaged"))
     }
 
     pub fn partition(&mut self) -> Result<Partition, Malformed> {

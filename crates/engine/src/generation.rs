@@ -1,28 +1,22 @@
 //! A map from keys to rows that only grows, in small steps, and is freed all at once.
 
-use hashbrown::HashTable;
+use std::hint::black_box;
+
+use crate::index::Index;
 
 /// A row's place in a generation. Cells are numbered in the order in which they were added.
 pub(crate) type CellId = u32;
 
-/// The index is split so that no one step of its growth is a noticeable pause.
-const INDEX_PARTS: usize = 64;
+const INDEX_BYTES_PER_CELL: usize = 16;
 const CELLS_PER_BLOCK: usize = 8192;
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
 const LARGEST_BLOCK_BYTES: usize = 1 << 20;
 
 pub(crate) struct Generation {
-    index: Vec<HashTable<Entry>>,
+    index: Index,
     cells: Vec<Vec<Cell>>,
     count: usize,
     arena: Arena,
-}
-
-/// Carries enough of the hash for the index to grow without looking at any key.
-#[derive(Clone, Copy)]
-struct Entry {
-    hash: u32,
-    cell: CellId,
 }
 
 #[derive(Clone, Copy)]
@@ -46,8 +40,8 @@ enum State {
 
 impl Generation {
     pub fn with_room_for(cells: usize) -> Generation {
-        let index = (0..INDEX_PARTS).map(|_| HashTable::with_capacity(cells / INDEX_PARTS));
-        Generation { index: index.collect(), cells: Vec::new(), count: 0, arena: Arena::default() }
+        let index = Index::with_room_for(cells);
+        Generation { index, cells: Vec::new(), count: 0, arena: Arena::default() }
     }
 
     pub fn cells(&self) -> usize {
@@ -55,14 +49,24 @@ impl Generation {
     }
 
     pub fn bytes(&self) -> u64 {
-        (self.count * (size_of::<Cell>() + 2 * size_of::<Entry>()) + self.arena.bytes) as u64
+        (self.count * (size_of::<Cell>() + INDEX_BYTES_PER_CELL) + self.arena.bytes) as u64
     }
 
     #[inline]
     pub fn find(&self, hash: u64, key: &[u8]) -> Option<CellId> {
-        let (part, hash) = split(hash);
-        let is_it = |entry: &Entry| entry.hash == hash && self.key(self.cell(entry.cell)) == key;
-        self.index[part].find(widen(hash), is_it).map(|entry| entry.cell)
+        self.index.candidates(hash).find(|&cell| self.key(self.cell(cell)) == key)
+    }
+
+    /// Brings all that finding these hashes will need into the CPU's cache. Each pass loads what
+    /// the next one reads, and its loads don't depend on one another, so they are awaited together.
+    pub fn warm(&self, hashes: &[u64], found: &mut Vec<CellId>) {
+        black_box(hashes.iter().fold(0, |all, &hash| all ^ self.index.touch(hash)));
+        found.clear();
+        found.extend(hashes.iter().filter_map(|&hash| self.index.candidates(hash).next()));
+        let cells = found.iter().map(|&cell| self.cell(cell));
+        black_box(cells.clone().fold(0, |all, cell| all ^ cell.key_bytes));
+        let touch = |place: Place| self.arena.blocks[place.block as usize][place.offset as usize];
+        black_box(cells.fold(0, |all, cell| all ^ touch(cell.key) ^ touch(cell.row)));
     }
 
     /// Adds an unfilled cell for a key that has none.
@@ -83,8 +87,7 @@ impl Generation {
             written: false,
         });
         self.count += 1;
-        let (part, hash) = split(hash);
-        self.index[part].insert_unique(widen(hash), Entry { hash, cell }, |old| widen(old.hash));
+        self.index.insert(hash, cell);
         cell
     }
 
@@ -156,18 +159,6 @@ impl Generation {
             State::Unfilled => panic!("a row was used before it was fetched"),
         }
     }
-}
-
-/// The part of the index that a hash belongs to, and the bits that it keeps there.
-#[inline]
-fn split(hash: u64) -> (usize, u32) {
-    ((hash >> 32) as usize % INDEX_PARTS, hash as u32)
-}
-
-/// The table looks at both ends of a 64-bit hash.
-#[inline]
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
 
 /// Bytes in blocks that never move.

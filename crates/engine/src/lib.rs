@@ -20,6 +20,7 @@ mod generation;
 mod groups;
 mod home;
 mod ids;
+mod index;
 mod io;
 mod job;
 mod lane;

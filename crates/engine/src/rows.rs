@@ -19,6 +19,8 @@ use crate::{Epoch, Fetch, Fetched, Output};
 /// Fetches are split so that several threads can share an epoch's cold reads.
 const KEYS_PER_FETCH: usize = 512;
 
+const KEYS_WARMED_TOGETHER: usize = 64;
+
 /// Every sealed generation makes lookups slower, so only a few may wait for the store.
 const MOST_UNSTORED: usize = 4;
 
@@ -40,11 +42,31 @@ impl Rows {
         Rows { seed, open: Generation::with_room_for(0), sealed, fetch, fetching }
     }
 
-    /// Finds or makes a key's cell, which is good until the next [`Rows::seal`]. Epochs reserve in
-    /// order, each ending with [`Rows::fetch_reserved`].
+    /// Finds or makes each key's cell, which is good until the next [`Rows::seal`]. Epochs reserve
+    /// in order, each ending with [`Rows::fetch_reserved`].
+    pub fn reserve(&mut self, keys: &[&[u8]], epoch: Epoch, context: &mut Context) -> Vec<CellId> {
+        let mut cells = Vec::with_capacity(keys.len());
+        let (mut hashes, mut found) = (Vec::new(), Vec::new());
+        for keys in keys.chunks(KEYS_WARMED_TOGETHER) {
+            hashes.clear();
+            hashes.extend(keys.iter().map(|key| xxh3_64_with_seed(key, self.seed)));
+            self.open.warm(&hashes, &mut found);
+            self.sealed.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
+            for (key, &hash) in keys.iter().zip(&hashes) {
+                cells.push(self.reserve_one(key, hash, epoch, context));
+            }
+        }
+        cells
+    }
+
     #[inline]
-    pub fn reserve(&mut self, key: &[u8], epoch: Epoch, context: &mut Context) -> CellId {
-        let hash = xxh3_64_with_seed(key, self.seed);
+    fn reserve_one(
+        &mut self,
+        key: &[u8],
+        hash: u64,
+        epoch: Epoch,
+        context: &mut Context,
+    ) -> CellId {
         if let Some(cell) = self.open.find(hash, key) {
             return cell;
         }

@@ -12,6 +12,11 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// What one checkpoint frees, the next one needs. Getting it back from the system, zeroed, would
+/// take a quarter of a node's CPU time.
+#[cfg(feature = "mimalloc")]
+const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 30_000;
+
 /// Runs `command` as the whole work of this process, and prints its error if it fails.
 ///
 /// Logs go to standard error, filtered by the `LEDGERLINE_LOG` environment variable (`info` by
@@ -19,6 +24,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// [`Command`](crate::Command).
 pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     start_logging();
+    #[cfg(feature = "mimalloc")]
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, KEEP_FREED_MEMORY_MS);
     // A store and a mesh both need more than the 1,024 descriptors that many systems start with.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "could not raise the limit on open files");

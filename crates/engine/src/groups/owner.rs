@@ -85,11 +85,11 @@ impl Owner {
         let Some((planned, checkpoint)) = self.planned.remove(&epoch) else { return Ok(false) };
         let mut loans = Vec::with_capacity(planned.len());
         for Loan { executor, returns, keys } in planned {
-            let mut cells = Vec::with_capacity(keys.len() / 8);
-            let mut reader = Reader(&keys);
+            let (mut reader, mut listed) = (Reader(&keys), Vec::with_capacity(keys.len() / 12));
             while !reader.is_empty() {
-                cells.push(shard.rows.reserve(reader.bytes()?, epoch, &mut shard.context));
+                listed.push(reader.stored_key()?);
             }
+            let cells = shard.rows.reserve(&listed, epoch, &mut shard.context);
             loans.push(ReservedLoan { executor, returns, cells });
         }
         shard.rows.fetch_reserved(epoch, &mut shard.context);

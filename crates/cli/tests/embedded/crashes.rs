@@ -24,9 +24,20 @@ fn kill_while_starting(site: &Site) {
 
 /// Checkpoints follow each other without a pause, so most kills land in one.
 #[test]
-fn after_kills_at_random_points_the_tables_equal_the_serial_run() {
+fn after_kills_during_checkpoints_the_tables_equal_the_serial_run() {
+    kill_again_and_again(true);
+}
+
+/// With no checkpoint asked for, every result rests on the order log alone.
+#[test]
+fn after_kills_between_checkpoints_the_tables_equal_the_serial_run() {
+    kill_again_and_again(false);
+}
+
+fn kill_again_and_again(takes_checkpoints: bool) {
     let site = Site::new();
-    let traffic = Traffic::new(&site);
+    let mut traffic = Traffic::new(&site);
+    traffic.takes_checkpoints = takes_checkpoints;
     let _server = traffic.during(|| {
         for _ in 0..20 {
             kill_while_starting(&site);

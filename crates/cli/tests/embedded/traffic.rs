@@ -32,6 +32,8 @@ pub struct Traffic {
     standard_batches: AtomicU64,
     newest_epoch: AtomicU64,
     ending: AtomicBool,
+    /// Whether one more client asks for checkpoints without a pause.
+    pub takes_checkpoints: bool,
     /// Batches that were sent again, because their first results were lost.
     pub resent_batches: AtomicU64,
 }
@@ -53,6 +55,7 @@ impl Traffic {
             standard_batches: AtomicU64::default(),
             newest_epoch: AtomicU64::default(),
             ending: AtomicBool::default(),
+            takes_checkpoints: true,
             resent_batches: AtomicU64::default(),
         }
     }
@@ -71,7 +74,9 @@ impl Traffic {
                 scope.spawn(move || self.send_within_pair(number));
             }
             scope.spawn(|| self.repeat(|| self.read_pairs()));
-            scope.spawn(|| self.repeat(|| drop(self.post("/v1/checkpoints", ""))));
+            if self.takes_checkpoints {
+                scope.spawn(|| self.repeat(|| drop(self.post("/v1/checkpoints", ""))));
+            }
             scenario()
         })
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledgerline_api::erased::{TableId, table_of};
 use ledgerline_engine::{Fetch, Fetched};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::cache::{Cache, Lookup, Miss};
 use super::database::Database;
@@ -22,6 +22,9 @@ pub(super) struct Tables {
     pub database: Database,
     /// After the database, so that the lock outlasts it.
     pub folder: Folder,
+    /// Keeps lookups out of RocksDB while a restore deletes slots and refills them. For an instant
+    /// of that one ingestion, a lookup can see the deletion and not yet the rows.
+    pub replacing: RwLock<()>,
     pub fetched_keys: AtomicU64,
     pub missed_keys: AtomicU64,
     /// Two threads that shared the memory at once could each hand out the same bytes.
@@ -40,6 +43,7 @@ impl Tables {
             slots,
             database,
             folder,
+            replacing: RwLock::new(()),
             fetched_keys: AtomicU64::new(0),
             missed_keys: AtomicU64::new(0),
             rebalancing: Mutex::new(()),
@@ -78,6 +82,7 @@ impl Tables {
         misses: &[(TableId, usize, Miss)],
         rows: &mut FoundRows,
     ) -> Result<()> {
+        let _not_replacing = self.replacing.read();
         // Each value pins its block in RocksDB's cache, so only a few are held at a time.
         for misses in misses.chunks(64) {
             let values = self.database.get(misses[0].0, misses.iter().map(|miss| keys[miss.1]));

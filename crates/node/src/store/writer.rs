@@ -147,6 +147,7 @@ impl Load<'_> {
             return Ok(());
         }
         let _turn = self.writer.turn()?;
+        let _alone = self.clear_first.then(|| tables.replacing.write());
         let ingested = clearing.ingest();
         tables.cache.forget(table, self.slots);
         ingested

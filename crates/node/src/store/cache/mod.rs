@@ -164,10 +164,12 @@ impl Cache {
         }
     }
 
-    /// Caches a row that was read from RocksDB after `miss`.
+    /// Caches a row that was read from RocksDB after `miss`. A slot that has become whole since
+    /// has the row already, or a newer one.
     pub fn fill(&self, miss: Miss, key: &[u8], value: &[u8]) {
         if let Some(mut slot) = self.slot_for(key).try_write()
             && miss.version == Some(slot.version())
+            && !slot.is_whole()
         {
             let (table, key) = (self.table(table_of(key)), &key[KEY_PREFIX_BYTES..]);
             table.edit(&mut slot, |slot, limit| slot.keep(key_hash(key), key, value, limit));

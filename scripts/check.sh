@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs every check: format, clippy, docs and tests. One profile serves them all, so that RocksDB
-# is compiled once.
+# Runs every check: format, licences, clippy, docs and tests. One profile serves them all, so that
+# RocksDB is compiled once.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 scripts/setup.sh
@@ -9,6 +9,7 @@ if command -v rustup >/dev/null && ! { cargo fmt --version && cargo clippy --ver
 fi
 
 cargo fmt --all --check
+scripts/licences.sh
 cargo build --release --locked --workspace --all-targets
 cargo clippy --release --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --release --locked --workspace --no-deps

@@ -88,6 +88,7 @@ kill_all() {
 write_config() {
   local index
   printf '[store]\nurl = "s3://ledgerline/ledger"\nendpoint = "%s"\nanonymous = true\n' "$store"
+  printf '[security]\nallow_insecure_network = true\n'
   printf '[kafka]\nbrokers = [%s]\n' "$(printf '"%s:9092",' "${brokers[@]}")"
   printf 'lanes = %s\n%s[tuning]\n%s' "$lanes" "$kafka" "$tuning"
   for index in "${!nodes[@]}"; do

@@ -21,6 +21,8 @@ command -v make >/dev/null || missing+=(make)
 command -v cmake >/dev/null || missing+=(cmake)
 has_libclang || missing+=(libclang-dev)
 echo '#include <zlib.h>' | cc -E - >/dev/null 2>&1 || missing+=(zlib1g-dev)
+echo '#include <openssl/ssl.h>' | cc -E - >/dev/null 2>&1 || missing+=(libssl-dev)
+command -v pkg-config >/dev/null || missing+=(pkg-config)
 if [ "${1:-}" != --build-only ]; then
   command -v java >/dev/null || missing+=(default-jre-headless)
   command -v mvn >/dev/null || missing+=(maven)
@@ -39,6 +41,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel java-latest-openjdk-headless maven
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven
 TEXT
 exit 1

@@ -7,6 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use ledgerline_node::config::Config;
+use ledgerline_node::security::Role;
 use ledgerline_trials::bench::{
     Bench, Burst, HttpTarget, KafkaTarget, Part, Plan, Report, Search, Target,
 };
@@ -66,8 +67,8 @@ struct Destination {
     /// Kafka's brokers, in place of --config
     #[arg(long, value_name = "HOST:PORT,...", conflicts_with_all = ["config", "url"])]
     brokers: Option<String>,
-    /// Addresses of the HTTP API, in place of --config
-    #[arg(long, value_name = "URL,...", value_delimiter = ',', conflicts_with = "config")]
+    /// Addresses of the HTTP API; a --config then gives only its `ca` and token
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     url: Vec<String>,
     /// Records what is sent and answered over HTTP in this folder, for `verify`
     #[arg(long, value_name = "DIR")]
@@ -129,24 +130,31 @@ struct Split {
 impl Destination {
     fn target(&self) -> Result<Target> {
         let config = self.config.as_deref().map(Config::load).transpose()?;
-        let (brokers, topic_prefix) = match (&self.brokers, config) {
-            (Some(brokers), _) => (brokers.clone(), String::new()),
-            (None, Some(Config { kafka: Some(kafka), .. })) => {
-                (kafka.brokers.join(","), kafka.topic_prefix)
+        let kafka = config.as_ref().and_then(|config| config.kafka.as_ref());
+        let (brokers, security, topic_prefix) = match (&self.brokers, kafka) {
+            (Some(brokers), _) => (brokers.clone(), Default::default(), String::new()),
+            (None, Some(kafka)) if self.url.is_empty() => {
+                (kafka.brokers.join(","), kafka.security()?, kafka.topic_prefix.clone())
             }
-            (None, config) => {
-                let nodes = config.into_iter().flat_map(|config| config.nodes);
-                let urls = nodes.map(|node| format!("http://{}", node.http));
-                let urls = urls.chain(self.url.clone()).collect();
-                return Ok(Target::Http(HttpTarget { urls, recording: self.record.clone() }));
-            }
+            (None, _) => return self.http_target(config).map(Target::Http),
         };
         ensure!(self.record.is_none(), "leave --record out: `verify` reads Kafka's topics");
         Ok(Target::Kafka(KafkaTarget {
             brokers,
+            security,
             topic_prefix,
             compress: self.compression == "lz4",
         }))
+    }
+
+    fn http_target(&self, config: Option<Config>) -> Result<HttpTarget> {
+        let (security, nodes) = config.map(|it| (it.security, it.nodes)).unwrap_or_default();
+        let mut urls = self.url.clone();
+        if urls.is_empty() {
+            urls.extend(nodes.iter().map(|node| security.url(&node.http)));
+        }
+        let client = security.client(Role::Write)?.build()?;
+        Ok(HttpTarget { urls, client, recording: self.record.clone() })
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use ledgerline_node::config::Config;
+use ledgerline_node::security::Role;
 use ledgerline_trials::chaos::{Fault, Ledger, Shape, Sources, Trial, Verdict, schedule};
 use ledgerline_trials::load::{Accounts, Preset, fresh_seed};
 use tokio::runtime::Handle;
@@ -151,8 +152,10 @@ impl ExistingCluster {
         let ledger = Ledger {
             config: file.to_owned(),
             brokers: kafka.brokers.join(","),
+            security: kafka.security()?,
             topic_prefix: kafka.topic_prefix,
-            nodes: config.nodes.into_iter().map(|node| node.http).collect(),
+            nodes: config.nodes.iter().map(|node| config.security.url(&node.http)).collect(),
+            http: Ledger::http_client(config.security.client(Role::Write)?)?,
         };
         let sources = if kafka.sync_inputs { Sources::Whole } else { Sources::MayLoseTails };
         trial.observe(&ledger, sources, Duration::from_secs(self.seconds.into()), runtime, &tell)

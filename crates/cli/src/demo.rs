@@ -9,6 +9,7 @@ use ledgerline::Application;
 use ledgerline::embedded::{DEFAULT_ADDRESS, EmbeddedLedger, Options};
 use ledgerline::snapshot::{self, Format};
 use ledgerline_node::config::Config;
+use ledgerline_node::security::{Role, SecurityConfig};
 use ledgerline_trials::bench::{Bench, HttpTarget, Part, Plan, Progress, Target};
 use ledgerline_trials::load::{Accounts, CURRENCIES, Load, fresh_seed};
 use ledgerline_trials::model::{Totals, totals_in};
@@ -32,6 +33,9 @@ pub struct Demo {
     /// The address of the HTTP API [default: 127.0.0.1:7070, or any free port]
     #[arg(long, value_name = "ADDR")]
     listen: Option<String>,
+    /// Lets --listen name an address beyond loopback, where anyone may then use the ledger
+    #[arg(long)]
+    allow_insecure_network: bool,
 }
 
 impl Demo {
@@ -43,6 +47,7 @@ impl Demo {
             dir: folder.path().join("ledger"),
             from: Some(tables.clone()),
             listen: Some(self.listen.clone().unwrap_or_else(free_address)),
+            allow_insecure_network: self.allow_insecure_network,
             memory_mib: Some(MEMORY_MIB),
         };
         let ledger = EmbeddedLedger::open(application.clone(), &options).await?;
@@ -73,7 +78,9 @@ impl Demo {
             burst: None,
             part: Part::WHOLE,
         };
-        let bench = Bench::new(Target::Http(HttpTarget { urls: vec![url], recording: None }));
+        let client = SecurityConfig::default().client(Role::Write)?.build()?;
+        let bench =
+            Bench::new(Target::Http(HttpTarget { urls: vec![url], client, recording: None }));
         let (traffic_ended, mut ended) = oneshot::channel();
         let traffic = async {
             let report = tokio::select! {

@@ -60,7 +60,8 @@ impl Verify {
                     "an embedded ledger has no topics; give the --recording of `bench --record`",
                 )?;
                 let patience = Duration::from_secs(self.patience.into());
-                let topics = Topics::open(&kafka.brokers.join(","), &kafka.topic_prefix, patience)?;
+                let (brokers, security) = (kafka.brokers.join(","), kafka.security()?);
+                let topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
                 (topics.histories(), Some(topics))
             }
         };

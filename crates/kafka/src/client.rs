@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::DropGuard;
 
 use crate::metadata::topic_name;
+use crate::security::{Handshake, Security};
 use crate::transport::Transport;
 use crate::{BrokerId, Connection, Error, ErrorCode, Metadata, Result, Topic, TopicPartition};
 
@@ -37,6 +38,7 @@ pub struct Client {
 
 struct Shared {
     bootstrap: Vec<String>,
+    handshake: Arc<Handshake>,
     tracked: Mutex<BTreeSet<String>>,
     metadata: watch::Sender<Arc<Metadata>>,
     hurry: Notify,
@@ -48,12 +50,25 @@ impl Client {
     /// A client for the cluster with these brokers (`host:port`, or several joined by commas).
     /// It connects in the background, and must be made inside a tokio runtime.
     pub fn new(bootstrap: impl IntoIterator<Item = impl AsRef<str>>) -> Self {
+        Self::start(bootstrap, Handshake::default())
+    }
+
+    /// Like [`new`](Self::new), with TLS or SASL on every connection. Fails if a file is unusable.
+    pub fn secured(
+        bootstrap: impl IntoIterator<Item = impl AsRef<str>>,
+        security: &Security,
+    ) -> anyhow::Result<Self> {
+        Ok(Self::start(bootstrap, Handshake::new(security)?))
+    }
+
+    fn start(bootstrap: impl IntoIterator<Item = impl AsRef<str>>, handshake: Handshake) -> Self {
         let mut addresses = Vec::new();
         for list in bootstrap {
             addresses.extend(list.as_ref().split(',').map(|address| address.trim().to_owned()));
         }
         let shared = Arc::new(Shared {
             bootstrap: addresses,
+            handshake: Arc::new(handshake),
             tracked: Mutex::default(),
             metadata: watch::Sender::default(),
             hurry: Notify::new(),
@@ -131,7 +146,7 @@ impl Client {
             let reason = "it is not among the cluster's live brokers".to_owned();
             Error::Unreachable { address: format!("broker {broker}"), reason }
         })?;
-        Ok(Connection::open(self.clone(), broker, address))
+        Ok(Connection::open(self.clone(), broker, self.shared.open(address)))
     }
 
     /// Opens a new connection to a partition's leader, if it has one now.
@@ -208,6 +223,10 @@ async fn keep_fresh(shared: Arc<Shared>) {
 }
 
 impl Shared {
+    fn open(&self, address: String) -> Transport {
+        Transport::open(address, self.handshake.clone())
+    }
+
     /// The bootstrap addresses stay candidates, in case every broker we know of is gone.
     fn addresses(&self) -> BTreeSet<String> {
         self.metadata.borrow().brokers.values().chain(&self.bootstrap).cloned().collect()
@@ -216,7 +235,7 @@ impl Shared {
     /// Refreshes the metadata from one broker. Returns its transport if that still works.
     async fn ask(&self, address: String, open: Option<Transport>) -> (String, Option<Transport>) {
         let open = open.filter(|transport| !transport.broken().is_cancelled());
-        let transport = open.unwrap_or_else(|| Transport::open(address.clone()));
+        let transport = open.unwrap_or_else(|| self.open(address.clone()));
         let named =
             |name: &String| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
         let request = MetadataRequest::default()

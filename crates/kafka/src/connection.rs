@@ -29,13 +29,24 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn open(client: Client, broker: BrokerId, address: String) -> Self {
-        Self { broker, transport: Arc::new(Transport::open(address)), client }
+    pub(crate) fn open(client: Client, broker: BrokerId, transport: Transport) -> Self {
+        Self { broker, transport: Arc::new(transport), client }
     }
 
     /// The broker at the other end.
     pub fn broker(&self) -> BrokerId {
         self.broker
+    }
+
+    /// Waits until the broker has taken the connection. A caller that sends only afterwards knows
+    /// that an error from here had no effect.
+    pub async fn established(&self) -> Result<()> {
+        let established = tokio::select! {
+            biased;
+            established = self.transport.established() => established,
+            reason = self.lose_patience(Duration::ZERO) => Err(self.transport.close(reason)),
+        };
+        established.inspect_err(|_| self.client.refresh_soon())
     }
 
     /// Whether the connection has failed or been closed.

@@ -5,6 +5,7 @@
 //!
 //! - A [`Client`] keeps the cluster's [`Metadata`] fresh, and makes the rare administrative calls.
 //! - A [`Connection`] carries pipelined requests to one broker. It never reconnects or retries.
+//! - [`Security`] adds TLS and SASL to all of a client's connections.
 //! - A [`BatchWriter`] builds a record batch, and [`Batches`] reads batches in place.
 //! - A [`Consumer`] follows many partitions, as `read_committed`, with one fetch loop per broker.
 //!
@@ -45,6 +46,7 @@ mod fetch;
 mod metadata;
 mod offsets;
 mod produce;
+mod security;
 mod transport;
 
 pub use admin::NewTopic;
@@ -62,3 +64,4 @@ pub use kafka_protocol::ResponseError as ErrorCode;
 pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicPartition};
 pub use offsets::OffsetOf;
 pub use produce::Acks;
+pub use security::{Login, Mechanism, Security};

@@ -9,16 +9,20 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes, BytesMut};
 use kafka_protocol::messages::{self, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
+use ledgerline_security::Socket;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::security::Handshake;
 use crate::{Error, Result};
 
 const MAX_QUEUED_REQUESTS: usize = 1024;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
+const MAX_LOGIN_RESPONSE_BYTES: usize = 64 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A request, and the one version of it that we speak. Kafka 4 has all of these.
 pub trait Api: Request {
@@ -42,6 +46,8 @@ versions! {
     MetadataRequest = 12,
     OffsetForLeaderEpochRequest = 4,
     ProduceRequest = 9,
+    SaslAuthenticateRequest = 2,
+    SaslHandshakeRequest = 1,
 }
 
 type Reply = oneshot::Sender<Bytes>;
@@ -55,6 +61,8 @@ pub struct Transport {
 
 struct State {
     address: String,
+    /// Set before the first request leaves.
+    established: CancellationToken,
     broken: CancellationToken,
     reason: OnceLock<String>,
 }
@@ -68,11 +76,11 @@ impl State {
 }
 
 impl Transport {
-    pub fn open(address: String) -> Self {
+    pub fn open(address: String, handshake: Arc<Handshake>) -> Self {
         let (requests, queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        let state =
-            Arc::new(State { address, broken: CancellationToken::new(), reason: OnceLock::new() });
-        tokio::spawn(drive(state.clone(), queue));
+        let (established, broken, reason) = Default::default();
+        let state = Arc::new(State { address, established, broken, reason });
+        tokio::spawn(drive(state.clone(), handshake, queue));
         Self { requests, next_correlation_id: AtomicI32::new(0), state }
     }
 
@@ -95,6 +103,12 @@ impl Transport {
             };
             decode::<R>(frame, correlation_id).map_err(|error| state.close(error))
         }
+    }
+
+    /// Waits for the socket to connect and log in, or to fail at that.
+    pub async fn established(&self) -> Result<()> {
+        let established = self.state.broken.run_until_cancelled(self.state.established.cancelled());
+        established.await.ok_or_else(|| self.state.close("the connection was closed"))
     }
 
     /// Breaks the socket, and returns the error that its requests end with.
@@ -138,16 +152,27 @@ fn decode<R: Api>(mut frame: Bytes, correlation_id: i32) -> Result<R::Response> 
     R::Response::decode(&mut frame, R::VERSION).map_err(Error::invalid)
 }
 
-/// Opens the byte stream. A TLS or SASL handshake belongs here, and nowhere else.
-async fn dial(address: &str) -> io::Result<(impl AsyncRead + Unpin, impl AsyncWrite + Unpin)> {
-    let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    stream.set_nodelay(true)?;
-    Ok(stream.into_split())
+/// One request and its response, on a socket that is still logging in.
+pub async fn exchange<R: Api>(socket: &mut Socket, request: &R) -> anyhow::Result<R::Response> {
+    socket.write_all(&encode(request, 0)?).await?;
+    socket.flush().await?;
+    Ok(decode::<R>(read_frame(socket, MAX_LOGIN_RESPONSE_BYTES).await?, 0)?)
 }
 
-async fn drive(state: Arc<State>, mut queue: mpsc::Receiver<(Vec<u8>, Reply)>) {
+async fn dial(address: &str, handshake: &Handshake) -> io::Result<Socket> {
+    let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    stream.set_nodelay(true)?;
+    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake.perform(stream, address)).await?
+}
+
+async fn drive(
+    state: Arc<State>,
+    handshake: Arc<Handshake>,
+    mut queue: mpsc::Receiver<(Vec<u8>, Reply)>,
+) {
     let exchange = async {
-        let (reader, writer) = dial(&state.address).await?;
+        let (reader, writer) = ledgerline_security::split(dial(&state.address, &handshake).await?);
+        state.established.cancel();
         let (sent, unanswered) = mpsc::channel(MAX_QUEUED_REQUESTS);
         tokio::select! {
             ended = write_requests(writer, &mut queue, sent) => ended,
@@ -156,7 +181,9 @@ async fn drive(state: Arc<State>, mut queue: mpsc::Receiver<(Vec<u8>, Reply)>) {
     };
     if let Some(Err(error)) = state.broken.run_until_cancelled(exchange).await {
         match error.kind() {
-            io::ErrorKind::UnexpectedEof => state.close("it closed the connection"),
+            io::ErrorKind::UnexpectedEof => {
+                state.close("it closed the connection; if it always does, it may want TLS or SASL")
+            }
             _ => state.close(error),
         };
     }
@@ -170,6 +197,7 @@ async fn write_requests(
     while let Some((frame, reply)) = queue.recv().await {
         sent.send(reply).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
         writer.write_all(&frame).await?;
+        writer.flush().await?;
     }
     Err(io::ErrorKind::BrokenPipe.into())
 }
@@ -179,21 +207,29 @@ async fn read_responses(
     reader: impl AsyncRead + Unpin,
     mut unanswered: mpsc::Receiver<Reply>,
 ) -> io::Result<Infallible> {
-    let not_kafka = || io::Error::other("it does not speak Kafka's plaintext protocol");
     let mut reader = BufReader::new(reader);
     loop {
-        let size_bytes = reader.read_u32().await? as usize;
-        if size_bytes > MAX_RESPONSE_BYTES {
-            return Err(not_kafka());
-        }
-        let mut frame = BytesMut::with_capacity(size_bytes).limit(size_bytes);
-        while frame.has_remaining_mut() {
-            if reader.read_buf(&mut frame).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
+        let frame = read_frame(&mut reader, MAX_RESPONSE_BYTES).await?;
         let reply = unanswered.try_recv().map_err(|_| not_kafka())?;
         // The caller may have stopped waiting.
-        let _ = reply.send(frame.into_inner().freeze());
+        let _ = reply.send(frame);
     }
+}
+
+async fn read_frame(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Bytes> {
+    let size_bytes = reader.read_u32().await? as usize;
+    if size_bytes > max_bytes {
+        return Err(not_kafka());
+    }
+    let mut frame = BytesMut::with_capacity(size_bytes).limit(size_bytes);
+    while frame.has_remaining_mut() {
+        if reader.read_buf(&mut frame).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(frame.into_inner().freeze())
+}
+
+fn not_kafka() -> io::Error {
+    io::Error::other("it does not speak Kafka's protocol, or it wants TLS")
 }

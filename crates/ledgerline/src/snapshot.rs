@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use ledgerline_engine::Epoch;
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::{Config, NodeConfig};
+use ledgerline_node::security::Role;
 use ledgerline_node::tables;
 pub use ledgerline_node::tables::{Format, Snapshot};
 use serde::Deserialize;
@@ -34,7 +35,7 @@ pub async fn export(
     format: Format,
 ) -> Result<Snapshot> {
     let archive = open(&application, config).await?;
-    let asked = timeout(CHECKPOINT_TIMEOUT, request_checkpoint(&config.nodes)).await;
+    let asked = timeout(CHECKPOINT_TIMEOUT, request_checkpoint(config)).await;
     let epoch = asked.with_context(|| {
         let seconds = CHECKPOINT_TIMEOUT.as_secs();
         format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
@@ -79,10 +80,13 @@ async fn write(
 }
 
 /// Asks every node at once and takes the first answer, so a dead or paused node delays nothing.
-async fn request_checkpoint(nodes: &[NodeConfig]) -> Result<Epoch> {
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+async fn request_checkpoint(config: &Config) -> Result<Epoch> {
+    let client = config.security.client(Role::Admin)?;
     let client = &client.connect_timeout(CONNECT_TIMEOUT).build()?;
-    let requests = nodes.iter().map(|node| async move { (node, ask(client, node).await) });
+    let requests = config
+        .nodes
+        .iter()
+        .map(|node| async move { (node, ask(client, &config.security.url(&node.http)).await) });
     let mut answers: FuturesUnordered<_> = requests.collect();
     let mut failures = String::new();
     while let Some((NodeConfig { name, http, .. }, answer)) = answers.next().await {
@@ -98,13 +102,13 @@ async fn request_checkpoint(nodes: &[NodeConfig]) -> Result<Epoch> {
 }
 
 /// Keeps asking for as long as the node says that it is catching up or busy.
-async fn ask(client: &reqwest::Client, node: &NodeConfig) -> Result<Epoch> {
+async fn ask(client: &reqwest::Client, url: &str) -> Result<Epoch> {
     #[derive(Deserialize)]
     struct Answer {
         epoch: Epoch,
     }
     loop {
-        let response = client.post(format!("http://{}/v1/checkpoints", node.http)).send().await?;
+        let response = client.post(format!("{url}/v1/checkpoints")).send().await?;
         match response.status().as_u16() {
             429 | 503 | 504 => sleep(RETRY_INTERVAL).await,
             _ => return Ok(response.error_for_status()?.json::<Answer>().await?.epoch),

@@ -28,7 +28,13 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     });
     let url = folder.path().join("store").display().to_string();
     let store = StoreConfig { url, ..Default::default() };
-    let config = Config { store, kafka: None, tuning: Default::default(), nodes: nodes.collect() };
+    let config = Config {
+        store,
+        kafka: None,
+        security: Default::default(),
+        tuning: Default::default(),
+        nodes: nodes.collect(),
+    };
     let (archive, layout) = (Archive::open(&config.store).unwrap(), config.layout(&application));
     let tables = tables::import(&application, &layout, None, &archive).unwrap();
     let genesis = Checkpoint::genesis(&layout, []);

@@ -6,6 +6,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use ledgerline_security::TestFiles;
 use tempfile::TempDir;
 
 use crate::{Jars, Lifetime, Ports, Process, Reaper, Server, Servers, Service, Size};
@@ -19,6 +20,7 @@ const START_PATIENCE: Duration = Duration::from_secs(300);
 pub struct TestClusterBuilder {
     brokers: u16,
     s3: bool,
+    secured: Option<TestFiles>,
     settings: Vec<String>,
 }
 
@@ -31,6 +33,11 @@ impl TestClusterBuilder {
     /// Runs an S3 server.
     pub fn s3(self) -> Self {
         Self { s3: true, ..self }
+    }
+
+    /// Makes the brokers ask for TLS and a login, as [`KAFKA_USER`](crate::KAFKA_USER).
+    pub fn secured(self, files: &TestFiles) -> Self {
+        Self { secured: Some(files.clone()), ..self }
     }
 
     /// Overrides a setting on every broker.
@@ -49,6 +56,7 @@ impl TestClusterBuilder {
         for broker in &mut servers.brokers {
             broker.settings.clone_from(&self.settings);
         }
+        self.secured.inspect(|files| servers.secure(files));
         let reaper = Reaper::start().expect("a reaper");
         let cluster = TestCluster { servers, has_s3: self.s3, reaper, dir, _ports: ports };
         cluster.restart();

@@ -5,17 +5,19 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::io::{self, Read, Write};
+use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_security::{Blocking, TestFiles};
 
 use crate::jars::{Jars, KAFKA, S3PROXY};
 use crate::service::Service;
-use crate::settings;
+use crate::{secured, settings};
 
 /// The bucket that an S3 server starts with. Any credentials open it.
 pub const BUCKET: &str = "ledgerline";
@@ -72,6 +74,8 @@ pub struct Server {
     pub size: Size,
     /// Further `name=value` settings, which override ours.
     pub settings: Vec<String>,
+    /// Makes a broker ask for TLS and a login. Its controllers need the same files.
+    pub secured: Option<TestFiles>,
 }
 
 impl Server {
@@ -107,10 +111,12 @@ impl Server {
     }
 
     fn format(&self) -> Result<()> {
+        let users = self.secured.as_ref().filter(|_| matches!(self.role, Role::Controller { .. }));
         let output = (self.java()?)
             .args(["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "kafka.tools.StorageTool"])
             .args(["format", "--cluster-id", KAFKA_CLUSTER_ID, "--config"])
             .arg(self.properties_file())
+            .args(users.map(secured::format_arguments).transpose()?.into_iter().flatten())
             .stdin(Stdio::null())
             .output()
             .context("can't run `java`; Kafka needs Java 17 or newer")?;
@@ -125,14 +131,33 @@ impl Server {
     }
 
     /// Sends `request`, and returns the first `N` bytes of the answer.
-    fn probe<const N: usize>(&self, request: &[u8]) -> io::Result<[u8; N]> {
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.port));
-        let mut socket = TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?;
-        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+    fn probe<const N: usize>(&self, request: &[u8]) -> Result<[u8; N]> {
+        let mut socket = self.connect()?;
         socket.write_all(request)?;
         let mut answer = [0; N];
         socket.read_exact(&mut answer)?;
         Ok(answer)
+    }
+
+    fn connect(&self) -> Result<Box<dyn Blocking>> {
+        const SASL_HANDSHAKE: i16 = 17;
+        const SASL_AUTHENTICATE: i16 = 36;
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.port));
+        let socket = TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?;
+        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        let (Some(files), Role::Broker { .. }) = (&self.secured, &self.role) else {
+            return Ok(Box::new(socket));
+        };
+        let mut socket = files.client().connector()?.secure_blocking(socket, &self.address())?;
+        let keys = [SASL_HANDSHAKE, SASL_AUTHENTICATE];
+        for (api_key, body) in keys.into_iter().zip(secured::login_bodies(files)?) {
+            socket.write_all(&kafka_request(api_key, 1, &body))?;
+            let mut length = [0; 4];
+            socket.read_exact(&mut length)?;
+            let mut answer = Read::take(&mut socket, u32::from_be_bytes(length).into());
+            std::io::copy(&mut answer, &mut std::io::sink())?;
+        }
+        Ok(socket)
     }
 }
 
@@ -169,7 +194,9 @@ impl Service for Server {
     }
 
     fn prepare(&self) -> Result<Command> {
-        fs::write(self.properties_file(), settings::properties(self))?;
+        let mut private = fs::File::options();
+        private.write(true).create(true).truncate(true).mode(0o600);
+        private.open(self.properties_file())?.write_all(settings::properties(self)?.as_bytes())?;
         match self.role {
             Role::S3 => fs::create_dir_all(self.data_dir().join(BUCKET))?,
             _ if self.data_dir().join("meta.properties").exists() => {}
@@ -217,7 +244,15 @@ impl Servers {
     pub fn new(dir: &Path, brokers: u16, port_base: u16, size: Size) -> Self {
         let server = |role, port| {
             let host = LOOPBACK.to_owned();
-            let server = Server { role, host, port, dir: dir.into(), size, settings: Vec::new() };
+            let server = Server {
+                role,
+                host,
+                port,
+                dir: dir.into(),
+                size,
+                settings: Vec::new(),
+                secured: None,
+            };
             Server { dir: dir.join(server.name()), ..server }
         };
         let controller_ports = port_base + brokers..port_base + brokers + controller_count(brokers);
@@ -245,6 +280,13 @@ impl Servers {
             {
                 controllers.truncate(count);
             }
+        }
+    }
+
+    /// Makes the brokers ask for TLS and a login, as [`KAFKA_USER`](crate::KAFKA_USER).
+    pub fn secure(&mut self, files: &TestFiles) {
+        for server in self.brokers.iter_mut().chain(&mut self.controllers) {
+            server.secured = Some(files.clone());
         }
     }
 

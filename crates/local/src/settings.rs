@@ -2,6 +2,9 @@
 
 use std::fmt::Write;
 
+use anyhow::Result;
+
+use crate::secured;
 use crate::server::{Role, Server, Size};
 
 /// Controllers are numbered from here, so that broker `n` can have id `n`.
@@ -9,7 +12,7 @@ const FIRST_CONTROLLER_ID: u32 = 1000;
 
 const EVERY_KAFKA_SERVER: &str = "\
 controller.listener.names=CONTROLLER
-listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT
+listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL
 auto.create.topics.enable=false
 unclean.leader.election.enable=false
 leader.imbalance.check.interval.seconds=30
@@ -89,7 +92,7 @@ pub(crate) const S3PROXY_LOGGING: &str = r#"<configuration>
 "#;
 
 /// The server's properties file. Of two lines with one name, the later wins.
-pub(crate) fn properties(server: &Server) -> String {
+pub(crate) fn properties(server: &Server) -> Result<String> {
     let mut text = match &server.role {
         Role::Controller { id, controllers } => {
             let id = FIRST_CONTROLLER_ID + id;
@@ -97,7 +100,14 @@ pub(crate) fn properties(server: &Server) -> String {
         }
         Role::Broker { id, controllers, brokers } => {
             let threads = if server.size == Size::Full { FULL_SIZE_BROKER } else { SMALL_SERVER };
-            kafka(server, "broker", "PLAINTEXT", *id, controllers) + threads + &copies(*brokers)
+            let (listener, security) = match &server.secured {
+                Some(files) => ("SASL_SSL", secured::broker_properties(files)?),
+                None => ("PLAINTEXT", String::new()),
+            };
+            kafka(server, "broker", listener, *id, controllers)
+                + threads
+                + &copies(*brokers)
+                + &security
         }
         Role::S3 => format!(
             "s3proxy.endpoint=http://{}:{}\n\
@@ -116,7 +126,7 @@ pub(crate) fn properties(server: &Server) -> String {
         text += setting;
         text.push('\n');
     }
-    text
+    Ok(text)
 }
 
 fn kafka(server: &Server, role: &str, listener: &str, id: u32, controllers: &[String]) -> String {

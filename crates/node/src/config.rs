@@ -8,7 +8,13 @@ use anyhow::{Context, anyhow, bail};
 use ledgerline_api::Application;
 use ledgerline_api::erased::SLOTS;
 use ledgerline_engine::{Layout, NodeId, Settings, ShardId};
+use ledgerline_kafka::{Client, Login, Security};
+use ledgerline_security::{SecretSource, TlsFiles};
 use serde::{Deserialize, Serialize};
+
+pub use ledgerline_kafka::Mechanism;
+
+use crate::security::{OR_ALLOW, SecurityConfig};
 
 /// A whole ledger.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +24,9 @@ pub struct Config {
     pub store: StoreConfig,
     /// Left out for an embedded ledger.
     pub kafka: Option<KafkaConfig>,
+    /// TLS and tokens for the nodes' ports.
+    #[serde(default, skip_serializing_if = "SecurityConfig::is_default")]
+    pub security: SecurityConfig,
     /// Numbers that most users leave alone.
     #[serde(default)]
     pub tuning: Tuning,
@@ -61,6 +70,38 @@ pub struct KafkaConfig {
     /// Goes on when unread input was deleted, instead of stopping. Set it for one start only.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skip_deleted_input: bool,
+    /// Encrypts every connection. A `certificate` and `key` are for brokers that ask for one.
+    pub tls: Option<TlsFiles>,
+    /// Logs in on every connection.
+    pub sasl: Option<SaslConfig>,
+}
+
+/// A user of the Kafka cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SaslConfig {
+    /// `PLAIN`, `SCRAM-SHA-256` or `SCRAM-SHA-512`.
+    pub mechanism: Mechanism,
+    /// The user's name.
+    pub username: String,
+    /// Where the user's password is.
+    pub password: SecretSource,
+}
+
+impl KafkaConfig {
+    /// A client of the cluster. It must be made inside a tokio runtime.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Client::secured(&self.brokers, &self.security()?)
+    }
+
+    /// What the brokers ask of a client, with the password read.
+    pub fn security(&self) -> anyhow::Result<Security> {
+        let login = |SaslConfig { mechanism, username, password }| {
+            let password = password.read().context("cannot get the password for Kafka")?;
+            anyhow::Ok(Login { mechanism, username, password })
+        };
+        Ok(Security { tls: self.tls.clone(), login: self.sasl.clone().map(login).transpose()? })
+    }
 }
 
 fn default_replication() -> u8 {
@@ -112,8 +153,8 @@ impl Config {
     pub fn load(path: &Path) -> anyhow::Result<Config> {
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read the configuration {}", path.display()))?;
-        let mut config: Config =
-            toml::from_str(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
+        let mut config: Config = toml::from_str(&text)
+            .map_err(|error| anyhow!("{}{}", path.display(), without_values(&text, &error)))?;
         if let Err(Mistake { field, occurrence, problem }) = config.check() {
             let line = line_of(&text, field, occurrence).map(|line| format!(", line {line}"));
             bail!("{}{}, field `{field}`: {problem}", path.display(), line.unwrap_or_default());
@@ -121,6 +162,11 @@ impl Config {
         let folder = std::path::absolute(path)?.with_file_name("");
         for node in &mut config.nodes {
             node.dir = folder.join(&node.dir).components().collect();
+        }
+        config.security.start_at(&folder);
+        if let Some(KafkaConfig { tls, sasl, .. }) = &mut config.kafka {
+            tls.iter_mut().for_each(|files| files.start_at(&folder));
+            sasl.iter_mut().for_each(|sasl| sasl.password.start_at(&folder));
         }
         if !config.store.url.contains("://") {
             config.store.url = folder.join(&config.store.url).display().to_string();
@@ -224,6 +270,11 @@ impl Config {
         };
         let reachable = !kafka.brokers.is_empty() && kafka.brokers.iter().all(|at| is_address(at));
         require(reachable, "brokers", 0, || "list at least one broker, as host:port".into())?;
+        let is_plain = kafka.sasl.as_ref().is_some_and(|sasl| sasl.mechanism == Mechanism::Plain);
+        let guarded = !is_plain || kafka.tls.is_some() || self.security.allow_insecure_network;
+        require(guarded, "mechanism", 0, || {
+            format!("PLAIN would send the password unencrypted; add [kafka.tls], {OR_ALLOW}")
+        })?;
         require(kafka.replication > 0, "replication", 0, || "give at least 1".into())?;
         require((1..=1024).contains(&kafka.lanes), "lanes", 0, || "give 1 to 1024".into())
     }
@@ -264,6 +315,23 @@ fn require(
     problem: impl FnOnce() -> String,
 ) -> Result<(), Mistake> {
     if holds { Ok(()) } else { Err(Mistake { field, occurrence, problem: problem() }) }
+}
+
+/// Where and why parsing failed. The parser's own text quotes the line and the value, and either
+/// could be a secret that was written in the wrong place.
+fn without_values(text: &str, error: &toml::de::Error) -> String {
+    let problem = match error.message().rsplit_once(", expected ") {
+        Some((found, expected)) if found.starts_with("invalid") => format!("expected {expected}"),
+        _ => error.message().to_owned(),
+    };
+    let Some(before) = error.span().and_then(|span| text.get(..span.start)) else {
+        return format!(": {problem}");
+    };
+    let (line, start) = (1..).zip(before.split('\n')).last().unwrap_or((1, ""));
+    match start.split_once('=') {
+        Some((field, _)) => format!(", line {line}, field `{}`: {problem}", field.trim()),
+        None => format!(", line {line}: {problem}"),
+    }
 }
 
 fn line_of(text: &str, field: &str, occurrence: usize) -> Option<usize> {

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_api::Application;
 use ledgerline_engine::Checkpoint;
 use tokio::task::spawn_blocking;
@@ -24,6 +24,7 @@ use crate::identity::Identity;
 use crate::lock::lock_patiently;
 use crate::log::embedded::Segments;
 use crate::node::{self, Node, ORDER_LOG_FOLDER, STORE_FOLDER};
+use crate::security::SecurityConfig;
 use crate::tables;
 
 /// Where an embedded ledger listens unless told otherwise.
@@ -46,6 +47,9 @@ pub struct Options {
     /// The address of the HTTP API. It is remembered, and is 127.0.0.1:7070 at first.
     #[arg(long, value_name = "ADDR")]
     pub listen: Option<String>,
+    /// Sets `allow_insecure_network`: lets anyone who reaches that address use the ledger.
+    #[arg(long)]
+    pub allow_insecure_network: bool,
     /// The memory to use. It is remembered, and is half of the machine's at first.
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..1 << 30))]
     pub memory_mib: Option<u64>,
@@ -97,6 +101,9 @@ impl EmbeddedLedger {
         let listener =
             node::listen(options.listen.as_ref().unwrap_or(&wanted.nodes[0].http)).await?;
         let address = listener.local_addr()?;
+        wanted.security.allow_insecure_network |= options.allow_insecure_network;
+        let checked = wanted.security.check_http(address);
+        checked.map_err(|error| anyhow!("{error}, as --allow-insecure-network does"))?;
         wanted.nodes[0].http = address.to_string();
         wanted.tuning.memory_mib = options.memory_mib.or(wanted.tuning.memory_mib);
         // An unchanged file keeps its comments, and needs no room on a full disk.
@@ -121,6 +128,7 @@ fn first_config() -> Config {
     Config {
         store: StoreConfig { url: ARCHIVE_FOLDER.into(), ..StoreConfig::default() },
         kafka: None,
+        security: SecurityConfig::default(),
         tuning: Tuning::default(),
         nodes: vec![NodeConfig { name, shard: 0, dir, mesh: None, http }],
     }

@@ -18,6 +18,7 @@ pub mod log;
 pub mod mesh;
 mod metrics;
 mod node;
+pub mod security;
 pub mod status;
 pub mod store;
 pub mod tables;

@@ -26,7 +26,7 @@ use crate::identity::Identity;
 use crate::log::Log;
 use crate::log::embedded::EmbeddedLog;
 use crate::log::kafka::KafkaLog;
-use crate::mesh::Mesh;
+use crate::mesh::{self, Mesh};
 use crate::status::Phase;
 use crate::store::{Resources, Store};
 use crate::{Inputs, http};
@@ -78,10 +78,11 @@ impl Node {
         listener: TcpListener,
     ) -> Result<Node> {
         let (id, own) = config.member(name).map(|(id, own)| (id, own.clone()))?;
+        // The mesh starts only after a restore, which is late to learn of a mistake.
+        own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
         let desk = Arc::new(Desk::new(application, name, id));
         let (http, http_closing) = (TaskTracker::new(), CancellationToken::new());
-        let serve =
-            http::serve(listener, desk.clone(), config.memory_bytes(), http_closing.clone());
+        let serve = http::serve(listener, desk.clone(), &config, http_closing.clone())?;
         let _http_task = AbortOnDropHandle::new(http.spawn(serve));
         http.close();
         Ok(Node { config, id, own, desk, http, http_closing, _http_task })

@@ -39,14 +39,18 @@ fn starting_tables() -> Model {
 async fn kafka_and_bench(brokers: u16) -> (TestCluster, Bench) {
     let kafka = TestCluster::kafka(brokers);
     create_topics(&kafka.bootstrap(), brokers as i16).await;
-    let target =
-        KafkaTarget { brokers: kafka.bootstrap(), topic_prefix: String::new(), compress: true };
+    let target = KafkaTarget {
+        brokers: kafka.bootstrap(),
+        security: Default::default(),
+        topic_prefix: String::new(),
+        compress: true,
+    };
     (kafka, Bench { max_wait: PATIENCE, patience: PATIENCE, ..Bench::new(Target::Kafka(target)) })
 }
 
 /// The number of events in Kafka, if they and their results keep the contract.
 fn verify(kafka: &TestCluster, patience: Duration) -> anyhow::Result<u64> {
-    let topics = Topics::open(&kafka.bootstrap(), "", patience)?;
+    let topics = Topics::open(&kafka.bootstrap(), &Default::default(), "", patience)?;
     let mut run = SerialRun::new(starting_tables());
     run.replay(topics.histories(), vec![], |_| ())?;
     topics.ensure_quiet()?;

@@ -1,6 +1,7 @@
 //! The client against real brokers, with librdkafka as the other party.
 
 mod faults;
+mod secured;
 mod stock_clients;
 
 use std::time::Duration;

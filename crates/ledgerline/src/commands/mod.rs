@@ -1,5 +1,6 @@
 //! The commands that every application gets, one file each.
 
+mod certificates;
 mod init;
 mod local;
 mod node;
@@ -29,12 +30,15 @@ pub enum Command {
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Makes certificates and tokens for trying out security, and prints their configuration.
+    Certificates(certificates::Certificates),
 }
 
 impl Command {
     /// Carries out the command for `application`.
     pub async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
         match self {
+            Self::Certificates(command) => command.run(),
             Self::Init(command) => command.run(application).await,
             Self::Local(command) => command.run().await,
             Self::Serve(options) => serve::run(options, application).await,

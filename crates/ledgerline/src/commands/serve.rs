@@ -8,6 +8,7 @@ use crate::{Application, shutdown_signal};
 pub(super) async fn run(options: Options, application: Arc<Application>) -> anyhow::Result<()> {
     let name = application.name().to_owned();
     let ledger = EmbeddedLedger::open(application, &options).await?;
-    tracing::info!("serving {name} from {} at http://{}", options.dir.display(), ledger.address());
+    let url = ledger.config().security.url(ledger.address());
+    tracing::info!("serving {name} from {} at {url}", options.dir.display());
     ledger.run(shutdown_signal()).await
 }

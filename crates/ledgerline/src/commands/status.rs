@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures::future::join_all;
 use ledgerline_node::config::{Config, NodeConfig};
+use ledgerline_node::security::Role;
 use serde::Serialize;
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -64,9 +65,9 @@ impl Status {
 
 impl Overview {
     async fn gather(config: &Config) -> anyhow::Result<Overview> {
-        let client = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?;
+        let client = config.security.client(Role::Read)?.timeout(PATIENCE).build()?;
         let mut nodes =
-            join_all(config.nodes.iter().map(|it| NodeOverview::ask(&client, it))).await;
+            join_all(config.nodes.iter().map(|it| NodeOverview::ask(&client, config, it))).await;
         let epoch = nodes.iter().filter_map(NodeOverview::done).max();
         for node in &mut nodes {
             node.lag_epochs = epoch.zip(node.done()).map(|(newest, done)| newest - done);
@@ -106,8 +107,8 @@ impl Overview {
 }
 
 impl NodeOverview {
-    async fn ask(client: &reqwest::Client, node: &NodeConfig) -> NodeOverview {
-        let request = client.get(format!("http://{}/v1/status", node.http));
+    async fn ask(client: &reqwest::Client, config: &Config, node: &NodeConfig) -> NodeOverview {
+        let request = client.get(format!("{}/v1/status", config.security.url(&node.http)));
         let answer = async {
             let status: ledgerline_node::status::Status =
                 request.send().await?.error_for_status()?.json().await?;

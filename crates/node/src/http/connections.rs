@@ -6,8 +6,10 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use ledgerline_security::Acceptor;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 /// Further clients wait in the kernel's backlog.
@@ -19,10 +21,16 @@ const IDLE_PATIENCE: Duration = Duration::from_secs(120);
 /// A client that stops reading its answer for this long gives up the answer's room.
 #[cfg(target_os = "linux")]
 const UNREAD_PATIENCE_MS: u32 = 30_000;
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Serves until `closing`, and then until the requests in progress are answered.
-pub(super) async fn serve(listener: TcpListener, router: Router, closing: CancellationToken) {
+pub(super) async fn serve(
+    listener: TcpListener,
+    acceptor: Acceptor,
+    router: Router,
+    closing: CancellationToken,
+) {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
@@ -30,7 +38,8 @@ pub(super) async fn serve(listener: TcpListener, router: Router, closing: Cancel
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
                 Ok((socket, _)) => {
-                    connections.spawn(converse(socket, router.clone(), closing.child_token()));
+                    let (acceptor, router) = (acceptor.clone(), router.clone());
+                    connections.spawn(converse(socket, acceptor, router, closing.child_token()));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "could not accept an HTTP connection");
@@ -44,10 +53,17 @@ pub(super) async fn serve(listener: TcpListener, router: Router, closing: Cancel
 }
 
 /// A connection's errors are its client's business, so they are not reported.
-async fn converse(socket: TcpStream, router: Router, closing: CancellationToken) {
+async fn converse(
+    socket: TcpStream,
+    acceptor: Acceptor,
+    router: Router,
+    closing: CancellationToken,
+) {
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNREAD_PATIENCE_MS);
+    let handshake = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket));
+    let Some(Ok(Ok(socket))) = closing.run_until_cancelled(handshake).await else { return };
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_PATIENCE)

@@ -21,6 +21,8 @@ pub(super) struct Error {
 #[serde(rename_all = "snake_case")]
 pub(super) enum Kind {
     BadRequest,
+    Unauthenticated,
+    Forbidden,
     NotFound,
     TooLarge,
     Overloaded,
@@ -52,6 +54,8 @@ impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let status = match self.error {
             Kind::BadRequest => StatusCode::BAD_REQUEST,
+            Kind::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Kind::Forbidden => StatusCode::FORBIDDEN,
             Kind::NotFound => StatusCode::NOT_FOUND,
             Kind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Kind::Overloaded => StatusCode::TOO_MANY_REQUESTS,

@@ -3,6 +3,7 @@
 //! Handlers turn requests into calls to the [`Desk`]. The router and the OpenAPI document are built
 //! from the same attributes, so neither can have a route that the other lacks.
 
+mod access;
 mod admission;
 mod connections;
 mod error;
@@ -13,12 +14,14 @@ mod rows;
 use std::sync::Arc;
 use std::time::Instant;
 
+use anyhow::Context;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::header;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use ledgerline_security::TlsFiles;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 use utoipa::OpenApi;
@@ -27,7 +30,9 @@ use utoipa_axum::routes;
 
 use self::admission::{Admission, Room};
 use self::error::Kind;
+use crate::config::Config;
 use crate::desk::Desk;
+use crate::security::Tokens;
 
 const JSON: &str = "application/json";
 
@@ -46,17 +51,22 @@ struct Api {
 type Shared = State<Arc<Api>>;
 
 /// Serves until `closing`, and then until the requests in progress are answered.
-pub(crate) async fn serve(
+pub(crate) fn serve(
     listener: TcpListener,
     desk: Arc<Desk>,
-    memory_bytes: u64,
+    config: &Config,
     closing: CancellationToken,
-) {
-    let api = Arc::new(Api { desk, admission: Admission::for_memory(memory_bytes) });
-    connections::serve(listener, router(api), closing).await;
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let security = &config.security;
+    security.check_http(listener.local_addr()?)?;
+    let acceptor = security.http.as_ref().map(TlsFiles::acceptor).transpose();
+    let acceptor = acceptor.context("in [security.http]")?.unwrap_or_default();
+    let keys = security.tokens.as_ref().map(Tokens::read_all).transpose()?.map(Arc::from);
+    let api = Arc::new(Api { desk, admission: Admission::for_memory(config.memory_bytes()) });
+    Ok(connections::serve(listener, acceptor, router(api, keys), closing))
 }
 
-fn router(api: Arc<Api>) -> Router {
+fn router(api: Arc<Api>, keys: Option<access::Keys>) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(events::send_event))
         .routes(routes!(events::send_batch))
@@ -68,8 +78,11 @@ fn router(api: Arc<Api>) -> Router {
         .routes(routes!(operations::readiness))
         .routes(routes!(operations::metrics))
         .split_for_parts();
+    let mut router = router.route("/openapi.json", get(async move || Json(document)));
+    if let Some(keys) = keys {
+        router = router.route_layer(middleware::from_fn_with_state(keys, access::check));
+    }
     router
-        .route("/openapi.json", get(async move || Json(document)))
         .route_layer(middleware::from_fn_with_state(api.clone(), measure))
         .fallback(async || Kind::NotFound.because("there is no such route; see /openapi.json"))
         .with_state(api)

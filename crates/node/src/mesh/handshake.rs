@@ -3,10 +3,11 @@
 //! A verdict reveals nothing about the listener. Neither side can know which of the two is set up
 //! wrongly, so a refusal is reported on both and stops neither.
 
-use std::fmt;
+use std::{fmt, io};
 
 use anyhow::{bail, ensure};
 use ledgerline_engine::{NodeId, ShardId};
+use ledgerline_security::is_tls_failure;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -28,6 +29,8 @@ pub(super) enum Refusal {
     Application,
     Layout,
     Address,
+    /// Found by TLS, and so never sent as a verdict.
+    Certificate,
 }
 
 impl Refusal {
@@ -63,11 +66,21 @@ impl fmt::Display for Refusal {
                 "another node than the one dialled listens at that address; \
                  list the nodes in the same order, with the same `mesh` addresses, on every machine"
             }
+            Refusal::Certificate => {
+                "TLS failed; give every node [security.mesh] with the same `ca`, and a certificate \
+                 from it that names the node's `mesh` host and serves both clients and servers"
+            }
         })
     }
 }
 
 impl std::error::Error for Refusal {}
+
+/// Marks a failure of TLS as a refusal. Either side may find it as late as its first read.
+pub(super) fn blame_certificates(error: anyhow::Error) -> anyhow::Error {
+    let is_tls = error.downcast_ref::<io::Error>().is_some_and(is_tls_failure);
+    if is_tls { error.context(Refusal::Certificate) } else { error }
+}
 
 /// What a node says about itself, and expects its peers to agree with.
 pub(super) struct Credentials {

@@ -1,6 +1,6 @@
 //! The node's port: admitting peers, turning strangers away, and reading what peers send.
 //!
-//! A stranger gets a few seconds and 64 bytes. When too many wait, or one name has too many
+//! A stranger gets a few seconds, for TLS and 64 bytes. When too many wait, or one name has too many
 //! connections, the oldest makes room, so that whoever holds sockets open cannot lock a peer out.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,13 +14,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_engine::{Input, NodeId};
+use ledgerline_security::Socket;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::handshake::Refusal;
+use super::handshake::{Refusal, blame_certificates};
 use super::pulse::{PATIENCE, Pulse};
 use super::{Shared, frame};
 
@@ -57,6 +58,12 @@ impl Listener {
             )
         })?;
         Ok(Listener(Mutex::new(Some(listener))))
+    }
+
+    /// Whether [`Listener::bind`] would be out of other machines' reach.
+    pub fn stays_on_loopback(address: &str) -> bool {
+        let is_localhost = address.rsplit_once(':').is_some_and(|(host, _)| host == "localhost");
+        is_localhost || address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
     }
 
     pub fn close(&self) {
@@ -135,11 +142,16 @@ impl Seats {
     }
 }
 
-async fn admit(mut socket: TcpStream, shared: Arc<Shared>) -> anyhow::Result<(NodeId, TcpStream)> {
+async fn admit(socket: TcpStream, shared: Arc<Shared>) -> anyhow::Result<(NodeId, Socket)> {
     socket.set_nodelay(true)?;
-    let admitted = shared.credentials.admit(&mut socket, |peer| shared.links.contains_key(&peer));
-    let peer = timeout(shared.limits.heartbeat_interval * PATIENCE, admitted).await??;
-    Ok((peer, socket))
+    let admitted = async {
+        let mut socket = shared.acceptor.secure(socket).await?;
+        let is_peer = |peer| shared.links.contains_key(&peer);
+        Ok((shared.credentials.admit(&mut socket, is_peer).await?, socket))
+    };
+    timeout(shared.limits.heartbeat_interval * PATIENCE, admitted)
+        .await?
+        .map_err(blame_certificates)
 }
 
 /// A refused node dials again and again, and must not fill the log.
@@ -147,15 +159,15 @@ fn report(from: SocketAddr, error: &anyhow::Error, reported: &mut BTreeMap<Refus
     match error.downcast_ref::<Refusal>() {
         Some(kind) if reported.get(kind).is_none_or(|at| at.elapsed() > REPEAT_REFUSAL_AFTER) => {
             reported.insert(*kind, Instant::now());
-            tracing::error!("refused a node that dialled from {}: {kind}", from.ip());
+            tracing::error!("refused a node that dialled from {}: {error:#}", from.ip());
         }
         _ => tracing::debug!("turned {from} away: {error:#}"),
     }
 }
 
-async fn receive(mut socket: TcpStream, peer: NodeId, shared: Arc<Shared>) {
+async fn receive(socket: Socket, peer: NodeId, shared: Arc<Shared>) {
     shared.links[&peer].peer_is_up();
-    let (reader, writer) = socket.split();
+    let (reader, writer) = ledgerline_security::split(socket);
     let pulse = Pulse::default();
     let Err(error) = tokio::select! {
         biased;

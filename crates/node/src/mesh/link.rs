@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::frame::{self, Frames};
-use super::handshake::Refusal;
+use super::handshake::{Refusal, blame_certificates};
 use super::pulse::{PATIENCE, Pulse};
 use super::{MeshReport, Shared};
 
@@ -117,15 +117,20 @@ impl Link {
 
     async fn connect_and_send(&self, shared: &Shared) -> anyhow::Result<Infallible> {
         let interval = shared.limits.heartbeat_interval;
-        let mut socket = self.dial(interval * PATIENCE).await?;
-        timeout(interval * PATIENCE, shared.credentials.introduce(&mut socket, self.peer))
+        let socket = self.dial(interval * PATIENCE).await?;
+        let introduced = async {
+            let mut socket = shared.connector.secure(socket, &self.address).await?;
+            shared.credentials.introduce(&mut socket, self.peer).await.map(|()| socket)
+        };
+        let socket = timeout(interval * PATIENCE, introduced)
             .await
-            .map_err(|_| anyhow!("it takes connections but does not answer; it may be paused"))??;
+            .map_err(|_| anyhow!("it takes connections but does not answer; it may be paused"))?
+            .map_err(blame_certificates)?;
         self.queue.lock().problem = None;
         tracing::debug!(peer = %self.peer, address = self.address, "connected to a peer");
         shared.inputs.send(Input::Connected(self.peer));
 
-        let (reader, writer) = socket.split();
+        let (reader, writer) = ledgerline_security::split(socket);
         let pulse = Pulse::default();
         tokio::select! {
             biased;

@@ -7,9 +7,8 @@
 //! The engine asks again for whatever it misses. That lets the mesh drop a message whenever the
 //! alternative is to wait or to grow, and [`Mesh::handle`] never blocks.
 //!
-//! Peers are identified but not authenticated, so the mesh belongs on a private network. Handshakes
-//! and frames are written against `AsyncRead` and `AsyncWrite`; TLS would wrap the socket where it
-//! is dialled and where it is accepted.
+//! With `[security.mesh]`, mutual TLS comes before the first byte of the mesh's own: both ends need
+//! a certificate from the ledger's authority, and the listener's must name the host that was dialled.
 
 mod frame;
 mod handshake;
@@ -27,6 +26,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_engine::{MeshCommand, NodeId};
+use ledgerline_security::{Acceptor, Connector};
 use tokio::task::JoinSet;
 
 use self::handshake::Credentials;
@@ -93,6 +93,8 @@ pub struct Mesh {
 /// What all of the mesh's tasks use.
 struct Shared {
     credentials: Credentials,
+    connector: Connector,
+    acceptor: Acceptor,
     limits: Limits,
     links: BTreeMap<NodeId, Link>,
     intake: Intake,
@@ -124,10 +126,13 @@ impl Mesh {
     ) -> anyhow::Result<Mesh> {
         let mut addresses = mesh_addresses(config)?;
         let own = addresses.remove(&node).with_context(|| format!("{node} is not configured"))?;
+        let (connector, acceptor) = protections(config, &own)?;
         let listener = Arc::new(Listener::bind(&own)?);
         let link = |(peer, address)| (peer, Link::new(peer, address, limits.queue_bytes));
         let shared = Arc::new(Shared {
             credentials: Credentials::new(identity, node),
+            connector,
+            acceptor,
             links: addresses.into_iter().map(link).collect(),
             intake: Intake::new(inputs.clone(), limits.intake_bytes),
             limits,
@@ -176,6 +181,14 @@ impl Shared {
             self.inputs.fail(error.context(format!("cannot send to {peer}")));
         }
     }
+}
+
+/// The TLS of the node at `address`. Fails if its files are unusable, or it needs TLS and has none.
+pub(crate) fn protections(config: &Config, address: &str) -> anyhow::Result<(Connector, Acceptor)> {
+    config.security.check_mesh(address, Listener::stays_on_loopback(address))?;
+    let Some(files) = &config.security.mesh else { return Ok(Default::default()) };
+    let acceptor = files.mutual_acceptor().context("in [security.mesh]")?;
+    Ok((files.connector().context("in [security.mesh]")?, acceptor))
 }
 
 fn mesh_addresses(config: &Config) -> anyhow::Result<BTreeMap<NodeId, String>> {

@@ -73,6 +73,8 @@ impl Ledger {
             lanes: 1,
             sync_inputs: false,
             skip_deleted_input: false,
+            tls: None,
+            sasl: None,
         };
         let application =
             ledgerline_api::Application::builder("desk", 1).stream::<Note>("notes", 2);

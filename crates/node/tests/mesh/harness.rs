@@ -13,6 +13,7 @@ use ledgerline_node::Inputs;
 use ledgerline_node::config::Config;
 use ledgerline_node::identity::Identity;
 use ledgerline_node::mesh::{Limits, Mesh, MeshReport};
+use ledgerline_security::TlsFiles;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -47,6 +48,7 @@ pub struct Site {
     pub addresses: Vec<SocketAddr>,
     pub identity: Identity,
     pub limits: Limits,
+    pub tls: Option<TlsFiles>,
     /// Bound and never listening: they hold the ports against other tests while nodes are down.
     reservations: Vec<TcpSocket>,
     runtime: Runtime,
@@ -67,6 +69,7 @@ impl Site {
             identity,
             // No test but the one about silence may lose a connection to a busy machine.
             limits: Limits { heartbeat_interval: PATIENCE, ..Limits::for_memory(1 << 30) },
+            tls: None,
             reservations: Vec::new(),
             runtime: Runtime::new().unwrap(),
         };
@@ -94,7 +97,8 @@ impl Site {
             text += &format!("[[nodes]]\nname = 'n{shard}'\nshard = {shard}\ndir = '.'\n");
             text += &format!("http = 'unused:1'\nmesh = 'localhost:{port}'\n");
         }
-        let config: Config = toml::from_str(&text).unwrap();
+        let mut config: Config = toml::from_str(&text).unwrap();
+        config.security.mesh.clone_from(&self.tls);
         let (dir, (sender, inputs)) = (TempDir::new().unwrap(), Inputs::new());
         let _runtime = self.runtime.enter();
         let (limits, kept) = (self.limits.clone(), dir.path().join("kept"));

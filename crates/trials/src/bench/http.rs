@@ -28,6 +28,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub struct HttpTarget {
     /// Such as `http://127.0.0.1:7070`. Clients are spread over them.
     pub urls: Vec<String>,
+    /// Carries any token, and checks any certificate.
+    pub client: reqwest::Client,
     /// A folder in which to record what was sent and answered, for `verify`.
     pub recording: Option<PathBuf>,
 }
@@ -49,7 +51,7 @@ struct Client {
 impl HttpTarget {
     pub(super) async fn connect(&self) -> Result<HttpLink> {
         ensure!(!self.urls.is_empty(), "give the address of the ledger's HTTP API");
-        let http = reqwest::Client::builder().no_proxy().build()?;
+        let http = &self.client;
         for url in &self.urls {
             let answer = http.get(url).timeout(Duration::from_secs(10)).send().await;
             answer

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_kafka::{
     Client, Compression, Consumer, ConsumerOptions, Content, Deliveries, OffsetOf, Position,
-    Scratch, TopicPartition,
+    Scratch, Security, TopicPartition,
 };
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -27,6 +27,8 @@ use crate::model::{Answer, EventId};
 pub struct KafkaTarget {
     /// Some of the brokers, as `host:port,host:port`.
     pub brokers: String,
+    /// What the brokers ask of a client.
+    pub security: Security,
     /// What the names of the ledger's topics start with.
     pub topic_prefix: String,
     /// Whether to compress events with LZ4.
@@ -59,7 +61,7 @@ impl KafkaTarget {
     }
 
     async fn try_connect(&self, part: Part) -> Result<KafkaLink> {
-        let client = Client::new([&self.brokers]);
+        let client = Client::secured([&self.brokers], &self.security)?;
         let compression = if self.compress { Compression::Lz4 } else { Compression::None };
         let mut producer = Producer::new(&client, compression).await?;
         let (consumer, deliveries) = Consumer::start(&client, ConsumerOptions::default());

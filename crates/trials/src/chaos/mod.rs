@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use ledgerline_kafka::TopicPartition;
+use ledgerline_kafka::{Security, TopicPartition};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tokio::runtime::Handle;
@@ -68,13 +68,23 @@ pub struct Ledger {
     pub config: PathBuf,
     /// Some of the brokers, as `host:port,host:port`.
     pub brokers: String,
+    /// What they ask of a client.
+    pub security: Security,
     /// What the names of its topics start with.
     pub topic_prefix: String,
-    /// The `host:port` of each node's HTTP API.
+    /// The URL of each node's HTTP API.
     pub nodes: Vec<String>,
+    /// From [`Ledger::http_client`].
+    pub http: reqwest::Client,
 }
 
 impl Ledger {
+    /// Adds a trial's time limits to a client that has whatever credentials the nodes ask for.
+    pub fn http_client(builder: reqwest::ClientBuilder) -> Result<reqwest::Client> {
+        let timeout = clients::HTTP_TIMEOUT;
+        Ok(builder.no_proxy().connect_timeout(timeout / 5).timeout(timeout).build()?)
+    }
+
     fn source(&self, (stream, index): (Stream, u32)) -> TopicPartition {
         TopicPartition::new(format!("{}{}", self.topic_prefix, stream.name()), index as i32)
     }
@@ -111,7 +121,7 @@ impl Trial {
         news: &dyn Fn(String),
     ) -> Result<Verdict> {
         let mut stage = Stage::start(self, shape, runtime).context("cannot start the cluster")?;
-        let ledger = stage.ledger();
+        let ledger = stage.ledger()?;
         let mut clients = Clients::start(self, &ledger, runtime)?;
         let mut play = Play { trial: self, shape, stage: &mut stage, clients: &mut clients, news };
         if let Err(error) = play.all(rounds) {

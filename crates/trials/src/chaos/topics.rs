@@ -16,7 +16,8 @@ const READINGS: usize = 5;
 pub(super) fn read(ledger: &Ledger, patience: Duration) -> Result<Vec<Partition>> {
     let mut readings = 0;
     loop {
-        let topics = Topics::open(&ledger.brokers, &ledger.topic_prefix, patience)?;
+        let topics =
+            Topics::open(&ledger.brokers, &ledger.security, &ledger.topic_prefix, patience)?;
         let partitions = read_all(topics.histories())?;
         readings += 1;
         match topics.ensure_quiet() {

@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_kafka::Security;
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
@@ -35,10 +36,15 @@ pub struct Topics {
 
 impl Topics {
     /// Finds the partitions. A broker or a result that is silent for `patience` is given up on.
-    pub fn open(brokers: &str, prefix: &str, patience: Duration) -> Result<Topics> {
+    pub fn open(
+        brokers: &str,
+        security: &Security,
+        prefix: &str,
+        patience: Duration,
+    ) -> Result<Topics> {
         // So many consumers need more than the 1,024 descriptors that many systems start with.
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
-        let mut config = ClientConfig::new();
+        let mut config = stock_config(security);
         for (name, value) in [
             ("bootstrap.servers", brokers),
             // The library wants a group even for partitions assigned by hand. Nothing joins it.
@@ -118,6 +124,31 @@ impl Topics {
             at_end: false,
         })
     }
+}
+
+/// The same security, in librdkafka's words.
+fn stock_config(Security { tls, login }: &Security) -> ClientConfig {
+    let mut config = ClientConfig::new();
+    let protocol = match (tls, login) {
+        (None, None) => "plaintext",
+        (None, Some(_)) => "sasl_plaintext",
+        (Some(_), None) => "ssl",
+        (Some(_), Some(_)) => "sasl_ssl",
+    };
+    config.set("security.protocol", protocol);
+    if let Some(tls) = tls {
+        for (name, path) in [("ca", &tls.ca), ("certificate", &tls.certificate), ("key", &tls.key)]
+        {
+            if let Some(path) = path {
+                config.set(format!("ssl.{name}.location"), path.to_string_lossy());
+            }
+        }
+    }
+    if let Some(login) = login {
+        config.set("sasl.mechanism", login.mechanism.name());
+        config.set("sasl.username", &login.username).set("sasl.password", login.password.expose());
+    }
+    config
 }
 
 struct PartitionFeed {

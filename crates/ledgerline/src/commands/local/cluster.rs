@@ -9,10 +9,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use ledgerline_local::{BUCKET, Servers, Service, Size, find, shut_down};
+use ledgerline_local::{BUCKET, KAFKA_USER, Servers, Service, Size, find, shut_down};
 use ledgerline_node::config::{
-    Config, KafkaConfig, NodeConfig, StoreConfig, Tuning, machine_memory_bytes,
+    Config, KafkaConfig, Mechanism, NodeConfig, SaslConfig, StoreConfig, Tuning,
+    machine_memory_bytes,
 };
+use ledgerline_node::security::SecurityConfig;
+use ledgerline_security::TestFiles;
 use serde_json::{Value, json};
 
 use super::node::{Node, loopback};
@@ -21,6 +24,7 @@ use super::shape::Shape;
 const SHAPE_FILE: &str = "local.json";
 const CONFIG_FILE: &str = "ledgerline.toml";
 const LISTING_FILE: &str = "cluster.json";
+const SECRETS_FOLDER: &str = "secrets";
 
 /// What a broker takes, with its share of the controllers and the S3 server.
 const MEMORY_PER_BROKER_MIB: u64 = 2048;
@@ -38,6 +42,9 @@ impl Cluster {
     pub fn new(dir: &Path, shape: Shape) -> Cluster {
         let first_http_port = shape.port_base + Servers::port_count(shape.brokers);
         let count = shape.shards * shape.replicas;
+        let secured = shape.secure.then(|| TestFiles::at(dir.join(SECRETS_FOLDER)));
+        let mut servers = Servers::new(dir, shape.brokers, shape.port_base, Size::Full);
+        secured.iter().for_each(|files| servers.secure(files));
         let node = |index| {
             let (shard, replica) = (index / shape.replicas, index % shape.replicas);
             let name = format!("node-{shard}-{replica}");
@@ -48,14 +55,10 @@ impl Cluster {
                 config_file: dir.join(CONFIG_FILE),
                 http: loopback(first_http_port + index),
                 mesh: loopback(first_http_port + count + index),
+                secured: secured.clone(),
             }
         };
-        Cluster {
-            dir: dir.to_owned(),
-            servers: Servers::new(dir, shape.brokers, shape.port_base, Size::Full),
-            nodes: (0..count).map(node).collect(),
-            shape,
-        }
+        Cluster { dir: dir.to_owned(), servers, nodes: (0..count).map(node).collect(), shape }
     }
 
     /// The cluster in `dir`, if there is one.
@@ -77,12 +80,17 @@ impl Cluster {
         self.dir.join(CONFIG_FILE)
     }
 
+    /// The folder with the certificates and tokens, if the cluster is secured.
+    pub fn secrets_dir(&self) -> Option<PathBuf> {
+        self.shape.secure.then(|| self.dir.join(SECRETS_FOLDER))
+    }
+
     /// Everything that the cluster puts in its folder. The shape is last, to be deleted last.
     fn paths(&self) -> Vec<PathBuf> {
         let nodes = self.nodes.iter().map(|node| node.dir.clone());
         let servers = self.servers.all().into_iter().map(|server| server.dir);
         let files = [CONFIG_FILE, LISTING_FILE, SHAPE_FILE].map(|file| self.dir.join(file));
-        nodes.chain(servers).chain(files).collect()
+        nodes.chain(servers).chain(self.secrets_dir()).chain(files).collect()
     }
 
     /// Refuses to share a name with anything already there, as [`Self::remove`] would delete it.
@@ -130,6 +138,7 @@ impl Cluster {
             mesh: Some(node.mesh.to_string()),
             http: node.http.to_string(),
         };
+        let secured = self.shape.secure.then(|| TestFiles::at(SECRETS_FOLDER));
         let config = Config {
             store: StoreConfig {
                 url: format!("s3://{BUCKET}/ledger"),
@@ -144,7 +153,14 @@ impl Cluster {
                 replication: self.shape.brokers.min(3) as u8,
                 lanes: self.shape.lanes,
                 sync_inputs: self.shape.sync_inputs,
+                tls: secured.as_ref().map(TestFiles::client),
+                sasl: secured.as_ref().map(|files| SaslConfig {
+                    mechanism: Mechanism::ScramSha256,
+                    username: KAFKA_USER.into(),
+                    password: files.kafka_password(),
+                }),
             }),
+            security: secured.as_ref().map(SecurityConfig::for_trials).unwrap_or_default(),
             tuning,
             nodes: self.nodes.iter().map(node).collect(),
         };

@@ -1,7 +1,7 @@
 //! A node as a background process: this same executable, running `node`.
 
 use std::ffi::OsString;
-use std::io::{self, Read, Write};
+use std::io::{Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_local::Service;
+use ledgerline_security::TestFiles;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -19,6 +20,7 @@ pub struct Node {
     pub config_file: PathBuf,
     pub http: SocketAddr,
     pub mesh: SocketAddr,
+    pub secured: Option<TestFiles>,
 }
 
 pub fn loopback(port: u16) -> SocketAddr {
@@ -31,9 +33,11 @@ pub fn this_executable() -> Result<Command> {
 }
 
 impl Node {
-    fn readiness_status(&self) -> io::Result<[u8; 3]> {
-        let mut socket = TcpStream::connect_timeout(&self.http, PROBE_TIMEOUT)?;
+    fn readiness_status(&self) -> Result<[u8; 3]> {
+        let socket = TcpStream::connect_timeout(&self.http, PROBE_TIMEOUT)?;
         socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+        let tls = self.secured.as_ref().map(|files| files.client().connector()).transpose()?;
+        let mut socket = tls.unwrap_or_default().secure_blocking(socket, &self.http.to_string())?;
         socket.write_all(b"GET /readyz HTTP/1.0\r\n\r\n")?;
         let mut start = *b"HTTP/1.0 ???";
         socket.read_exact(&mut start)?;

@@ -26,6 +26,9 @@ pub struct ShapeFlags {
     /// Makes brokers fsync the sources too, at a cost in latency
     #[arg(long)]
     sync_inputs: bool,
+    /// Turns on TLS, SASL and tokens, with test certificates in the folder `secrets`
+    #[arg(long)]
+    secure: bool,
     /// The first broker's port; all other ports follow it [default: 19092, or the next free run]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     port_base: Option<u16>,
@@ -38,6 +41,8 @@ pub struct Shape {
     pub brokers: u16,
     pub lanes: u16,
     pub sync_inputs: bool,
+    #[serde(default)]
+    pub secure: bool,
     pub port_base: u16,
     /// False until `init` has succeeded. Until then the folder holds nothing worth keeping.
     pub created: bool,
@@ -52,6 +57,7 @@ impl ShapeFlags {
             brokers: self.brokers.unwrap_or(3),
             lanes: self.lanes.unwrap_or(8),
             sync_inputs: self.sync_inputs,
+            secure: self.secure,
             port_base: 0,
             created: false,
         };
@@ -84,6 +90,7 @@ impl ShapeFlags {
         same("--lanes", self.lanes, shape.lanes)?;
         same("--port-base", self.port_base, shape.port_base)?;
         ensure!(shape.sync_inputs || !self.sync_inputs, "it was created without --sync-inputs");
+        ensure!(shape.secure || !self.secure, "it was created without --secure");
         Ok(())
     }
 }

@@ -72,8 +72,15 @@ impl Single {
             Single::S3 { place } => (Role::S3, place),
         };
         fs::create_dir_all(&dir).with_context(|| format!("can't create {}", dir.display()))?;
-        let server =
-            Server { role, host, port, dir: dir.canonicalize()?, size: Size::Full, settings };
+        let server = Server {
+            role,
+            host,
+            port,
+            dir: dir.canonicalize()?,
+            size: Size::Full,
+            settings,
+            secured: None,
+        };
         let error = server.prepare()?.args(server.signature()).exec();
         Err(error).context("can't run `java`; install Java 17 or newer, or set JAVA_HOME")
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use ledgerline_local::{Jars, Lifetime, bring_up};
 use ledgerline_node::config::Tuning;
+use ledgerline_security::TestFiles;
 
 use super::cluster::Cluster;
 use super::node::this_executable;
@@ -52,7 +53,9 @@ impl Up {
         };
         println!("The cluster is up.");
         println!("  Kafka:   {}", cluster.servers.bootstrap());
-        println!("  HTTP:    http://{}", cluster.nodes[0].http);
+        let scheme = if cluster.shape.secure { "https" } else { "http" };
+        println!("  HTTP:    {scheme}://{}", cluster.nodes[0].http);
+        cluster.secrets_dir().inspect(|dir| println!("  secrets: {}", dir.display()));
         println!("  config:  {}", cluster.config_file().display());
         Ok(())
     }
@@ -87,6 +90,9 @@ impl Up {
 
     fn start_first_time(&self, cluster: &mut Cluster, tuning: Tuning) -> Result<()> {
         cluster.write_shape()?;
+        if let Some(dir) = cluster.secrets_dir() {
+            TestFiles::create(&dir, &["localhost".into(), "127.0.0.1".into()])?;
+        }
         cluster.write_config(tuning)?;
         eprintln!("Starting Kafka and the S3 server");
         start_servers(cluster)?;

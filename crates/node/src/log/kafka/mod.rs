@@ -72,7 +72,7 @@ impl KafkaLog {
         archive: &Archive,
         inputs: &Inputs,
     ) -> anyhow::Result<Self> {
-        let client = Client::new(&config.brokers);
+        let client = config.client()?;
         let names = TopicNames::new(config, application);
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;

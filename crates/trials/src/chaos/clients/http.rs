@@ -17,7 +17,7 @@ use crate::model::{Answer, Event, Place};
 use crate::verify::Promise;
 
 const REST: Duration = Duration::from_millis(20);
-const TIMEOUT: Duration = Duration::from_secs(15);
+pub const TIMEOUT: Duration = Duration::from_secs(15);
 /// So many events are drawn for a batch, and those of the first one's stream are sent.
 const DRAWN_PER_BATCH: usize = 6;
 
@@ -35,9 +35,8 @@ struct RowsFound {
 }
 
 impl Node {
-    pub fn new(address: &str) -> Result<Node> {
-        let http = reqwest::Client::builder().no_proxy().connect_timeout(TIMEOUT / 5);
-        Ok(Node { http: http.timeout(TIMEOUT).build()?, address: address.into() })
+    pub fn new(http: &reqwest::Client, address: &str) -> Node {
+        Node { http: http.clone(), address: address.into() }
     }
 
     pub async fn write(self, shared: Arc<Shared>) -> Result<()> {
@@ -81,7 +80,7 @@ impl Node {
 
     /// The body of the answer, or else what is known of the request's effect.
     async fn post(&self, path: &str, body: String) -> Result<Result<Bytes, Fate>> {
-        let url = format!("http://{}/v1/{path}", self.address);
+        let url = format!("{}/v1/{path}", self.address);
         let exchange = async {
             let response = self.http.post(&url).body(body).send().await?;
             reqwest::Result::Ok((response.status().as_u16(), response.bytes().await?))

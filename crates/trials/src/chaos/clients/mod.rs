@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+pub(super) use self::http::TIMEOUT as HTTP_TIMEOUT;
 use self::kafka::Outgoing;
 use super::{Ledger, Record, Trial};
 use crate::Stream;
@@ -94,13 +95,13 @@ impl Clients {
         });
         let (mut load, mut kafka) = (JoinSet::new(), JoinSet::new());
         runtime.block_on(async {
-            let client = Client::new([&ledger.brokers]);
+            let client = Client::secured([&ledger.brokers], &ledger.security)?;
             let consumer = kafka::ResultsConsumer::connect(&client, ledger).await;
             let consumer = consumer.with_context(|| format!("cannot use {}", ledger.brokers))?;
             kafka.spawn(consumer.run(shared.clone()));
             kafka.spawn(kafka::produce(client, shared.clone()));
             for address in &ledger.nodes {
-                let node = http::Node::new(address)?;
+                let node = http::Node::new(&ledger.http, address);
                 load.spawn(node.clone().write(shared.clone()));
                 load.spawn(node.read(shared.clone()));
             }

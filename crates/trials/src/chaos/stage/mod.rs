@@ -91,13 +91,16 @@ impl Stage {
     }
 
     /// How clients reach the cluster. Their connections are never cut.
-    pub fn ledger(&self) -> Ledger {
-        Ledger {
+    pub fn ledger(&self) -> Result<Ledger> {
+        let url = |node: &Node| format!("http://{}", loopback(node.process.http_port));
+        Ok(Ledger {
             config: self.config_file(),
             brokers: self.servers.bootstrap(),
+            security: Default::default(),
             topic_prefix: String::new(),
-            nodes: self.nodes.iter().map(|node| loopback(node.process.http_port)).collect(),
-        }
+            nodes: self.nodes.iter().map(url).collect(),
+            http: Ledger::http_client(reqwest::Client::builder().tls_certs_only([]))?,
+        })
     }
 
     /// Ends every fault. Nodes start first, so they meet servers that are not yet back.

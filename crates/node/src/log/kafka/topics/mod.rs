@@ -107,7 +107,7 @@ pub struct Prepared {
 
 /// Creates whichever topics a new ledger lacks, and checks them all. It may be repeated.
 pub async fn prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
-    let client = Client::new(&config.brokers);
+    let client = config.client()?;
     let names = TopicNames::new(config, application);
     let layout = Layout::new(application, 1, 1, config.lanes);
     let mut starts = Vec::new();
@@ -145,7 +145,7 @@ pub async fn check(
     application: &Application,
     identity: &Identity,
 ) -> anyhow::Result<()> {
-    let (client, names) = (Client::new(&config.brokers), TopicNames::new(config, application));
+    let (client, names) = (config.client()?, TopicNames::new(config, application));
     Topics::check(&client, config, &names, identity.kafka.as_ref()).await.map(drop)
 }
 

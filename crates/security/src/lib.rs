@@ -1,0 +1,16 @@
+//! Secrets, TLS and test certificates, for every connection that Ledgerline makes or takes.
+//!
+//! The configuration says only where things are: a [`SecretSource`] names a file or a variable,
+//! and [`TlsFiles`] name certificates. Loading them gives a [`Secret`], which cannot be printed,
+//! and a [`Connector`] or an [`Acceptor`], which turn a TCP connection into a [`Socket`]. Their
+//! defaults leave the connection as it is, so code that uses them has one path for both cases.
+
+mod secret;
+mod socket;
+mod test_files;
+mod tls;
+
+pub use secret::{Secret, SecretSource};
+pub use socket::{Acceptor, Blocking, Connector, Socket, is_tls_failure, split};
+pub use test_files::TestFiles;
+pub use tls::TlsFiles;

@@ -1,5 +1,6 @@
 //! The Kafka log on real brokers. The tests play the replica: they give commands, and read inputs.
 
+mod lost_answer;
 mod order;
 mod sources;
 mod stock;

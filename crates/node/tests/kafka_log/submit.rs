@@ -12,7 +12,7 @@ fn ticket(number: u64) -> Ticket {
     Ticket { node: NodeId { shard: ShardId(0), replica: 0 }, number }
 }
 
-fn submission(first_ticket: u64, events: &[impl AsRef<str>]) -> Submission {
+pub fn submission(first_ticket: u64, events: &[impl AsRef<str>]) -> Submission {
     let (mut body, mut ranges) = (String::new(), Vec::new());
     for event in events {
         ranges.push(body.len()..body.len() + event.as_ref().len());
@@ -22,7 +22,7 @@ fn submission(first_ticket: u64, events: &[impl AsRef<str>]) -> Submission {
 }
 
 /// The ticket numbers of all that the source holds, by partition.
-async fn tickets(ledger: &Ledger, node: &Node) -> BTreeMap<Partition, Vec<u64>> {
+pub async fn tickets(ledger: &Ledger, node: &Node) -> BTreeMap<Partition, Vec<u64>> {
     let ends = ledger.client.offsets(ledger.source(), OffsetOf::End).await.unwrap();
     (0..2).for_each(|index| node.follow(index, Position::START));
     let mut tickets: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -55,10 +55,10 @@ async fn an_event_too_large_for_the_topic_keeps_its_whole_batch_out() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn retries_across_paused_and_killed_leaders_add_no_event_twice() {
+async fn paused_and_killed_leaders_lose_no_accepted_event_and_add_none_twice() {
     let ledger = Ledger::on(Arc::new(TestCluster::kafka(3)), 3).await;
     let node = ledger.start().await;
-    let (mut next, mut accepted) = (0, Vec::new());
+    let (mut next, mut outcomes) = (0, Vec::new());
     for fault in [TestCluster::pause_broker, TestCluster::kill_broker] {
         let state =
             async || ledger.client.topic(ledger.source()).await.unwrap().partitions.remove(0);
@@ -67,24 +67,31 @@ async fn retries_across_paused_and_killed_leaders_add_no_event_twice() {
         let clients = (0..16).map(|client| {
             let (node, kafka) = (&node, &kafka);
             async move {
-                let mut accepted = Vec::new();
+                let mut outcomes = Vec::new();
                 for number in (first + client..first + 1600).step_by(16) {
                     if number == first + 800 {
                         fault(kafka, victim);
                     }
-                    node.log.submit(submission(number, &["event"])).await.unwrap();
-                    accepted.push(number);
+                    outcomes.push((number, node.log.submit(submission(number, &["event"])).await));
                 }
-                accepted
+                outcomes
             }
         });
-        accepted.extend(futures::future::join_all(clients).await.concat());
+        outcomes.extend(futures::future::join_all(clients).await.concat());
         next += 1600;
         ledger.kafka.restart();
         while state().await.in_sync.len() < 3 {}
     }
     let mut found: Vec<_> = tickets(&ledger, &node).await.into_values().flatten().collect();
     found.sort_unstable();
-    accepted.sort_unstable();
-    assert!(found == accepted, "{} found, {} accepted", found.len(), accepted.len());
+    assert!(found.is_sorted_by(|a, b| a < b), "an event was added twice");
+    let mut in_doubt = 0;
+    for (number, outcome) in outcomes {
+        match outcome {
+            Ok(()) => assert!(found.binary_search(&number).is_ok(), "event {number} was lost"),
+            Err(SubmitError::Unknown(_)) => in_doubt += 1,
+            Err(error) => panic!("event {number} was refused: {error}"),
+        }
+    }
+    assert!(in_doubt < 320, "{in_doubt} of {next} events are in doubt, not just those under way");
 }

@@ -2,7 +2,11 @@
 //!
 //! A few writers per stream take turns at one queue. Each gathers what waits, sends it to one
 //! partition, and waits for the answer. Batches are numbered under the writer's own producer id,
-//! so a retry that follows a lost answer adds nothing.
+//! so that a broker that has lost one refuses the next.
+//!
+//! A batch that may have been appended is never sent again. The broker's check for duplicates
+//! would not make that safe: an unsynced source can lose the batch, and all memory of it, after a
+//! home has read it. The tickets' replies tell what became of such a batch.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +31,7 @@ const MAX_QUEUED_SUBMISSIONS: usize = 4096;
 const BATCH_BYTES: usize = 1 << 20;
 /// More than a batch's header, and than what a record adds to its value with its ticket.
 const OVERHEAD_BYTES: usize = 64;
-/// How long one batch is retried.
+/// How long one batch is offered while it is certainly not taken.
 const PATIENCE: Duration = Duration::from_secs(15);
 const RETRY_DELAY: Duration = Duration::from_millis(30);
 
@@ -160,7 +164,7 @@ impl Writer {
         TopicPartition::new(self.topic.clone(), self.turn as i32)
     }
 
-    /// Appends one batch exactly once, or gives up. Sets `reached_kafka` if it may be in the log.
+    /// Appends one batch at most once. Sets `reached_kafka` if it may be in the log.
     async fn send(
         &mut self,
         partition: &TopicPartition,
@@ -171,13 +175,13 @@ impl Writer {
         let sequence = self.number(partition, batch.count()).await?;
         let bytes = batch.finish(Some(sequence), Compression::None);
         loop {
-            let attempt = self.attempt(partition, bytes.clone(), reached_kafka);
-            match timeout_at(deadline, attempt).await {
-                Ok(Err(error))
-                    if error.is_retriable() && Instant::now() + RETRY_DELAY < deadline =>
-                {
-                    sleep(RETRY_DELAY).await;
-                }
+            let mut maybe_appended = false;
+            let attempt = self.attempt(partition, bytes.clone(), &mut maybe_appended);
+            let outcome = timeout_at(deadline, attempt).await;
+            *reached_kafka |= maybe_appended;
+            let may_retry = !maybe_appended && Instant::now() + RETRY_DELAY < deadline;
+            match outcome {
+                Ok(Err(error)) if may_retry && error.is_retriable() => sleep(RETRY_DELAY).await,
                 Ok(outcome) => return outcome,
                 Err(_) => {
                     let reason = "the request timed out".to_owned();
@@ -205,7 +209,7 @@ impl Writer {
         &mut self,
         partition: &TopicPartition,
         batch: Bytes,
-        reached_kafka: &mut bool,
+        maybe_appended: &mut bool,
     ) -> Result<(), Error> {
         let leader = self.client.metadata().leader(partition);
         let open = leader.and_then(|leader| self.connections.get(&leader.broker));
@@ -213,19 +217,17 @@ impl Writer {
             Some(connection) => connection.clone(),
             None => self.client.connect_to_leader(partition).await?,
         };
+        connection.established().await?;
         self.connections.insert(connection.broker(), connection.clone());
 
-        let reached_before = std::mem::replace(reached_kafka, true);
+        *maybe_appended = true;
         let outcome = connection.produce_one(partition, batch).await;
-        if let Err(error) = &outcome
-            && refused_before_appending(error)
-        {
-            *reached_kafka = reached_before;
-        }
+        *maybe_appended = !outcome.as_ref().is_err_and(refused_before_appending);
         outcome.map(drop)
     }
 }
 
+/// A lost leadership is not among these: a broker also reports it of a batch that it has appended.
 fn refused_before_appending(error: &Error) -> bool {
     use ErrorCode::*;
     matches!(

@@ -151,8 +151,8 @@ impl Node {
         Ok(())
     }
 
-    /// A replay on a cold cache reads rows from RocksDB one by one, and starves the scans that would
-    /// load them far more cheaply. The smallest tables are loaded first, so a short wait gains most.
+    /// A replay on a cold cache reads rows from RocksDB one by one, and starves the scans that load
+    /// them far more cheaply. The smallest tables are loaded first, so a short wait gains most.
     async fn warm_up(&self, Ledger { archive, store, .. }: &Ledger) -> Result<()> {
         self.desk.close(Phase::Restoring);
         checkpoint::restore(store, archive).await?;

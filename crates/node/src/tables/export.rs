@@ -20,7 +20,7 @@ use crate::archive::{Archive, ArchiveError, Manifest, Piece, block_on};
 
 const SNAPSHOT_FILE: &str = "snapshot.json";
 const CSV_BUFFER_BYTES: usize = 1 << 20;
-/// How often an export starts again after its checkpoint was collected under it.
+/// How often an export, or one of its tables, starts again after files were collected under it.
 const MAX_RESTARTS: usize = 8;
 
 /// The content of `snapshot.json`, which is written last: without it, an export is unfinished.
@@ -47,13 +47,7 @@ pub fn export_newest(
     let mut manifest = block_on(archive.newest_manifest())?;
     for _ in 0..MAX_RESTARTS {
         match export(application, archive, &manifest, out, format) {
-            Err(error) if error.downcast_ref().is_some_and(ArchiveError::is_missing) => {
-                let newest = block_on(archive.newest_manifest())?;
-                if newest.epoch() == manifest.epoch() {
-                    return Err(error);
-                }
-                manifest = newest;
-            }
+            Err(error) if is_missing(&error) => manifest = block_on(archive.newest_manifest())?,
             outcome => return outcome,
         }
     }
@@ -73,24 +67,39 @@ pub fn export(
         "the ledger at {} has other tables than this binary; run the ledger's own binary",
         archive.url(),
     );
-    let plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
+    let mut plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
     prepare(application, out, format).with_context(|| unwritable(out))?;
     let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
     let mut rows = BTreeMap::new();
     for table in application.tables() {
         progress.set_message(format!("exporting {}", table.name()));
-        let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
-        let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
         let path = format.path(out, table.name());
-        source.write(&path, format).with_context(|| unwritable(&path))?;
-        rows.insert(table.name().to_owned(), source.rows.into_inner());
+        for restarts in 0.. {
+            let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
+            let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
+            match source.write(&path, format) {
+                // A pin keeps the checkpoint, but a merge that was under way may replace its layers.
+                Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => {
+                    plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
+                }
+                written => {
+                    written.with_context(|| unwritable(&path))?;
+                    rows.insert(table.name().to_owned(), source.rows.into_inner());
+                    break;
+                }
+            }
+        }
     }
     block_on(plan.finish());
     let application = application.name().to_owned();
     let snapshot = Snapshot { epoch: manifest.epoch(), application, format, rows };
     seal(&snapshot, out).with_context(|| unwritable(out))?;
     Ok(snapshot)
+}
+
+fn is_missing(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(ArchiveError::is_missing)
 }
 
 fn prepare(application: &Application, out: &Path, format: Format) -> Result<()> {

@@ -1,7 +1,8 @@
 //! Which of a home's replicas should append. Only speed depends on getting this right.
 //!
-//! The author of the last batch goes on, and announces each batch to its siblings. A sibling steps
-//! in when a batch is due and none is announced, or when an announced one does not reach the log.
+//! The author of the last batch goes on, and announces its batches to its siblings until they are in
+//! the log. A sibling steps in when the author is silent though a batch is due or under way. It is
+//! far more patient with one that still speaks: when the log is slow, a second copy only slows it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,8 +10,9 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::{Epoch, LaneId};
 
-/// An announced batch may take this many times the allowed silence, as it needs an fsync.
-const PATIENCE_WITH_THE_LOG: u32 = 4;
+/// If an announced batch takes this many times the allowed silence, its author may be cut off from
+/// the log.
+const PATIENCE_WITH_THE_LOG: u32 = 20;
 
 pub(super) struct Author {
     /// The replica whose batch counted last.
@@ -19,7 +21,7 @@ pub(super) struct Author {
     stepped_in: bool,
     /// Batches that siblings announced and that are not yet in the log, oldest first.
     announced: VecDeque<(Epoch, Duration)>,
-    /// Since when a batch has been due without a word from the author.
+    /// Since when a batch has been due or under way without a word from the author.
     silent_since: Option<Duration>,
 }
 
@@ -34,15 +36,17 @@ impl Author {
         self.stepped_in || self.replica == context.setup.node.replica
     }
 
-    /// The newest batch that a sibling has under way.
-    pub fn announced(&self) -> Option<Epoch> {
-        self.announced.back().map(|(epoch, _)| *epoch)
+    /// Whether a sibling has a batch under way.
+    pub fn has_announced(&self) -> bool {
+        !self.announced.is_empty()
     }
 
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
         self.stepped_in = false;
         self.silent_since = None;
-        if epoch > self.announced().unwrap_or(logged) && epoch <= context.window_end() {
+        if epoch > self.announced.back().map_or(logged, |(newest, _)| *newest)
+            && epoch <= context.window_end()
+        {
             self.announced.push_back((epoch, context.now));
         }
     }
@@ -54,7 +58,7 @@ impl Author {
     }
 
     /// Steps in if the author has failed, and otherwise says when to look again. `due_at` is when
-    /// the author should announce its next batch, if one is needed.
+    /// the author should next be heard from, if at all.
     pub fn watch(&mut self, due_at: Option<Duration>, context: &Context) -> Duration {
         let now = context.now;
         let due = due_at.is_some_and(|due_at| due_at <= now);

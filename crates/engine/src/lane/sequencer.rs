@@ -47,6 +47,8 @@ pub(crate) struct Sequencer {
     under_way: VecDeque<UnderWay>,
     /// When `under_way` last made headway or was appended again.
     appended_at: Duration,
+    /// When siblings last heard of it.
+    announced_at: Duration,
     batch_events: usize,
     /// The last checkpoint that this lane named, and when that was read.
     checkpoint: (Epoch, Duration),
@@ -73,6 +75,7 @@ impl Sequencer {
             author: Author::new(state.lane, context),
             under_way: VecDeque::new(),
             appended_at: context.now,
+            announced_at: context.now,
             batch_events: FIRST_BATCH_EVENTS.min(context.settings().batch_events),
             checkpoint: (context.done, context.now),
             deadline: Duration::MAX,
@@ -146,6 +149,7 @@ impl Sequencer {
             }
             if self.is_leading(context) {
                 self.append_due(head, pace, context);
+                self.repeat_under_way(context);
             }
         }
         self.queues.values_mut().for_each(|queue| queue.steer_reader(head.at_end, context));
@@ -164,10 +168,9 @@ impl Sequencer {
     }
 
     fn watch_author(&mut self, head: &Head, pace: &Pace, context: &Context) {
-        let due_at = match self.author.announced() {
-            // What this replica has queued may well be in the announced batches.
-            Some(announced) => (announced < context.begun).then_some(context.now),
-            None => self.due_at(head.epoch.next(), pace, context),
+        let due_at = match self.author.has_announced() {
+            true => Some(context.now),
+            false => self.due_at(head.epoch.next(), pace, context),
         };
         self.deadline = self.author.watch(due_at, context);
         let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE;
@@ -185,16 +188,29 @@ impl Sequencer {
                 due_at => break due_at.unwrap_or(Duration::MAX),
             }
         };
-        if !self.under_way.is_empty() {
-            let patience = context.settings().append_again_after;
-            if self.appended_at + patience <= context.now {
-                self.appended_at = context.now;
-                for UnderWay { record, .. } in &self.under_way {
-                    context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
-                }
+    }
+
+    /// Keeps the batches under way from being forgotten, by the log or by siblings.
+    fn repeat_under_way(&mut self, context: &mut Context) {
+        let Some(newest) = self.under_way.back().map(|batch| batch.header.epoch) else { return };
+        let append_every = context.settings().append_again_after;
+        if self.appended_at + append_every <= context.now {
+            self.appended_at = context.now;
+            for UnderWay { record, .. } in &self.under_way {
+                context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
             }
-            self.deadline = self.deadline.min(self.appended_at + patience);
         }
+        let announce_every = context.settings().takeover_after / 2;
+        if self.announced_at + announce_every <= context.now {
+            self.announce(newest, context);
+        }
+        let repeat_at = (self.appended_at + append_every).min(self.announced_at + announce_every);
+        self.deadline = self.deadline.min(repeat_at);
+    }
+
+    fn announce(&mut self, epoch: Epoch, context: &mut Context) {
+        self.announced_at = context.now;
+        context.tell(context.siblings(), Message::Appending(self.lane, epoch));
     }
 
     /// When the batch for `epoch` should be cut, if anything calls for one.
@@ -242,7 +258,7 @@ impl Sequencer {
         if epoch > context.begun {
             begin(epoch, context);
         }
-        context.tell(context.siblings(), Message::Appending(self.lane, epoch));
+        self.announce(epoch, context);
 
         let mut room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
         let reads = self.take_reads(&mut room, context);

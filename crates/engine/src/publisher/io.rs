@@ -186,7 +186,8 @@ pub struct Settings {
     pub retry_after: Duration,
     /// How often leaders are looked up while a broker fails or is slow.
     pub find_leaders_interval: Duration,
-    /// How long Kafka's machines may keep a record in memory only. Linux takes about 35 s.
+    /// How long Kafka's machines may keep a record in memory only. Linux usually takes 35 s,
+    /// but some machines are set to wait ten minutes.
     pub flushed_after: Duration,
     /// The most bytes in a batch, unless it is one result. Kafka refuses more than 1 MiB.
     pub batch_bytes: usize,
@@ -204,7 +205,7 @@ impl Default for Settings {
             check_interval: Duration::from_secs(1),
             retry_after: Duration::from_millis(10),
             find_leaders_interval: Duration::from_millis(100),
-            flushed_after: Duration::from_secs(60),
+            flushed_after: Duration::from_secs(12 * 60),
             batch_bytes: 900 << 10,
             request_bytes: 8 << 20,
             backlog_bytes: 128 << 20,

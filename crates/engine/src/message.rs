@@ -205,6 +205,8 @@ pub enum Message {
     Bundle(Bundle),
     /// Digests of data that the receiver has, or makes itself, so that it can compare.
     Digests(Vec<(Name, u64)>),
+    /// The sender has this data, with this digest, but expects a sibling to send it.
+    Offer(Name, u64),
     /// Asks for data again.
     Want(Vec<Name>),
     /// The sender's progress.
@@ -240,6 +242,11 @@ impl Message {
                 name.write(out);
                 out.put_fixed(*digest);
             }),
+            Message::Offer(name, digest) => {
+                out.push(12);
+                name.write(out);
+                out.put_fixed(*digest);
+            }
             Message::Want(names) => put_list(out, 2, names, |out, name| name.write(out)),
             Message::Progress(Progress { done, begun, complete, unsaved_bytes }) => {
                 put_numbers(out, 3, [done.0, begun.0, complete.0, *unsaved_bytes]);
@@ -308,6 +315,7 @@ impl Message {
                     Ok(Data { name, digest, body: bytes.slice_ref(item.bytes()?) })
                 })?,
             }),
+            12 => Message::Offer(Name::read(reader)?, reader.fixed()?),
             _ => return Err(Malformed("unknown kind of message")),
         };
         if reader.is_empty() { Ok(message) } else { Err(Malformed("bytes follow its end")) }

@@ -187,6 +187,7 @@ impl Replica {
                     .into_iter()
                     .try_for_each(|seen| exchange.receive(from, seen, None, context))?;
             }
+            Message::Offer(name, digest) => exchange.handle_offer(from, name, digest, context)?,
             Message::Want(names) => context.mesh(MeshCommand::Resend(from, names)),
             Message::Progress(progress) => {
                 context.learn_begun(progress.begun);

@@ -23,6 +23,10 @@ pub struct Settings {
     pub takeover_after: Duration,
     /// How long an appended batch may take to show in the log before it is appended again.
     pub append_again_after: Duration,
+    /// Data of this size or more goes to one replica of its receiver, and is only offered to the rest.
+    pub offer_from_bytes: usize,
+    /// How long offered data may take to come unasked.
+    pub hedge_after: Duration,
     /// How long data may be overdue before it is asked for.
     pub ask_after: Duration,
     /// How often an undisturbed node tells its peers of its progress.
@@ -50,6 +54,8 @@ impl Default for Settings {
             source_buffer_bytes: 2 << 20,
             takeover_after: Duration::from_millis(25),
             append_again_after: Duration::from_millis(400),
+            offer_from_bytes: 8 << 10,
+            hedge_after: Duration::from_millis(6),
             ask_after: Duration::from_millis(100),
             progress_interval: Duration::from_secs(1),
             jump_after: Duration::from_secs(2),

@@ -124,6 +124,8 @@ pub struct Tuning {
     pub epoch_interval_ms: Option<u64>,
     /// How many epochs may be begun and not yet done.
     pub epochs_in_flight: Option<u64>,
+    /// Data of this size or more goes to one replica of a shard, and is only offered to the rest.
+    pub offer_from_bytes: Option<usize>,
     /// The time between checkpoints while events arrive.
     pub checkpoint_interval_ms: Option<u64>,
     /// An epoch gets one executor for about this many events. It is part of the layout.
@@ -238,6 +240,8 @@ impl Config {
         if let Some(interval_ms) = self.tuning.checkpoint_interval_ms {
             settings.checkpoint_interval = Duration::from_millis(interval_ms);
         }
+        settings.offer_from_bytes =
+            self.tuning.offer_from_bytes.unwrap_or(settings.offer_from_bytes);
         settings.epochs_in_flight =
             self.tuning.epochs_in_flight.unwrap_or(settings.epochs_in_flight);
         settings

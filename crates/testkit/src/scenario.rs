@@ -224,6 +224,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         source_buffer_bytes: usual_or(dice, usual.source_buffer_bytes, &[1, 1_000]),
         takeover_after: usual_or(dice, usual.takeover_after, &[millis(2), millis(100)]),
         append_again_after: usual_or(dice, usual.append_again_after, &[millis(30)]),
+        offer_from_bytes: usual_or(dice, usual.offer_from_bytes, &[0, 40]),
         ask_after: usual_or(dice, usual.ask_after, &[millis(20)]),
         jump_after: dice.pick(&[millis(50), millis(400), usual.jump_after]),
         checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),

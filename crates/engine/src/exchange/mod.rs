@@ -1,7 +1,10 @@
 //! Getting named data from one shard to another, whichever replicas happen to be alive.
 //!
 //! Every replica of the sender pushes its copy to every replica of the receiver, and the first to
-//! arrive is used. Later copies are only compared. Nothing is acknowledged: senders keep what they
+//! arrive is used. Later copies are only compared. Large data is pushed only to the replica with the
+//! sender's own number and offered to the others, which take the offer if their copy is late.
+//!
+//! Nothing is acknowledged: senders keep what they
 //! sent, and a receiver asks by name for whatever it still lacks.
 
 mod peers;
@@ -21,6 +24,9 @@ use crate::{
 
 /// For how many done epochs late copies are still compared.
 const COMPARED_EPOCHS: u64 = 256;
+
+/// A replica that has sent nothing for this many epochs is not waited for when its sibling offers.
+const PARTNER_LAG_EPOCHS: u64 = 8;
 
 /// Asking backs off to this many times the first wait, so as not to feed a congested network.
 const MOST_BACKOFF: u32 = 8;
@@ -52,6 +58,8 @@ struct Seen {
 
 enum Content {
     Missing,
+    /// This peer has it, and is to be asked at this time.
+    Offered(NodeId, Duration),
     Arrived(Bytes),
     Used,
 }
@@ -150,6 +158,10 @@ impl Exchange {
         for node in context.layout().nodes_of(data.name.receiver(context.layout())) {
             if self.peers.is_done_with(node, data.name.epoch) {
                 self.digests.entry(node).or_default().push((data.name, data.digest));
+            } else if node.replica != context.setup.node.replica
+                && data.body.len() >= context.settings().offer_from_bytes
+            {
+                context.mesh(MeshCommand::Send(node, Message::Offer(data.name, data.digest)));
             } else {
                 context.mesh(MeshCommand::Send(node, Message::Data(data.clone())));
             }
@@ -203,11 +215,35 @@ impl Exchange {
             return Err(Stop::Corrupt(format!("{from} sent {name}, which is not for this shard")));
         }
         context.learn_begun(name.epoch);
+        self.peers.note_working(from, name.epoch);
         if name.epoch > context.window_end() {
             self.peers.note_dropped(NodeId { shard: sender, ..from }, name.epoch);
             return Ok(());
         }
         self.record(from, name, digest, body.filter(|_| name.epoch > context.done))
+    }
+
+    pub fn handle_offer(
+        &mut self,
+        from: NodeId,
+        name: Name,
+        digest: u64,
+        context: &mut Context,
+    ) -> Result<(), Stop> {
+        self.receive(from, (name, digest), None, context)?;
+        let Some(Seen { content: content @ Content::Missing, .. }) = self.seen.get_mut(&name)
+        else {
+            return Ok(());
+        };
+        let partner = NodeId { replica: context.setup.node.replica, ..from };
+        let is_worth_waiting = self.peers.works_on(partner, name.epoch.minus(PARTNER_LAG_EPOCHS));
+        let ask_at = context.now + context.settings().hedge_after * u32::from(is_worth_waiting);
+        *content = Content::Offered(from, ask_at);
+        if let Some(wanted) = self.wanted.get_mut(&name) {
+            *wanted = Wanted { ask_at, times_asked: 0 };
+            self.ask_at = self.ask_at.min(ask_at);
+        }
+        Ok(())
     }
 
     fn record(
@@ -222,7 +258,7 @@ impl Exchange {
         if seen.digest != digest {
             return Err(differ(seen.witness, from, name));
         }
-        if let (Content::Missing, Some(body)) = (&seen.content, body) {
+        if let (Content::Missing | Content::Offered(..), Some(body)) = (&seen.content, body) {
             seen.content = Content::Arrived(body);
             self.wanted.remove(&name);
             self.news.insert(name.epoch);
@@ -239,9 +275,10 @@ impl Exchange {
             if sender == context.shard() || matches!(content, Some(Content::Arrived(_))) {
                 continue;
             }
-            let ask_at = match self.peers.that_sent(sender, name.epoch) {
-                Some(_) => context.now,
-                None => context.now + context.settings().ask_after,
+            let ask_at = match (content, self.peers.that_sent(sender, name.epoch)) {
+                (Some(Content::Offered(_, ask_at)), _) => *ask_at,
+                (_, Some(_)) => context.now,
+                (_, None) => context.now + context.settings().ask_after,
             };
             self.wanted.insert(name, Wanted { ask_at, times_asked: 0 });
             self.ask_at = self.ask_at.min(ask_at);
@@ -284,7 +321,11 @@ impl Exchange {
         for (&name, wanted) in self.wanted.iter_mut().filter(|(_, w)| w.ask_at <= context.now) {
             let sender = name.sender(context.layout());
             // A replica that is catching up asks for everything, so one copy must usually do.
-            let only = self.peers.that_sent(sender, name.epoch).filter(|_| wanted.times_asked == 0);
+            let only = match self.seen.get(&name).map(|seen| &seen.content) {
+                _ if wanted.times_asked > 0 => None,
+                Some(Content::Offered(by, _)) => Some(*by),
+                _ => self.peers.that_sent(sender, name.epoch),
+            };
             for node in context.layout().nodes_of(sender) {
                 if only.is_none_or(|only| only == node) {
                     asks.entry(node).or_default().push(name);

@@ -28,6 +28,8 @@ struct Peer {
     heard_at: Option<Duration>,
     /// It has sent its data up to about this epoch, so what is missing will not come unasked.
     sent: Epoch,
+    /// The newest epoch for which anything has come from it.
+    working_on: Epoch,
 }
 
 impl Peers {
@@ -57,7 +59,12 @@ impl Peers {
     /// Notes a peer's progress. It may step back, as when the peer has restarted.
     pub fn note_progress(&mut self, node: NodeId, progress: Progress, context: &Context) {
         let index = self.index(node);
-        self.peers[index] = Peer { progress, heard_at: Some(context.now), sent: progress.done };
+        self.peers[index] = Peer {
+            progress,
+            heard_at: Some(context.now),
+            sent: progress.done,
+            ..self.peers[index]
+        };
         if progress.complete >= context.complete {
             self.most_unsaved_bytes = self.most_unsaved_bytes.max(progress.unsaved_bytes);
         }
@@ -67,6 +74,15 @@ impl Peers {
     pub fn note_dropped(&mut self, node: NodeId, epoch: Epoch) {
         let index = self.index(node);
         self.peers[index].sent = self.peers[index].sent.max(epoch);
+    }
+
+    pub fn note_working(&mut self, node: NodeId, epoch: Epoch) {
+        let index = self.index(node);
+        self.peers[index].working_on = self.peers[index].working_on.max(epoch);
+    }
+
+    pub fn works_on(&self, node: NodeId, epoch: Epoch) -> bool {
+        self.peers[self.index(node)].working_on >= epoch
     }
 
     pub fn is_done_with(&self, node: NodeId, epoch: Epoch) -> bool {

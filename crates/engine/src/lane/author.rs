@@ -42,6 +42,10 @@ impl Author {
     }
 
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
+        // A replica that is cut off from the log goes on announcing batches that have long lost.
+        if epoch <= logged {
+            return;
+        }
         self.stepped_in = false;
         self.silent_since = None;
         if epoch > self.announced.back().map_or(logged, |(newest, _)| *newest)

@@ -23,7 +23,8 @@ A restore or a checkpointer writes through a numbered `Writer`, and only the new
 A restore replaces slots with a range deletion and the new rows, in one ingestion. That was taken to
 be atomic for readers, until the race test saw a batch of rows vanish, about once in a hundred runs on
 two cores. Going by RocksDB's source, a lookup without a snapshot honours a file's range deletions
-before their sequence number is published, but not its rows. Lookups now wait for such an ingestion.
+before their sequence number is published, but not its rows. Making lookups wait for such an ingestion
+left one failure in 420 runs, so the scans that warm the cache wait too.
 
 Bases were first meant to come from a RocksDB snapshot. The archive merges its own layers instead
 (see `archive-layers.md`), so a damaged disk cannot reach it and no snapshot holds old files.

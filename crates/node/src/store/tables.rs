@@ -22,8 +22,8 @@ pub(super) struct Tables {
     pub database: Database,
     /// After the database, so that the lock outlasts it.
     pub folder: Folder,
-    /// Keeps lookups out of RocksDB while a restore deletes slots and refills them. For an instant
-    /// of that one ingestion, a lookup can see the deletion and not yet the rows.
+    /// Keeps readers out of RocksDB while a restore deletes slots and refills them. For an instant
+    /// of that one ingestion, a lookup or a new cursor can see the deletion and not yet the rows.
     pub replacing: RwLock<()>,
     pub fetched_keys: AtomicU64,
     pub missed_keys: AtomicU64,
@@ -104,7 +104,9 @@ impl Tables {
         slots: &Range<u16>,
         mut each: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
+        let not_replacing = self.replacing.read();
         let mut cursor = self.database.scan(table, slots);
+        drop(not_replacing);
         while cursor.item().is_some_and(|(key, value)| each(key, value)) {
             cursor.next();
         }

@@ -103,7 +103,10 @@ fn a_fetch_that_races_with_changes_and_warming_is_never_stale() {
                 let rows = fetch(&rig.store, &keys);
                 let possible = &history[first..=EPOCHS.min(stored.load(SeqCst) + 1)];
                 for (key, row) in keys.iter().zip(&rows) {
-                    assert!(possible.iter().any(|model| model.get(key) == row.as_ref()), "{key:?}");
+                    assert!(
+                        possible.iter().any(|model| model.get(key) == row.as_ref()),
+                        "with {memory_bytes} bytes, after epoch {first}: {key:?} has {row:?}"
+                    );
                 }
             }
         };

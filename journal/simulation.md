@@ -44,6 +44,23 @@ One planted bug was missed at first: a publisher that trusts a partition's end f
 long pause in the instant between making a request and sending it, and then silence until the broker
 forgets. Random pauses did not hit that in 2,000 seeds, so the simulation now aims some there.
 
+### A second reader's verdict
+
+Somebody who wrote neither the engine nor the simulation went over those five changes.
+
+| seed | justified? | what was done |
+| --- | --- | --- |
+| 10530 | Yes. Only the client changed, and every read must still be answered. | Nothing. |
+| 7621 | Yes, but it excused all of the node's tickets, also those of epochs that it went on to run. | Only epochs inside the checkpoint that it starts from are excused now. |
+| 143 | Yes. But it is a real limit: a flaw shows only if two replicas run the event. | [guarantees.md](../docs/guarantees.md) says so. |
+| 8333 | Yes. A broker's memory of a producer is its own, and a wiped one still forgets more than a real one would. | Nothing. |
+| 27901 | Yes. Tickets are finite, so the wait ends. | Nothing, but see below. |
+
+The check of rest has always been content with 1.5 s of quiet, which is less than a checkpoint interval. Asking for
+12 s failed seeds 5722, 8077 and 11538 of the first 12,000, at 769de47. In 5722 a race put one empty epoch after each
+checkpoint's, and its few unsaved bytes brought on the next empty checkpoint. That breaks no promise to a client, so
+the longer check was left out. The engine still does it.
+
 ## Losing a replica
 
 With 4 shards of 2 replicas, the usual timeouts, up to 8 ms for each trip to Kafka and 1 ms for each

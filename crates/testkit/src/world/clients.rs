@@ -38,14 +38,19 @@ enum Purpose {
     Read(u64, Question),
 }
 
-impl Clients {
-    /// A node that jumps skips epochs, and so may never learn their replies.
-    pub fn give_up_on(&mut self, node: NodeId) {
-        self.unreplied.retain(|&number| self.tickets[number].0 != node);
-    }
-}
-
 impl World<'_> {
+    /// A node that starts from a checkpoint skips the epochs in it, and never learns their replies.
+    /// It still owes those of every later epoch.
+    pub(super) fn excuse_replies(&mut self, node: NodeId, checkpoint: Epoch) {
+        let Clients { tickets, unreplied, .. } = &mut self.clients;
+        unreplied.retain(|&number| match tickets[number] {
+            (asker, Purpose::Event(id)) if asker == node => {
+                self.history.epoch_of(id).is_none_or(|epoch| epoch > checkpoint)
+            }
+            _ => true,
+        });
+    }
+
     /// Plans about this many events over this time, in bursts and one by one, and reads among them.
     pub(super) fn plan_traffic(&mut self, events: u64, span: Duration) {
         let largest_burst = self.dice.pick(&[1, 3, 8, 30, events.max(1)]);

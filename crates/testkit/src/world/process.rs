@@ -161,6 +161,7 @@ impl World<'_> {
         let (scenario, node, id) =
             (self.scenario, self.machines[machine].node, self.processes.len());
         self.trace.note(self.now, machine, format_args!("starts from epoch {}", checkpoint.epoch));
+        self.excuse_replies(node, checkpoint.epoch);
         let (mut settings, publishing) =
             scenario.settings[self.dice.index(scenario.settings.len())].clone();
         settings.publishes = self.publishes();
@@ -312,7 +313,6 @@ impl World<'_> {
             }
             Output::Jump => {
                 self.coverage.note("jumps");
-                self.clients.give_up_on(node);
                 self.end_process(machine);
                 self.start_process(machine);
             }

@@ -1,0 +1,174 @@
+"""Judges a record. Each check keeps one promise of the README, and yields what breaks it."""
+
+import json
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict, namedtuple
+from itertools import accumulate, islice, pairwise
+from math import inf
+
+import model
+from workload import genesis
+
+START = (-1, 0)
+Event = namedtuple("Event", "point topic place value result")
+
+
+def point(result):
+    return (result["epoch"], result["position"])
+
+
+def by_partition(messages):
+    partitions = defaultdict(list)
+    for message in messages:
+        partitions[message.topic.removesuffix(".results"), message.partition].append(message)
+    return partitions
+
+
+class History:
+    """The record, with its events run through the model in the order that their results claim."""
+
+    def __init__(self, record):
+        self.record = record
+        self.sources, self.results = by_partition(record.sources), by_partition(record.results)
+        self.parsed = {m.value: json.loads(m.value) for m in record.results}
+        self.events = [
+            Event(point(result), topic, (partition, source.offset), source.value, result)
+            for (topic, partition), sources in self.sources.items()
+            for source, result in zip(sources, (self.parsed[m.value] for m in self.results[topic, partition]))
+        ]
+        self.events.sort(key=lambda event: event.point)
+        self.at_point = {event.point: event for event in self.events}
+        self.at_place = {(event.topic, event.place): event for event in self.events}
+        ledger = model.Ledger(genesis())
+        self.versions = defaultdict(list, {key: [(START, row)] for key, row in ledger.rows.items()})
+        self.expected = []
+        for event in self.events:
+            self.expected.append(ledger.run(event.topic, event.value))
+            for key in ledger.written:
+                self.versions[key].append((event.point, ledger.rows[key]))
+        self.index_times()
+
+    def index_times(self):
+        record = self.record
+        seen = [(m.time, point(self.parsed.get(m.value) or json.loads(m.value))) for m in record.seen_live]
+        seen += [(answer.end, point(answer.result)) for answer in record.answers]
+        seen += [(read.end, read.point) for read in record.reads if read.point]
+        seen += [(snapshot.end, (snapshot.epoch, inf)) for snapshot in record.snapshots]
+        seen.sort()
+        self.seen_times = [time for time, _ in seen]
+        self.seen_points = list(accumulate((at for _, at in seen), max, initial=START))
+        placed = ((sent.start, self.at_place.get((sent.topic, sent.place))) for sent in record.sent)
+        self.starts = [(start, event.point) for start, event in placed if event]
+        self.starts += [(answer.start, point(answer.result)) for answer in record.answers]
+        self.starts.sort()
+        self.later_points = list(accumulate((at for _, at in reversed(self.starts)), min, initial=(inf, 0)))[::-1]
+
+    def latest_seen_before(self, time):
+        return self.seen_points[bisect_left(self.seen_times, time)]
+
+    def earliest_sent_after(self, time):
+        return self.later_points[bisect_left(self.starts, (time,))]
+
+    def rows_between(self, key, first, last):
+        """Every value that a row has from just after one point to just after another."""
+        versions = self.versions.get(key, [])
+        low, high = (bisect_right(versions, at, key=lambda version: version[0]) for at in (first, last))
+        return [versions[n - 1][1] if n else None for n in range(low, high + 1)]
+
+
+def durable(history):
+    final = {(m.topic, m.partition, m.offset): (m.key, m.value) for m in history.record.results}
+    for m in history.record.seen_live:
+        if final.get((m.topic, m.partition, m.offset)) != (m.key, m.value):
+            yield f"{m} is gone or changed"
+    for answer in history.record.answers:
+        event = history.at_point.get(point(answer.result))
+        if not event or (event.topic, event.value or b"", event.result) != answer[2:]:
+            yield f"the HTTP answer {answer.result} is {event and event.result} in the end"
+
+
+def one_result_each(history):
+    for place in history.sources.keys() | history.results.keys():
+        inputs, results = [m.offset for m in history.sources[place]], history.results[place]
+        if inputs != [history.parsed[m.value]["offset"] for m in results]:
+            yield f"{place}: the {len(results)} results do not name the {len(inputs)} inputs in order"
+        for number, m in enumerate(results):
+            if m.offset != number or (m.key and m.key.decode()) != history.parsed[m.value].get("id"):
+                yield f"result number {number} is {m}"
+
+
+def applied_once(history):
+    fates = Counter((sent.topic, sent.value or b"", sent.fate) for sent in history.record.sent)
+    ran = Counter((event.topic, event.value or b"") for event in history.events)
+    for key in ran.keys() | {key[:2] for key in fates}:
+        accepted, unknown = fates[*key, "accepted"], fates[*key, "unknown"]
+        if not accepted <= ran[key] <= accepted + unknown:
+            yield f"ran {ran[key]} times, but accepted {accepted} and in doubt {unknown}: {key[0]} {key[1][:150]}"
+
+
+def input_order(history):
+    for place, results in history.results.items():
+        for first, second in pairwise(point(history.parsed[m.value]) for m in results):
+            if first >= second:
+                yield f"{place}: {second} follows {first}"
+    for first, second in pairwise(history.record.answers):
+        if first.start == second.start and point(first.result) >= point(second.result):
+            yield f"a batch ran {second.result} before {first.result}"
+
+
+def serial(history):
+    if len(history.at_point) != len(history.events):
+        yield "two results share an epoch and position"
+    for event, expected in zip(history.events, history.expected):
+        if model.outcome(event.result) != expected:
+            yield f"{event.result} should be {expected}: {event.topic} {event.value and event.value[:250]}"
+
+
+def real_time(history):
+    for start, at in history.starts:
+        if at <= (seen := history.latest_seen_before(start)):
+            yield f"the event at {at} was sent after {seen} was seen"
+    observers = [(read.start, read.point) for read in history.record.reads if read.point]
+    for start, at in observers + [(snapshot.start, (snapshot.epoch, inf)) for snapshot in history.record.snapshots]:
+        if at < (seen := history.latest_seen_before(start)):
+            yield f"the read or snapshot at {at} began after {seen} was seen"
+
+
+def reads(history):
+    for read in history.record.reads:
+        first = read.point or history.latest_seen_before(read.start)
+        last = read.point or history.earliest_sent_after(read.end)
+        for key, row in read.rows.items():
+            if row not in (allowed := history.rows_between(key, first, last)):
+                yield f"a read between {first} and {last} saw {key} as {row}, not one of {allowed[:3]}"
+
+
+def snapshots(history):
+    for snapshot in history.record.snapshots:
+        end = (snapshot.epoch, inf)
+        keys = {key for key, versions in history.versions.items() if versions[0][0] <= end}
+        for key in keys | snapshot.rows.keys():
+            if [snapshot.rows.get(key)] != (allowed := history.rows_between(key, end, end)):
+                yield f"snapshot {snapshot.epoch} has {key} as {snapshot.rows.get(key)}, not {allowed}"
+
+
+def money_conserved(history):
+    total = model.money(genesis())
+    for view in history.record.snapshots + [read for read in history.record.reads if read.point]:
+        if (found := model.money({key: row for key, row in view.rows.items() if row})) != total:
+            yield f"{view[2]} holds {found}, not {total}"
+
+
+def progress(history):
+    yield from history.record.incidents
+
+
+CHECKS = (
+    durable, one_result_each, applied_once, input_order, serial, real_time, reads, snapshots, money_conserved, progress
+)  # fmt: skip
+
+
+def judge(record):
+    """Returns the first few violations of each promise that was broken."""
+    history = History(record)
+    return {check.__name__: found for check in CHECKS if (found := list(islice(check(history), 5)))}

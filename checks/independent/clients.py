@@ -1,0 +1,224 @@
+"""Stock Kafka clients and plain HTTP. They record what they send and see, and judge nothing."""
+
+import http.client
+import json
+import shutil
+import subprocess
+import time
+from collections import namedtuple
+from dataclasses import dataclass, field
+from time import monotonic as now
+
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
+
+import model
+from workload import Workload, genesis
+
+CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
+ACCOUNT_KEYS = [key for key in genesis() if key[0] != "entries"]
+
+# `fate` is "accepted", "refused" or "unknown". A Kafka send has a `place`: (partition, offset).
+Sent = namedtuple("Sent", "start topic value fate place")
+Message = namedtuple("Message", "time topic partition offset key value")
+Answer = namedtuple("Answer", "start end topic value result")
+# `point` is (epoch, position), or None for the GET of one row, which names none.
+Read = namedtuple("Read", "start end point rows")
+Snapshot = namedtuple("Snapshot", "start end epoch rows")
+
+
+@dataclass
+class Record:
+    sent: list = field(default_factory=list)
+    seen_live: list = field(default_factory=list)
+    answers: list = field(default_factory=list)
+    reads: list = field(default_factory=list)
+    snapshots: list = field(default_factory=list)
+    sources: list = field(default_factory=list)  # The topics as they are in the end.
+    results: list = field(default_factory=list)
+    incidents: list = field(default_factory=list)  # Stalls, crashes and undocumented answers.
+
+
+def request(address, method, path, body=None, timeout_s=40):
+    """Returns the status and the body. The status is "refused" or "broken" if there was no answer."""
+    connection = http.client.HTTPConnection(address, timeout=timeout_s)
+    try:
+        connection.connect()
+    except OSError:
+        return "refused", b""
+    try:
+        connection.request(method, path, body)
+        response = connection.getresponse()
+        return response.status, response.read()
+    except (OSError, http.client.HTTPException):
+        return "broken", b""
+    finally:
+        connection.close()
+
+
+def as_row(table, row):
+    return row and tuple(row[column] for column in model.COLUMNS[table])
+
+
+def read_rows(address, keys):
+    start = now()
+    body = json.dumps({"rows": [{"table": table, "key": key} for table, key in keys]})
+    status, body = request(address, "POST", "/v1/reads", body)
+    if status != 200:
+        return None
+    answer = json.loads(body)
+    rows = {key: as_row(key[0], row) for key, row in zip(keys, answer["rows"], strict=True)}
+    return Read(start, now(), (answer["epoch"], answer["position"]), rows)
+
+
+def export(binary, config, folder):
+    """Returns a Snapshot, or the command's complaint."""
+    start = now()
+    command = [binary, "snapshot", "export", "--config", config, "--out", folder]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    if done.returncode:
+        return done.stderr
+    epoch = json.loads((folder / "snapshot.json").read_text())["epoch"]
+    snapshot = Snapshot(start, now(), epoch, model.read_tables(folder))
+    shutil.rmtree(folder)
+    return snapshot
+
+
+class Tail:
+    """Reads topics from their start as `read_committed`, including partitions that are added later."""
+
+    def __init__(self, brokers, topics, messages):
+        settings = {"group.id": "unused", "enable.auto.commit": False, "enable.partition.eof": True}
+        settings |= {"isolation.level": "read_committed", "auto.offset.reset": "earliest", "fetch.wait.max.ms": 20}
+        self.consumer = Consumer({"bootstrap.servers": brokers, "log_level": 0, **settings})
+        self.topics, self.messages = topics, messages
+        self.at_end, self.last = {}, {}
+        self.next_discovery = 0
+
+    def discover(self):
+        try:
+            topics = self.consumer.list_topics(timeout=1).topics
+        except KafkaException:
+            return
+        found = {(name, number) for name in self.topics if name in topics for number in topics[name].partitions}
+        for place in found - self.at_end.keys():
+            self.consumer.incremental_assign([TopicPartition(*place, OFFSET_BEGINNING)])
+            self.at_end[place] = False
+        self.next_discovery = now() + 3
+
+    def poll(self):
+        if now() > self.next_discovery:
+            self.discover()
+        for message in self.consumer.consume(5000, 0.02):
+            place = (message.topic(), message.partition())
+            if not message.error():
+                self.last[place] = Message(now(), *place, message.offset(), message.key(), message.value())
+                self.messages.append(self.last[place])
+                self.at_end[place] = False
+            elif message.error().code() == KafkaError._PARTITION_EOF:
+                self.at_end[place] = True
+
+
+class Clients:
+    """Each public method is one client, which runs until `stop` is set."""
+
+    def __init__(self, cluster, seed, stop):
+        self.cluster, self.seed, self.stop = cluster, seed, stop
+        self.record = Record()
+        self.acknowledged = {}
+        self.live = Tail(cluster.brokers, [f"{topic}.results" for topic in model.TOPICS], self.record.seen_live)
+
+    def _producer(self, codec, extra):
+        settings = {"enable.idempotence": True, "compression.type": codec, "message.max.bytes": 2_000_000}
+        settings |= {"topic.metadata.refresh.interval.ms": 2000, "log_level": 0, "linger.ms": 10}
+        return Producer({"bootstrap.servers": self.cluster.brokers, **settings, **extra})
+
+    def _send(self, producer, workload, settle):
+        topic, value = workload.next()
+        start = now()
+
+        def delivered(error, message):
+            place = None if error or message.offset() is None else (message.partition(), message.offset())
+            settle(Sent(start, topic, value, "unknown" if error else "accepted", place))
+
+        key = workload.random.randbytes(4)
+        producer.produce(topic, value, key, headers={"ignored": key}, on_delivery=delivered)
+
+    def _settle(self, sent):
+        self.record.sent.append(sent)
+        if sent.place and sent.fate == "accepted":
+            self.acknowledged[sent.topic, sent.place[0]] = sent.place[1]
+
+    def produce(self, codec, rate):
+        workload, producer = Workload(self.seed, codec), self._producer(codec, {})
+        while not self.stop.wait(0.05):
+            for _ in range(rate // 20 if len(producer) < 20_000 else 0):
+                self._send(producer, workload, self._settle)
+            producer.poll(0)
+        producer.flush()
+
+    def transact(self):
+        workload, producer = Workload(self.seed, "transactional"), None
+        # A failed transaction is only closed by the next producer, so don't stop in between.
+        while not self.stop.wait(0.1) or producer is None:
+            batch, commit, fate = [], workload.random.random() < 0.6, "unknown"
+            try:
+                if producer is None:
+                    settings = {"transactional.id": "checker", "transaction.timeout.ms": 20_000}
+                    producer = self._producer(workload.random.choice(CODECS), settings)
+                    producer.init_transactions(30)
+                producer.begin_transaction()
+                for _ in range(workload.random.randint(1, 60)):
+                    self._send(producer, workload, batch.append)
+                producer.flush()
+                time.sleep(workload.random.choice((0, 0, 0, 0.1, 1)))
+                (producer.commit_transaction if commit else producer.abort_transaction)(30)
+                fate = "accepted" if commit else "refused"
+            except (KafkaException, SystemError):
+                producer.flush()
+                producer = None
+            for sent in batch:
+                self._settle(sent._replace(fate=fate))
+
+    def consume(self):
+        while not self.stop.is_set():
+            self.live.poll()
+
+    def post(self, number):
+        workload = Workload(self.seed, f"http{number}")
+        while not self.stop.wait(0.03):
+            topic, value = workload.next()
+            route, values, body = "events", [value or b""], value or b""
+            if workload.random.random() < 0.4:
+                drawn = [workload.next() for _ in range(60)] + [(topic, b"{}")]
+                values = [(v or b"").translate(None, b"\r\n") for t, v in drawn if t == topic]
+                route, body = "batch", b"".join(value + b"\n" for value in values)
+            start, address = now(), workload.random.choice(self.cluster.addresses)
+            status, body = request(address, "POST", f"/v1/streams/{topic}/{route}", body)
+            fates = {200: "accepted", 504: "unknown", "broken": "unknown"}
+            if status not in (*fates, "refused", 413, 429, 503):
+                self.record.incidents.append(f"{address} answered {status} {body[:200]}")
+            self.record.sent += [Sent(start, topic, value, fates.get(status, "refused"), None) for value in values]
+            if status == 200:
+                for value, line in zip(values, body.splitlines(), strict=True):
+                    self.record.answers.append(Answer(start, now(), topic, value, json.loads(line)))
+
+    def read(self, number):
+        random = Workload(self.seed, f"reader{number}").random
+        while not self.stop.wait(0.03):
+            address = random.choice(self.cluster.addresses)
+            newest = [("entries", seen.key.decode()) for seen in self.record.seen_live[-10:] if seen.key]
+            if random.random() < 0.5:
+                if read := read_rows(address, ACCOUNT_KEYS + newest + [("wallets", 12345)]):
+                    self.record.reads.append(read)
+                continue
+            start, (table, key) = now(), random.choice(ACCOUNT_KEYS[:8] + newest)
+            status, body = request(address, "GET", f"/v1/tables/{table}/rows/{key}")
+            if status in (200, 404):
+                row = as_row(table, json.loads(body)) if status == 200 else None
+                self.record.reads.append(Read(start, now(), None, {(table, key): row}))
+
+    def export(self):
+        while not self.stop.wait(30):
+            snapshot = export(self.cluster.binary, self.cluster.config, self.cluster.folder.parent / "snapshot")
+            if isinstance(snapshot, Snapshot):
+                self.record.snapshots.append(snapshot)

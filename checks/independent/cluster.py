@@ -1,0 +1,146 @@
+"""Loads a local cluster while it breaks, then checks what the clients saw against every promise."""
+
+import argparse
+import json
+import pickle
+import random
+import sys
+import threading
+import time
+import traceback
+from collections import Counter
+from pathlib import Path
+
+import checks
+import model
+from clients import CODECS, Clients, Snapshot, Tail, export
+from faults import MASKED, UNMASKED, Cluster, wait_until
+from workload import genesis
+
+PATIENCE_S = 120
+FAULTS = MASKED | UNMASKED
+
+
+def start(record, client, *arguments):
+    def run():
+        try:
+            client(*arguments)
+        except Exception:
+            record.incidents.append(traceback.format_exc())
+
+    thread = threading.Thread(target=run, daemon=True)
+    thread.start()
+    return thread
+
+
+def expect_results(clients, when):
+    """Events that Kafka acknowledges from now on must get their results, in every partition."""
+    before = dict(clients.acknowledged)
+
+    def stalled():
+        last = clients.live.last
+        results = {(topic, number): last.get((f"{topic}.results", number)) for topic, number in before}
+        return [place for place, m in results.items() if not m or json.loads(m.value)["offset"] <= before[place]]
+
+    if not wait_until(lambda: not stalled(), PATIENCE_S):
+        raise RuntimeError(f"no results for {PATIENCE_S} s {when}, in {stalled()}")
+
+
+def break_things(cluster, clients, names):
+    time.sleep(5)
+    cluster.keep_old_disks()
+    cluster.up()
+    for name in names:
+        # A second copy must exist before one is destroyed.
+        if "broker" in name and not wait_until(cluster.fully_replicated, PATIENCE_S):
+            raise RuntimeError("Kafka did not restore its replicas")
+        print(time.strftime("%T"), name, flush=True)
+        FAULTS[name](cluster)
+        time.sleep(cluster.random.uniform(0, 3))
+        if name in MASKED:
+            expect_results(clients, f"during {name}")
+        # A node may find a corrupt block long after it started, and is documented to stop then.
+        for process in cluster.died_unasked():
+            log = (cluster.folder / process / "output.log").read_text(errors="replace")[-1500:]
+            if "corrupt-disk" not in names or "corrupt" not in log.lower():
+                clients.record.incidents.append(f"{process} stopped by itself, by the end of {name}: {log}")
+        cluster.up()
+        expect_results(clients, f"after {name}")
+
+
+def read_final_state(cluster, record):
+    tails = [
+        Tail(cluster.brokers, list(model.TOPICS), record.sources),
+        Tail(cluster.brokers, [f"{topic}.results" for topic in model.TOPICS], record.results),
+    ]
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        for tail in tails:
+            tail.poll()
+        if all(t.at_end and all(t.at_end.values()) for t in tails) and len(record.sources) == len(record.results):
+            break
+    snapshot = export(cluster.binary, cluster.config, cluster.folder.parent / "last-snapshot")
+    if isinstance(snapshot, Snapshot):
+        record.snapshots.append(snapshot)
+    else:
+        record.incidents.append(f"the last export failed: {snapshot}")
+
+
+def run(cluster, options):
+    stop = threading.Event()
+    clients = Clients(cluster, options.seed, stop)
+    record = clients.record
+    work = [(clients.produce, codec, options.rate // len(CODECS)) for codec in CODECS]
+    work += [(client, number) for client in (clients.post, clients.read) for number in range(4)]
+    work += [(clients.transact,), (clients.consume,), (clients.export,)]
+    threads = [start(record, *client) for client in work]
+    names = options.faults or cluster.random.sample(list(FAULTS), len(FAULTS))
+    try:
+        break_things(cluster, clients, names)
+    except RuntimeError as error:
+        print(error, flush=True)
+        record.incidents.append(str(error))
+        cluster.up()
+    stop.set()
+    for thread in threads:
+        thread.join()
+    read_final_state(cluster, record)
+    clients.live.consumer.close()
+    return record
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("folder", type=Path, help="a new folder; the record and the logs stay in it")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rate", type=int, default=2500, help="events a second through Kafka")
+    parser.add_argument("--shards", type=int, default=2)
+    parser.add_argument("--replicas", type=int, default=2, choices=(2, 3))
+    parser.add_argument("--port-base", type=int, default=27000)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, help="default: each once, in the seed's order")
+    options = parser.parse_args()
+    folder = options.folder.resolve()
+    model.write_tables(genesis(), folder / "tables")
+    cluster = Cluster(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
+    layout = ("--shards", options.shards, "--replicas", options.replicas, "--port-base", options.port_base)
+    tuning = ("--tune", "memory_mib=1024", "--tune", "cores=2", "--tune", "checkpoint_interval_ms=2000")
+    cluster.up("--from", folder / "tables", *layout, *tuning)
+    try:
+        record = run(cluster, options)
+    finally:
+        if cluster.twin_process:
+            cluster.twin_process.kill()
+        cluster.down()
+    (folder / "record.pickle").write_bytes(pickle.dumps(record))
+    print({name: len(items) for name, items in vars(record).items()}, dict(Counter(s.fate for s in record.sent)))
+    print(dict(Counter(json.loads(m.value).get("reason", "applied") for m in record.results)), flush=True)
+    broken = checks.judge(record)
+    for promise, violations in broken.items():
+        print(f"BROKEN {promise}:", *violations, sep="\n  ")
+    print(f"seed {options.seed}", "FAILED" if broken else "passed")
+    return bool(broken)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

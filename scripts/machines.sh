@@ -10,7 +10,8 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
 
   --host NAME         this machine
   --brokers HOST,...  Kafka; the first three also run controllers
-  --loaders HOST,...  load generators; the first also runs S3, and prints the figures
+  --loaders HOST,...  load generators; the first creates the ledger, and prints the figures
+  --stores HOST,...   S3 servers, which share the load  [the first loader]
   --nodes HOST,...    each shard's first replica in turn, then their second; a host may repeat
   --replicas N        [2]
   --lanes N           [8]
@@ -37,7 +38,7 @@ TEXT
 replicas=2 lanes=8 wallets=40000000 logs='' tuning='' kafka='' broker_settings=()
 while [[ ${1:-} == --* ]]; do
   case $1 in
-    --brokers | --loaders | --nodes) IFS=, read -ra "${1#--}" <<<"$2" ;;
+    --brokers | --loaders | --stores | --nodes) IFS=, read -ra "${1#--}" <<<"$2" ;;
     --host | --replicas | --lanes | --wallets | --binary | --jars | --dir | --logs)
       printf -v "${1#--}" %s "$2" ;;
     --tune) tuning+=$2$'\n' ;;
@@ -49,7 +50,8 @@ while [[ ${1:-} == --* ]]; do
 done
 (($#)) || { usage && exit 2; }
 export LEDGERLINE_JARS=$jars
-logs=${logs:-$dir} config=$dir/ledgerline.toml store=http://${loaders[0]}:9090
+[[ -v stores ]] || stores=("${loaders[0]}")
+logs=${logs:-$dir} config=$dir/ledgerline.toml store=http://${stores[0]}:9090
 shards=$((${#nodes[@]} / replicas))
 mkdir -p "$dir" "$logs"
 
@@ -87,7 +89,11 @@ kill_all() {
 
 write_config() {
   local index
-  printf '[store]\nurl = "s3://ledgerline/ledger"\nendpoint = "%s"\nanonymous = true\n' "$store"
+  for index in "${!stores[@]}"; do
+    if ((index == 0)); then echo '[store]'; else echo '[[store.more]]'; fi
+    printf 'url = "s3://ledgerline/ledger"\nendpoint = "http://%s:9090"\n' "${stores[index]}"
+    echo 'anonymous = true'
+  done
   printf '[security]\nallow_insecure_network = true\n'
   printf '[kafka]\nbrokers = [%s]\n' "$(printf '"%s:9092",' "${brokers[@]}")"
   printf 'lanes = %s\n%s[tuning]\n%s' "$lanes" "$kafka" "$tuning"
@@ -108,14 +114,16 @@ start_servers() {
     launch broker local broker "${where[@]}" --port 9092 --dir "$dir/broker" --id $index \
       --brokers ${#brokers[@]} "${broker_settings[@]}"
   done
-  if is_first_loader; then launch s3 local s3 --host "$host" --port 9090 --dir "$dir/s3"; fi
+  if [[ " ${stores[*]} " == *" $host "* ]]; then
+    launch s3 local s3 --host "$host" --port 9090 --dir "$dir/s3"
+  fi
 }
 
 create_ledger() {
   [[ -d $dir/tables ]] || "$binary" generate --wallets "$wallets" --out "$dir/tables" >/dev/null
-  local broker
+  local broker server
   for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/9092"; done
-  await curl -fs "$store/ledgerline"
+  for server in "${stores[@]}"; do await curl -fs "http://$server:9090/ledgerline"; done
   "$binary" init --config "$config" --from "$dir/tables" >/dev/null
   curl -fs -X PUT -d created "$store/ledgerline/trial/created"
 }

@@ -47,6 +47,23 @@ pub struct StoreConfig {
     /// Sends requests unsigned. Otherwise credentials come from the usual `AWS_*` variables.
     #[serde(default)]
     pub anonymous: bool,
+    /// More locations, which share the large files. They are fixed when the ledger is created.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub more: Vec<StoreConfig>,
+}
+
+impl StoreConfig {
+    /// The first location, and then the others.
+    pub fn locations(&self) -> impl Iterator<Item = &StoreConfig> {
+        std::iter::once(self).chain(&self.more)
+    }
+
+    fn start_at(&mut self, folder: &Path) {
+        if !self.url.contains("://") {
+            self.url = folder.join(&self.url).display().to_string();
+        }
+        self.more.iter_mut().for_each(|location| location.start_at(folder));
+    }
 }
 
 /// The Kafka cluster.
@@ -170,9 +187,7 @@ impl Config {
             tls.iter_mut().for_each(|files| files.start_at(&folder));
             sasl.iter_mut().for_each(|sasl| sasl.password.start_at(&folder));
         }
-        if !config.store.url.contains("://") {
-            config.store.url = folder.join(&config.store.url).display().to_string();
-        }
+        config.store.start_at(&folder);
         Ok(config)
     }
 
@@ -253,6 +268,8 @@ impl Config {
 
     fn check(&self) -> Result<(), Mistake> {
         self.check_nodes()?;
+        let is_flat = self.store.more.iter().all(|location| location.more.is_empty());
+        require(is_flat, "more", 0, || "list every location as [[store.more]]".into())?;
         let Tuning { memory_mib, cores, epochs_in_flight, .. } = self.tuning;
         require(
             memory_mib.is_none_or(|mib| (64..1 << 30).contains(&mib)),

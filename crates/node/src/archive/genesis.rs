@@ -29,6 +29,7 @@ pub struct StartingTables {
 struct Root {
     identity: Identity,
     attempt: u64,
+    locations: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +88,9 @@ impl Archive {
         if root.is_none() && !self.checkpoints().await?.is_empty() {
             return Ok(Some(self.objects.read::<Root>(IDENTITY).await?.identity));
         }
+        if let Some(root) = &root {
+            self.objects.check_locations(root.attempt, root.locations).await?;
+        }
         Ok(root.map(|root| root.identity))
     }
 
@@ -106,7 +110,10 @@ impl Archive {
         };
         let genesis = Genesis { manifest, bases: bases.clone() };
         self.objects.put(&genesis_path(*attempt), document::encode(&genesis)).await?;
-        let root = document::encode(&Root { identity: identity.clone(), attempt: *attempt });
+        self.objects.mark_locations(*attempt).await?;
+        let locations = self.objects.apart().len();
+        let root = Root { identity: identity.clone(), attempt: *attempt, locations };
+        let root = document::encode(&root);
         if self.objects.create(IDENTITY, root.clone()).await? != root {
             self.objects.delete(vec![genesis_path(*attempt)]).await?;
             return Err(self.already_holds_a_ledger());

@@ -24,6 +24,7 @@ mod folder;
 mod garbage;
 mod genesis;
 mod layer;
+mod location;
 mod manifest;
 mod merge;
 mod objects;

@@ -3,30 +3,27 @@
 //! Requests run on threads of their own, so that signing and copying large files never delays the
 //! node's runtime, and so that blocking code can make them too.
 
+use std::collections::BTreeSet;
 use std::future::Future;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::pin::Pin;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
+use super::location::{self, Location};
 use super::{ArchiveError, Result, folder};
 use crate::config::StoreConfig;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// More would share the network so thinly that each could run into its timeout.
 const UPLOADS_AT_ONCE: usize = 8;
 /// How many small requests one operation makes at a time.
@@ -95,12 +92,10 @@ impl Listed {
     }
 }
 
-/// A folder or a prefix in a bucket.
+/// All of a store's locations, seen as one.
 #[derive(Clone)]
 pub(super) struct Objects {
-    store: Arc<dyn ObjectStore>,
-    url: Arc<str>,
-    folder: Option<Arc<PathBuf>>,
+    locations: Arc<[Location]>,
     uploads: Arc<Semaphore>,
 }
 
@@ -108,21 +103,19 @@ impl Objects {
     pub fn open(config: &StoreConfig) -> Result<Self> {
         // Threads inherit their priority, so these are not left for background work to start.
         LazyLock::force(&RUNTIME);
-        let url = config.url.trim_end_matches('/');
-        let opened = match url.split_once("://") {
-            Some(("s3", location)) => open_s3(config, location).map(|store| (store, None)),
-            Some(_) => Err(anyhow::anyhow!("give `s3://bucket/prefix`, or the path of a folder")),
-            None => folder::open(url.as_ref()).map(|store| (store, Some(Arc::new(url.into())))),
-        };
-        let (store, folder) = opened.map_err(|error| {
-            ArchiveError::Refused(format!("cannot open the store {url}: {error:#}"))
-        })?;
-        let uploads = Arc::new(Semaphore::new(UPLOADS_AT_ONCE));
-        Ok(Self { store, url: url.into(), folder, uploads })
+        let locations = config.locations().map(Location::open).collect::<Result<_>>()?;
+        Ok(Self { locations, uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)) })
     }
 
+    /// The first location's.
     pub fn url(&self) -> &str {
-        &self.url
+        &self.locations[0].url
+    }
+
+    /// Each location, as a store of its own.
+    pub fn apart(&self) -> impl ExactSizeIterator<Item = Self> {
+        let alone = |location: &Location| Arc::from([location.clone()]);
+        self.locations.iter().map(move |it| Self { locations: alone(it), ..self.clone() })
     }
 
     /// A whole object, or `None` if there is none.
@@ -185,8 +178,9 @@ impl Objects {
 
     /// The objects under `prefix`, in order of their paths. All of them are durable.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
-        let list = self.request(prefix, |store, prefix| store.list(Some(&prefix)).try_collect());
-        let mut objects: Vec<_> = list.await.map_err(|e| self.unavailable("list", prefix, e))?;
+        let lists = self.ask_all(prefix, |store, prefix| store.list(Some(&prefix)).try_collect());
+        let lists: Vec<Vec<_>> = lists.await?;
+        let mut objects: Vec<_> = lists.into_iter().flatten().collect();
         self.settle(prefix).await?;
         objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
         let listed = objects.into_iter().map(|object| Listed {
@@ -199,11 +193,11 @@ impl Objects {
 
     /// The paths of the folders directly under `prefix`.
     pub async fn list_folders(&self, prefix: &str) -> Result<Vec<String>> {
-        let list = self.request(prefix, |store, prefix| async move {
+        let lists = self.ask_all(prefix, |store, prefix| async move {
             store.list_with_delimiter(Some(&prefix)).await
         });
-        let list = list.await.map_err(|error| self.unavailable("list", prefix, error))?;
-        Ok(list.common_prefixes.into_iter().map(String::from).collect())
+        let folders = lists.await?.into_iter().flat_map(|list| list.common_prefixes);
+        Ok(folders.map(String::from).collect::<BTreeSet<_>>().into_iter().collect())
     }
 
     /// Deletes those of these objects that are there.
@@ -238,11 +232,11 @@ impl Objects {
 
     /// An object's full address, for people.
     pub fn locate(&self, path: &str) -> String {
-        format!("{}/{path}", self.url)
+        location::holding(&self.locations, path).locate(path)
     }
 
     fn unavailable(&self, action: &'static str, path: &str, why: impl ToString) -> ArchiveError {
-        ArchiveError::Unavailable { action, object: self.locate(path), reason: why.to_string() }
+        location::holding(&self.locations, path).unavailable(action, path, why)
     }
 
     fn request<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
@@ -251,48 +245,41 @@ impl Objects {
         make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
     ) -> Task<T> {
         let _inside = RUNTIME.enter();
-        spawn(make(self.store.clone(), path.into()))
+        spawn(make(location::holding(&self.locations, path).store.clone(), path.into()))
+    }
+
+    /// Asks every location that can hold something under `prefix` for a listing.
+    async fn ask_all<T: Send + 'static, F>(
+        &self,
+        prefix: &str,
+        make: impl Fn(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Result<Vec<T>>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let mut lists = Vec::new();
+        for location in location::sharing(&self.locations, prefix) {
+            let _inside = RUNTIME.enter();
+            let list = spawn(make(location.store.clone(), prefix.into()));
+            lists.push(list.map_err(|error| location.unavailable("list", prefix, error)));
+        }
+        future::try_join_all(lists).await
     }
 
     async fn in_folder(
         &self,
         action: &'static str,
         prefix: &str,
-        work: impl FnOnce(PathBuf) -> std::io::Result<()> + Send + 'static,
+        work: impl FnOnce(PathBuf) -> std::io::Result<()> + Copy + Send + 'static,
     ) -> Result<()> {
-        let Some(path) = self.folder.as_ref().map(|root| root.join(prefix)) else { return Ok(()) };
-        match spawn_blocking(|| work(path)).await {
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-                Err(self.unavailable(action, prefix, error))
+        for location in location::sharing(&self.locations, prefix) {
+            let Some(path) = location.folder.as_ref().map(|it| it.join(prefix)) else { continue };
+            if let Err(error) = spawn_blocking(move || work(path)).await
+                && error.kind() != std::io::ErrorKind::NotFound
+            {
+                return Err(location.unavailable(action, prefix, error));
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
-}
-
-fn open_s3(config: &StoreConfig, location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    use object_store::ClientConfigKey::{ConnectTimeout, NoSystemCertificates, Timeout};
-    use object_store::aws::AmazonS3ConfigKey::Client;
-
-    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    let retry = RetryConfig { max_retries: 4, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
-    let mut builder = AmazonS3Builder::from_env()
-        .with_bucket_name(bucket)
-        .with_skip_signature(config.anonymous)
-        .with_config(Client(ConnectTimeout), format!("{}s", CONNECT_TIMEOUT.as_secs()))
-        .with_config(Client(Timeout), format!("{}s", REQUEST_TIMEOUT.as_secs()))
-        .with_retry(retry);
-    if let Some(endpoint) = &config.endpoint {
-        let is_plain = endpoint.starts_with("http://");
-        let is_url = is_plain || endpoint.starts_with("https://");
-        anyhow::ensure!(is_url, "its endpoint must start with http:// or https://");
-        builder = builder
-            .with_endpoint(endpoint)
-            .with_allow_http(is_plain)
-            .with_config(Client(NoSystemCertificates), is_plain.to_string());
-    }
-    if let Some(region) = &config.region {
-        builder = builder.with_region(region);
-    }
-    Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
 }

@@ -1,7 +1,7 @@
 //! Results are archived with each part, so that a publisher can fill a results partition that is
 //! behind the checkpoint, or has lost its tail.
 //!
-//! A results file is a series of LZ4 segments, each of one partition. The part's document says
+//! A results file is a series of Zstandard segments, each of one partition. The part's document says
 //! where each lies, which results it holds, and its checksum.
 
 use std::cmp::Reverse;
@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use ledgerline_engine::{Partition, Results};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use zstd::zstd_safe::CParameter;
 
 use super::layer::LayerName;
 use super::objects::{Objects, REQUESTS_AT_ONCE, block_on, spawn_blocking};
@@ -20,8 +21,6 @@ use super::{Archive, ArchiveError, PARTS, Result};
 
 const SEGMENT_BYTES: usize = 4 << 20;
 const FILE_BYTES: usize = 16 << 20;
-/// LZ4 cannot expand its input by more than this.
-const MAX_EXPANSION: usize = 255;
 
 /// Consecutive results of one partition.
 #[derive(Serialize, Deserialize)]
@@ -88,10 +87,10 @@ impl Archive {
 
 impl ResultsSegment {
     fn decode(&self, stored: &[u8]) -> Result<Vec<Results>, String> {
-        if xxh3_64(stored) != self.checksum || self.raw_bytes > stored.len() * MAX_EXPANSION {
+        if xxh3_64(stored) != self.checksum {
             return Err("a segment fails its checksum".into());
         }
-        let raw = lz4_flex::block::decompress(stored, self.raw_bytes).map_err(|e| e.to_string())?;
+        let raw = zstd::bulk::decompress(stored, self.raw_bytes).map_err(|e| e.to_string())?;
         Results::decode_all(&raw.into()).map_err(|error| error.to_string())
     }
 }
@@ -139,9 +138,17 @@ fn take_segment(rest: &mut &[&Results], raw: &mut Vec<u8>, file: &mut Vec<u8>) -
         results.encode(raw);
         (counts.end, *rest) = (results.end(), later);
     }
-    let stored = lz4_flex::block::compress(raw);
+    let stored = compress(raw).expect("any bytes can be compressed");
     let range = file.len() as u64..(file.len() + stored.len()) as u64;
     file.extend_from_slice(&stored);
     let checksum = xxh3_64(&stored);
     ResultsSegment { partition, counts, path: String::new(), range, raw_bytes: raw.len(), checksum }
+}
+
+/// Short matches in random ids are chance, and cost both time and bytes. What repeats is close by.
+fn compress(raw: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    compressor.set_parameter(CParameter::MinMatch(7))?;
+    compressor.set_parameter(CParameter::HashLog(12))?;
+    compressor.compress(raw)
 }

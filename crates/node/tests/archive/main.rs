@@ -4,4 +4,5 @@ mod checkpoints;
 mod damage;
 mod garbage;
 mod ledger;
+mod locations;
 mod s3;

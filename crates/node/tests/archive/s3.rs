@@ -11,7 +11,7 @@ use crate::ledger::*;
 fn a_bucket_holds_a_ledger_through_races_collection_and_an_outage() {
     let server = TestCluster::s3();
     let (url, endpoint) = (format!("s3://{BUCKET}/some/prefix"), Some(server.s3_endpoint()));
-    let config = StoreConfig { url, endpoint, region: None, anonymous: true };
+    let config = StoreConfig { url, endpoint, anonymous: true, ..Default::default() };
     let mut ledger = Ledger::new(Archive::open(&config).unwrap(), 2, 1);
     let second_creation = create(&ledger.archive, &identity(2, 1));
     assert!(matches!(second_creation, Err(ArchiveError::Refused(_))), "{second_creation:?}");

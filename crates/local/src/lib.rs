@@ -7,9 +7,11 @@
 //! - A [`Server`] describes one broker, controller or S3 server, and [`Servers`] lays out a set.
 //! - [`bring_up`] starts whichever [`Service`]s are down, and [`shut_down`] stops them.
 //! - [`TestCluster`] wraps all of that for tests, with free ports, faults and clean-up.
+//! - [`TestLedger`] adds the nodes of an application.
 
 mod harness;
 mod jars;
+mod ledger;
 mod ports;
 mod process;
 mod secured;
@@ -19,6 +21,7 @@ mod settings;
 
 pub use harness::{TestCluster, TestClusterBuilder};
 pub use jars::{JARS_VARIABLE, Jars};
+pub use ledger::{TestLedger, TestNode, sorted_rows};
 pub use ports::{Ports, port_is_free};
 pub use process::{Process, Reaper};
 pub use secured::KAFKA_USER;

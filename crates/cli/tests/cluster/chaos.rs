@@ -1,0 +1,42 @@
+//! `chaos`: every promise holds under faults, and a ledger that breaks one does not pass.
+
+use std::fs;
+use std::process::Command;
+
+use ledgerline_local::TestLedger;
+use ledgerline_trials::load::Accounts;
+use tempfile::TempDir;
+
+use crate::BINARY;
+
+#[test]
+fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
+    let faults = "kill-node,pause-node,corrupt-disk,full-disk,twin,isolate-node,cut-links,\
+                  wipe-shard,store-outage,kill-broker,power-loss";
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 2 --wallets 2000 --rate 1000 --patience 300".split(' '));
+    let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.stdout.starts_with(b"chaos passed"));
+}
+
+#[test]
+fn an_existing_cluster_passes_unless_it_holds_other_money_than_it_should() {
+    let tables = TempDir::new().unwrap();
+    Accounts::new(100).unwrap().write_tables(tables.path()).unwrap();
+    let ledger = TestLedger::create(BINARY, 2, 1, tables.path());
+    ledger.start();
+    let observe = |dir| {
+        let load = ["--wallets", "100", "--rate", "1000", "--seconds", "2"];
+        let from = tables.path().to_str().unwrap();
+        ledger.run(&[&["chaos", "--from", from, "--dir", dir][..], &load].concat())
+    };
+    assert!(observe("first").unwrap().starts_with("chaos passed"));
+
+    let positions = tables.path().join("fx_positions.csv");
+    let richer = fs::read_to_string(&positions).unwrap().replace("USD,1", "USD,2");
+    fs::write(positions, richer).unwrap();
+    let error = observe("second").unwrap_err();
+    assert!(error.contains("the contract is broken"), "{error}");
+}

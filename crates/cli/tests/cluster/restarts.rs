@@ -1,0 +1,63 @@
+//! A backlog is worked off exactly once, however often the nodes die in the middle of it.
+
+use std::fs;
+
+use ledgerline_local::{Service, TestLedger};
+use ledgerline_trials::load::{Accounts, Generator, Load, fresh_seed};
+use rdkafka::producer::Producer as _;
+use tempfile::TempDir;
+
+use crate::BINARY;
+use crate::stock::{PATIENCE, Producer, Results};
+
+const EVENTS_PER_BACKLOG: u64 = 150_000;
+const ABORTED_EVENTS: u64 = 1_000;
+
+/// Sends events of which only the committed may ever get a result.
+fn send_backlog(ledger: &TestLedger, generator: &mut Generator, codec: &str) {
+    let producer =
+        Producer::new(ledger, &[("transactional.id", codec), ("compression.type", codec)]);
+    producer.0.init_transactions(PATIENCE).unwrap();
+    let mut send = |count| {
+        producer.0.begin_transaction().unwrap();
+        for event in (0..count).map(|number| generator.next(number / 10)) {
+            producer.send(event.stream.name(), event.partition, Some(&event.json()));
+        }
+        producer.flush();
+    };
+    send(ABORTED_EVENTS);
+    producer.0.abort_transaction(PATIENCE).unwrap();
+    send(EVENTS_PER_BACKLOG);
+    producer.0.commit_transaction(PATIENCE).unwrap();
+}
+
+#[test]
+fn a_backlog_gets_each_result_once_though_all_nodes_die_in_it_and_lose_their_disks() {
+    let (tables, accounts) = (TempDir::new().unwrap(), Accounts::new(10_000).unwrap());
+    accounts.write_tables(tables.path()).unwrap();
+    let ledger = TestLedger::create(BINARY, 2, 2, tables.path());
+    let mut generator = Generator::new(accounts, Load::STANDARD, fresh_seed()).unwrap();
+    let results = Results::new(&ledger);
+    let mut seen = 0;
+    for (backlogs, codec) in (0..).zip(["lz4", "snappy", "gzip"]) {
+        send_backlog(&ledger, &mut generator, codec);
+        ledger.launch();
+        while seen < backlogs * EVENTS_PER_BACKLOG + EVENTS_PER_BACKLOG / 10 {
+            results.next();
+            seen += 1;
+        }
+        if backlogs == 1 {
+            ledger.succeeds(&["snapshot", "export", "--out", "midway"]);
+        }
+        ledger.kill_nodes();
+        for node in ledger.nodes.iter().take(2 * backlogs as usize) {
+            fs::remove_dir_all(node.dir()).unwrap();
+        }
+    }
+    ledger.start();
+    let (from, patience) = (tables.path().to_str().unwrap(), PATIENCE.as_secs().to_string());
+    let snapshots = ["--snapshot", "midway", "--final-snapshot", "final"];
+    let verify = [&["verify", "--from", from, "--patience", &patience][..], &snapshots].concat();
+    let verdict = ledger.succeeds(&verify);
+    assert!(verdict.contains(&format!("passed: {} events", 3 * EVENTS_PER_BACKLOG)), "{verdict}");
+}

@@ -1,0 +1,197 @@
+//! A whole cluster for one test: an application's own binary, run as nodes on one real broker.
+//!
+//! Every method blocks, and panics with the process's log if it fails.
+
+use std::ffi::OsString;
+use std::fmt::Write as _;
+use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use crate::{Lifetime, Ports, Service, TestCluster, bring_up, find, log_tail, shut_down};
+
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const TUNING: &str = "memory_mib = 256\ncores = 2\ncheckpoint_interval_ms = 1000";
+
+/// A ledger whose processes live no longer than this value. Its object store is a folder.
+#[derive(Debug)]
+pub struct TestLedger {
+    /// The nodes, shard by shard.
+    pub nodes: Vec<TestNode>,
+    /// The broker.
+    pub kafka: TestCluster,
+    _ports: Ports,
+}
+
+/// One node of a [`TestLedger`].
+#[derive(Debug)]
+pub struct TestNode {
+    binary: PathBuf,
+    name: String,
+    dir: PathBuf,
+    http_port: u16,
+    mesh_port: u16,
+}
+
+impl TestLedger {
+    /// Runs `init` with these starting tables. The nodes are not started yet.
+    pub fn create(binary: impl AsRef<Path>, shards: u16, replicas: u16, tables: &Path) -> Self {
+        let kafka = TestCluster::kafka(1);
+        let ports = Ports::reserve(2 * shards * replicas).expect("free ports");
+        let mut config = format!(
+            "[store]\nurl = 'store'\n[kafka]\nbrokers = ['{}']\nreplication = 1\n[tuning]\n{TUNING}\n",
+            kafka.bootstrap()
+        );
+        let node = |index| {
+            let (shard, name) = (index / replicas, format!("node-{index}"));
+            let (http_port, mesh_port) = (ports.port(2 * index), ports.port(2 * index + 1));
+            _ = writeln!(config, "[[nodes]]\nname = '{name}'\nshard = {shard}\ndir = '{name}'");
+            _ = writeln!(config, "http = '127.0.0.1:{http_port}'\nmesh = '127.0.0.1:{mesh_port}'");
+            let (binary, dir) = (binary.as_ref().into(), kafka.dir().join(&name));
+            TestNode { binary, name, dir, http_port, mesh_port }
+        };
+        let nodes: Vec<_> = (0..shards * replicas).map(node).collect();
+        fs::write(nodes[0].config_file(), config).expect("the configuration can be written");
+        let ledger = TestLedger { nodes, kafka, _ports: ports };
+        ledger.succeeds(&["init", "--from", &tables.to_string_lossy()]);
+        ledger
+    }
+
+    /// Runs a command of the binary with `--config`, in the ledger's folder. Returns its output
+    /// if it succeeds, and else its error.
+    pub fn run(&self, arguments: &[&str]) -> Result<String, String> {
+        let mut command = Command::new(&self.nodes[0].binary);
+        command.args(arguments).arg("--config").arg(self.nodes[0].config_file());
+        self.kafka.reaper().adopt(command.current_dir(self.kafka.dir()));
+        let output = command.output().expect("the binary runs");
+        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
+    }
+
+    /// As [`run`](Self::run), for a command that must succeed.
+    pub fn succeeds(&self, arguments: &[&str]) -> String {
+        self.run(arguments).unwrap_or_else(|error| panic!("{arguments:?} failed:\n{error}"))
+    }
+
+    /// Starts the nodes that are down, and waits until every node is ready.
+    pub fn start(&self) {
+        self.launch();
+        self.nodes.iter().for_each(|node| node.wait_until("is ready", || node.is_ok("/readyz")));
+    }
+
+    /// Starts the nodes that are down, and returns when they listen, perhaps with a backlog.
+    pub fn launch(&self) {
+        if let Err(error) = bring_up(&self.nodes, Lifetime::TiedTo(self.kafka.reaper()), PATIENCE) {
+            panic!("{error:#}");
+        }
+    }
+
+    /// Ends every node as a crash would.
+    pub fn kill_nodes(&self) {
+        self.nodes.iter().filter_map(find).for_each(|process| process.kill());
+    }
+
+    /// Exports a CSV snapshot, and returns a function from a table's name to its sorted rows.
+    pub fn export(&self) -> impl Fn(&str) -> Vec<String> + use<> {
+        let out = tempfile::tempdir_in(self.kafka.dir()).expect("a temporary folder");
+        self.succeeds(&["snapshot", "export", "--out", &out.path().to_string_lossy()]);
+        move |table| sorted_rows(out.path(), table)
+    }
+}
+
+/// The lines after the header of a table's CSV file in `folder`, sorted.
+pub fn sorted_rows(folder: &Path, table: &str) -> Vec<String> {
+    let text = fs::read_to_string(folder.join(table).with_extension("csv")).expect("a CSV file");
+    let mut rows: Vec<_> = text.lines().skip(1).map(String::from).collect();
+    rows.sort();
+    rows
+}
+
+impl Drop for TestLedger {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.nodes.iter().for_each(|node| eprintln!("{}", log_tail(node)));
+        }
+        shut_down(&self.nodes, Duration::ZERO);
+    }
+}
+
+impl TestNode {
+    /// Makes one HTTP request, and returns the status and the body of its answer.
+    pub fn request(&self, method: &str, path: &str, body: &str) -> io::Result<(u16, String)> {
+        let mut socket = TcpStream::connect((Ipv4Addr::LOCALHOST, self.http_port))?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        let head = format!("{method} {path} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
+        socket.write_all((head + body).as_bytes())?;
+        let mut answer = String::new();
+        socket.read_to_string(&mut answer)?;
+        let parse = || {
+            let status = answer.split(' ').nth(1)?.parse().ok()?;
+            Some((status, answer.split_once("\r\n\r\n")?.1.to_owned()))
+        };
+        parse().ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+    }
+
+    /// The body of the answer to a `POST`, which must be 200.
+    pub fn post(&self, path: &str, body: &str) -> String {
+        let (status, answer) = self.request("POST", path, body).expect("the node answers");
+        assert_eq!(status, 200, "{} answered {answer}", self.name);
+        answer
+    }
+
+    /// Waits until the process has ended, and returns the end of its log.
+    pub fn last_words(&self) -> String {
+        self.wait_until("ends", || find(self).is_none());
+        log_tail(self)
+    }
+
+    fn is_ok(&self, path: &str) -> bool {
+        self.request("GET", path, "").is_ok_and(|(status, _)| status == 200)
+    }
+
+    fn wait_until(&self, what: &str, holds: impl Fn() -> bool) {
+        let deadline = Instant::now() + PATIENCE;
+        while !holds() {
+            assert!(Instant::now() < deadline, "gave up waiting until {} {what}", self.name);
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    fn config_file(&self) -> PathBuf {
+        self.dir.with_file_name("ledgerline.toml")
+    }
+}
+
+impl Service for TestNode {
+    fn name(&self) -> String {
+        self.name.clone()
+    }
+
+    fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    fn ports(&self) -> Vec<u16> {
+        vec![self.http_port, self.mesh_port]
+    }
+
+    fn signature(&self) -> Vec<OsString> {
+        let config_file = self.config_file().into();
+        vec!["node".into(), "--config".into(), config_file, "--name".into(), self.name().into()]
+    }
+
+    fn prepare(&self) -> Result<Command> {
+        Ok(Command::new(&self.binary))
+    }
+
+    fn is_serving(&self) -> bool {
+        self.is_ok("/healthz")
+    }
+}

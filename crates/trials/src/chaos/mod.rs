@@ -127,7 +127,8 @@ impl Trial {
         if let Err(error) = play.all(rounds) {
             return stage.save_statuses().and(Err(error));
         }
-        let loses_power = rounds.iter().any(|round| round.faults.contains(&Fault::PowerLoss));
+        let loses_power =
+            rounds.iter().flat_map(|round| &round.faults).any(|fault| fault.cuts_power());
         let may_lose = loses_power && !shape.sync_inputs;
         let sources = if may_lose { Sources::MayLoseTails } else { Sources::Whole };
         let verdict = self.judge(clients, &ledger, sources, news);

@@ -65,6 +65,8 @@ pub enum Fault {
     KillEverything,
     /// Nodes and brokers are killed at once, and topics that are not synced lose their tails.
     PowerLoss,
+    /// The same befalls Kafka alone, and the nodes live to see it.
+    KafkaPowerLoss,
 }
 
 impl Fault {
@@ -84,14 +86,18 @@ impl Fault {
             KillBroker | PauseBroker | WipeBroker => shape.brokers >= 3,
             StoreOutage => true,
             Split | CutLinks | KillShard | WipeShard | KillNodes | WipeNodes | KillEverything
-            | PowerLoss => false,
+            | PowerLoss | KafkaPowerLoss => false,
         }
     }
 
     /// Two such faults together could destroy data beyond what Kafka promises to survive.
     fn strikes_kafka(self) -> bool {
         use Fault::*;
-        matches!(self, KillBroker | PauseBroker | WipeBroker | KillEverything | PowerLoss)
+        matches!(self, KillBroker | PauseBroker | WipeBroker | KillEverything) || self.cuts_power()
+    }
+
+    pub(super) fn cuts_power(self) -> bool {
+        matches!(self, Fault::PowerLoss | Fault::KafkaPowerLoss)
     }
 }
 

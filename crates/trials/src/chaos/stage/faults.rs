@@ -44,8 +44,8 @@ impl Stage {
             }
             StoreOutage => return Ok(stop_server(&self.servers.s3, random.random())),
             KillBroker | PauseBroker | WipeBroker => return self.strike_broker(fault, random),
-            KillEverything => return self.kill_with_nodes(&self.servers.all()),
-            PowerLoss => return self.cut_power(random),
+            KillEverything => return self.kill_at_once(&self.servers.all(), true),
+            PowerLoss | KafkaPowerLoss => return self.cut_power(fault == PowerLoss, random),
         }
         Ok(self.nodes[index].process.name().into())
     }
@@ -110,10 +110,10 @@ impl Stage {
         Ok(())
     }
 
-    fn kill_with_nodes(&mut self, servers: &[Server]) -> Result<String> {
+    fn kill_at_once(&mut self, servers: &[Server], nodes_too: bool) -> Result<String> {
         let servers: Vec<_> = servers.iter().filter_map(find).collect();
         servers.iter().for_each(|server| server.pause());
-        self.kill_nodes(|_| true, false)?;
+        self.kill_nodes(|_| nodes_too, false)?;
         servers.iter().for_each(|server| server.kill());
         Ok("all".into())
     }
@@ -129,7 +129,7 @@ impl Stage {
     }
 
     /// Each broker loses what it wrote in a last moment of its own length.
-    fn cut_power(&mut self, random: &mut impl Rng) -> Result<String> {
+    fn cut_power(&mut self, nodes_too: bool, random: &mut impl Rng) -> Result<String> {
         self.await_brokers()?;
         let is_unsynced = |folder: &str| {
             let topic = folder.rsplit_once('-').map_or(folder, |(topic, _)| topic);
@@ -142,7 +142,7 @@ impl Stage {
             std::thread::sleep(Duration::from_millis(random.random_range(0..1_500)));
         }
         let victims = [&self.servers.brokers[..], &self.servers.controllers].concat();
-        let victims = self.kill_with_nodes(&victims)?;
+        let victims = self.kill_at_once(&victims, nodes_too)?;
         synced.into_iter().try_for_each(SyncedLengths::lose_the_rest).map(|()| victims)
     }
 }

@@ -125,7 +125,7 @@ create_ledger() {
   for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/9092"; done
   for server in "${stores[@]}"; do await curl -fs "http://$server:9090/ledgerline"; done
   "$binary" init --config "$config" --from "$dir/tables" >/dev/null
-  curl -fs -X PUT -d created "$store/ledgerline/trial/created"
+  curl -fs -X PUT -H "Content-Type: text/plain" -d created "$store/ledgerline/trial/created"
 }
 
 start_nodes() {
@@ -154,7 +154,7 @@ bench() {
   runs=$(($(cat "$dir/runs" 2>/dev/null || echo 0) + 1))
   echo $runs >"$dir/runs"
   run=$store/ledgerline/trial/run-$runs
-  if is_first_loader; then curl -fs -X PUT -d $(($(date +%s) + 4)) "$run-start"; fi
+  if is_first_loader; then curl -fs -X PUT -H "Content-Type: text/plain" -d $(($(date +%s) + 4)) "$run-start"; fi
   await curl -fs "$run-start"
   start=$(curl -fs "$run-start")
   local together=(--part "$part/${#loaders[@]}" --start-at "$start")

@@ -20,11 +20,11 @@ number, because RocksDB takes a shortened manifest for an unfinished write, and 
 
 A restore or a checkpointer writes through a numbered `Writer`, and only the newest one works.
 
-A restore replaces slots with a range deletion and the new rows, in one ingestion. That was taken to
-be atomic for readers, until the race test saw a batch of rows vanish, about once in a hundred runs on
-two cores. Going by RocksDB's source, a lookup without a snapshot honours a file's range deletions
-before their sequence number is published, but not its rows. Making lookups wait for such an ingestion
-left one failure in 420 runs, so the scans that warm the cache wait too.
+A restore first replaced slots by ingesting a range deletion and the new rows in one call. That was
+taken to be atomic for readers, until the race test saw rows vanish, about once in 170 runs on two
+cores. A lookup honours a file's range deletions before their sequence number is published, but not
+its rows. Making readers wait for such an ingestion (`80715ad`) still left 2 failures in 1,060 runs,
+for a reason that was not found. So a restore now walks the old rows and deletes them one by one.
 
 Bases were first meant to come from a RocksDB snapshot. The archive merges its own layers instead
 (see `archive-layers.md`), so a damaged disk cannot reach it and no snapshot holds old files.

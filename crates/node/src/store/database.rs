@@ -35,7 +35,7 @@ pub(super) struct Database {
 }
 
 /// The stored keys of some slots of a table: from the first bound up to the second.
-pub(super) fn key_bounds(table: TableId, slots: &Range<u16>) -> [[u8; KEY_PREFIX_BYTES]; 2] {
+fn key_bounds(table: TableId, slots: &Range<u16>) -> [[u8; KEY_PREFIX_BYTES]; 2] {
     [slots.start, slots.end].map(u16::to_be_bytes).map(|[high, low]| [table.0, high, low])
 }
 

@@ -113,7 +113,7 @@ impl Store {
     }
 
     /// Reads rows of this shard. It blocks on the disk for rows that are not cached, and never on a
-    /// checkpoint's writer. After an error the node must stop.
+    /// writer. After an error the node must stop.
     pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
         self.tables.fetch(fetch)
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledgerline_api::erased::{TableId, table_of};
 use ledgerline_engine::{Fetch, Fetched};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
 use super::cache::{Cache, Lookup, Miss};
 use super::database::Database;
@@ -22,9 +22,6 @@ pub(super) struct Tables {
     pub database: Database,
     /// After the database, so that the lock outlasts it.
     pub folder: Folder,
-    /// Keeps readers out of RocksDB while a restore deletes slots and refills them. For an instant
-    /// of that one ingestion, a lookup or a new cursor can see the deletion and not yet the rows.
-    pub replacing: RwLock<()>,
     pub fetched_keys: AtomicU64,
     pub missed_keys: AtomicU64,
     /// Two threads that shared the memory at once could each hand out the same bytes.
@@ -43,7 +40,6 @@ impl Tables {
             slots,
             database,
             folder,
-            replacing: RwLock::new(()),
             fetched_keys: AtomicU64::new(0),
             missed_keys: AtomicU64::new(0),
             rebalancing: Mutex::new(()),
@@ -82,7 +78,6 @@ impl Tables {
         misses: &[(TableId, usize, Miss)],
         rows: &mut FoundRows,
     ) -> Result<()> {
-        let _not_replacing = self.replacing.read();
         // Each value pins its block in RocksDB's cache, so only a few are held at a time.
         for misses in misses.chunks(64) {
             let values = self.database.get(misses[0].0, misses.iter().map(|miss| keys[miss.1]));
@@ -98,15 +93,13 @@ impl Tables {
     }
 
     /// Gives the rows of some slots to `each` in key order, until it returns false.
-    pub fn scan(
+    fn scan(
         &self,
         table: TableId,
         slots: &Range<u16>,
         mut each: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        let not_replacing = self.replacing.read();
         let mut cursor = self.database.scan(table, slots);
-        drop(not_replacing);
         while cursor.item().is_some_and(|(key, value)| each(key, value)) {
             cursor.next();
         }

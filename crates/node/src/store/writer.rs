@@ -5,6 +5,7 @@
 //! are from a complete checkpoint, and the way from the label's epoch to that checkpoint or any
 //! later one sets each of them again.
 
+use std::cmp::Ordering;
 use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::ops::Range;
@@ -15,10 +16,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use ledgerline_api::erased::TableId;
 use ledgerline_engine::Epoch;
 use parking_lot::RwLockReadGuard;
-use rocksdb::SstFileWriter;
+use rocksdb::{DBRawIterator, SstFileWriter};
 
 use super::Store;
-use super::database::{FILE_BYTES, key_bounds};
+use super::database::FILE_BYTES;
 use super::error::{Result, StoreError};
 use super::folder::Mark;
 use super::tables::Tables;
@@ -75,14 +76,8 @@ impl Writer {
     pub fn load(&self, table: TableId, slots: Range<u16>, replace: bool) -> Result<Load<'_>> {
         drop(self.turn()?);
         let tables = &self.store.tables;
-        let mut has_rows = false;
-        if replace {
-            tables.scan(table, &slots, |_, _| {
-                has_rows = true;
-                false
-            })?;
-        }
-        Ok(Load { writer: self, files: Files::new(tables, table), slots, clear_first: has_rows })
+        let replaced = replace.then(|| tables.database.scan(table, &slots));
+        Ok(Load { writer: self, files: Files::new(tables, table), slots, replaced })
     }
 
     /// Records, durably, that every table is now as of this checkpoint, and warms the cache.
@@ -121,36 +116,44 @@ pub struct Load<'a> {
     writer: &'a Writer,
     files: Files<'a>,
     slots: Range<u16>,
-    clear_first: bool,
+    /// The old rows that the new ones have yet to pass. They are deleted one by one, because
+    /// lookups that raced with an ingested range deletion missed the rows that came with it.
+    replaced: Option<DBRawIterator<'a>>,
 }
 
 impl Load<'_> {
     /// Adds the next row in key order. `None` deletes it.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
+        self.delete_replaced(Some(key))?;
         self.files.push(key, value)
     }
 
     /// Puts the rows into the store.
     pub fn finish(mut self) -> Result<()> {
-        let (tables, table) = (self.files.tables, self.files.table);
+        self.delete_replaced(None)?;
         self.files.finish()?;
-        let mut clearing = Files::new(tables, table);
-        if self.clear_first {
-            let [start, end] = key_bounds(table, &self.slots);
-            clearing.write(|file| file.delete_range(start, end))?;
-            clearing.finish()?;
-        }
-        // In one call, so that no crash falls between the two. Later files win where they overlap.
-        clearing.paths.append(&mut self.files.paths);
-        if clearing.paths.is_empty() {
-            return Ok(());
-        }
         let _turn = self.writer.turn()?;
-        let _alone = self.clear_first.then(|| tables.replacing.write());
-        let ingested = clearing.ingest();
-        tables.cache.forget(table, self.slots);
+        let ingested = self.files.ingest();
+        self.files.tables.cache.forget(self.files.table, self.slots);
         ingested
+    }
+
+    /// Deletes the old rows before `next_key`, or all that are left, and passes the one under it.
+    #[inline]
+    fn delete_replaced(&mut self, next_key: Option<&[u8]>) -> Result<()> {
+        let Some(cursor) = &mut self.replaced else { return Ok(()) };
+        while let Some(old_key) = cursor.key() {
+            match next_key.map_or(Ordering::Less, |next_key| old_key.cmp(next_key)) {
+                Ordering::Less => self.files.push(old_key, None)?,
+                Ordering::Equal => {}
+                Ordering::Greater => return Ok(()),
+            }
+            cursor.next();
+        }
+        let status = cursor.status();
+        self.replaced = None;
+        status.map_err(|error| self.files.tables.folder.tables_error("scan a table", error))
     }
 }
 
@@ -175,22 +178,15 @@ impl<'a> Files<'a> {
             self.finish()?;
         }
         self.open_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
-        self.write(|file| match value {
-            Some(value) => file.put(key, value),
-            None => file.delete(key),
-        })
-    }
-
-    #[inline]
-    fn write(
-        &mut self,
-        write: impl FnOnce(&mut SstFileWriter<'a>) -> Result<(), rocksdb::Error>,
-    ) -> Result<()> {
         let file = match &mut self.open {
             Some(file) => file,
             None => self.begin_file()?,
         };
-        write(file).map_err(|error| self.failed(error))
+        let written = match value {
+            Some(value) => file.put(key, value),
+            None => file.delete(key),
+        };
+        written.map_err(|error| self.failed(error))
     }
 
     #[cold]

@@ -8,6 +8,7 @@ usage() {
 Usage: scripts/benchmark.sh [OPTIONS]
 
   --wallets N         wallets in the starting tables, with a merchant for every 20  [40000000]
+  --entries N         aged entries in the starting tables, 50 bytes each per copy   [0]
   --shards N          [4]
   --replicas N        [2]
   --brokers N         [3]
@@ -41,7 +42,7 @@ fail() {
   exit 1
 }
 
-wallets=40000000 shards=4 replicas=2 brokers=3 rate=250000 load=standard seconds=60 warmup=20
+wallets=40000000 entries=0 shards=4 replicas=2 brokers=3 rate=250000 load=standard seconds=60 warmup=20
 embedded='' cpus='' fault='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
 up_arguments=() bench_arguments=()
 
@@ -57,7 +58,7 @@ parse_options() {
       *)
         (($# >= 2)) || fail "$1 is unknown or needs a value; see --help"
         case $1 in
-          --wallets | --shards | --replicas | --brokers | --cpus | --rate | --load | --seconds | \
+          --wallets | --entries | --shards | --replicas | --brokers | --cpus | --rate | --load | --seconds | \
             --warmup | --fault | --dir | --out) printf -v "${1#--}" %s "$2" ;;
           --fault-seconds) fault_seconds=$2 ;;
           --tune) up_arguments+=(--tune "$2") ;;
@@ -157,14 +158,16 @@ run_load() {
   fi
   "$ledgerline" bench --config "$ledger/ledgerline.toml" --processes "$ledger/cluster.json" \
     --wallets "$wallets" --rate "$rate" --load "$load" --seconds "$seconds" --warmup "$warmup" \
-    --json "$work/report.json" "${bench_arguments[@]}" | tee "$work/bench.log"
+    --entries "$entries" --json "$work/report.json" "${bench_arguments[@]}" | tee "$work/bench.log"
   if [[ -n $injector ]]; then wait "$injector" || fail "the fault, or the repair after it, failed"; fi
   injector=
 }
 
 verify() {
+  local final=(--final-snapshot "$work/snapshot")
+  ((entries == 0)) || final=(--stream-snapshot)
   "$ledgerline" verify --config "$ledger/ledgerline.toml" --from "$work/tables" \
-    ${embedded:+--recording "$work/recording"} --final-snapshot "$work/snapshot" >"$work/verify.log"
+    ${embedded:+--recording "$work/recording"} "${final[@]}" >"$work/verify.log"
 }
 
 take_down() {
@@ -204,6 +207,7 @@ finish() {
     list_logs | tar -cC "$work" -T - | tar -xC "$out"
   fi
   if [[ -n $embedded ]]; then shape="embedded${cpus:+ cpus=$cpus}"; fi
+  if ((entries > 0)); then shape+=" entries=$entries"; fi
   echo "ledger $shape wallets=$wallets cores=$(nproc) start_s=${start_seconds:--}" \
     "disk_mib=${disk_mib:--}${fault:+ fault=$fault}$(cat "$work/recovery" 2>/dev/null)"
   grep -sE '^(run|search) ' "$work/bench.log"
@@ -229,7 +233,7 @@ ledgerline=$work/ledgerline
 cp "$built" "$ledgerline"
 until port=$((10000 + RANDOM % 9000)) && ! (: <>"/dev/tcp/127.0.0.1/$port") 2>/dev/null; do :; done
 
-"$ledgerline" generate --wallets "$wallets" --out "$work/tables"
+"$ledgerline" generate --wallets "$wallets" --entries "$entries" --out "$work/tables"
 SECONDS=0
 bring_up --from "$work/tables" "${up_arguments[@]}"
 start_seconds=$SECONDS

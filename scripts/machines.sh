@@ -16,6 +16,7 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --replicas N        [2]
   --lanes N           [8]
   --wallets N         [40000000]
+  --entries N         aged entries, of which each machine of --nodes generates a share  [0]
   --tune NAME=VALUE   a line for the [tuning] section; may be repeated
   --kafka NAME=VALUE  a line for the [kafka] section; may be repeated
   --set NAME=VALUE    a setting for the brokers; may be repeated
@@ -29,17 +30,18 @@ Actions:
   start               starts whatever is down on this machine, and returns at once
   stop-nodes          stops the nodes, as before another --tune or --binary
   bench ARGUMENTS     sends a load; the arguments go to `ledgerline bench`
-  verify              checks all that was sent against a serial run
+  verify [ARGUMENTS]  checks all that was sent against a serial run; with --entries, add
+                      `--sample-entries 50` to read only that share of them
   chaos ARGUMENTS     records and checks a load while you break things; see docs/chaos.md
   down                kills everything, and deletes the data
 TEXT
 }
 
-replicas=2 lanes=8 wallets=40000000 logs='' tuning='' kafka='' broker_settings=()
+replicas=2 lanes=8 wallets=40000000 entries=0 logs='' tuning='' kafka='' broker_settings=()
 while [[ ${1:-} == --* ]]; do
   case $1 in
     --brokers | --loaders | --stores | --nodes) IFS=, read -ra "${1#--}" <<<"$2" ;;
-    --host | --replicas | --lanes | --wallets | --binary | --jars | --dir | --logs)
+    --host | --replicas | --lanes | --wallets | --entries | --binary | --jars | --dir | --logs)
       printf -v "${1#--}" %s "$2" ;;
     --tune) tuning+=$2$'\n' ;;
     --kafka) kafka+=$2$'\n' ;;
@@ -59,9 +61,10 @@ join() (IFS=, && echo "$*")
 is_first_loader() { [[ $host == "${loaders[0]}" ]]; }
 is_running() { [[ -f $logs/$1.pid && $(cat "/proc/$(<"$logs/$1.pid")/stat" 2>/dev/null) =~ \)\ [^Z] ]]; }
 
-# Runs a command until it succeeds, for ten minutes at most.
+# Runs a command until it succeeds, for ten minutes at most, and as long again for every
+# 500 million entries.
 await() {
-  local deadline=$((SECONDS + 600))
+  local deadline=$((SECONDS + 600 + 600 * entries / 500000000))
   until "$@" >/dev/null 2>&1; do
     ((SECONDS < deadline)) || { echo "gave up waiting for: $*" >&2 && exit 1; }
     sleep 0.3
@@ -119,11 +122,36 @@ start_servers() {
   fi
 }
 
-create_ledger() {
-  [[ -d $dir/tables ]] || "$binary" generate --wallets "$wallets" --out "$dir/tables" >/dev/null
-  local broker server
-  for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/9092"; done
+await_stores() {
+  local server
   for server in "${stores[@]}"; do await curl -fs "http://$server:9090/ledgerline"; done
+}
+
+# The machines that make the aged entries, each once.
+generators() {
+  if ((entries > 0)); then printf '%s\n' "${nodes[@]}" | sort -u | head -n 64; fi
+}
+
+generate_entries() {
+  local all index
+  mapfile -t all < <(generators)
+  for index in "${!all[@]}"; do
+    [[ ${all[index]} == "$host" ]] || continue
+    await_stores
+    if curl -fs -o /dev/null "$store/ledgerline/trial/created"; then return; fi
+    "$binary" generate --wallets "$wallets" --entries "$entries" --into-config "$config" \
+      --part "$index/${#all[@]}"
+    curl -fs -X PUT -d generated "$store/ledgerline/trial/generated-$host"
+  done
+}
+
+create_ledger() {
+  [[ -d $dir/tables ]] || "$binary" \
+    generate --wallets "$wallets" --entries "$entries" --out "$dir/tables" >/dev/null
+  local broker generator
+  for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/9092"; done
+  await_stores
+  for generator in $(generators); do await curl -fs "$store/ledgerline/trial/generated-$generator"; done
   "$binary" init --config "$config" --from "$dir/tables" >/dev/null
   curl -fs -X PUT -H "Content-Type: text/plain" -d created "$store/ledgerline/trial/created"
 }
@@ -159,7 +187,8 @@ bench() {
   start=$(curl -fs "$run-start")
   local together=(--part "$part/${#loaders[@]}" --start-at "$start")
   ((${#loaders[@]} > 1)) || together=()
-  "$binary" bench --config "$config" --wallets "$wallets" --json "$logs/run-$runs-$part.json" \
+  "$binary" bench --config "$config" --wallets "$wallets" --entries "$entries" \
+    --json "$logs/run-$runs-$part.json" \
     "${together[@]}" "$@" >"$logs/run-$runs.log" 2>&1 || tail -n 3 "$logs/run-$runs.log" >&2
   if ((${#loaders[@]} == 1)); then
     grep -E '^(run|search) ' "$logs/run-$runs.log"
@@ -177,6 +206,7 @@ write_config >"$config"
 case $1 in
   up)
     start_servers
+    generate_entries
     if is_first_loader; then create_ledger; fi
     await curl -fs "$store/ledgerline/trial/created"
     start_nodes
@@ -188,7 +218,9 @@ case $1 in
   verify)
     if is_first_loader; then
       rm -rf "$dir/snapshot"
-      "$binary" verify --config "$config" --from "$dir/tables" --final-snapshot "$dir/snapshot" | tail -n 3
+      final=(--final-snapshot "$dir/snapshot")
+      ((entries == 0)) || final=(--stream-snapshot)
+      "$binary" verify --config "$config" --from "$dir/tables" "${final[@]}" "${@:2}" | tail -n 3
     fi
     ;;
   chaos)

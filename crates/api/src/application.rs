@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{Declaration, Effects, Payload, StreamId, StreamSchema, TableId, TableSchema};
+use crate::erased::{
+    Declaration, Effects, Generator, Payload, StreamId, StreamSchema, TableId, TableSchema,
+};
 use crate::event::Json;
 use crate::{Codec, Event, Record, Table, panics};
 
@@ -86,6 +88,15 @@ impl Application {
     /// The table with this name.
     pub fn table_named(&self, name: &str) -> Option<&TableSchema> {
         self.tables.iter().find(|table| table.name() == name)
+    }
+
+    /// Lets one of the tables start from a `TABLE.recipe` file, which `generator` turns into rows.
+    #[must_use]
+    pub fn generating<K, R>(mut self, table: Table<K, R>, generator: Generator) -> Self {
+        let schema = self.tables.iter_mut().find(|schema| schema.name() == table.name());
+        schema.expect("only the application's own tables are generated").generator =
+            Some(generator);
+        self
     }
 
     /// The stream with this name.

@@ -82,6 +82,7 @@ impl Placement {
         Self::of_hash(stored::hash(key).unwrap_or_default())
     }
 
+    #[inline]
     pub(crate) fn of_stored(key_bytes: &[u8]) -> Self {
         Self::of_hash(xxh3_64(key_bytes))
     }

@@ -105,6 +105,9 @@ struct Shape {
     /// The share of events that are refunds; the rest are payments
     #[arg(long)]
     refund_share: Option<f64>,
+    /// With --entries, the share of retries and of refunds that name one of them [default: 0.1]
+    #[arg(long)]
+    aged_share: Option<f64>,
     /// 0 is even; at 3, one partition has about 40% of its stream
     #[arg(long)]
     partition_skew: Option<f64>,
@@ -169,6 +172,7 @@ impl Shape {
             fx_share: self.fx_share.unwrap_or(base.fx_share),
             transfer_share: self.transfer_share.unwrap_or(base.transfer_share),
             refund_share: self.refund_share.unwrap_or(base.refund_share),
+            aged_share: self.aged_share.unwrap_or(base.aged_share),
             partition_skew: self.partition_skew.unwrap_or(base.partition_skew),
             move_every_ms: self.move_every_ms.or(base.move_every_ms),
             ..base

@@ -1,5 +1,6 @@
 //! The `ledgerline` binary: the engine's commands with Tallyway built in, and Tallyway's trials.
 
+mod aged;
 mod bench;
 mod chaos;
 mod demo;
@@ -42,11 +43,12 @@ enum Command {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     ledgerline::run(async {
-        let application = Arc::new(tallyway::application());
+        let application =
+            Arc::new(tallyway::application().generating(tallyway::ENTRIES, aged::entries));
         match arguments.command {
             Command::Demo(command) => command.run(application).await,
             Command::Engine(command) => command.run(application).await,
-            Command::Generate(command) => command.run(),
+            Command::Generate(command) => tokio::task::block_in_place(|| command.run(&application)),
             Command::Bench(command) => command.run().await,
             Command::MergeReports(command) => command.run(),
             Command::Verify(command) => command.run(application).await,

@@ -1,14 +1,15 @@
 //! `verify`: a ledger's inputs, results and snapshots against the serial model.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use ledgerline::Application;
-use ledgerline::snapshot::{self, Format};
+use ledgerline::snapshot::{self, CsvStream, Format};
 use ledgerline_node::config::Config;
-use ledgerline_trials::model::Model;
+use ledgerline_trials::model::{Lines, Model};
 use ledgerline_trials::verify::kafka::Topics;
 use ledgerline_trials::verify::{SerialRun, Snapshot, recording};
 
@@ -19,7 +20,7 @@ pub struct Verify {
     /// The ledger's configuration file
     #[arg(long, value_name = "FILE", required_unless_present = "recording")]
     config: Option<PathBuf>,
-    /// The starting tables, as CSV
+    /// The starting tables, as `generate` wrote them or as CSV
     #[arg(long, value_name = "TABLES")]
     from: PathBuf,
     /// What `bench --record` wrote, in place of Kafka's topics; an embedded ledger needs it
@@ -31,6 +32,12 @@ pub struct Verify {
     /// Afterwards, exports a snapshot of the running ledger to this folder, and checks it
     #[arg(long, value_name = "DIR", requires = "config")]
     final_snapshot: Option<PathBuf>,
+    /// Afterwards, checks a snapshot as it is read from the store, which needs no disk
+    #[arg(long, requires = "config")]
+    stream_snapshot: bool,
+    /// Streams only about one in N of the entries; one that is missing then goes unnoticed
+    #[arg(long, value_name = "N", requires = "stream_snapshot", default_value = "1")]
+    sample_entries: NonZeroUsize,
     /// How many seconds to wait for a missing result or a silent broker
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     patience: u32,
@@ -41,12 +48,23 @@ impl Verify {
         let started = Instant::now();
         let config = self.config.as_deref().map(Config::load).transpose()?;
         let mut run = tokio::task::block_in_place(|| self.replay(config.as_ref()))?;
+        if let Some(config) = config.as_ref().filter(|_| self.stream_snapshot) {
+            eprintln!("Streaming and checking a final snapshot");
+            let stream = snapshot::stream(&application, config).await?;
+            let (epoch, one_entry_in) = (stream.epoch().0, self.sample_entries.get());
+            let tables = Streamed { application: &application, stream, one_entry_in };
+            tokio::task::block_in_place(|| run.check_final_lines(&"the snapshot", epoch, &tables))?;
+        }
         if let Some((config, folder)) = config.zip(self.final_snapshot) {
             eprintln!("Exporting and checking a final snapshot");
             snapshot::export(application, &config, &folder, Format::Csv).await?;
             tokio::task::block_in_place(|| run.check_final(&Snapshot::open(&folder)?))?;
         }
-        println!("verify passed: {}, in {} s", run.checked(), started.elapsed().as_secs());
+        let (checked, seconds) = (run.checked(), started.elapsed().as_secs());
+        match self.sample_entries.get() {
+            1 => println!("verify passed: {checked}, in {seconds} s"),
+            n => println!("verify passed: {checked} (1 in {n} of the entries), in {seconds} s"),
+        }
         Ok(())
     }
 
@@ -72,5 +90,28 @@ impl Verify {
         let verdict = run.replay(histories, snapshots, |checked| line.show(checked));
         topics.as_ref().map(Topics::ensure_quiet).transpose()?;
         verdict.map(|()| run)
+    }
+}
+
+/// A snapshot that is read straight from the store.
+struct Streamed<'a> {
+    application: &'a Application,
+    stream: CsvStream,
+    one_entry_in: usize,
+}
+
+impl Lines for Streamed<'_> {
+    fn scan(
+        &self,
+        table: &str,
+        _: &str,
+        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
+    ) -> Result<()> {
+        let schema = self.application.table_named(table).expect("the model has Tallyway's tables");
+        self.stream.scan(schema, if self.is_sampled(table) { self.one_entry_in } else { 1 }, visit)
+    }
+
+    fn is_sampled(&self, table: &str) -> bool {
+        self.one_entry_in > 1 && table == tallyway::ENTRIES.name()
     }
 }

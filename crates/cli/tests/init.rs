@@ -1,5 +1,6 @@
 //! `init`, against a real broker.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -56,4 +57,35 @@ fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
     assert_says(run(dir, "init").unwrap_err(), "8 lanes");
     write_config(dir, &format!("{section}\nsync_inputs = true"));
     assert_says(run(dir, "init").unwrap_err(), "--add-config flush.messages=1");
+}
+
+#[test]
+fn tables_generated_in_parts_are_restored_whole_into_a_new_cluster_of_another_shape() {
+    let kafka = TestCluster::kafka(1);
+    let (old, new) = (&kafka.dir().join("old"), &kafka.dir().join("new"));
+    let section = format!("[kafka]\nbrokers = ['{}']\nreplication = 1", kafka.bootstrap());
+    let other =
+        "[[nodes]]\nname = 'b'\nshard = 1\ndir = 'b'\nmesh = 'localhost:3'\nhttp = 'localhost:4'";
+    for dir in [old, new] {
+        fs::create_dir(dir).unwrap();
+    }
+    write_config(old, &format!("[[store.more]]\nurl = 'more'\n{section}\n{other}"));
+    write_config(new, &format!("{section}\ntopic_prefix = 'new.'"));
+    let mut generate = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
+    generate.current_dir(old).args("generate --wallets 100 --entries 5000 --out tables".split(' '));
+    generate.args(["--into-config", "ledgerline.toml", "--part", "1/2"]);
+    assert!(generate.status().unwrap().success());
+    run(old, "init --from tables").unwrap();
+    assert_says(run(old, "checkpoints").unwrap(), "epoch 0, after 0 events");
+
+    let restore = "init --from-store ../old/ledgerline.toml";
+    assert_says(run(new, &format!("{restore} --epoch 7")).unwrap_err(), "name one of: 0");
+    assert_says(run(new, "init --from-store ../old/store").unwrap_err(), "2 locations");
+    assert_says(run(new, restore).unwrap(), "as of epoch 0");
+    let exported = [old, new].map(|dir| {
+        assert_says(run(dir, "snapshot export --last-checkpoint --out out").unwrap(), "5216 rows");
+        let text = fs::read_to_string(dir.join("out/entries.csv")).unwrap();
+        text.lines().map(String::from).collect::<BTreeSet<_>>()
+    });
+    assert!(exported[0] == exported[1]);
 }

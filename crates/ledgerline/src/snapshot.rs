@@ -15,7 +15,7 @@ use ledgerline_node::archive::Archive;
 use ledgerline_node::config::{Config, NodeConfig};
 use ledgerline_node::security::Role;
 use ledgerline_node::tables;
-pub use ledgerline_node::tables::{Format, Snapshot};
+pub use ledgerline_node::tables::{CsvStream, Format, Snapshot};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
@@ -34,17 +34,7 @@ pub async fn export(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let archive = open(&application, config).await?;
-    let asked = timeout(CHECKPOINT_TIMEOUT, request_checkpoint(config)).await;
-    let epoch = asked.with_context(|| {
-        let seconds = CHECKPOINT_TIMEOUT.as_secs();
-        format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
-    })??;
-    ensure!(
-        archive.newest_manifest().await?.epoch() >= epoch,
-        "a node completed checkpoint {epoch}, but {} lacks it; use the nodes' own configuration",
-        archive.url(),
-    );
+    let archive = open_after_checkpoint(&application, config).await?;
     write(application, archive, out, format).await
 }
 
@@ -58,6 +48,26 @@ pub async fn export_last_checkpoint(
 ) -> Result<Snapshot> {
     let archive = open(&application, config).await?;
     write(application, archive, out, format).await
+}
+
+/// The snapshot that [`export`] would write, to be read without writing it.
+pub async fn stream(application: &Arc<Application>, config: &Config) -> Result<CsvStream> {
+    CsvStream::open(open_after_checkpoint(application, config).await?).await
+}
+
+async fn open_after_checkpoint(application: &Arc<Application>, config: &Config) -> Result<Archive> {
+    let archive = open(application, config).await?;
+    let asked = timeout(CHECKPOINT_TIMEOUT, request_checkpoint(config)).await;
+    let epoch = asked.with_context(|| {
+        let seconds = CHECKPOINT_TIMEOUT.as_secs();
+        format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
+    })??;
+    ensure!(
+        archive.newest_manifest().await?.epoch() >= epoch,
+        "a node completed checkpoint {epoch}, but {} lacks it; use the nodes' own configuration",
+        archive.url(),
+    );
+    Ok(archive)
 }
 
 async fn open(application: &Application, config: &Config) -> Result<Archive> {

@@ -10,6 +10,7 @@ use ledgerline_api::erased::SLOTS;
 use ledgerline_engine::{Layout, NodeId, Settings, ShardId};
 use ledgerline_kafka::{Client, Login, Security};
 use ledgerline_security::{SecretSource, TlsFiles};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use ledgerline_kafka::Mechanism;
@@ -53,6 +54,17 @@ pub struct StoreConfig {
 }
 
 impl StoreConfig {
+    /// Reads the `[store]` section of a configuration file, and ignores any others.
+    pub fn load(path: &Path) -> anyhow::Result<StoreConfig> {
+        #[derive(Deserialize)]
+        struct Sections {
+            store: StoreConfig,
+        }
+        let Sections { mut store } = parse_file(path)?.1;
+        store.start_at(&std::path::absolute(path)?.with_file_name(""));
+        Ok(store)
+    }
+
     /// The first location, and then the others.
     pub fn locations(&self) -> impl Iterator<Item = &StoreConfig> {
         std::iter::once(self).chain(&self.more)
@@ -170,10 +182,7 @@ pub struct NodeConfig {
 impl Config {
     /// Reads and checks a configuration file.
     pub fn load(path: &Path) -> anyhow::Result<Config> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read the configuration {}", path.display()))?;
-        let mut config: Config = toml::from_str(&text)
-            .map_err(|error| anyhow!("{}{}", path.display(), without_values(&text, &error)))?;
+        let (text, mut config): (_, Config) = parse_file(path)?;
         if let Err(Mistake { field, occurrence, problem }) = config.check() {
             let line = line_of(&text, field, occurrence).map(|line| format!(", line {line}"));
             bail!("{}{}, field `{field}`: {problem}", path.display(), line.unwrap_or_default());
@@ -319,6 +328,15 @@ impl Config {
         }
         Ok(())
     }
+}
+
+/// A configuration file's text, and what it says.
+fn parse_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<(String, T)> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read the configuration {}", path.display()))?;
+    let parsed = toml::from_str(&text)
+        .map_err(|error| anyhow!("{}{}", path.display(), without_values(&text, &error)))?;
+    Ok((text, parsed))
 }
 
 /// A value that parses and still makes no sense.

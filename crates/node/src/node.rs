@@ -157,7 +157,7 @@ impl Node {
         self.desk.close(Phase::Restoring);
         checkpoint::restore(store, archive).await?;
         let warm = async {
-            while store.report().warming {
+            while store.is_worth_waiting_for() {
                 sleep(STORE_POLL).await;
             }
         };

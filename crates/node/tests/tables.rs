@@ -60,7 +60,7 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
     entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-/// Starts a ledger from a folder and exports it. A refusal must leave the store empty.
+/// Starts a ledger from a folder and exports it. A refusal must leave no ledger.
 fn convert(
     application: &Application,
     from: &Path,
@@ -70,7 +70,7 @@ fn convert(
     let config = StoreConfig { url: store.path().display().to_string(), ..Default::default() };
     let (archive, layout) = (Archive::open(&config).unwrap(), Layout::new(application, 3, 1, 1));
     let starting = tables::import(application, &layout, Some(from), &archive).map_err(|error| {
-        assert_eq!(files_under(store.path()), [] as [PathBuf; 0]);
+        assert_eq!(futures::executor::block_on(archive.identity()).unwrap(), None);
         format!("{error:#}").replace(&format!("{}/", from.display()), "")
     })?;
     let genesis = Checkpoint::genesis(&layout, []);
@@ -241,4 +241,29 @@ fn damaged_parquet_is_loaded_or_refused_by_name() {
             assert!(message.contains("notes.parquet"), "{message}");
         }
     }
+}
+
+#[test]
+fn an_interrupted_load_writes_only_what_is_missing_and_notices_a_changed_file() {
+    let (application, store) = (notebook(), tempdir().unwrap());
+    let from = folder_with(&[("notes.csv", many_notes(3_000).as_bytes())]);
+    let config = StoreConfig { url: store.path().display().to_string(), ..Default::default() };
+    let (archive, layout) = (Archive::open(&config).unwrap(), Layout::new(&application, 3, 1, 1));
+    let load = || {
+        tables::import(&application, &layout, Some(from.path()), &archive).unwrap();
+        let mut files = files_under(&store.path().join("data"));
+        files.sort();
+        files
+    };
+    let files = load();
+    assert_eq!(files.len(), 3);
+    let lost = fs::read(&files[0]).unwrap();
+    fs::remove_file(&files[0]).unwrap();
+    fs::write(&files[1], "left alone").unwrap();
+    assert_eq!(load(), files);
+    assert_eq!(fs::read(&files[0]).unwrap(), lost);
+    assert_eq!(fs::read(&files[1]).unwrap(), b"left alone");
+
+    fs::write(from.path().join("notes.csv"), many_notes(3_001)).unwrap();
+    assert_eq!(load().len(), 6);
 }

@@ -5,7 +5,7 @@ use std::hash::Hash;
 
 use clap::ValueEnum;
 use ledgerline_trials::Stream;
-use ledgerline_trials::load::{Accounts, Draft, Generator, Load, Preset};
+use ledgerline_trials::load::{Accounts, AgedEntry, Draft, Generator, Load, Preset};
 use ledgerline_trials::model::{Event, Model, Outcome, Reason};
 
 const EVENTS: u64 = 200_000;
@@ -105,4 +105,27 @@ fn partitions_are_even_unless_asked() {
     };
     assert!(busiest_share(Preset::Standard) < 0.04);
     assert!(busiest_share(Preset::Uneven) > 0.35);
+}
+
+#[test]
+fn aged_entries_are_retried_and_refunded_and_their_ids_give_back_their_numbers() {
+    for number in (0..1_000).chain([4_000_000_000, (1 << 40) - 1]) {
+        assert_eq!(AgedEntry::number_of(&AgedEntry::id(number)), Some(number));
+    }
+    let accounts = Accounts::new(1_000).unwrap().aged(4_000_000_000).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    accounts.write_tables(folder.path()).unwrap();
+    let mut model = Model::load(folder.path()).unwrap();
+    let (mut retries, mut refunds, mut applied) = (0, 0, 0);
+    for draft in drafts(accounts, Load { aged_share: 1.0, ..Load::STANDARD }, 1) {
+        let outcome = model.run(draft.stream, draft.json().as_bytes());
+        if AgedEntry::number_of(&draft.id()).is_some() {
+            assert_eq!(outcome, Outcome::Rejected(Reason::Duplicate));
+            retries += 1;
+        } else if draft.stream == Stream::Refunds {
+            refunds += 1;
+            applied += u32::from(matches!(outcome, Outcome::Applied { .. }));
+        }
+    }
+    assert!(retries > 10 && applied > refunds * 9 / 10, "{retries} {applied} {refunds}");
 }

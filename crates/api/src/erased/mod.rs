@@ -6,11 +6,13 @@
 //! An *outcome* is a list of JSON members without braces, such as `"status":"applied","balance":8`.
 //! The engine makes a result of it by adding the offset, epoch, position and id.
 
+mod generated;
 mod stream;
 mod table;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub(crate) use self::table::Slots;
 pub use self::table::TableSchema;

@@ -7,7 +7,7 @@ use std::any::Any;
 
 use serde_json::Value;
 
-use super::{KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
+use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
 use crate::columns::{self, Cell, Column, RowError};
 use crate::{Placement, Record, Rejection, Table, stored};
 
@@ -22,6 +22,7 @@ pub struct TableSchema {
     columns: Vec<Column>,
     key_column_count: usize,
     typed: Box<dyn TypedTable>,
+    pub(crate) generator: Option<Generator>,
 }
 
 impl TableSchema {
@@ -36,6 +37,7 @@ impl TableSchema {
             columns: columns::trace::<K, R>(table.key_columns)?,
             key_column_count: table.key_columns.len(),
             typed: Box::new(table),
+            generator: None,
         })
     }
 
@@ -57,6 +59,11 @@ impl TableSchema {
     /// The columns of the key.
     pub fn key_columns(&self) -> &[Column] {
         &self.columns[..self.key_column_count]
+    }
+
+    /// What makes this table's starting rows from a recipe, if anything does.
+    pub fn generator(&self) -> Option<Generator> {
+        self.generator
     }
 
     /// Replaces `key` and `row` with the stored form of `cells`, one for each column.

@@ -51,3 +51,25 @@ fn a_run_on_other_tables_than_the_ledgers_is_refused() {
     let error = fails(&mut bench(&site.serve(), "100000"));
     assert!(error.contains("give the sizes that `generate` was given"), "{error}");
 }
+
+#[test]
+fn a_run_on_aged_entries_verifies_against_its_own_recipe_and_no_other() {
+    let (site, scratch) = (Site::new(), tempfile::tempdir().unwrap());
+    let generate = |entries: &str| {
+        let arguments = ["generate", "--wallets", "1000", "--entries", entries, "--out"];
+        succeeds(ledgerline().args(arguments).arg(site.tables()));
+    };
+    generate("600000");
+    let server = site.serve();
+    let aged = ["--entries", "600000", "--aged-share", "0.5", "--record"];
+    succeeds(bench(&server, "1000").args(aged).arg(scratch.path()));
+    let mut verify = ledgerline();
+    verify.args(["verify", "--stream-snapshot", "--config"]).arg(site.config());
+    verify.arg("--from").arg(site.tables()).arg("--recording").arg(scratch.path());
+    assert!(succeeds(&mut verify).contains("1 snapshot(s) with 60"));
+
+    generate("600001");
+    assert!(fails(&mut verify).contains("entries lacks or repeats rows"));
+    generate("1000");
+    assert!(fails(&mut verify).contains("(SerialResults)"));
+}

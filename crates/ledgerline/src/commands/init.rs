@@ -7,13 +7,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use ledgerline_engine::Checkpoint;
+use ledgerline_engine::{Checkpoint, Epoch};
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::Config;
 use ledgerline_node::identity::Identity;
 use ledgerline_node::log::kafka::{self, TopicNames};
 use ledgerline_node::tables;
 
+use super::checkpoints::open_store;
 use crate::Application;
 
 /// The arguments of `init`.
@@ -25,6 +26,12 @@ pub struct Init {
     /// A folder with the starting tables, one CSV or Parquet file each. Without it, all are empty.
     #[arg(long, value_name = "TABLES")]
     from: Option<PathBuf>,
+    /// Starts from a checkpoint of another ledger: its store's URL or folder, or its configuration.
+    #[arg(long, value_name = "STORE", conflicts_with = "from")]
+    from_store: Option<String>,
+    /// Which of that ledger's checkpoints, as `checkpoints` lists them. By default, the newest.
+    #[arg(long, requires = "from_store")]
+    epoch: Option<u64>,
 }
 
 impl Init {
@@ -40,7 +47,8 @@ impl Init {
         if let Some(identity) = archive.identity().await? {
             identity.check(&application, &config)?;
             kafka::check(brokers, &application, &identity).await?;
-            let tables = if self.from.is_some() { " No tables were loaded." } else { "" };
+            let has_source = self.from.is_some() || self.from_store.is_some();
+            let tables = if has_source { " No tables were loaded." } else { "" };
             println!(
                 "{} holds this ledger already, and its topics are in order.{tables}",
                 archive.url()
@@ -48,6 +56,8 @@ impl Init {
             return Ok(());
         }
 
+        let source = self.from_store.as_ref().map(|named| open_store(named, &config.store));
+        let source = source.transpose()?;
         let prepared = kafka::prepare(brokers, &application).await?;
         let identity = Identity {
             ledger: rand::random(),
@@ -59,7 +69,16 @@ impl Init {
         let import = {
             let (application, layout, archive) =
                 (application.clone(), identity.layout.clone(), archive.clone());
-            move || tables::import(&application, &layout, self.from.as_deref(), &archive)
+            move || match source {
+                None => tables::import(&application, &layout, self.from.as_deref(), &archive),
+                Some(source) => {
+                    let epoch = self.epoch.map(Epoch);
+                    let (tables, epoch) =
+                        tables::copy_checkpoint(&application, &layout, &source, epoch, &archive)?;
+                    println!("Copied the tables of {} as of epoch {epoch}", source.url());
+                    Ok(tables)
+                }
+            }
         };
         let tables = tokio::task::spawn_blocking(import).await??;
         let genesis = Checkpoint::genesis(&identity.layout, prepared.starts);

@@ -1,6 +1,7 @@
 //! The commands that every application gets, one file each.
 
 mod certificates;
+mod checkpoints;
 mod init;
 mod local;
 mod node;
@@ -30,6 +31,8 @@ pub enum Command {
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Lists the checkpoints that a store keeps, from which `init --from-store` can start a ledger.
+    Checkpoints(checkpoints::Checkpoints),
     /// Makes certificates and tokens for trying out security, and prints their configuration.
     Certificates(certificates::Certificates),
 }
@@ -39,6 +42,7 @@ impl Command {
     pub async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
         match self {
             Self::Certificates(command) => command.run(),
+            Self::Checkpoints(command) => command.run(&application).await,
             Self::Init(command) => command.run(application).await,
             Self::Local(command) => command.run().await,
             Self::Serve(options) => serve::run(options, application).await,

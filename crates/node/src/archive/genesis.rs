@@ -1,4 +1,4 @@
-//! Creating a ledger. Everything is first written under a random name that nothing refers to, and
+//! Creating a ledger. Everything is first written under names that nothing refers to, and
 //! then one conditional write of the identity makes it the ledger. So a creator that fails, dies
 //! or loses a race leaves no half-made ledger, and harms no finished one.
 
@@ -9,11 +9,13 @@ use ledgerline_api::erased::TableId;
 use ledgerline_engine::{Checkpoint, Epoch, Layout};
 use serde::{Deserialize, Serialize};
 
-use super::layer::{LayerName, LayerWriter, WrittenFiles};
+use super::layer::LayerName;
 use super::manifest::manifest_path;
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
-use super::{Archive, ArchiveError, DATA, GENESIS, IDENTITY, Manifest, PARTS, Result, document};
+use super::{
+    Archive, ArchiveError, GENESIS, IDENTITY, Manifest, PARTS, Result, StagedTable, document,
+};
 use crate::identity::Identity;
 
 /// Epoch 0's bases: written to the store, and waiting for [`Archive::create_ledger`].
@@ -57,22 +59,16 @@ impl StartingTables {
         Self { layout: layout.clone(), tables, attempt, bases }
     }
 
-    /// A writer for a table's rows in some of the slots of one shard.
-    pub(crate) fn writer(
-        &self,
-        archive: &Archive,
-        table: TableId,
-        slots: &Range<u16>,
-    ) -> LayerWriter {
-        LayerWriter::new(&archive.objects, self.bases[self.base_of(table, slots.start)].0.clone())
-    }
-
-    /// Adds what such a writer wrote. A table's slots must be added in order.
-    pub(crate) fn add(&mut self, table: TableId, files: WrittenFiles) {
-        for file in files.0 {
-            let base = self.base_of(table, file.slots.start);
+    /// Makes staged rows their table's. `ranges` cover all slots in order, and are all written.
+    pub(crate) fn add(&mut self, staged: &StagedTable, ranges: &[Range<u16>]) -> Result<()> {
+        for (name, _) in self.bases.iter_mut().filter(|(name, _)| name.holds(staged.table)) {
+            name.attempt = staged.attempt;
+        }
+        for file in staged.files(ranges)? {
+            let base = self.base_of(staged.table, file.slots.start);
             self.bases[base].1.push(file);
         }
+        Ok(())
     }
 
     fn base_of(&self, table: TableId, slot: u16) -> usize {
@@ -118,15 +114,8 @@ impl Archive {
             self.objects.delete(vec![genesis_path(*attempt)]).await?;
             return Err(self.already_holds_a_ledger());
         }
-        self.newest_manifest().await.map(drop)
-    }
-
-    /// Deletes the files of starting tables that will not become a ledger.
-    pub(crate) async fn discard(&self, tables: StartingTables) -> Result<()> {
-        let files = self.objects.list(DATA).await?.into_iter().filter(|file| {
-            LayerName::parse(file.stem()).is_some_and(|name| name.attempt == tables.attempt)
-        });
-        self.objects.delete(files.map(|file| file.path).collect()).await
+        self.newest_manifest().await?;
+        self.forget_staged().await
     }
 
     pub(crate) fn already_holds_a_ledger(&self) -> ArchiveError {

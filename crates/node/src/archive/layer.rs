@@ -144,13 +144,9 @@ pub(crate) struct LayerWriter {
     objects: Objects,
     name: LayerName,
     writer: RowFileWriter,
-    files: WrittenFiles,
+    files: Vec<RowFile>,
     upload: Option<Task<Result<()>>>,
 }
-
-/// Files that are in the store, and that no index lists yet.
-#[derive(Default)]
-pub(crate) struct WrittenFiles(pub(super) Vec<RowFile>);
 
 impl LayerWriter {
     pub(super) fn new(objects: &Objects, name: LayerName) -> Self {
@@ -164,7 +160,7 @@ impl LayerWriter {
         if self.writer.is_full() { self.end_file() } else { Ok(()) }
     }
 
-    pub fn finish(mut self) -> Result<WrittenFiles> {
+    pub(super) fn finish(mut self) -> Result<Vec<RowFile>> {
         self.end_file()?;
         self.upload.take().map_or(Ok(()), block_on)?;
         Ok(self.files)
@@ -176,7 +172,7 @@ impl LayerWriter {
         self.upload.take().map_or(Ok(()), block_on)?;
         let (objects, path) = (self.objects.clone(), file.path.clone());
         self.upload = Some(spawn(async move { objects.upload(&path, bytes).await }));
-        self.files.0.push(file);
+        self.files.push(file);
         Ok(())
     }
 }

@@ -119,7 +119,7 @@ impl Archive {
                 }
             }
         }
-        let files = writer.finish()?.0;
+        let files = writer.finish()?;
         let index = block_on(self.objects.create(&name.index_path(), document::encode(&files)))?;
         // An empty index is a collector's: it took this writer for dead, and deleted its files.
         if !index.is_empty() {

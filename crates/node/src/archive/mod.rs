@@ -8,6 +8,7 @@
 //! layers/        the indexes of bases and other merged layers
 //! data/SLOTS/    row files and results files
 //! pins/          checkpoints that are being read
+//! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
 //! ```
 //!
@@ -34,6 +35,7 @@ mod plan;
 mod results;
 mod row_file;
 mod rows;
+mod staging;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -46,7 +48,6 @@ pub(crate) use self::delta::SlotSorter;
 pub use self::error::{ArchiveError, Result};
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
-pub(crate) use self::layer::WrittenFiles;
 pub use self::manifest::Manifest;
 pub use self::merge::Merged;
 use self::objects::Objects;
@@ -56,6 +57,7 @@ pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
 pub(crate) use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
+pub(crate) use self::staging::StagedTable;
 use crate::config::StoreConfig;
 
 const IDENTITY: &str = "ledger.json";
@@ -65,6 +67,7 @@ const PARTS: &str = "parts";
 const LAYERS: &str = "layers";
 const DATA: &str = "data";
 const PINS: &str = "pins";
+const STAGED: &str = "staged";
 const GENESIS: &str = "genesis";
 
 /// A ledger's place in an object store. Cloning is cheap, and it works under any async runtime.

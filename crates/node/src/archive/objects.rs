@@ -15,7 +15,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -179,8 +179,14 @@ impl Objects {
     /// The objects under `prefix`, in order of their paths. All of them are durable.
     pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
         let lists = self.ask_all(prefix, |store, prefix| store.list(Some(&prefix)).try_collect());
-        let lists: Vec<Vec<_>> = lists.await?;
-        let mut objects: Vec<_> = lists.into_iter().flatten().collect();
+        let lists: Vec<Vec<ObjectMeta>> = lists.await?;
+        let mut objects = Vec::new();
+        for (list, location) in lists.into_iter().zip(&*self.locations) {
+            // A file in another location than its own cannot be read, and so is not there.
+            let is_own =
+                |path: &str| std::ptr::eq(location::holding(&self.locations, path), location);
+            objects.extend(list.into_iter().filter(|object| is_own(object.location.as_ref())));
+        }
         self.settle(prefix).await?;
         objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
         let listed = objects.into_iter().map(|object| Listed {

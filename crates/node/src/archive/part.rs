@@ -154,7 +154,7 @@ fn write(
     for table in part.delta.tables() {
         let mut writer = LayerWriter::new(objects, name.clone());
         part.delta.rows_of(table).try_for_each(|(key, value)| writer.push(key, value))?;
-        files.extend(writer.finish()?.0.into_iter().map(|file| (table.0, file)));
+        files.extend(writer.finish()?.into_iter().map(|file| (table.0, file)));
     }
     let results = write_results(objects, name, &part.results)?;
     let record = document::encode(&PartRecord { summary, files, results });

@@ -50,6 +50,29 @@ pub struct Piece {
     pub(super) layers: Vec<Vec<RowFile>>,
 }
 
+impl Piece {
+    /// The share of this piece that lies in `slots`, if any does.
+    pub(crate) fn within(&self, slots: &Range<u16>) -> Option<Piece> {
+        let slots = self.slots.start.max(slots.start)..self.slots.end.min(slots.end);
+        let layers = self.layers.iter().map(Vec::as_slice);
+        (!slots.is_empty()).then(|| Piece::new(self.table, slots, self.replaces, layers))
+    }
+
+    fn new<'a>(
+        table: TableId,
+        slots: Range<u16>,
+        replaces: bool,
+        layers: impl Iterator<Item = &'a [RowFile]>,
+    ) -> Piece {
+        let layers = layers.map(|files| {
+            files.iter().filter(|file| overlap(&file.slots, &slots)).cloned().collect()
+        });
+        let layers: Vec<Vec<_>> = layers.filter(|files: &Vec<_>| !files.is_empty()).collect();
+        let bytes = layers.iter().flatten().map(|file| bytes_within(file, &slots)).sum();
+        Piece { table, slots, replaces, bytes, layers }
+    }
+}
+
 /// The layers to lay over each other for one table's slots, oldest first.
 pub(super) struct Chain {
     pub table: TableId,
@@ -181,13 +204,8 @@ impl Chain {
         let count = bytes.div_ceil(PIECE_BYTES).clamp(replaces.into(), slot_count);
         let edge = |piece: u64| self.slots.start + (piece * slot_count / count) as u16;
         let pieces = (0..count).map(|piece| {
-            let slots = edge(piece)..edge(piece + 1);
-            let layers = self.layers.iter().map(|layer| {
-                layer.files.iter().filter(|file| overlap(&file.slots, &slots)).cloned().collect()
-            });
-            let layers: Vec<Vec<_>> = layers.filter(|files: &Vec<_>| !files.is_empty()).collect();
-            let bytes = layers.iter().flatten().map(|file| bytes_within(file, &slots)).sum();
-            Piece { table: self.table, slots, replaces, bytes, layers }
+            let layers = self.layers.iter().map(|layer| layer.files.as_slice());
+            Piece::new(self.table, edge(piece)..edge(piece + 1), replaces, layers)
         });
         pieces.collect()
     }

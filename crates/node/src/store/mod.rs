@@ -123,6 +123,11 @@ impl Store {
         self.warmer.wait_until_idle();
     }
 
+    /// Whether the cache is loading tables that it can hold much of, which is soon over.
+    pub fn is_worth_waiting_for(&self) -> bool {
+        self.warmer.is_busy_with_small_tables()
+    }
+
     /// Describes the store's state.
     pub fn report(&self) -> StoreReport {
         let Tables { cache, database, fetched_keys, missed_keys, .. } = &*self.tables;

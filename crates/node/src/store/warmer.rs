@@ -25,6 +25,8 @@ struct Signal {
 struct State {
     wanted: bool,
     running: bool,
+    /// Whether the pass has come to a table that is far larger than the whole cache.
+    is_long: bool,
     stopped: bool,
 }
 
@@ -39,7 +41,7 @@ impl Signal {
         self.update(|state| state.running = false);
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |state| !state.wanted && !state.stopped);
-        (state.wanted, state.running) = (false, true);
+        (state.wanted, state.running, state.is_long) = (false, true, false);
         !state.stopped
     }
 }
@@ -67,6 +69,11 @@ impl Warmer {
         state.wanted || state.running
     }
 
+    pub fn is_busy_with_small_tables(&self) -> bool {
+        let state = self.signal.state.lock();
+        (state.wanted || state.running) && !(state.running && state.is_long)
+    }
+
     pub fn wait_until_idle(&self) {
         let mut state = self.signal.state.lock();
         self.signal.changed.wait_while(&mut state, |state| state.wanted || state.running);
@@ -86,6 +93,10 @@ impl Drop for Warmer {
 fn warm(tables: &Tables, threads: usize, signal: &Signal) -> Result<()> {
     let mut done: Vec<TableId> = Vec::new();
     while let Some(table) = tables.rebalance().into_iter().find(|table| !done.contains(table)) {
+        let is_long = tables.database.disk_bytes(table) > 2 * tables.cache.memory_bytes() as u64;
+        signal.update(|state| state.is_long |= is_long);
+        // Events run during a long scan, and need their share of the disk.
+        let threads = if is_long { threads.div_ceil(2) } else { threads };
         let slots = tables.slots.clone().take_while(|_| !signal.state.lock().stopped);
         background::share(threads, slots, |slot| tables.warm(table, slot))?;
         done.push(table);

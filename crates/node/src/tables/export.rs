@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use super::parquet_writer::{ParquetFile, RowGroup};
 use super::{Format, csv, progress_bar, workers};
-use crate::archive::{Archive, ArchiveError, Manifest, Piece, block_on};
+use crate::archive::{Archive, ArchiveError, Manifest, Piece, Plan, block_on};
 
 const SNAPSHOT_FILE: &str = "snapshot.json";
 const CSV_BUFFER_BYTES: usize = 1 << 20;
@@ -102,6 +102,49 @@ fn is_missing(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(ArchiveError::is_missing)
 }
 
+/// The newest checkpoint as lines of CSV that never reach a disk. It is kept until this is dropped.
+pub struct CsvStream {
+    archive: Archive,
+    epoch: Epoch,
+    plan: Plan,
+}
+
+impl CsvStream {
+    /// Finds the checkpoint's files.
+    pub async fn open(archive: Archive) -> Result<Self> {
+        let manifest = archive.newest_manifest().await?;
+        let plan = archive.plan(0..SLOTS, None, &manifest).await?;
+        Ok(Self { archive, epoch: manifest.epoch(), plan })
+    }
+
+    /// The last epoch that it includes.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Calls `visit` on many threads with blocks of a table's lines, from about one in `one_in` of
+    /// its slots. It blocks.
+    pub fn scan(
+        &self,
+        table: &TableSchema,
+        one_in: usize,
+        visit: impl Fn(&[u8]) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let pieces = self.plan.pieces.iter().filter(|piece| piece.table == table.id());
+        let pieces: Vec<_> = pieces.step_by(one_in).collect();
+        let progress = progress_bar(pieces.iter().map(|piece| piece.bytes).sum());
+        progress.set_message(format!("reading {}", table.name()));
+        let archive = &self.archive;
+        let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
+        source.scan_csv(workers::cores(), visit)
+    }
+}
+
+/// An export leaves half of the cores, as the ledger may be running on the same machine.
+fn export_threads() -> usize {
+    workers::cores().div_ceil(2)
+}
+
 fn prepare(application: &Application, out: &Path, format: Format) -> Result<()> {
     for other in Format::ALL.into_iter().filter(|&other| other != format) {
         for path in application.tables().iter().map(|table| other.path(out, table.name())) {
@@ -148,22 +191,25 @@ impl Source<'_> {
     fn write_csv(&self, mut file: File) -> Result<File> {
         writeln!(file, "{}", csv::header(self.table))?;
         let file = Mutex::new(file);
-        let remainders = self.scan(|lines: &mut Vec<u8>, key, value| {
+        self.scan_csv(export_threads(), |lines| Ok(file.lock().write_all(lines)?))?;
+        Ok(file.into_inner())
+    }
+
+    fn scan_csv(&self, threads: usize, visit: impl Fn(&[u8]) -> Result<()> + Sync) -> Result<()> {
+        let remainders = self.scan(threads, |lines: &mut Vec<u8>, key, value| {
             csv::write_row(self.table, key, value, lines)?;
             if lines.len() >= CSV_BUFFER_BYTES {
-                file.lock().write_all(lines)?;
+                visit(lines)?;
                 lines.clear();
             }
             Ok(())
         })?;
-        let mut file = file.into_inner();
-        remainders.iter().try_for_each(|lines| file.write_all(lines))?;
-        Ok(file)
+        remainders.iter().try_for_each(|lines| visit(lines))
     }
 
     fn write_parquet(&self, file: File) -> Result<File> {
         let file = ParquetFile::new(file, self.table)?;
-        let mut remainders = self.scan(|group: &mut RowGroup, key, value| {
+        let mut remainders = self.scan(export_threads(), |group: &mut RowGroup, key, value| {
             group.push(self.table, key, value)?;
             if group.is_full() { file.append(group) } else { Ok(()) }
         })?;
@@ -173,10 +219,9 @@ impl Source<'_> {
 
     fn scan<State: Default + Send>(
         &self,
+        threads: usize,
         visit: impl Fn(&mut State, &[u8], &[u8]) -> Result<()> + Sync,
     ) -> Result<Vec<State>> {
-        // The ledger may be running on the same machine.
-        let threads = workers::cores().div_ceil(2);
         workers::run(threads, self.pieces.iter(), |state, piece| {
             let (mut rows, mut count) = (self.archive.read(piece), 0);
             while let Some((key, value)) = rows.next_row()? {

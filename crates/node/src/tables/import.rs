@@ -2,23 +2,26 @@
 //!
 //! The first pass parses the file and deals its rows into temporary files, one for each range of
 //! slots. The ranges are cut so that each fits in memory. The second pass sorts each range, which
-//! brings any repeated key together, and uploads it.
+//! brings any repeated key together, and uploads it. A load that was interrupted leaves out the
+//! ranges that it had uploaded.
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, Write};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{TableSchema, slot_of};
+use ledgerline_api::erased::{SLOTS, TableSchema, slot_of};
 use ledgerline_engine::Layout;
 use parking_lot::Mutex;
 
-use super::{Format, ReadRow, csv, parquet_reader, progress_bar, workers};
+use super::generate::Recipe;
+use super::{Format, ReadRow, csv, cut_slots, parquet_reader, progress_bar, workers};
 use crate::archive::{
-    Archive, SlotSorter, StartingTables, WrittenFiles, block_on, put_row, rows_in,
+    Archive, SlotSorter, StagedTable, StartingTables, block_on, put_row, rows_in,
 };
 
 /// A range is about this large, unless one slot alone is larger.
@@ -40,19 +43,31 @@ pub fn import(
     if block_on(archive.identity())?.is_some() {
         return Err(archive.already_holds_a_ledger().into());
     }
-    let files = folder.map_or(Ok(Vec::new()), |folder| find_files(application, folder))?;
     let mut tables =
         StartingTables::empty(application.tables().iter().map(TableSchema::name), layout);
+    let Some(folder) = folder else { return Ok(tables) };
+    let files = find_files(application, folder)?;
     let progress = progress_bar(files.iter().map(|file| 2 * file.bytes).sum());
-    let loaded =
-        files.iter().try_for_each(|file| file.load(layout, archive, &mut tables, &progress));
-    if let Err(error) = loaded {
-        if let Err(error) = block_on(archive.discard(tables)) {
-            tracing::warn!(%error, "unused files stay in the store until a ledger collects them");
+    for file in &files {
+        let staged = archive.staged_table(layout, file.table.id(), &file.source(application)?);
+        file.load(layout, &staged, &mut tables, &progress)?;
+    }
+    drop(progress);
+    for table in application.tables() {
+        let path = recipe_path(folder, table);
+        if path.exists() {
+            let mut load = || {
+                let text = fs::read_to_string(&path)?;
+                Recipe::new(application, layout, archive, table, &text)?.load(&mut tables)
+            };
+            load().with_context(|| format!("cannot load {}", path.display()))?;
         }
-        return Err(error);
     }
     Ok(tables)
+}
+
+fn recipe_path(folder: &Path, table: &TableSchema) -> PathBuf {
+    folder.join(format!("{}.recipe", table.name()))
 }
 
 /// Refuses a file that looks as if it was meant to be loaded and would not be.
@@ -66,19 +81,24 @@ fn find_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<Tab
     for path in paths {
         let mut known = application.tables().iter().flat_map(|it| Format::ALL.map(|of| (it, of)));
         if let Some((table, format)) = known.find(|(it, of)| of.path(folder, it.name()) == path) {
-            if let Some(other) = files.iter().find(|file| file.table.id() == table.id()) {
-                let (first, second) = (other.path.display(), path.display());
+            let earlier = files.iter().find(|file| file.table.id() == table.id());
+            let recipe = Some(recipe_path(folder, table)).filter(|recipe| recipe.exists());
+            if let Some(other) = earlier.map(|file| file.path.clone()).or(recipe) {
+                let (first, second) = (other.display(), path.display());
                 bail!("{first} and {second} are both the table `{}`; keep one", table.name());
             }
             let bytes = fs::metadata(&path).with_context(|| path.display().to_string())?.len();
             files.push(TableFile { table, format, path, bytes });
             continue;
         }
+        if application.tables().iter().any(|table| recipe_path(folder, table) == path) {
+            continue;
+        }
         let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
         let mut parts = name.split('.');
         let stem = parts.next().unwrap_or_default();
         let is_stray = names.iter().any(|table| table.eq_ignore_ascii_case(stem))
-            || (!stem.is_empty() && parts.any(|part| part == "csv" || part == "parquet"));
+            || (!stem.is_empty() && parts.any(|part| ["csv", "parquet", "recipe"].contains(&part)));
         ensure!(
             !is_stray,
             "{} is not a table file; remove it, or name it TABLE.csv or TABLE.parquet after one \
@@ -98,10 +118,20 @@ struct TableFile<'a> {
 }
 
 impl TableFile<'_> {
+    /// Changes whenever the file does, so that a resumed load never mixes two of its versions.
+    fn source(&self, application: &Application) -> Result<String> {
+        let describe = || {
+            let (file, path) = (fs::metadata(&self.path)?, self.path.canonicalize()?);
+            let stamp = (file.len(), file.ino(), file.ctime(), file.ctime_nsec());
+            anyhow::Ok(format!("{} {} {stamp:?}", application.fingerprint(), path.display()))
+        };
+        describe().with_context(|| self.path.display().to_string())
+    }
+
     fn load(
         &self,
         layout: &Layout,
-        archive: &Archive,
+        staged: &StagedTable,
         tables: &mut StartingTables,
         progress: &ProgressBar,
     ) -> Result<()> {
@@ -110,23 +140,22 @@ impl TableFile<'_> {
             Format::Csv => self.bytes,
             Format::Parquet => parquet_reader::decoded_bytes(&self.path)?,
         };
-        let spill = Spill::new(layout, decoded_bytes)?;
+        let ranges = cut_slots(layout, decoded_bytes.div_ceil(RANGE_BYTES));
+        let spill = Spill::new(staged.missing(&ranges)?)?;
+        if spill.ranges.is_empty() {
+            progress.inc(2 * self.bytes);
+            return Ok(tables.add(staged, &ranges)?);
+        }
         for mut buffer in self.scan(progress, |buffer, row| spill.add(buffer, row))? {
             spill.flush(&mut buffer)?;
         }
 
         progress.set_message(format!("sorting {}", self.table.name()));
         let share = self.bytes / spill.ranges.len() as u64;
-        let work = |written: &mut Vec<(u16, WrittenFiles)>, range: SpilledRange| {
-            written.push((range.slots.start, self.upload(range, archive, tables)?));
-            progress.inc(share);
-            Ok(())
-        };
-        let written = workers::run(workers::cores(), spill.ranges.into_iter(), work)?;
-        let mut written: Vec<_> = written.into_iter().flatten().collect();
-        written.sort_by_key(|(first_slot, _)| *first_slot);
-        written.into_iter().for_each(|(_, files)| tables.add(self.table.id(), files));
-        Ok(())
+        workers::run(workers::cores(), spill.ranges.into_iter(), |sorter, range| {
+            self.upload(range, staged, sorter).inspect(|()| progress.inc(share))
+        })?;
+        Ok(tables.add(staged, &ranges)?)
     }
 
     fn scan<State: Default + Send>(
@@ -143,18 +172,18 @@ impl TableFile<'_> {
     fn upload(
         &self,
         range: SpilledRange,
-        archive: &Archive,
-        tables: &StartingTables,
-    ) -> Result<WrittenFiles> {
-        let mut writer = tables.writer(archive, self.table.id(), &range.slots);
-        let mut sorter = SlotSorter::default();
+        staged: &StagedTable,
+        sorter: &mut SlotSorter,
+    ) -> Result<()> {
+        let slots = range.slots.clone();
+        let mut writer = staged.writer(&slots);
         for mut rows in range.read_by_slot().with_context(cannot_spill)? {
             if let Some(key) = sorter.sort(&mut rows) {
                 return Err(self.locate_repeat(&key).unwrap_or_else(|error| error));
             }
             rows_in(&rows).try_for_each(|(key, value)| writer.push(key, value))?;
         }
-        Ok(writer.finish()?)
+        Ok(staged.record(&slots, writer)?)
     }
 
     /// Describes a repeated key. Reading the file again spares every row from carrying its line.
@@ -181,7 +210,8 @@ impl TableFile<'_> {
 /// One table's rows in temporary files, which vanish even if the process is killed.
 struct Spill {
     ranges: Vec<SpilledRange>,
-    range_of_slot: Vec<usize>,
+    /// `None` for a slot that is loaded already.
+    range_of_slot: Vec<Option<usize>>,
 }
 
 struct SpilledRange {
@@ -198,24 +228,20 @@ struct Buffer {
 }
 
 impl Spill {
-    fn new(layout: &Layout, bytes: u64) -> Result<Self> {
-        let per_shard = (bytes / u64::from(layout.shards)).div_ceil(RANGE_BYTES).max(1);
-        let mut spill = Self { ranges: Vec::new(), range_of_slot: Vec::new() };
-        for owned in layout.all_shards().map(|shard| layout.slots_of(shard)) {
-            let width = (owned.len() as u64 / per_shard).max(1) as u16;
-            for start in owned.clone().step_by(width.into()) {
-                let slots = start..owned.end.min(start + width);
-                spill.range_of_slot.resize(slots.end.into(), spill.ranges.len());
-                let file = tempfile::tempfile().with_context(cannot_spill)?.into();
-                spill.ranges.push(SpilledRange { slots, file });
-            }
+    fn new(ranges: Vec<Range<u16>>) -> Result<Self> {
+        let mut spill = Self { ranges: Vec::new(), range_of_slot: vec![None; SLOTS.into()] };
+        for slots in ranges {
+            spill.range_of_slot[slots.start.into()..slots.end.into()]
+                .fill(Some(spill.ranges.len()));
+            let file = tempfile::tempfile().with_context(cannot_spill)?.into();
+            spill.ranges.push(SpilledRange { slots, file });
         }
         Ok(spill)
     }
 
     fn add(&self, buffer: &mut Buffer, ReadRow { key, value, .. }: ReadRow) -> Result<()> {
         buffer.ranges.resize_with(self.ranges.len(), Vec::new);
-        let range = self.range_of_slot[usize::from(slot_of(key))];
+        let Some(range) = self.range_of_slot[usize::from(slot_of(key))] else { return Ok(()) };
         put_row(&mut buffer.ranges[range], key, Some(value));
         buffer.bytes += key.len() + value.len();
         if buffer.bytes >= BUFFER_BYTES { self.flush(buffer) } else { Ok(()) }

@@ -4,19 +4,25 @@
 //! Both directions go straight between the files and the [archive](crate::archive), on several
 //! threads and in bounded memory. Neither involves a node.
 
+mod copy;
 mod csv;
 mod export;
+mod generate;
 mod import;
 mod parquet_reader;
 mod parquet_writer;
 mod workers;
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use ledgerline_engine::Layout;
 use serde::Serialize;
 
-pub use self::export::{Snapshot, export, export_newest};
+pub use self::copy::copy_checkpoint;
+pub use self::export::{CsvStream, Snapshot, export, export_newest};
+pub use self::generate::generate_share;
 pub use self::import::import;
 
 /// The form of a table's file.
@@ -47,6 +53,16 @@ struct ReadRow<'a> {
     number: u64,
     key: &'a [u8],
     value: &'a [u8],
+}
+
+/// Cuts all slots into at least `count` ranges if there are that many slots, each of one shard.
+fn cut_slots(layout: &Layout, count: u64) -> Vec<Range<u16>> {
+    let per_shard = count.div_ceil(layout.shards.into()).max(1);
+    let cut = |owned: Range<u16>| {
+        let width = (owned.len() as u64 / per_shard).max(1) as u16;
+        owned.clone().step_by(width.into()).map(move |start| start..owned.end.min(start + width))
+    };
+    layout.all_shards().flat_map(|shard| cut(layout.slots_of(shard))).collect()
 }
 
 /// A bar on standard error, if that is a terminal.

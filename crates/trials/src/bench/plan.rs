@@ -91,8 +91,10 @@ impl FromStr for Burst {
 /// One of several machines that share a run, written `INDEX/COUNT`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
-    pub(super) index: usize,
-    pub(super) count: usize,
+    /// Which machine this is, from 0.
+    pub index: usize,
+    /// How many there are.
+    pub count: usize,
 }
 
 impl Part {

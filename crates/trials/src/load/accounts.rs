@@ -12,11 +12,15 @@ use parking_lot::Mutex;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde::{Deserialize, Serialize};
 
+use super::aged::MAX_AGED_ENTRIES;
 use super::draft::{push_number, push_text};
 
 /// Account number `n` holds `CURRENCIES[n % 8]`.
 pub const CURRENCIES: [&str; 8] = ["USD", "EUR", "GBP", "JPY", "CHF", "CAD", "AUD", "SEK"];
 pub(super) const CURRENCY_COUNT: u64 = CURRENCIES.len() as u64;
+
+/// Stands for the aged entries in a folder of starting tables.
+pub(crate) const RECIPE_FILE: &str = "entries.recipe";
 
 const MIN_WALLETS: u64 = 32;
 const MIN_MERCHANTS: u64 = 8;
@@ -27,11 +31,12 @@ const MERCHANT_BALANCE: u64 = 1_000_000;
 const FX_POSITION: u64 = 100_000_000_000_000;
 const ROWS_PER_WRITE: u64 = 50_000;
 
-/// How many accounts there are, from which everything else about them follows.
+/// How many accounts and aged entries there are, from which everything else about them follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accounts {
     wallets: u64,
     merchants: u64,
+    aged_entries: u64,
 }
 
 impl Accounts {
@@ -47,7 +52,30 @@ impl Accounts {
             "the load needs at least {MIN_WALLETS} wallets and {MIN_MERCHANTS} merchants"
         );
         ensure!(wallets.max(merchants) <= MAX_ACCOUNTS, "a table has {MAX_ACCOUNTS} rows at most");
-        Ok(Accounts { wallets, merchants })
+        Ok(Accounts { wallets, merchants, aged_entries: 0 })
+    }
+
+    /// These accounts, with this many entries of earlier events between them.
+    pub fn aged(self, aged_entries: u64) -> Result<Accounts> {
+        ensure!(aged_entries <= MAX_AGED_ENTRIES, "there are {MAX_AGED_ENTRIES} entries at most");
+        Ok(Accounts { aged_entries, ..self })
+    }
+
+    /// The text from which the aged entries can be made.
+    pub fn recipe(self) -> String {
+        serde_json::to_string(&self).expect("numbers can be serialized")
+    }
+
+    /// Reads a [`recipe`](Self::recipe).
+    pub fn from_recipe(recipe: &str) -> Result<Accounts> {
+        let Accounts { wallets, merchants, aged_entries } =
+            serde_json::from_str(recipe).context("it is not a recipe that `generate` wrote")?;
+        Self::with_merchants(wallets, merchants)?.aged(aged_entries)
+    }
+
+    /// The number of aged entries.
+    pub fn aged_entries(self) -> u64 {
+        self.aged_entries
     }
 
     /// The number of wallets.
@@ -74,10 +102,17 @@ impl Accounts {
         CURRENCIES[(number % CURRENCY_COUNT) as usize]
     }
 
-    /// Writes the starting tables into a folder, as CSV.
+    /// Writes the starting tables into a folder: the accounts as CSV, and a recipe for any entries.
     pub fn write_tables(self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
+        let recipe = folder.join(RECIPE_FILE);
+        let written = match self.aged_entries {
+            0 if recipe.exists() => fs::remove_file(&recipe),
+            0 => Ok(()),
+            _ => fs::write(&recipe, self.recipe()),
+        };
+        written.with_context(|| format!("cannot write {}", recipe.display()))?;
         let account = |line: &mut Vec<u8>, number, balance| {
             push_number(line, "", Self::id(number));
             push_text(line, ",", Self::currency(number));

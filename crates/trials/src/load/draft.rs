@@ -79,9 +79,13 @@ pub(super) fn push_number(out: &mut Vec<u8>, prefix: &str, number: u64) {
     push_text(out, prefix, itoa::Buffer::new().format(number));
 }
 
-fn uuid(random: u128) -> [u8; 36] {
+#[inline]
+pub(super) fn uuid_bytes(random: u128) -> [u8; 16] {
+    uuid::Builder::from_random_bytes(random.to_le_bytes()).into_uuid().into_bytes()
+}
+
+pub(super) fn uuid(random: u128) -> [u8; 36] {
     let mut text = [0; 36];
-    let uuid = uuid::Builder::from_random_bytes(random.to_le_bytes()).into_uuid();
-    uuid.hyphenated().encode_lower(&mut text);
+    uuid::Uuid::from_bytes(uuid_bytes(random)).hyphenated().encode_lower(&mut text);
     text
 }

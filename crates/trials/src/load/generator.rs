@@ -64,6 +64,9 @@ impl Generator {
     /// The next event, which happens at `time_ms`. There are refunds only if time moves on.
     pub fn next(&mut self, time_ms: u64) -> Draft {
         if !self.latest.is_empty() && self.chance(RETRY_SHARE) {
+            if let Some(event) = self.aged_event(time_ms, |_| true) {
+                return Draft { partition: self.partition_of(&event), ..event };
+            }
             return self.latest[self.random.random_range(0..self.latest.len())];
         }
         let period = self.load.move_every_ms.map_or(0, |every_ms| time_ms / every_ms);
@@ -112,11 +115,8 @@ impl Generator {
     }
 
     fn refund(&mut self, time_ms: u64) -> Option<Draft> {
-        let due_ms = time_ms.checked_sub(self.load.refund_delay_ms)?;
-        while self.refundable.front()?.time_ms + REFUND_WINDOW_MS < due_ms {
-            self.refundable.pop_front();
-        }
-        let payment = self.refundable.pop_front_if(|payment| payment.time_ms <= due_ms)?;
+        let aged = self.aged_event(time_ms, |event| event.stream == Stream::Payments);
+        let payment = aged.or_else(|| self.recent_payment(time_ms))?;
         let divisor = self.random.random_range(1..=3);
         let part = |side: Side| Side { amount: side.amount.div_ceil(divisor), ..side };
         Some(Draft {
@@ -128,6 +128,24 @@ impl Generator {
             payment: Some(payment.id),
             ..payment
         })
+    }
+
+    fn recent_payment(&mut self, time_ms: u64) -> Option<Draft> {
+        let due_ms = time_ms.checked_sub(self.load.refund_delay_ms)?;
+        while self.refundable.front()?.time_ms + REFUND_WINDOW_MS < due_ms {
+            self.refundable.pop_front();
+        }
+        self.refundable.pop_front_if(|payment| payment.time_ms <= due_ms)
+    }
+
+    /// In the aged share of calls, the event behind an aged entry of any age.
+    fn aged_event(&mut self, time_ms: u64, suits: fn(&Draft) -> bool) -> Option<Draft> {
+        let (accounts, count) = (self.accounts, self.accounts.aged_entries());
+        if count == 0 || !self.chance(self.load.aged_share) {
+            return None;
+        }
+        let numbers = self.random.random_range(0..count)..count;
+        numbers.map(|number| accounts.aged_event(number, time_ms)).find(suits)
     }
 
     /// Keeps somewhat more payments than will be refunded, so that refunds rarely find none.

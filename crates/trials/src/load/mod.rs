@@ -13,13 +13,16 @@
 //! ```
 
 mod accounts;
+mod aged;
 mod draft;
 mod generator;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::accounts::RECIPE_FILE;
 pub use self::accounts::{Accounts, CURRENCIES};
+pub use self::aged::AgedEntry;
 pub use self::draft::Draft;
 pub use self::generator::Generator;
 
@@ -50,6 +53,8 @@ pub struct Load {
     pub move_every_ms: Option<u64>,
     /// A payment is refunded no sooner than this, by when a ledger that keeps up has applied it.
     pub refund_delay_ms: u64,
+    /// The share of retries and of refunds that name an aged entry, if there are any.
+    pub aged_share: f64,
 }
 
 impl Load {
@@ -64,12 +69,14 @@ impl Load {
         partition_skew: 0.0,
         move_every_ms: None,
         refund_delay_ms: 500,
+        aged_share: 0.1,
     };
 
     fn check(&self) -> Result<()> {
         for (name, share) in [
             ("the transfer share", self.transfer_share),
             ("the refund share", self.refund_share),
+            ("the aged share", self.aged_share),
             ("the FX share", self.fx_share),
             ("the hot merchant's share", self.hot_merchant_share),
         ] {

@@ -2,10 +2,12 @@
 //!
 //! Rows are appended to pages that never move, under a hash index of row numbers: about 80 bytes an
 //! event. The index is cut into pieces, so that growing never needs a second copy of all of it.
+//! An aged entry is computed when it is asked for, and gets a row only once it changes.
 
 use hashbrown::HashTable;
 
 use super::{Entry, EventId};
+use crate::load::{Accounts, AgedEntry};
 
 const INDEX_PIECES: usize = 256;
 const PAGE_ROWS: usize = 1 << 16;
@@ -22,28 +24,55 @@ pub(super) struct Entries {
     index: Vec<HashTable<Slot>>,
     pages: Vec<Vec<(EventId, Entry)>>,
     count: usize,
+    /// What the aged entries follow from.
+    pub aged: Option<Accounts>,
 }
 
 impl Default for Entries {
     fn default() -> Self {
-        Entries { index: vec![HashTable::new(); INDEX_PIECES], pages: Vec::new(), count: 0 }
+        Entries {
+            index: vec![HashTable::new(); INDEX_PIECES],
+            pages: Vec::new(),
+            count: 0,
+            aged: None,
+        }
     }
 }
 
 impl Entries {
-    pub fn get(&self, id: &EventId) -> Option<&Entry> {
-        self.row_of(id).map(|row| &self.row(row).1)
+    pub fn get(&self, id: &EventId) -> Option<Entry> {
+        self.row_of(id).map(|row| self.row(row).1).or_else(|| self.aged_entry(id))
     }
 
     pub fn get_mut(&mut self, id: &EventId) -> Option<&mut Entry> {
-        self.row_of(id).map(|row| &mut self.pages[row / PAGE_ROWS][row % PAGE_ROWS].1)
+        let row = self.row_of(id).or_else(|| Some(self.append(*id, self.aged_entry(id)?)))?;
+        Some(&mut self.pages[row / PAGE_ROWS][row % PAGE_ROWS].1)
     }
 
     /// Adds a row, and returns false if the id already has one.
     pub fn add(&mut self, id: EventId, entry: Entry) -> bool {
-        if self.row_of(&id).is_some() {
-            return false;
+        let is_new = self.get(&id).is_none();
+        if is_new {
+            self.append(id, entry);
         }
+        is_new
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = EventId> {
+        let held = self.pages.iter().flatten().map(|(id, _)| *id);
+        let aged = (0..self.aged.map_or(0, Accounts::aged_entries)).map(EventId::aged);
+        held.filter(|id| self.aged_entry(id).is_none()).chain(aged)
+    }
+
+    fn aged_entry(&self, id: &EventId) -> Option<Entry> {
+        let accounts = self.aged?;
+        let number = id.aged_number().filter(|&number| number < accounts.aged_entries())?;
+        let AgedEntry { kind, payer, payee, amount } = accounts.aged_entry(number);
+        let amount = amount as i64;
+        Some(Entry { kind, rejected: None, payer, payee, amount, credited: amount, refunded: 0 })
+    }
+
+    fn append(&mut self, id: EventId, entry: Entry) -> usize {
         if self.count.is_multiple_of(PAGE_ROWS) {
             self.pages.push(Vec::with_capacity(PAGE_ROWS));
         }
@@ -52,11 +81,7 @@ impl Entries {
         let (piece, tag) = piece_and_tag(&id);
         self.index[piece].insert_unique(hash(tag), Slot { row, tag }, |slot| hash(slot.tag));
         self.count += 1;
-        true
-    }
-
-    pub fn ids(&self) -> impl Iterator<Item = &EventId> {
-        self.pages.iter().flatten().map(|(id, _)| id)
+        self.count - 1
     }
 
     fn row(&self, row: usize) -> &(EventId, Entry) {

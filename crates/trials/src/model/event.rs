@@ -4,17 +4,22 @@ use std::fmt;
 
 use super::json::Scanner;
 use crate::Stream;
+use crate::load::AgedEntry;
 
 const MAX_ACCOUNT_OR_TIME: u64 = (1 << 53) - 1;
 const MAX_AMOUNT: u64 = 1_000_000_000_000_000;
 
 /// An event's id, as a 128-bit digest of its text, so that 150 million of them fit in memory.
+/// An aged entry's id is kept as its number instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct EventId(pub(super) [u64; 2]);
 
 impl EventId {
     /// The id with this text, if the text is a valid id.
     pub fn parse(text: &[u8]) -> Option<EventId> {
+        if let Some(number) = AgedEntry::number_of(text) {
+            return Some(EventId::aged(number));
+        }
         // No short circuits: on random ids a branch per character is mostly mispredicted.
         let allowed = |byte: u8| {
             ((byte | 0x20).wrapping_sub(b'a') < 26)
@@ -29,6 +34,14 @@ impl EventId {
             let digest = xxhash_rust::xxh3::xxh3_128(text);
             EventId([digest as u64, (digest >> 64) as u64])
         })
+    }
+
+    pub(super) fn aged(number: u64) -> EventId {
+        EventId([xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()), number])
+    }
+
+    pub(super) fn aged_number(self) -> Option<u64> {
+        (self == Self::aged(self.0[1])).then_some(self.0[1])
     }
 }
 

@@ -8,7 +8,7 @@ use std::fmt::Debug;
 use std::fs::File;
 use std::hash::{BuildHasher, Hash};
 use std::io::{BufRead, BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::{FromStr, Split};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -18,11 +18,28 @@ use rayon::iter::{ParallelBridge, ParallelIterator};
 
 use super::{Account, Currency, Entry, EventId, FxPosition, Limit, Model, Reason};
 use crate::Stream;
+use crate::load::{Accounts, RECIPE_FILE};
 
 const BLOCK_BYTES: u64 = 1 << 20;
 
 /// For each currency, the sum of wallet balances, merchant balances and the FX position.
 pub type Totals = BTreeMap<Currency, i128>;
+
+/// Tables as lines of CSV. A folder is one source of them.
+pub trait Lines: Sync {
+    /// Calls `visit` on many threads, with blocks of a table's lines in no particular order.
+    fn scan(
+        &self,
+        table: &str,
+        header: &str,
+        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
+    ) -> Result<()>;
+
+    /// Whether a scan gives only some of a table's lines, so that a missing one means nothing.
+    fn is_sampled(&self, _table: &str) -> bool {
+        false
+    }
+}
 
 /// How a folder of tables compares with the model.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +56,12 @@ impl Model {
     /// Reads starting tables from a folder of CSV files.
     pub fn load(folder: &Path) -> Result<Model> {
         let mut model = Model::default();
+        let recipe = folder.join(RECIPE_FILE);
+        if recipe.exists() {
+            let read = || Accounts::from_recipe(&std::fs::read_to_string(&recipe)?);
+            let aged = read().with_context(|| format!("cannot read {}", recipe.display()))?;
+            model.entries.aged = Some(aged);
+        }
         let Model { wallets, merchants, limits, fx_positions, entries } = &mut model;
         // One thread at a time can add to a table, so the two large ones are filled side by side.
         let (accounts, others) = rayon::join(
@@ -55,15 +78,16 @@ impl Model {
         accounts.and(others).map(|()| model)
     }
 
-    /// Compares every row in a folder of CSV files with the model's. Fails only on unreadable files.
-    pub fn compare(&self, folder: &Path) -> Result<Comparison> {
+    /// Compares every row of some tables with the model's. Fails only if they cannot be read.
+    pub fn compare(&self, tables: &(impl Lines + ?Sized)) -> Result<Comparison> {
         let mut found = Comparison::default();
-        WALLETS.compare(folder, self.wallets.keys(), |id| self.wallet(id), &mut found)?;
-        MERCHANTS.compare(folder, self.merchants.keys(), |id| self.merchant(id), &mut found)?;
-        LIMITS.compare(folder, self.limits.keys(), |id| self.limit(id), &mut found)?;
-        let currencies = self.fx_positions.keys();
-        FX_POSITIONS.compare(folder, currencies, |id| self.fx_position(id), &mut found)?;
-        ENTRIES.compare(folder, self.entries.ids(), |id| self.entry(id), &mut found)?;
+        WALLETS.compare(tables, self.wallets.keys().copied(), |id| self.wallet(id), &mut found)?;
+        let merchants = self.merchants.keys().copied();
+        MERCHANTS.compare(tables, merchants, |id| self.merchant(id), &mut found)?;
+        LIMITS.compare(tables, self.limits.keys().copied(), |id| self.limit(id), &mut found)?;
+        let currencies = self.fx_positions.keys().copied();
+        FX_POSITIONS.compare(tables, currencies, |id| self.fx_position(id), &mut found)?;
+        ENTRIES.compare(tables, self.entries.ids(), |id| self.entry(id), &mut found)?;
         Ok(found)
     }
 
@@ -177,11 +201,7 @@ struct KeySet {
 }
 
 impl KeySet {
-    fn add<'a, Key: Hash + 'a>(
-        &mut self,
-        hasher: &DefaultHashBuilder,
-        keys: impl Iterator<Item = &'a Key>,
-    ) {
+    fn add(&mut self, hasher: &DefaultHashBuilder, keys: impl Iterator<Item: Hash>) {
         for key in keys {
             self.count += 1;
             self.hash_sum = self.hash_sum.wrapping_add(hasher.hash_one(key));
@@ -216,19 +236,16 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
         totals
     }
 
-    fn compare<'a>(
+    fn compare(
         &self,
-        folder: &Path,
-        model_keys: impl Iterator<Item = &'a Key>,
+        tables: &(impl Lines + ?Sized),
+        model_keys: impl Iterator<Item = Key>,
         model_row: impl Fn(Key) -> Option<Row> + Sync,
         comparison: &mut Comparison,
-    ) -> Result<()>
-    where
-        Key: 'a,
-    {
+    ) -> Result<()> {
         let hasher = DefaultHashBuilder::default();
         let seen = Mutex::new((KeySet::default(), None, &mut comparison.totals));
-        self.scan(folder, |rows| {
+        self.scan(tables, |rows| {
             let wrong = rows.iter().find_map(|&(line, key, row)| match model_row(key) {
                 Some(expected) if expected == row => None,
                 Some(expected) => Some(format!("has `{line}`, but the serial run {expected:?}")),
@@ -243,8 +260,11 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
         })?;
         let (keys, wrong, _) = seen.into_inner();
         let mut expected = KeySet::default();
-        expected.add(&hasher, model_keys);
-        let incomplete = (keys != expected).then(|| {
+        let is_whole = !tables.is_sampled(self.name);
+        if is_whole {
+            expected.add(&hasher, model_keys);
+        }
+        let incomplete = (is_whole && keys != expected).then(|| {
             let (found, expected) = (keys.count, expected.count);
             format!("lacks or repeats rows: it has {found}, and the serial run {expected}")
         });
@@ -257,30 +277,13 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
     /// Calls `visit` on many threads, with blocks of (line, key, row) in no particular order.
     fn scan(
         &self,
-        folder: &Path,
+        tables: &(impl Lines + ?Sized),
         visit: impl Fn(&[(&str, Key, Row)]) -> Result<()> + Sync,
     ) -> Result<()> {
-        ensure!(folder.is_dir(), "{} is not a folder of tables", folder.display());
-        let path = folder.join(self.name).with_extension("csv");
-        if !path.exists() {
-            let parquet = path.with_extension("parquet");
-            ensure!(!parquet.exists(), "{}: the model reads only CSV", parquet.display());
-            return Ok(());
-        }
-        let scan_file = || {
-            let mut file = BufReader::new(File::open(&path)?);
-            let mut header = String::new();
-            file.read_line(&mut header)?;
-            let expected = self.header;
-            ensure!(header.trim_end_matches('\n') == expected, "the header is not `{expected}`");
-            let blocks = std::iter::from_fn(|| next_block(&mut file).transpose());
-            blocks.par_bridge().try_for_each(|block| {
-                let block = String::from_utf8(block?)?;
-                let rows = block.split_terminator('\n').map(|line| self.parse_line(line));
-                visit(&rows.collect::<Result<Vec<_>>>()?)
-            })
-        };
-        scan_file().with_context(|| format!("cannot read {}", path.display()))
+        tables.scan(self.name, self.header, &|block| {
+            let rows = str::from_utf8(block)?.split_terminator('\n');
+            visit(&rows.map(|line| self.parse_line(line)).collect::<Result<Vec<_>>>()?)
+        })
     }
 
     fn parse_line<'a>(&self, line: &'a str) -> Result<(&'a str, Key, Row)> {
@@ -288,6 +291,43 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
         let parsed = (self.parse)(&mut cells).filter(|_| cells.text().is_none());
         let (key, row) = parsed.ok_or_else(|| anyhow!("{line:?} is not `{}`", self.header))?;
         Ok((line, key, row))
+    }
+}
+
+impl Lines for Path {
+    fn scan(
+        &self,
+        table: &str,
+        header: &str,
+        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
+    ) -> Result<()> {
+        ensure!(self.is_dir(), "{} is not a folder of tables", self.display());
+        let path = self.join(table).with_extension("csv");
+        if !path.exists() {
+            let parquet = path.with_extension("parquet");
+            ensure!(!parquet.exists(), "{}: the model reads only CSV", parquet.display());
+            return Ok(());
+        }
+        let scan_file = || {
+            let mut file = BufReader::new(File::open(&path)?);
+            let mut first = String::new();
+            file.read_line(&mut first)?;
+            ensure!(first.trim_end_matches('\n') == header, "the header is not `{header}`");
+            let blocks = std::iter::from_fn(|| next_block(&mut file).transpose());
+            blocks.par_bridge().try_for_each(|block| visit(&block?))
+        };
+        scan_file().with_context(|| format!("cannot read {}", path.display()))
+    }
+}
+
+impl Lines for PathBuf {
+    fn scan(
+        &self,
+        table: &str,
+        header: &str,
+        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
+    ) -> Result<()> {
+        self.as_path().scan(table, header, visit)
     }
 }
 

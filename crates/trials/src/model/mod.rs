@@ -26,7 +26,7 @@ use hashbrown::HashMap;
 pub use self::answer::{Answer, Outcome, Place, Reason};
 use self::entries::Entries;
 pub use self::event::{Currency, Event, EventId, Money};
-pub use self::files::{Comparison, Totals, totals_in};
+pub use self::files::{Comparison, Lines, Totals, totals_in};
 use crate::Stream;
 
 const DAY_MS: u64 = 86_400_000;
@@ -153,7 +153,7 @@ impl Model {
 
     /// A row of `entries`.
     pub fn entry(&self, id: EventId) -> Option<Entry> {
-        self.entries.get(&id).copied()
+        self.entries.get(&id)
     }
 
     /// Rules 3 to 10.

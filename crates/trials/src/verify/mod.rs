@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::history::Step;
 pub use self::history::{Feed, History, Record};
 use self::merge::Merge;
-use crate::model::{Model, Outcome, Place, Reason, Totals};
+use crate::model::{Lines, Model, Outcome, Place, Reason, Totals};
 
 /// So many steps are warmed together. Their rows fit in the CPU's cache.
 const WINDOW_STEPS: usize = 256;
@@ -160,12 +160,21 @@ impl SerialRun {
 
     /// Checks a snapshot that was asked for after every replayed result was seen.
     pub fn check_final(&mut self, snapshot: &Snapshot) -> Result<()> {
-        if let Some(last) = self.last_place.filter(|last| last.epoch > snapshot.epoch) {
-            let (folder, epoch) = (snapshot.folder.display(), snapshot.epoch);
+        self.check_final_lines(&snapshot.folder.display(), snapshot.epoch, &snapshot.folder)
+    }
+
+    /// As [`check_final`](Self::check_final), for a snapshot that need not be in a folder.
+    pub fn check_final_lines(
+        &mut self,
+        name: &dyn fmt::Display,
+        epoch: u64,
+        tables: &impl Lines,
+    ) -> Result<()> {
+        if let Some(last) = self.last_place.filter(|last| last.epoch > epoch) {
             return Promise::Snapshots
-                .broken(format!("{folder} is of epoch {epoch}, yet {last} was seen before it"));
+                .broken(format!("{name} is of epoch {epoch}, yet {last} was seen before it"));
         }
-        self.compare(snapshot)
+        self.compare_lines(name, epoch, tables)
     }
 
     /// What has been checked so far.
@@ -198,8 +207,17 @@ impl SerialRun {
     }
 
     pub(crate) fn compare(&mut self, snapshot: &Snapshot) -> Result<()> {
-        let found = self.model.compare(&snapshot.folder)?;
-        let name = format!("{} (epoch {})", snapshot.folder.display(), snapshot.epoch);
+        self.compare_lines(&snapshot.folder.display(), snapshot.epoch, &snapshot.folder)
+    }
+
+    fn compare_lines(
+        &mut self,
+        name: &dyn fmt::Display,
+        epoch: u64,
+        tables: &impl Lines,
+    ) -> Result<()> {
+        let found = self.model.compare(tables)?;
+        let name = format!("{name} (epoch {epoch})");
         let differences = found.differences.join("; ");
         if found.totals != self.starting_totals {
             let (found, start) = (&found.totals, &self.starting_totals);

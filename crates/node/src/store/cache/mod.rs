@@ -111,6 +111,10 @@ impl Cache {
         Cache { tables: tables.collect(), slots, memory_bytes }
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
     pub fn used_bytes(&self, table: TableId) -> usize {
         self.table(table).used_bytes.load(Relaxed)
     }

@@ -270,9 +270,12 @@ impl Scan {
         } else {
             slot.coverage = filtered(self.seen.rows, self.hashes.iter().copied(), self.limit);
         }
+        let room_bytes = slot.evicting_room_bytes(self.limit);
         let bytes = match slot.coverage {
             Coverage::Whole => self.seen.snug_bytes(),
-            _ => slot.evicting_room_bytes(self.limit),
+            // So few arbitrary rows would answer almost nothing. Recent ones take the room in time.
+            _ if room_bytes < self.seen.snug_bytes() / 4 => return slot,
+            _ => room_bytes,
         };
         slot.rows = Rows::with_bytes(bytes, self.seen);
         for ((_, key, value), &hash) in self.records.iter().zip(&self.hashes) {

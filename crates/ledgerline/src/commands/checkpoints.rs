@@ -1,0 +1,59 @@
+//! `checkpoints`: what a store alone can be restored to.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use ledgerline_engine::SourceState;
+use ledgerline_node::archive::Archive;
+use ledgerline_node::config::StoreConfig;
+use serde_json::json;
+
+use crate::Application;
+
+/// The arguments of `checkpoints`.
+#[derive(Debug, clap::Args)]
+pub struct Checkpoints {
+    /// The store's URL or folder, or a configuration file, of which only [store] is read.
+    #[arg(long, visible_alias = "config", value_name = "STORE")]
+    store: String,
+    /// Prints a line of JSON for each, with the offset of every source's first event that it lacks.
+    #[arg(long)]
+    json: bool,
+}
+
+impl Checkpoints {
+    pub(super) async fn run(self, application: &Application) -> Result<()> {
+        let archive = open_store(&self.store, &StoreConfig::default())?;
+        ensure!(archive.identity().await?.is_some(), "{} holds no ledger", archive.url());
+        let describe = |SourceState { partition, position, .. }: &SourceState| {
+            let stream = application.streams().get(usize::from(partition.stream.0));
+            let name = stream.map(|stream| &stream.name);
+            json!({"stream": name, "partition": partition.index, "offset": position.offset})
+        };
+        for epoch in archive.checkpoints().await? {
+            let manifest = match archive.manifest(epoch).await {
+                Err(collected) if collected.is_missing() => continue,
+                manifest => manifest?,
+            };
+            let sources = manifest.checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
+            let events: u64 = sources.clone().map(|source| source.results).sum();
+            if self.json {
+                let sources: Vec<_> = sources.map(describe).collect();
+                println!("{}", json!({"epoch": epoch, "events": events, "sources": sources}));
+            } else {
+                println!("epoch {epoch}, after {events} events");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Opens a store that a command line names. A bucket is reached as `usual` is.
+pub(super) fn open_store(named: &str, usual: &StoreConfig) -> Result<Archive> {
+    let path = Path::new(named);
+    if path.is_file() {
+        return Ok(Archive::open(&StoreConfig::load(path)?)?);
+    }
+    ensure!(named.contains("://") || path.is_dir(), "there is no file or folder {named}");
+    Ok(Archive::open(&StoreConfig { url: named.into(), more: Vec::new(), ..usual.clone() })?)
+}

@@ -1,0 +1,69 @@
+//! Starting a ledger from another ledger's checkpoint, store to store.
+//!
+//! Rows are already sorted by slot, so they are only merged and cut for the new layout's shards.
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_api::Application;
+use ledgerline_api::erased::{SLOTS, TableSchema};
+use ledgerline_engine::{Epoch, Layout};
+
+use super::{cut_slots, progress_bar, workers};
+use crate::archive::{Archive, StartingTables, block_on};
+
+/// How many ranges a table is cut into. It is fixed, so that an interrupted copy can resume.
+const RANGES: u64 = 256;
+/// A table smaller than this is cut only where shards end.
+const SMALL_TABLE_BYTES: u64 = 256 << 20;
+
+/// Writes the rows of the checkpoint `epoch` in `source`, or of its newest, to `archive`, as
+/// [`import`](super::import) writes those of a folder. Also returns the epoch. It blocks.
+pub fn copy_checkpoint(
+    application: &Application,
+    layout: &Layout,
+    source: &Archive,
+    epoch: Option<Epoch>,
+    archive: &Archive,
+) -> Result<(StartingTables, Epoch)> {
+    let url = source.url();
+    let old = block_on(source.identity())?.with_context(|| format!("{url} holds no ledger"))?;
+    let manifest = match epoch {
+        None => block_on(source.newest_manifest())?,
+        Some(epoch) => {
+            let kept = block_on(source.checkpoints())?;
+            let list = kept.iter().map(Epoch::to_string).collect::<Vec<_>>().join(", ");
+            ensure!(kept.contains(&epoch), "{url} lacks checkpoint {epoch}; name one of: {list}");
+            block_on(source.manifest(epoch))?
+        }
+    };
+    ensure!(
+        old.fingerprint == application.fingerprint(),
+        "{url} was written by another application or version; run the binary that wrote it",
+    );
+    let plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
+    let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
+    let mut tables =
+        StartingTables::empty(application.tables().iter().map(TableSchema::name), layout);
+    for table in application.tables() {
+        let pieces: Vec<_> = plan.pieces.iter().filter(|it| it.table == table.id()).collect();
+        let is_small = pieces.iter().map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;
+        let ranges = cut_slots(layout, if is_small { 1 } else { RANGES });
+        let staged = archive.staged_table(layout, table.id(), &origin);
+        let missing = staged.missing(&ranges)?;
+        let progress = progress_bar(missing.len() as u64);
+        progress.set_message(format!("copying {}", table.name()));
+        workers::run(workers::cores(), missing.iter(), |(): &mut (), slots| {
+            let mut writer = staged.writer(slots);
+            for piece in pieces.iter().filter_map(|piece| piece.within(slots)) {
+                let mut rows = source.read(&piece);
+                while let Some((key, value)) = rows.next_row()? {
+                    writer.push(key, value)?;
+                }
+            }
+            progress.inc(1);
+            Ok(staged.record(slots, writer)?)
+        })?;
+        tables.add(&staged, &ranges)?;
+    }
+    block_on(plan.finish());
+    Ok((tables, manifest.epoch()))
+}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use ledgerline_local::TestLedger;
+use ledgerline_local::{TestLedger, find};
 use ledgerline_trials::load::Accounts;
 use tempfile::TempDir;
 
@@ -22,21 +22,25 @@ fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
 }
 
 #[test]
-fn an_existing_cluster_passes_unless_it_holds_other_money_than_it_should() {
+fn an_existing_cluster_passes_unless_it_holds_other_money_or_stalls() {
     let tables = TempDir::new().unwrap();
     Accounts::new(100).unwrap().write_tables(tables.path()).unwrap();
     let ledger = TestLedger::create(BINARY, 2, 1, tables.path());
     ledger.start();
-    let observe = |dir| {
-        let load = ["--wallets", "100", "--rate", "1000", "--seconds", "2"];
+    let observe = |dir, patience| {
+        let load = ["--wallets", "100", "--rate", "1000", "--seconds", "2", "--patience", patience];
         let from = tables.path().to_str().unwrap();
         ledger.run(&[&["chaos", "--from", from, "--dir", dir][..], &load].concat())
     };
-    assert!(observe("first").unwrap().starts_with("chaos passed"));
+    assert!(observe("first", "300").unwrap().starts_with("chaos passed"));
 
     let positions = tables.path().join("fx_positions.csv");
     let richer = fs::read_to_string(&positions).unwrap().replace("USD,1", "USD,2");
     fs::write(positions, richer).unwrap();
-    let error = observe("second").unwrap_err();
+    let error = observe("second", "300").unwrap_err();
     assert!(error.contains("the contract is broken"), "{error}");
+
+    find(&ledger.nodes[1]).unwrap().kill();
+    let error = observe("third", "1").unwrap_err();
+    assert!(error.contains("(Progress)"), "{error}");
 }

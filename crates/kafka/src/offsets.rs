@@ -18,7 +18,10 @@ use kafka_protocol::messages::{
 use crate::error::check;
 use crate::fetch::READ_COMMITTED;
 use crate::metadata::topic_name;
-use crate::{Client, Connection, Error, ErrorCode, Result, TopicPartition};
+use crate::{
+    Batches, Client, Connection, Error, ErrorCode, FetchLimits, FetchOutcome, FetchPartition,
+    Position, Result, TopicPartition,
+};
 
 /// The replica id of anyone who is not a replica.
 pub(crate) const CONSUMER: i32 = -1;
@@ -107,7 +110,43 @@ impl Client {
         try_join_all(offsets).await
     }
 
-    /// Deletes a partition's records before `offset`, for good.
+    /// Deletes the batches that end at or before `offset`, for good.
+    ///
+    /// A log must not start inside a batch. A deposed leader with an unreplicated tail would be sent
+    /// all of that batch, find that it overlaps its own log, and stop replicating the partition.
+    pub async fn delete_batches(&self, partition: &TopicPartition, offset: i64) -> Result<()> {
+        match self.retry(|| self.start_of_batch(partition, offset)).await {
+            Ok(start) => self.delete_records(partition, start).await,
+            Err(error) if error.code() != Some(ErrorCode::OffsetOutOfRange) => Err(error),
+            Err(error) => {
+                let deleted_already = self.offset(partition, OffsetOf::Start).await? > offset;
+                deleted_already.then_some(()).ok_or(error)
+            }
+        }
+    }
+
+    /// Where the batch that holds `offset` starts, or will start.
+    async fn start_of_batch(&self, partition: &TopicPartition, offset: i64) -> Result<i64> {
+        const ONE_BATCH: FetchLimits =
+            FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
+        let connection = self.connect_to_leader(partition).await?;
+        let metadata = self.metadata();
+        let asked = FetchPartition {
+            partition: partition.clone(),
+            topic_id: metadata.topic(&partition.topic)?.id,
+            current_leader_epoch: metadata.leader(partition).map_or(-1, |leader| leader.epoch),
+            from: Position::at(offset),
+        };
+        let outcome = connection.fetch(&[asked], ONE_BATCH).await?.swap_remove(0)?;
+        let FetchOutcome::Records(fetched) = outcome else {
+            return Err(Error::unanswered(partition));
+        };
+        let first = Batches::new(&fetched.bytes).next().transpose()?;
+        Ok(first.map_or(fetched.high_watermark.min(offset), |batch| batch.base_offset()))
+    }
+
+    /// Deletes a partition's records before `offset`, for good. On a replicated partition, prefer
+    /// [`delete_batches`](Self::delete_batches).
     pub async fn delete_records(&self, partition: &TopicPartition, offset: i64) -> Result<()> {
         let asked = DeleteRecordsPartition::default().with_partition_index(partition.index);
         let topic = DeleteRecordsTopic::default()

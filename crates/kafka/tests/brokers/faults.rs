@@ -1,6 +1,6 @@
 //! Brokers that pause, die, or are not brokers at all.
 
-use ledgerline_kafka::{Consumer, ConsumerOptions, Position};
+use ledgerline_kafka::{Acks, Consumer, ConsumerOptions, OffsetOf, Position};
 use ledgerline_local::TestCluster;
 use tokio::io::AsyncWriteExt;
 
@@ -19,7 +19,7 @@ async fn reading_and_writing_go_on_when_the_leader_is_paused_or_killed() {
     for fault in [TestCluster::pause_broker, TestCluster::kill_broker] {
         let held = client.connect_to_leader(&partition).await.unwrap();
         fault(&kafka, held.broker() as usize);
-        let error = held.offset(&partition, ledgerline_kafka::OffsetOf::End).await.unwrap_err();
+        let error = held.offset(&partition, OffsetOf::End).await.unwrap_err();
         assert!(error.is_retriable() && !error.to_string().contains("timed out"), "{error}");
         assert!(held.is_broken());
         append(&client, &partition, &["after"]).await;
@@ -28,6 +28,41 @@ async fn reading_and_writing_go_on_when_the_leader_is_paused_or_killed() {
         kafka.restart();
         while client.topic("moving").await.unwrap().partitions[0].in_sync.len() < 3 {}
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposed_leader_gets_back_in_sync_though_the_log_was_trimmed_at_its_stale_tail() {
+    let kafka = TestCluster::kafka(3);
+    let client = Client::new([kafka.bootstrap()]);
+    let settings = vec![("min.insync.replicas".into(), "2".into())];
+    let topic = NewTopic { name: "trimmed".into(), partitions: 1, replicas: 3, settings };
+    client.create_topic(&topic).await.unwrap();
+    let partition = TopicPartition::new("trimmed", 0);
+    append(&client, &partition, &["shared"]).await;
+    let await_state = async |holds: &dyn Fn(&ledgerline_kafka::Partition) -> bool| {
+        let wait = async {
+            while !client.topic("trimmed").await.is_ok_and(|it| holds(&it.partitions[0])) {}
+        };
+        tokio::time::timeout(PATIENCE, wait).await.expect("the replicas never got there");
+    };
+    await_state(&|state| state.in_sync.len() == 3).await;
+
+    let connection = client.connect_to_leader(&partition).await.unwrap();
+    let deposed = connection.broker();
+    let followers = || (0..3).filter(|broker| *broker != deposed as usize);
+    followers().for_each(|broker| kafka.pause_broker(broker));
+    await_state(&|state| state.in_sync.len() == 1).await;
+    let stale = vec![(partition.clone(), batch(&["stale"]))];
+    connection.produce(Acks::Leader, stale).await.unwrap().remove(0).unwrap();
+    kafka.pause_broker(deposed as usize);
+    followers().for_each(|broker| kafka.resume_broker(broker));
+    await_state(&|state| state.in_sync.len() == 2 && !state.in_sync.contains(&deposed)).await;
+
+    append(&client, &partition, &["first", "second"]).await;
+    client.delete_batches(&partition, 2).await.unwrap();
+    kafka.resume_broker(deposed as usize);
+    await_state(&|state| state.in_sync.len() == 3).await;
+    assert_eq!(client.offset(&partition, OffsetOf::Start).await.unwrap(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

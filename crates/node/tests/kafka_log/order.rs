@@ -56,8 +56,11 @@ async fn batches_of_every_size_come_back_in_order_and_in_bounded_answers() {
 async fn retired_records_are_deleted_and_asking_for_them_is_not_an_error() {
     let ledger = Ledger::new().await;
     let node = ledger.start().await;
-    ["a", "b", "c"].into_iter().for_each(|batch| node.append(batch));
-    node.read_batches(0, 3);
+    // Only whole requests are deleted, so each batch gets its own.
+    for (offset, batch) in (0..).zip(["a", "b", "c"]) {
+        node.append(batch);
+        node.read_batches(offset, 1);
+    }
     let mut oldest_kept = ledger.genesis();
     oldest_kept.lanes[0].log_offset = 2;
     node.log.retire(&oldest_kept);

@@ -185,7 +185,7 @@ async fn delete_retired(
     while retired.changed().await.is_ok() {
         let lanes = retired.borrow_and_update().clone();
         let deletions = lanes.into_iter().map(async |(lane, offset)| {
-            if let Err(error) = client.delete_records(&names.lane(lane), offset).await {
+            if let Err(error) = client.delete_batches(&names.lane(lane), offset).await {
                 tracing::warn!("the order log's retired records stay for now: {error}");
             }
         });

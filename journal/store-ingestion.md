@@ -25,6 +25,7 @@ taken to be atomic for readers, until the race test saw rows vanish, about once 
 cores. A lookup honours a file's range deletions before their sequence number is published, but not
 its rows. Making readers wait for such an ingestion (`80715ad`) still left 2 failures in 1,060 runs,
 for a reason that was not found. So a restore now walks the old rows and deletes them one by one.
+That passed 547 runs, which is too few to prove that the rarer failure is gone.
 
 Bases were first meant to come from a RocksDB snapshot. The archive merges its own layers instead
 (see `archive-layers.md`), so a damaged disk cannot reach it and no snapshot holds old files.

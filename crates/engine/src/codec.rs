@@ -106,6 +106,11 @@ impl<'a> Reader<'a> {
         Err(OUT_OF_RANGE)
     }
 
+    /// The number of a shard or a lane, of which there are `count`.
+    pub fn below(&mut self, count: u16) -> Result<u16, Malformed> {
+        Some(self.number()?).filter(|&number| number < count).ok_or(OUT_OF_RANGE)
+    }
+
     /// The number of items that follow. Each takes a byte at least, so it is safe to reserve.
     pub fn count(&mut self) -> Result<usize, Malformed> {
         let count = self.number()?;

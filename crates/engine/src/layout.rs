@@ -77,6 +77,19 @@ impl Layout {
         node.shard.0 < self.shards && node.replica < self.replicas
     }
 
+    /// Whether the layout has a lane for such a partition.
+    pub fn knows(&self, partition: Partition) -> bool {
+        usize::from(partition.stream.0) < self.first_lanes.len()
+    }
+
+    /// Whether its numbers are in range. A layout that was read must be, before it is used.
+    pub fn is_sound(&self) -> bool {
+        (1..=SLOTS).contains(&self.shards)
+            && self.replicas > 0
+            && self.lanes > 0
+            && self.events_per_executor > 0
+    }
+
     /// The slots that a shard owns.
     pub fn slots_of(&self, shard: ShardId) -> Range<u16> {
         let start = |shard: u16| {

@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use crate::guarded::Guarded;
 use crate::security::Handshake;
 use crate::{Error, Result};
 
@@ -143,7 +144,14 @@ fn encode<R: Api>(request: &R, correlation_id: i32) -> Result<Vec<u8>> {
     Ok(frame)
 }
 
-fn decode<R: Api>(mut frame: Bytes, correlation_id: i32) -> Result<R::Response> {
+fn decode<R: Api>(frame: Bytes, correlation_id: i32) -> Result<R::Response> {
+    // The only count that is no varint comes after this response's correlation id and error code.
+    if R::KEY == messages::SaslHandshakeRequest::KEY
+        && !matches!(*frame, [_, _, _, _, _, _, 0, 0, ..])
+    {
+        return Err(Error::invalid("it offers an impossible number of mechanisms"));
+    }
+    let mut frame = Guarded::new(frame);
     let header_version = R::Response::header_version(R::VERSION);
     let header = ResponseHeader::decode(&mut frame, header_version).map_err(Error::invalid)?;
     if header.correlation_id != correlation_id {

@@ -84,7 +84,7 @@ pub fn stored_key(application: &Application, key: Key) -> Vec<u8> {
 pub fn money(application: &Application, tables: &Tables) -> i64 {
     let accounts = locate(application, Key::Account(0)).0.id();
     let rows = tables.iter().filter(|(key, _)| key[0] == accounts.0);
-    rows.filter_map(|(_, row)| postcard::from_bytes::<i64>(row).ok()).sum()
+    rows.filter_map(|(_, row)| postcard::from_bytes(row).ok()).fold(0, i64::wrapping_add)
 }
 
 fn locate(application: &Application, key: Key) -> (&TableSchema, String) {

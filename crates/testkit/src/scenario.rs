@@ -88,6 +88,8 @@ pub struct Scenario {
     pub lost_percent: u64,
     /// The share that come twice.
     pub doubled_percent: u64,
+    /// One in so many messages and batches is changed, and given a valid digest.
+    pub forged_one_in: Option<u64>,
     /// The share of messages, requests and jobs that take up to seconds.
     pub late_percent: u64,
     /// How the last replica of each shard differs from the others. The run must then halt.
@@ -148,6 +150,7 @@ impl Scenario {
             loses_replicas: dice.percent(70),
             lost_percent: dice.pick(&[0, 0, 1, 5, 20]),
             doubled_percent: dice.pick(&[0, 2, 20]),
+            forged_one_in: None,
             late_percent: dice.pick(&[0, 1, 5]),
             flaw: None,
             prints_trace: false,

@@ -75,6 +75,12 @@ impl Relay {
         let relayed = self.epochs.entry(bundle.epoch).or_default();
         let mut fresh = Vec::new();
         for data in bundle.data {
+            if data.name.receiver(layout).0 >= layout.shards {
+                return Err(Stop::Corrupt(format!(
+                    "{from} sent {}, which is for no shard",
+                    data.name
+                )));
+            }
             match relayed.seen.insert(data.name, (data.digest, from)) {
                 None => fresh.push(data),
                 Some((digest, _)) if digest == data.digest => {}

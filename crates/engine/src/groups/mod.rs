@@ -103,7 +103,7 @@ impl Groups {
             });
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
-            let mut plan = Plan::decode(&bodies[0])?;
+            let mut plan = Plan::decode(&bodies[0], shard.context.layout())?;
             self.owner.handle_plan(epoch, std::mem::take(&mut plan.loans), plan.checkpoint);
             duties.take_on(epoch, plan, shard)?;
         }

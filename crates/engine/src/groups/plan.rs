@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{LaneId, ShardId};
+use crate::{LaneId, Layout, ShardId};
 
 #[derive(Default)]
 pub(super) struct Plan {
@@ -109,9 +109,10 @@ impl Plan {
         out
     }
 
-    pub fn decode(body: &Bytes) -> Result<Plan, Malformed> {
+    pub fn decode(body: &Bytes, layout: &Layout) -> Result<Plan, Malformed> {
         let reader = &mut Reader(body);
-        let shard = |reader: &mut Reader| reader.number().map(ShardId);
+        let shard = |reader: &mut Reader| reader.below(layout.shards).map(ShardId);
+        let lane = |reader: &mut Reader| reader.below(layout.lanes).map(LaneId);
         let bytes = |reader: &mut Reader| reader.bytes().map(|bytes| body.slice_ref(bytes));
         Ok(Plan {
             checkpoint: reader.flag()?,
@@ -121,11 +122,11 @@ impl Plan {
                 Ok(Loan { executor: shard(item)?, returns: item.flag()?, keys: bytes(item)? })
             })?,
             routes: reader.list(|item| {
-                let lane = LaneId(item.number()?);
+                let lane = lane(item)?;
                 Ok(Route { lane, executors: item.list(shard)?, executor_of: bytes(item)? })
             })?,
             work: Work {
-                lanes: reader.list(|item| Ok((LaneId(item.number()?), item.number()?)))?,
+                lanes: reader.list(|item| Ok((lane(item)?, item.number()?)))?,
                 lenders: reader.list(|item| Ok((shard(item)?, item.flag()?)))?,
                 uses: bytes(reader)?,
             },

@@ -15,7 +15,7 @@ use bytes::Bytes;
 pub(crate) use self::sequencer::{Pace, Sequencer};
 use crate::batch::Batch;
 use crate::context::Context;
-use crate::{Epoch, LaneId, LaneState, LogCommand, Stop};
+use crate::{Epoch, LaneId, LaneState, Layout, LogCommand, Stop};
 
 pub(crate) struct Lane {
     pub sequencer: Sequencer,
@@ -89,6 +89,7 @@ impl Lane {
                 ))
             })?;
             if let Some(batch) = batch.filter(|batch| self.counts(batch)) {
+                self.check_runs(&batch, context.layout())?;
                 self.accept(batch, context);
             }
         }
@@ -99,6 +100,15 @@ impl Lane {
         header.lane == self.id()
             && header.epoch == self.head.epoch.next()
             && header.follows == self.head.state.digest
+    }
+
+    fn check_runs(&self, batch: &Batch, layout: &Layout) -> Result<(), Stop> {
+        let is_ours = |partition| layout.knows(partition) && layout.lane_of(partition) == self.id();
+        if batch.runs.iter().all(|run| is_ours(run.partition)) {
+            return Ok(());
+        }
+        let (lane, epoch) = (self.id(), batch.header.epoch);
+        Err(Stop::Corrupt(format!("batch {epoch} of lane {lane} has events of another lane")))
     }
 
     fn accept(&mut self, batch: Batch, context: &mut Context) {

@@ -57,6 +57,11 @@ impl Archive {
         if manifest.epoch() != epoch {
             return Err(self.objects.corrupt(&path, "it describes another epoch"));
         }
+        let Manifest { checkpoint, layout, .. } = &manifest;
+        let mut sources = checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
+        if !layout.is_sound() || !sources.all(|source| layout.knows(source.partition)) {
+            return Err(self.objects.corrupt(&path, "its layout is impossible"));
+        }
         self.objects.settle(MANIFESTS).await?;
         Ok(manifest)
     }

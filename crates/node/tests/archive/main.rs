@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod damage;
+mod forgery;
 mod garbage;
 mod ledger;
 mod locations;

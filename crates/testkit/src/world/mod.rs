@@ -7,6 +7,7 @@ mod agenda;
 mod archive;
 mod clients;
 mod faults;
+mod forgery;
 mod network;
 mod order_log;
 mod process;

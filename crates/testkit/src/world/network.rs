@@ -111,6 +111,7 @@ impl World<'_> {
             for _ in 0..if self.network.carries(from, to) { self.copies() } else { 0 } {
                 let (delay, message) =
                     (self.delay(self.scenario.latencies.mesh), on_wire(message)?);
+                let message = self.maybe_forge_message(message);
                 self.after(delay, move |world| world.arrive(id, receiver, node, message));
             }
         }

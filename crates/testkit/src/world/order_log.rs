@@ -33,7 +33,7 @@ impl World<'_> {
                 lands_at = lands_at.max(state.last_lands_at);
                 state.last_lands_at = lands_at;
             }
-            let batch = batch.clone();
+            let batch = self.maybe_forge_batch(batch);
             self.after(lands_at - self.now, move |world| {
                 if world.processes[id].is_some() || world.dice.one_in(2) {
                     world.land(lane, batch);

@@ -1,0 +1,33 @@
+# Securing every connection
+
+**Problem.** The mesh, HTTP and Kafka were open to anyone who could reach them, and a node would listen
+anywhere without a word. Checksums stopped damage, but nothing had tried the decoders behind them.
+
+The choices below were reasoned, not measured. `scripts/benchmark.sh --up --secure` measures their cost.
+
+| question | options | choice |
+| --- | --- | --- |
+| plain and TLS sockets | a boxed stream; generic code; an enum | an enum: one branch a call, and a plain socket keeps its vectored writes and lock-free halves |
+| who is a peer | any certificate from one authority; one certificate for each node's name | the authority. A node is trusted with the whole ledger anyway, and two processes may share a name |
+| SASL | librdkafka; a SASL library; our own on aws-lc's primitives | our own, about 100 lines, as the client is ours. `verify` logs in through librdkafka, which is why the build needs OpenSSL |
+| secrets | in the configuration; by reference | by reference, so the file can be shared and shown. TOML's errors quote the line, so we print our own |
+| licences | `cargo deny`; a script over `cargo tree` | the script, which needs no build |
+
+## Fuzzing
+
+Random bytes die at the first checksum, so each fuzzer changes real bytes and seals them again.
+
+| fuzzer | found |
+| --- | --- |
+| forged messages and batches in the simulation | at 5,000 seeds, three panics: two from a shard that does not exist, one from a batch with another lane's partition. After the fixes, none in 60,000 |
+| forged documents, row files and results in the archive | one panic: a manifest whose layout lacks a stream. After the fix, none in 16,000 cases |
+| a real broker's responses, changed by a relay | none in 4,000. Reading `kafka-protocol` had shown that it reserves whatever a count claims, so `Guarded` came first |
+
+## An event that ran twice
+
+Posted events were retried under a producer id, on the belief that the broker drops the repeat. It does
+only while it remembers the first copy, and an unsynced source can lose that after a home has read it.
+
+Dropping repeated tickets in the engine would keep the retry, but needs state in every checkpoint. So a
+batch is now sent again only if it certainly was not appended. The price is that requests under way when
+a leader dies or moves may wait 30 s and end in `outcome_unknown`.

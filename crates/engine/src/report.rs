@@ -45,18 +45,24 @@ pub struct Trace {
     pub all_events: u32,
     /// Events in the largest group.
     pub largest_group: u32,
+    /// How many times it asked for data.
+    pub asked: u32,
     /// When the replica learned that the epoch had begun.
     pub begun: Option<Duration>,
     /// When the last of its lanes' batches came back from the order log.
     pub logged: Option<Duration>,
     /// When they were all declared.
     pub declared: Option<Duration>,
+    /// As the planner, when every lane's declaration was here.
+    pub gathered: Option<Duration>,
     /// When its part of the plan arrived.
     pub planned: Option<Duration>,
     /// When its rows were in memory.
     pub fetched: Option<Duration>,
     /// When it lent them.
     pub lent: Option<Duration>,
+    /// As an executor, when all its events and rows were here.
+    pub borrowed: Option<Duration>,
     /// When they had all come back.
     pub returned: Option<Duration>,
     /// When its lanes' results were ready.

@@ -318,7 +318,8 @@ impl Exchange {
             return;
         }
         let mut asks: BTreeMap<NodeId, Vec<Name>> = BTreeMap::new();
-        for (&name, wanted) in self.wanted.iter_mut().filter(|(_, w)| w.ask_at <= context.now) {
+        let now = context.now;
+        for (&name, wanted) in self.wanted.iter_mut().filter(|(_, w)| w.ask_at <= now) {
             let sender = name.sender(context.layout());
             // A replica that is catching up asks for everything, so one copy must usually do.
             let only = match self.seen.get(&name).map(|seen| &seen.content) {
@@ -331,6 +332,7 @@ impl Exchange {
                     asks.entry(node).or_default().push(name);
                 }
             }
+            context.trace(name.epoch).asked += 1;
             let backoff = 2u32.saturating_pow(wanted.times_asked).min(MOST_BACKOFF);
             wanted.ask_at = context.now + context.settings().ask_after * backoff;
             wanted.times_asked = wanted.times_asked.saturating_add(1);

@@ -98,6 +98,7 @@ impl Groups {
     pub fn handle_data(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
         if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
+            shard.context.trace(epoch).gathered = Some(shard.context.now);
             shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
                 planner::plan(setup, epoch, &declarations).map(Product::Data)
             });
@@ -108,6 +109,7 @@ impl Groups {
             duties.take_on(epoch, plan, shard)?;
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.borrowed) {
+            shard.context.trace(epoch).borrowed = Some(shard.context.now);
             let work = std::mem::take(&mut duties.work);
             shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
                 let (events, lent) = bodies.split_at(work.lanes.len());

@@ -152,7 +152,10 @@ impl Shell {
                 self.log.completed(epoch);
                 self.desk.note_complete(epoch);
             }
-            Output::Done(trace) => self.desk.metrics.record_epoch(&trace),
+            Output::Done(trace) => {
+                tracing::trace!(?trace);
+                self.desk.metrics.record_epoch(&trace);
+            }
             Output::Jump => return ControlFlow::Break(Ending::Jump),
             Output::Stop(stop) => return ControlFlow::Break(Ending::Stop(stop)),
         }

@@ -2,17 +2,20 @@
 //!
 //! The author of the last batch goes on, and announces its batches to its siblings until they are in
 //! the log. A sibling steps in when the author is silent though a batch is due or under way. It is
-//! far more patient with one that still speaks: when the log is slow, a second copy only slows it.
+//! more patient with one that still speaks: when the log is slow, a second copy only slows it.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::context::Context;
 use crate::{Epoch, LaneId};
 
 /// If an announced batch takes this many times the allowed silence, its author may be cut off from
-/// the log.
-const PATIENCE_WITH_THE_LOG: u32 = 20;
+/// the log. It may also be the log that is slow, so each wrong guess doubles this, up to a limit.
+const PATIENCE_WITH_THE_LOG: RangeInclusive<u32> = 4..=32;
+/// Wrong guesses are forgotten after this many times the allowed silence.
+const GRUDGE: u32 = 80;
 
 pub(super) struct Author {
     /// The replica whose batch counted last.
@@ -23,13 +26,23 @@ pub(super) struct Author {
     announced: VecDeque<(Epoch, Duration)>,
     /// Since when a batch has been due or under way without a word from the author.
     silent_since: Option<Duration>,
+    patience_with_the_log: u32,
+    /// When this replica last stepped in for a batch that was late.
+    doubted_at: Duration,
 }
 
 impl Author {
     /// At first a home's lanes are spread over its replicas.
     pub fn new(lane: LaneId, context: &Context) -> Author {
         let replica = (lane.0 % u16::from(context.layout().replicas)) as u8;
-        Author { replica, stepped_in: false, announced: VecDeque::new(), silent_since: None }
+        Author {
+            replica,
+            stepped_in: false,
+            announced: VecDeque::new(),
+            silent_since: None,
+            patience_with_the_log: *PATIENCE_WITH_THE_LOG.start(),
+            doubted_at: context.now,
+        }
     }
 
     pub fn is_this_replica(&self, context: &Context) -> bool {
@@ -74,8 +87,18 @@ impl Author {
         let turn = (this + replicas - u32::from(self.replica) % replicas) % replicas;
         let patience = context.settings().takeover_after * turn;
         let silent_too_long = self.silent_since.map(|since| since + patience);
-        let lost = self.announced.front().map(|(_, at)| *at + patience * PATIENCE_WITH_THE_LOG);
+        if self.doubted_at + patience * GRUDGE <= now {
+            self.patience_with_the_log = *PATIENCE_WITH_THE_LOG.start();
+        }
+        let lost =
+            self.announced.front().map(|(_, at)| *at + patience * self.patience_with_the_log);
         let step_in_at = silent_too_long.into_iter().chain(lost).min().unwrap_or(Duration::MAX);
+        if lost.is_some_and(|lost| lost <= now) {
+            // If the guess is right, this replica becomes the author and has no need of patience.
+            self.patience_with_the_log =
+                (2 * self.patience_with_the_log).min(*PATIENCE_WITH_THE_LOG.end());
+            self.doubted_at = now;
+        }
         if step_in_at <= now {
             self.step_in();
         }

@@ -94,7 +94,7 @@ process_field() {
 }
 
 is_alive() {
-  [[ $(cat "/proc/$1/stat" 2>/dev/null) =~ \)\ [^Z] ]]
+  [[ $(cat "/proc/$1"/task/*/stat 2>/dev/null) =~ \)\ [^Z] ]]
 }
 
 embedded_is_ready() (

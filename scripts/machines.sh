@@ -59,7 +59,11 @@ mkdir -p "$dir" "$logs"
 
 join() (IFS=, && echo "$*")
 is_first_loader() { [[ $host == "${loaders[0]}" ]]; }
-is_running() { [[ -f $logs/$1.pid && $(cat "/proc/$(<"$logs/$1.pid")/stat" 2>/dev/null) =~ \)\ [^Z] ]]; }
+
+# A killed process holds its ports until its last thread has ended.
+is_running() {
+  [[ -f $logs/$1.pid && $(cat "/proc/$(<"$logs/$1.pid")"/task/*/stat 2>/dev/null) =~ \)\ [^Z] ]]
+}
 
 # Runs a command until it succeeds, for ten minutes at most, and as long again for every
 # 500 million entries.

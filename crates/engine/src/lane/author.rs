@@ -55,15 +55,15 @@ impl Author {
     }
 
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
-        // A replica that is cut off from the log goes on announcing batches that have long lost.
+        // A replica that is cut off from the log announces for ever. So an announcement may end a
+        // silence only if it also starts the wait for the log.
+        let epoch = epoch.min(context.window_end());
         if epoch <= logged {
             return;
         }
         self.stepped_in = false;
         self.silent_since = None;
-        if epoch > self.announced.back().map_or(logged, |(newest, _)| *newest)
-            && epoch <= context.window_end()
-        {
+        if self.announced.back().is_none_or(|(newest, _)| epoch > *newest) {
             self.announced.push_back((epoch, context.now));
         }
     }

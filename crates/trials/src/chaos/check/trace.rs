@@ -112,16 +112,17 @@ fn trace(
             (*offset, event.map(|event| event.id)) == (answer.offset, answer.id)
         });
         let sent = answer.id.and_then(|id| attempts.get_mut(&id));
-        let unanswered = inputs.peek().filter(|(offset, _)| *offset > answer.offset);
+        if input.is_none() && inputs.peek().is_some_and(|(offset, _)| *offset > answer.offset) {
+            break;
+        }
         let event = match (input, &sent) {
             (Some((_, event)), _) => *event,
-            (None, Some(sent)) if sources == Sources::MayLoseTails && unanswered.is_none() => {
+            (None, Some(sent)) if sources == Sources::MayLoseTails => {
                 outlived += 1;
                 Some(*sent.event)
             }
             (None, _) => {
-                let input = inputs.peek();
-                let evidence = format!("{name} has the result {answer:?} for the input {input:?}");
+                let evidence = format!("{name} has no input for {answer:?}");
                 return Promise::OneResultEach.broken(evidence);
             }
         };

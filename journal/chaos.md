@@ -1,0 +1,51 @@
+# Chaos on real processes
+
+## The problem
+The simulation covers the engine, but stands in for Kafka, the store, the disks and the sockets. `verify` reads real
+topics, but only after the fact: it cannot tell that a result which a client saw has since been replaced, and it
+refuses any source that has lost its tail. So it could not judge a power loss, the fault that the first promise is about.
+
+## Choices
+These were reasoned, not measured.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| How to check the order | Every answer names its epoch and position, so the claimed order is replayed and compared with the clock: a sort. | Searching for a valid order, as general checkers must. That is exponential, and would bound a trial to a few thousand events. |
+| The producer | Our own client, not idempotent, recording each attempt. "No more results than attempts" is then exact. | librdkafka. Its retries are hidden from the caller, and its idempotent mode does not go on after a broker loses acknowledged records. It still reads the topics back at the end. |
+| Splits | Relays in the `chaos` process, one for each node and destination. Those to Kafka rewrite the ports in metadata answers. | Network namespaces and `tc`, which need privileges that CI may lack. The relays cannot lose single packets; trials on separate machines do that. |
+| A full disk | `prlimit --fsize=0`. | A small tmpfs, which needs a mount. So the error is `EFBIG`, not `ENOSPC`. |
+| Power loss | Kill Kafka, and cut each broker's unsynced topics back to their lengths of up to a few seconds before. | Nothing, until there are real machines. It does not test the nodes' own fsyncs. |
+| "A failed node goes unnoticed" | While the fault lasts, a probe in each of the 64 partitions must get its result. | A bound on latency, which an overloaded machine would break. |
+
+A wrong guess: the first producer counted a refused connection as an attempt in doubt, and retried every 20 ms. One
+outage made 2.7 million such attempts for 59,000 events, which all but switched off the check for repeats. It now waits
+for a broker to answer before it sends.
+
+## Can it fail?
+`crates/trials/tests/chaos.rs` plants 28 faults in a record, and each is caught under the right promise. One bug was
+also planted in a real node: going on from the old offset after a source loses its tail, which skips the new records.
+Three rounds of `kafka-power-loss` caught it (seed 1).
+
+## What it found
+All runs were on a 32-core Xeon (Emerald Rapids) VM, shared with builds, at a load average of 80 to 250. That makes
+them good for races and useless for timing.
+
+There were 20 runs, on 1 to 4 shards, 1 to 3 replicas and 1 or 3 brokers, at 3,000 to 20,000 events/s. Sixteen dealt
+every fault once, and four kept to a few kinds. Nineteen passed, with 17 million events in all. None found a wrong, lost
+or repeated result, read or snapshot. One failed, and its seed passed after the fix.
+
+**Seed 303** (`--shards 2 --replicas 3 --sync-inputs`): after `pause-broker`, three lanes of the order log never got
+their third replica back. The ledger went on, but the loss of another broker could have stalled it.
+
+- The paused leader woke, and appended one batch that its successor never had. Normally it would drop that tail.
+- Meanwhile the nodes had retired the lane up to a checkpoint's offset, which lay inside a Kafka batch of five records.
+  With the log's start there, the new leader no longer saw the difference, and sent that whole batch.
+- The batch overlapped the follower's own log. It threw `UnexpectedAppendOffsetException`, and gave the partition up.
+
+The fix is to delete only up to the start of a Kafka batch (`Client::delete_batches`, commit 9cabd88). A test in
+`crates/kafka/tests/brokers/faults.rs` stages the same steps, and times out with the old deletion. The simulation could
+not have found this, as its order log has no replicas.
+
+## Seen, and left
+On the overloaded machine a home's replicas often raced to publish. That is safe, but a broker logs every lost race as
+an `OutOfOrderSequenceException`: 600 to 1,100 each in the seven minutes of seed 303.

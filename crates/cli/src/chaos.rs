@@ -69,6 +69,9 @@ struct OwnCluster {
     /// How many rounds of faults there are [default: one for each fault]
     #[arg(long)]
     rounds: Option<u16>,
+    /// Begins a change of the layout before each round, which moves every node to another shard
+    #[arg(long)]
+    changes: bool,
 }
 
 #[derive(clap::Args)]
@@ -133,8 +136,9 @@ impl Chaos {
 
 impl OwnCluster {
     fn run(&self, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
-        let OwnCluster { shards, replicas, brokers, sync_inputs, .. } = *self;
-        let shape = Shape { shards, replicas, brokers, sync_inputs, tuning: self.tune.clone() };
+        let OwnCluster { shards, replicas, brokers, sync_inputs, changes, .. } = *self;
+        let shape =
+            Shape { shards, replicas, brokers, sync_inputs, tuning: self.tune.clone(), changes };
         if let Some(fault) = self.faults.iter().find(|fault| !fault.suits(&shape)) {
             anyhow::bail!("no ledger of this shape survives {fault}; give --brokers 3");
         }

@@ -1,12 +1,13 @@
 //! A record of the order log: one lane's share of one epoch.
 //!
 //! ```text
-//! "LLB" version | ledger | digest of the rest | lane epoch follows author checkpoint | runs | reads
+//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary | runs | reads
 //! ```
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::{Chunk, Epoch, LaneId, Partition, Position, Read};
 
@@ -20,14 +21,16 @@ pub(crate) const POSITIONS_PER_LANE: usize = 1_000_000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Header {
+    /// The era of the replica that appended it. It may be run in a later one.
+    pub era: u32,
     pub lane: LaneId,
     pub epoch: Epoch,
     /// The digest of the batch before it. This covers more than naming where that one ended.
     pub follows: u64,
     /// The replica that appended it.
     pub author: u8,
-    /// Whether the epoch ends in a checkpoint. Only lane 0 says so.
-    pub checkpoint: bool,
+    /// What ends with the epoch. Only lane 0 says so.
+    pub boundary: Boundary,
 }
 
 /// A batch's events come first, run by run, and then its reads.
@@ -60,10 +63,11 @@ impl Batch {
         out.push(VERSION);
         out.put_fixed(ledger);
         out.put_fixed(0);
+        out.put_number(header.era.into());
         out.put_number(header.lane.0.into());
         out.put_number(header.epoch.0);
         out.put_fixed(header.follows);
-        out.extend([header.author, header.checkpoint.into()]);
+        out.extend([header.author, header.boundary as u8]);
         out.put_count(runs.len());
         for chunks in runs {
             let last = chunks.last().expect("a run has a chunk");
@@ -99,11 +103,12 @@ impl Batch {
             return Err(Malformed("its digest is wrong"));
         }
         let header = Header {
+            era: reader.number()?,
             lane: LaneId(reader.number()?),
             epoch: Epoch(reader.number()?),
             follows: reader.fixed()?,
             author: reader.byte()?,
-            checkpoint: reader.byte()? != 0,
+            boundary: Boundary::read(reader)?,
         };
         let runs = reader.list(|reader| {
             let partition = reader.partition()?;

@@ -23,12 +23,22 @@ impl Checkpoint {
         starts: impl IntoIterator<Item = (Partition, Position)>,
     ) -> Checkpoint {
         let empty = |lane| LaneState { lane, log_offset: 0, digest: 0, sources: Vec::new() };
-        let mut lanes: Vec<_> = layout.all_lanes().map(empty).collect();
+        let lanes = layout.all_lanes().map(empty).collect();
+        let mut genesis = Checkpoint { epoch: Epoch(0), lanes };
+        genesis.add_sources(layout, starts);
+        genesis
+    }
+
+    /// Says where the partitions of streams that are new at this checkpoint begin.
+    pub fn add_sources(
+        &mut self,
+        layout: &Layout,
+        starts: impl IntoIterator<Item = (Partition, Position)>,
+    ) {
         for (partition, position) in starts {
-            let lane = &mut lanes[usize::from(layout.lane_of(partition).0)];
+            let lane = &mut self.lanes[usize::from(layout.lane_of(partition).0)];
             lane.source_mut(partition).position = position;
         }
-        Checkpoint { epoch: Epoch(0), lanes }
     }
 }
 
@@ -77,6 +87,8 @@ pub struct Part {
     pub epoch: Epoch,
     /// The checkpoint before it.
     pub previous: Epoch,
+    /// Whether it is the last of its era, so that its manifest must name the next.
+    pub ends_era: bool,
     /// The lanes that this shard is home to, as of `epoch`.
     pub lanes: Vec<LaneState>,
     /// Those lanes' results since `previous`, by epoch. Empty if the ledger publishes none.
@@ -98,7 +110,7 @@ impl Part {
             let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
             rows.set(cell, row);
         }
-        Part { epoch, previous, lanes, results: Vec::new(), rows: Arc::new(rows) }
+        Part { epoch, previous, ends_era: false, lanes, results: Vec::new(), rows: Arc::new(rows) }
     }
 
     /// Each row written since `previous`, once, with its last value; `None` if it was deleted.

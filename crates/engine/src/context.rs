@@ -21,6 +21,10 @@ pub(crate) struct Context {
     pub begun_at: Duration,
     /// The newest checkpoint known to be complete.
     pub complete: Epoch,
+    /// The last epoch of this replica's era, once that is known.
+    pub last: Option<Epoch>,
+    /// Whether the next era is known to have begun.
+    pub era_is_over: bool,
     /// The epochs after `done` that have begun and fit into the window.
     pub open: BTreeMap<Epoch, OpenEpoch>,
     pub outputs: VecDeque<Output>,
@@ -53,6 +57,12 @@ impl Context {
     /// The last epoch that this replica has room for.
     pub fn window_end(&self) -> Epoch {
         self.done.plus(self.settings().window_epochs)
+    }
+
+    /// Whether an epoch is known to belong to a later era. It is known for certain once the plans
+    /// of all epochs before it are here.
+    pub fn is_beyond_era(&self, epoch: Epoch) -> bool {
+        self.last.is_some_and(|last| epoch > last)
     }
 
     pub fn learn_begun(&mut self, epoch: Epoch) {

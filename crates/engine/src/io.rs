@@ -34,6 +34,8 @@ pub enum Input {
     Read(Read),
     /// A client wants a checkpoint at or after this epoch. Repeat it until one is complete.
     WantCheckpoint(Epoch),
+    /// The next era is approved for good, so this one must end at the next checkpoint. Repeat it.
+    EndEra,
     /// This checkpoint's manifest is in the object store, and so were all before it.
     CheckpointComplete(Epoch),
     /// The local store now holds this checkpoint.
@@ -63,7 +65,8 @@ pub enum Output {
     Complete(Epoch),
     /// An epoch is done here.
     Done(Trace),
-    /// The replica is too far behind. Drop it, and start again from the newest complete checkpoint.
+    /// The replica is too far behind, or its era is over. Drop it, and start again from the newest
+    /// complete checkpoint, in that checkpoint's era.
     Jump,
     /// Stop the node. The replica does nothing more.
     Stop(Stop),

@@ -11,6 +11,7 @@
 //! 5. `saving` hands the changed rows to a checkpoint.
 
 mod batch;
+mod boundary;
 mod checkpoint;
 mod codec;
 mod context;

@@ -221,6 +221,8 @@ pub enum Message {
     Read(Read),
     /// To lane 0's home: a checkpoint at or after this epoch is wanted.
     WantCheckpoint(Epoch),
+    /// To lane 0's home: the next era is approved.
+    EndEra,
     /// Answers to the receiver's tickets.
     Replies(Vec<Reply>),
     /// Replicas disagreed, for this reason: stop.
@@ -262,6 +264,7 @@ impl Message {
                 read.write(out);
             }
             Message::WantCheckpoint(epoch) => put_numbers(out, 8, [epoch.0]),
+            Message::EndEra => out.push(13),
             Message::Replies(replies) => put_list(out, 9, replies, |out, reply| {
                 out.put_fixed(reply.number);
                 out.put_bytes(&reply.body);
@@ -316,6 +319,7 @@ impl Message {
                 })?,
             }),
             12 => Message::Offer(Name::read(reader)?, reader.fixed()?),
+            13 => Message::EndEra,
             _ => return Err(Malformed("unknown kind of message")),
         };
         if reader.is_empty() { Ok(message) } else { Err(Malformed("bytes follow its end")) }

@@ -28,6 +28,9 @@ pub struct Setup {
     pub application: Arc<Application>,
     /// The ledger's id, which every batch carries.
     pub ledger: u64,
+    /// The number of the era, whose application and layout these are. A replica must hear only
+    /// from peers of its own era.
+    pub era: u32,
     /// The ledger's shape.
     pub layout: Layout,
     /// This node.
@@ -47,6 +50,8 @@ pub struct Replica {
     saving: Saving,
     /// A client wants a checkpoint at or after this epoch.
     checkpoint_wanted: Epoch,
+    /// Whether the next checkpoint is to be the era's last.
+    ends_era: bool,
     /// Whether the publisher is full.
     backlog: bool,
     tell_progress_at: Duration,
@@ -66,6 +71,8 @@ impl Replica {
             begun: done,
             begun_at: now,
             complete: done,
+            last: None,
+            era_is_over: false,
             open: Default::default(),
             outputs: Default::default(),
         };
@@ -76,6 +83,7 @@ impl Replica {
             groups: Groups::new(done),
             saving: Saving::new(done),
             checkpoint_wanted: done,
+            ends_era: false,
             backlog: false,
             tell_progress_at: now,
             ended: false,
@@ -162,6 +170,11 @@ impl Replica {
                 context.tell(context.layout().nodes_of(home), Message::WantCheckpoint(epoch));
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
+            Input::EndEra => {
+                let home = context.layout().home_of(LaneId(0));
+                context.tell(context.layout().nodes_of(home), Message::EndEra);
+                self.ends_era = true;
+            }
             Input::CheckpointComplete(epoch) => self.handle_complete(epoch),
             Input::CheckpointStored(epoch) => {
                 self.saving.stored = self.saving.stored.max(epoch);
@@ -206,6 +219,7 @@ impl Replica {
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
+            Message::EndEra => self.ends_era = true,
             Message::Replies(replies) => context.output(Output::Replies(replies)),
             Message::Diverged(reason) => return Err(Stop::Diverged(reason)),
         }
@@ -336,6 +350,7 @@ impl Replica {
         Pace {
             holding: self.backlog || unsaved_bytes > most,
             checkpoint_wanted: self.checkpoint_wanted.max(early),
+            ends_era: self.ends_era,
         }
     }
 

@@ -44,7 +44,9 @@ impl Saving {
             let results = std::mem::take(&mut self.results);
             let results_bytes = std::mem::take(&mut self.results_bytes);
             self.incomplete.extend((epoch > complete).then_some((epoch, results_bytes)));
-            shard.context.output(Output::Save(Part { epoch, previous, lanes, results, rows }));
+            let ends_era = shard.context.last == Some(epoch);
+            let part = Part { epoch, previous, ends_era, lanes, results, rows };
+            shard.context.output(Output::Save(part));
         }
     }
 
@@ -77,6 +79,9 @@ impl Saving {
     /// When to give up replaying. Peers and the log drop what a complete checkpoint covers, and
     /// nobody says so: a replica that needs such things simply gets stuck.
     pub fn jump_at(&self, context: &Context) -> Duration {
+        if context.era_is_over || context.is_beyond_era(context.complete.next()) {
+            return context.now;
+        }
         self.stuck_since.map_or(Duration::MAX, |since| since + context.settings().jump_after)
     }
 }

@@ -4,6 +4,7 @@
 //! has every engine command: `serve` runs a durable ledger in one process, and `init` and `node`
 //! run the same application as a cluster on Kafka.
 
+pub mod change;
 mod commands;
 mod process;
 pub mod snapshot;

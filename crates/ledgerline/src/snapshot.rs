@@ -13,6 +13,7 @@ use futures::stream::FuturesUnordered;
 use ledgerline_engine::Epoch;
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::{Config, NodeConfig};
+use ledgerline_node::identity::Identity;
 use ledgerline_node::security::Role;
 use ledgerline_node::tables;
 pub use ledgerline_node::tables::{CsvStream, Format, Snapshot};
@@ -46,7 +47,7 @@ pub async fn export_last_checkpoint(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let archive = open(&application, config).await?;
+    let (archive, _) = open(&application, config).await?;
     write(application, archive, out, format).await
 }
 
@@ -56,12 +57,8 @@ pub async fn stream(application: &Arc<Application>, config: &Config) -> Result<C
 }
 
 async fn open_after_checkpoint(application: &Arc<Application>, config: &Config) -> Result<Archive> {
-    let archive = open(application, config).await?;
-    let asked = timeout(CHECKPOINT_TIMEOUT, request_checkpoint(config)).await;
-    let epoch = asked.with_context(|| {
-        let seconds = CHECKPOINT_TIMEOUT.as_secs();
-        format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
-    })??;
+    let (archive, identity) = open(application, config).await?;
+    let epoch = take_checkpoint(&identity.configure(config)).await?;
     ensure!(
         archive.newest_manifest().await?.epoch() >= epoch,
         "a node completed checkpoint {epoch}, but {} lacks it; use the nodes' own configuration",
@@ -70,12 +67,20 @@ async fn open_after_checkpoint(application: &Arc<Application>, config: &Config) 
     Ok(archive)
 }
 
-async fn open(application: &Application, config: &Config) -> Result<Archive> {
+/// Returns a complete checkpoint that includes every result seen before the call.
+pub(crate) async fn take_checkpoint(config: &Config) -> Result<Epoch> {
+    timeout(CHECKPOINT_TIMEOUT, request_checkpoint(config)).await.with_context(|| {
+        let seconds = CHECKPOINT_TIMEOUT.as_secs();
+        format!("no checkpoint was completed in {seconds} s; see `status` for what holds it up")
+    })?
+}
+
+async fn open(application: &Arc<Application>, config: &Config) -> Result<(Archive, Identity)> {
     let archive = Archive::open(&config.store)?;
-    let identity = archive.identity().await?;
-    let identity = identity.with_context(|| format!("{} holds no ledger", archive.url()))?;
-    identity.check(application, config)?;
-    Ok(archive)
+    archive.identity_in(0).await?.check(application, config)?;
+    let identity = archive.current_identity().await?;
+    identity.version_in(application)?;
+    Ok((archive, identity))
 }
 
 async fn write(

@@ -9,7 +9,7 @@ use ledgerline::snapshot::{self, Format};
 use ledgerline_engine::Checkpoint;
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::{Config, NodeConfig, StoreConfig};
-use ledgerline_node::identity::Identity;
+use ledgerline_node::identity::{Era, Identity};
 use ledgerline_node::tables;
 use tempfile::TempDir;
 
@@ -44,6 +44,7 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
         fingerprint: application.fingerprint(),
         layout,
         kafka: None,
+        era: Era::first(&application, &config),
     };
     futures::executor::block_on(archive.create_ledger(&identity, &genesis, &tables)).unwrap();
     (folder, config)

@@ -22,7 +22,7 @@ const DELTA_ROWS: u64 = 2_500_000;
 fn main() -> Result<()> {
     let paths: Vec<PathBuf> = std::env::args_os().skip(1).map(Into::into).collect();
     let [from, work] = &paths[..] else { bail!("usage: archive_speed TABLES EMPTY_WORK_FOLDER") };
-    let application = tallyway::application();
+    let application = Arc::new(tallyway::application());
     let url = work.join("store").display().to_string();
     let archive = Archive::open(&StoreConfig { url, ..Default::default() })?;
     let layout = Layout::new(&application, 1, 1, 1);
@@ -31,7 +31,14 @@ fn main() -> Result<()> {
     let starting = tables::import(&application, &layout, Some(from), &archive)?;
     let genesis = Checkpoint::genesis(&layout, []);
     let name = application.name().into();
-    let identity = Identity { ledger: 1, application: name, fingerprint: 0, layout, kafka: None };
+    let identity = Identity {
+        ledger: 1,
+        application: name,
+        fingerprint: application.fingerprint(),
+        layout,
+        kafka: None,
+        era: Default::default(),
+    };
     block_on(archive.create_ledger(&identity, &genesis, &starting))?;
     println!("import: {:.1?}", start.elapsed());
 
@@ -72,7 +79,14 @@ fn time_delta(archive: &Archive, table: &TableSchema, one_in: u64) -> Result<()>
     let sort_ns = start.elapsed().as_nanos() / count;
 
     let (previous, lanes, start) = (newest.epoch(), newest.checkpoint.lanes, Instant::now());
-    let part = SortedPart { epoch: previous.next(), previous, lanes, results: Vec::new(), delta };
+    let part = SortedPart {
+        epoch: previous.next(),
+        previous,
+        ends_era: false,
+        lanes,
+        results: Vec::new(),
+        delta,
+    };
     block_on(archive.upload_part(ShardId(0), &part))?;
     let upload_ns = start.elapsed().as_nanos() / count;
     let plan =

@@ -69,6 +69,7 @@ fn start(config: &Config, node: NodeId) -> Result<Node> {
         fingerprint: 1,
         layout: Layout { shards, ..Layout::default() },
         kafka: None,
+        era: Default::default(),
     };
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let (sender, inputs) = Inputs::new();

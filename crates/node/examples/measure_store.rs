@@ -43,6 +43,7 @@ fn main() -> Result<()> {
         fingerprint: application.fingerprint(),
         layout: Layout::new(&application, 1, 1, 1),
         kafka: None,
+        era: Default::default(),
     };
     let runtime = tokio::runtime::Runtime::new()?;
     let sizes =
@@ -56,7 +57,8 @@ fn main() -> Result<()> {
     let open =
         || Store::open(&folder.join("store"), &identity, ShardId(0), &application, resources);
     let store = open()?;
-    let first = timed("restore", rows, || runtime.block_on(restore(&store, &archive)))?.epoch;
+    let first = timed("restore", rows, || runtime.block_on(restore(&store, &archive, 0)))?;
+    let first = first.expect("the ledger never changes").epoch;
     timed("warm", rows, || store.wait_until_warm());
     measure_fetches(&store, wallets, "restored", 4000);
     let writer = store.writer();
@@ -91,7 +93,8 @@ async fn fill(archive: &Archive, identity: &Identity, sizes: &[(u8, u64)]) -> Re
                 Rows::of((first..count.min(first + PART_ROWS)).map(|number| (table, number)));
             let (epoch, lanes, delta) =
                 (previous.next(), genesis.lanes.clone(), rows.sorted().into());
-            let part = SortedPart { epoch, previous, lanes, results: Vec::new(), delta };
+            let part =
+                SortedPart { epoch, previous, ends_era: false, lanes, results: Vec::new(), delta };
             archive.upload_part(ShardId(0), &part).await?;
             previous = epoch;
         }

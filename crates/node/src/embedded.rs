@@ -20,11 +20,12 @@ use tokio::task::spawn_blocking;
 
 use crate::archive::Archive;
 use crate::config::{Config, NodeConfig, StoreConfig, Tuning};
-use crate::identity::Identity;
+use crate::identity::{Era, Identity};
 use crate::lock::lock_patiently;
 use crate::log::embedded::Segments;
-use crate::node::{self, Node, ORDER_LOG_FOLDER, STORE_FOLDER};
+use crate::node::{self, Node, ORDER_LOG_FOLDER};
 use crate::security::SecurityConfig;
+use crate::stores::STORE_FOLDER;
 use crate::tables;
 
 /// Where an embedded ledger listens unless told otherwise.
@@ -156,6 +157,7 @@ async fn create(
         fingerprint: application.fingerprint(),
         layout: config.layout(&application),
         kafka: None,
+        era: Era::first(&application, config),
     };
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;

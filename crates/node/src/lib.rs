@@ -5,6 +5,7 @@
 
 pub mod archive;
 mod background;
+mod changes;
 pub mod checkpoint;
 pub mod config;
 mod desk;
@@ -21,6 +22,7 @@ mod node;
 pub mod security;
 pub mod status;
 pub mod store;
+mod stores;
 pub mod tables;
 
 pub use inputs::Inputs;

@@ -2,9 +2,13 @@
 //!
 //! ```text
 //! listen -> check the identity -> restore -> drive a replica -> stop
-//!                                    ^----------- jump ---'
+//!                   ^-------------- jump ------------------'
 //! ```
+//!
+//! The identity is that of the newest checkpoint's era, so a jump is also how a node takes up its
+//! part in a new layout or version. One that has no part stands by, or retires if it had one.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +21,8 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::archive::{Archive, Retention};
+use crate::archive::{Archive, ArchiveError, Retention};
+use crate::changes::Watch;
 use crate::checkpoint::{self, Checkpointer};
 use crate::config::{Config, NodeConfig};
 use crate::desk::{Desk, Running};
@@ -29,10 +34,10 @@ use crate::log::kafka::KafkaLog;
 use crate::mesh::{self, Mesh};
 use crate::status::Phase;
 use crate::store::{Resources, Store};
+use crate::stores::Stores;
 use crate::{Inputs, http};
 
 /// The folders within a node's own.
-pub(crate) const STORE_FOLDER: &str = "store";
 pub(crate) const ORDER_LOG_FOLDER: &str = "order-log";
 const KEPT_DATA_FOLDER: &str = "kept";
 
@@ -46,8 +51,9 @@ const MAX_QUESTIONS: usize = 256;
 
 /// A node whose HTTP API is up. It answers 503 until it runs.
 pub struct Node {
+    /// The newest version in this binary.
+    application: Arc<Application>,
     config: Config,
-    id: NodeId,
     own: NodeConfig,
     desk: Arc<Desk>,
     http: TaskTracker,
@@ -57,8 +63,16 @@ pub struct Node {
 
 /// What outlasts a jump.
 struct Ledger {
-    identity: Identity,
     archive: Archive,
+    stores: Arc<Stores>,
+}
+
+/// This node's part in one era.
+struct Role<'a> {
+    identity: &'a Identity,
+    id: NodeId,
+    /// The era's version.
+    application: &'a Arc<Application>,
     store: Arc<Store>,
 }
 
@@ -80,15 +94,15 @@ impl Node {
         let (id, own) = config.member(name).map(|(id, own)| (id, own.clone()))?;
         // The mesh starts only after a restore, which is late to learn of a mistake.
         own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
-        let desk = Arc::new(Desk::new(application, name, id));
+        let desk = Arc::new(Desk::new(application.clone(), name, id));
         let (http, http_closing) = (TaskTracker::new(), CancellationToken::new());
         let serve = http::serve(listener, desk.clone(), &config, http_closing.clone())?;
         let _http_task = AbortOnDropHandle::new(http.spawn(serve));
         http.close();
-        Ok(Node { config, id, own, desk, http, http_closing, _http_task })
+        Ok(Node { application, config, own, desk, http, http_closing, _http_task })
     }
 
-    /// Runs until `shutdown`, or an error that waiting does not cure.
+    /// Runs until `shutdown`, its removal from the layout, or an error that waiting does not cure.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
         let stopping = CancellationToken::new();
         let stop_when_asked = async {
@@ -112,98 +126,190 @@ impl Node {
         let outcome = self.run_replicas(&ledger, stopping).await;
         self.desk.close(Phase::Stopping);
         self.desk.tickets.abandon_all();
-        tokio::join!(self.close_http(), close_store(ledger.store));
+        let _ = tokio::join!(self.close_http(), timeout(SHUTDOWN_STEP, ledger.stores.close()));
         outcome
     }
 
     async fn open(&self) -> Result<Ledger> {
         let archive = Archive::open(&self.config.store)?;
-        let identity = find_identity(&archive).await?;
-        let application = self.desk.application.clone();
-        identity.check(&application, &self.config)?;
+        let first = patiently(|| archive.identity_in(0)).await?;
+        first.check(&self.application, &self.config)?;
+        let first_slots = first.slots_of(&self.own.name);
+        // Once a change has been proposed, a file of another layout may just be old or early.
+        if first_slots.is_some() && !patiently(|| archive.has_proposals()).await? {
+            first.check_layout(&self.application, &self.config)?;
+        }
         let resources = Resources {
             memory_bytes: self.config.store_memory_bytes(),
             cores: self.config.cores(),
         };
-        let (folder, shard, owner) =
-            (self.own.dir.join(STORE_FOLDER), self.id.shard, identity.clone());
-        let open = move || Store::open(&folder, &owner, shard, &application, resources);
-        Ok(Ledger { identity, archive, store: spawn_blocking(open).await?? })
+        let (dir, application) = (self.own.dir.clone(), self.application.clone());
+        let stores = Stores::new(dir, first.ledger, first_slots, application, resources);
+        Ok(Ledger { archive, stores })
     }
 
     async fn run_replicas(&self, ledger: &Ledger, stopping: &CancellationToken) -> Result<()> {
-        stopping.run_until_cancelled(self.warm_up(ledger)).await.transpose()?;
-        while let Some(driver) = stopping.run_until_cancelled(self.start_replica(ledger)).await {
-            match driver?.run().await? {
-                Ending::Dismissed => break,
-                Ending::Jump => {
-                    tracing::warn!("too far behind; jumping to the newest checkpoint");
-                    self.desk.metrics.record_jump();
+        // The era and the part that this process had last.
+        let mut before: Option<(u32, Option<NodeId>)> = None;
+        loop {
+            let find = patiently(|| ledger.archive.current_identity());
+            let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
+                return Ok(());
+            };
+            let (era, id) = (identity.era.number, identity.era.id_of(&self.own.name));
+            let before = before.replace((era, id));
+            self.note_era(&identity, before);
+            match id {
+                Some(id) => {
+                    self.take_part(ledger, &identity, id, before.is_none(), stopping).await?
                 }
-                Ending::Stop(stop) => {
-                    if let Stop::Diverged(_) = stop {
-                        checkpoint::halt(&ledger.archive, &stop.to_string()).await;
-                    }
-                    return Err(stop.into());
+                None if before.is_some_and(|(_, id)| id.is_some()) => {
+                    let folder = self.own.dir.display();
+                    tracing::info!(
+                        "this node was removed from the layout; {folder} may be deleted"
+                    );
+                    return Ok(());
                 }
+                None => _ = stopping.run_until_cancelled(self.stand_by(ledger, &identity)).await,
+            }
+        }
+    }
+
+    fn note_era(&self, identity: &Identity, before: Option<(u32, Option<NodeId>)>) {
+        let era = &identity.era;
+        if before.is_some_and(|(number, _)| number == era.number) {
+            return self.desk.metrics.record_jump();
+        }
+        if before.is_some_and(|(_, id)| id != era.id_of(&self.own.name)) {
+            // Their replies would go to whoever has this node's old id now.
+            self.desk.tickets.abandon_all();
+        }
+        if era.number > 0 {
+            let (shards, replicas) = (identity.layout.shards, identity.layout.replicas);
+            tracing::info!(
+                era = era.number,
+                shards,
+                replicas,
+                era.version,
+                "the ledger has changed"
+            );
+        }
+        if before.is_none() && !era.with_members(&self.config).has_members_of(era) {
+            tracing::warn!(
+                "the configuration lists other nodes than the ledger has; following the ledger"
+            );
+        }
+    }
+
+    async fn stand_by(&self, ledger: &Ledger, identity: &Identity) {
+        let name = &self.own.name;
+        tracing::info!("the ledger has no node `{name}`; standing by until `layout apply` adds it");
+        self.desk.close(Phase::Standby);
+        self.watch(ledger, identity, None).until_era_ends().await;
+    }
+
+    /// Runs one replica, until it jumps, its era ends or the node is stopping.
+    async fn take_part(
+        &self,
+        ledger: &Ledger,
+        identity: &Identity,
+        id: NodeId,
+        is_cold: bool,
+        stopping: &CancellationToken,
+    ) -> Result<()> {
+        let start = async {
+            let application = identity.version_in(&self.application)?;
+            let store = ledger.stores.of(identity, id.shard).await?;
+            let role = Role { identity, id, application, store };
+            self.desk.close(Phase::Restoring);
+            if is_cold {
+                warm_up(&role, &ledger.archive).await?;
+            }
+            self.start_replica(&role, &ledger.archive).await
+        };
+        let started = stopping.run_until_cancelled(start).await.transpose()?;
+        let Some((driver, inputs)) = started.flatten() else { return Ok(()) };
+        let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
+        let ending = tokio::select! {
+            ending = &mut driving => ending,
+            () = watch.until_era_ends() => {
+                self.desk.close(Phase::Restoring);
+                driving.await
+            }
+        };
+        self.desk.close(Phase::Restoring);
+        match ending? {
+            Ending::Dismissed => {}
+            Ending::Jump => tracing::info!("jumping to the newest checkpoint"),
+            Ending::Stop(stop) => {
+                if let Stop::Diverged(_) = stop {
+                    checkpoint::halt(&ledger.archive, &stop.to_string()).await;
+                }
+                return Err(stop.into());
             }
         }
         Ok(())
     }
 
-    /// A replay on a cold cache reads rows from RocksDB one by one, and starves the scans that load
-    /// them far more cheaply. The smallest tables are loaded first, so a short wait gains most.
-    async fn warm_up(&self, Ledger { archive, store, .. }: &Ledger) -> Result<()> {
-        self.desk.close(Phase::Restoring);
-        checkpoint::restore(store, archive).await?;
-        let warm = async {
-            while store.is_worth_waiting_for() {
-                sleep(STORE_POLL).await;
-            }
-        };
-        let _ = timeout(WARMING_PATIENCE, warm).await;
-        Ok(())
+    fn watch<'a>(
+        &'a self,
+        Ledger { archive, stores }: &'a Ledger,
+        identity: &'a Identity,
+        inputs: Option<Inputs>,
+    ) -> Watch<'a> {
+        let Node { application, config, desk, own, .. } = self;
+        Watch { name: &own.name, config, application, identity, archive, stores, desk, inputs }
     }
 
-    /// Restores the store, and connects a new replica to everything around it.
-    async fn start_replica(&self, ledger: &Ledger) -> Result<Driver> {
-        let Ledger { identity, archive, store } = ledger;
-        self.desk.close(Phase::Restoring);
-        let checkpoint = checkpoint::restore(store, archive).await?;
+    /// Restores the store, and connects a new replica to everything around it. `None` if the era
+    /// has ended meanwhile.
+    async fn start_replica(
+        &self,
+        role: &Role<'_>,
+        archive: &Archive,
+    ) -> Result<Option<(Driver, Inputs)>> {
+        let Role { identity, id: node, application, ref store } = *role;
+        let era = identity.era.number;
+        let Some(checkpoint) = checkpoint::restore(store, archive, era).await? else {
+            return Ok(None);
+        };
         self.desk.note_complete(checkpoint.epoch);
 
         let (inputs, input_queue) = Inputs::new();
-        let log = self.start_log(ledger, &checkpoint, &inputs).await?;
-        let mesh = self.start_mesh(identity, &inputs)?;
+        let log = self.start_log(role, archive, &checkpoint, &inputs).await?;
+        let mesh = self.start_mesh(role, &inputs)?;
         let shell = Shell {
             desk: self.desk.clone(),
             log: log.clone(),
             mesh: mesh.clone(),
-            checkpointer: self.start_checkpointer(ledger, &log, &inputs),
+            checkpointer: start_checkpointer(role, archive, &log, &inputs),
             workers: Workers::start(self.config.cores(), store.clone(), &inputs)?,
         };
         let setup = Setup {
-            application: self.desk.application.clone(),
+            application: application.clone(),
             ledger: identity.ledger,
+            era,
             layout: identity.layout.clone(),
-            node: self.id,
+            node,
             settings: self.config.settings(),
         };
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
-        self.desk.open(Running { inputs, questions, log, mesh, store: store.clone() });
+        let (application, store, own_inputs) = (application.clone(), store.clone(), inputs.clone());
+        self.desk.open(Running { era, node, application, inputs, questions, log, mesh, store });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        Ok(Driver::new(setup, &checkpoint, input_queue, question_queue, shell))
+        Ok(Some((Driver::new(setup, &checkpoint, input_queue, question_queue, shell), own_inputs)))
     }
 
     async fn start_log(
         &self,
-        Ledger { identity, archive, .. }: &Ledger,
+        Role { identity, id, application, .. }: &Role<'_>,
+        archive: &Archive,
         checkpoint: &Checkpoint,
         inputs: &Inputs,
     ) -> Result<Arc<dyn Log>> {
-        let application = self.desk.application.clone();
+        let application = Arc::clone(application);
         if let Some(kafka) = &self.config.kafka {
-            let shard = self.id.shard;
+            let shard = id.shard;
             let log =
                 KafkaLog::start(kafka, &application, identity, shard, checkpoint, archive, inputs);
             return Ok(Arc::new(log.await?));
@@ -214,33 +320,11 @@ impl Node {
         Ok(Arc::new(spawn_blocking(start).await??))
     }
 
-    fn start_mesh(&self, identity: &Identity, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
+    fn start_mesh(&self, role: &Role, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
         let folder = self.own.dir.join(KEPT_DATA_FOLDER);
-        let start = |_| Mesh::start(&self.config, identity, self.id, &folder, inputs.clone());
+        let config = role.identity.configure(&self.config);
+        let start = |_| Mesh::start(&config, role.identity, role.id, &folder, inputs.clone());
         Ok(self.config.kafka.as_ref().map(start).transpose()?.map(Arc::new))
-    }
-
-    fn start_checkpointer(
-        &self,
-        ledger: &Ledger,
-        log: &Arc<dyn Log>,
-        inputs: &Inputs,
-    ) -> Checkpointer {
-        // The checkpointer's tasks end a moment after the replica, and the log must not linger.
-        let log = Arc::downgrade(log);
-        Checkpointer::start(checkpoint::Setup {
-            store: ledger.store.clone(),
-            archive: ledger.archive.clone(),
-            layout: ledger.identity.layout.clone(),
-            node: self.id,
-            retention: Retention::default(),
-            inputs: inputs.clone(),
-            retire: Box::new(move |oldest_kept| {
-                if let Some(log) = log.upgrade() {
-                    log.retire(oldest_kept);
-                }
-            }),
-        })
     }
 
     /// Takes no more requests, and gives those in progress time to be answered.
@@ -250,27 +334,50 @@ impl Node {
     }
 }
 
-async fn find_identity(archive: &Archive) -> Result<Identity> {
-    loop {
-        match archive.identity().await {
-            Err(error) if error.is_retryable() => tracing::warn!("waiting for the store: {error}"),
-            found => {
-                let url = archive.url();
-                return found?.with_context(|| format!("{url} holds no ledger; run `init` first"));
+/// A replay on a cold cache reads rows from RocksDB one by one, and starves the scans that load
+/// them far more cheaply. The smallest tables are loaded first, so a short wait gains most.
+async fn warm_up(Role { identity, store, .. }: &Role<'_>, archive: &Archive) -> Result<()> {
+    checkpoint::restore(store, archive, identity.era.number).await?;
+    let warm = async {
+        while store.is_worth_waiting_for() {
+            sleep(STORE_POLL).await;
+        }
+    };
+    let _ = timeout(WARMING_PATIENCE, warm).await;
+    Ok(())
+}
+
+fn start_checkpointer(
+    role: &Role,
+    archive: &Archive,
+    log: &Arc<dyn Log>,
+    inputs: &Inputs,
+) -> Checkpointer {
+    // The checkpointer's tasks end a moment after the replica, and the log must not linger.
+    let log = Arc::downgrade(log);
+    Checkpointer::start(checkpoint::Setup {
+        store: role.store.clone(),
+        archive: archive.clone(),
+        layout: role.identity.layout.clone(),
+        node: role.id,
+        retention: Retention::default(),
+        inputs: inputs.clone(),
+        retire: Box::new(move |oldest_kept| {
+            if let Some(log) = log.upgrade() {
+                log.retire(oldest_kept);
             }
+        }),
+    })
+}
+
+async fn patiently<T, F: Future<Output = Result<T, ArchiveError>>>(
+    ask: impl Fn() -> F,
+) -> Result<T> {
+    loop {
+        match ask().await {
+            Err(error) if error.is_retryable() => tracing::warn!("waiting for the store: {error}"),
+            answer => return Ok(answer?),
         }
         sleep(ARCHIVE_RETRY).await;
     }
-}
-
-/// Waits for the threads that still use the store, so that RocksDB is not running when the process
-/// exits and tears down its globals.
-async fn close_store(store: Arc<Store>) {
-    let close = async {
-        while Arc::strong_count(&store) > 1 {
-            sleep(STORE_POLL).await;
-        }
-        spawn_blocking(move || drop(store)).await
-    };
-    let _ = timeout(SHUTDOWN_STEP, close).await;
 }

@@ -1,8 +1,10 @@
 //! What a node says about itself at `GET /v1/status`.
 
 use std::fmt;
+use std::sync::Arc;
 
-use ledgerline_engine::{NodeId, Report};
+use ledgerline_api::Application;
+use ledgerline_engine::{Epoch, NodeId, Report};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,6 +22,15 @@ pub struct Status {
     pub replica: u8,
     /// The application that it runs.
     pub application: String,
+    /// The versions of it that the binary holds, newest first.
+    pub versions: Vec<u32>,
+    /// The version that its replica runs, while there is one.
+    pub version: Option<u32>,
+    /// That replica's era, which rises with each change of the layout or the version.
+    pub era: Option<u32>,
+    /// How far it is with a proposed era that has a part for it.
+    #[schema(value_type = Option<Object>)]
+    pub preparation: Option<Preparation>,
     /// What it is doing.
     pub phase: Phase,
     /// How long its process has run.
@@ -42,12 +53,16 @@ pub struct Status {
 }
 
 impl Status {
-    pub(crate) fn new(name: &str, node: NodeId, application: &str) -> Status {
+    pub(crate) fn new(name: &str, node: NodeId, application: &Arc<Application>) -> Status {
         Status {
             name: name.into(),
             shard: node.shard.0,
             replica: node.replica,
-            application: application.into(),
+            application: application.name().into(),
+            versions: application.versions().map(|it| it.version()).collect(),
+            version: None,
+            era: None,
+            preparation: None,
             phase: Phase::Starting,
             uptime_ms: 0,
             events: 0,
@@ -65,12 +80,51 @@ impl Status {
     }
 }
 
+/// How far a node is with a proposed era.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preparation {
+    /// The era's number.
+    pub era: u32,
+    /// How far it is.
+    pub stage: Stage,
+}
+
+/// A step in getting ready for an era.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It is loading its new slots.
+    Loading {
+        /// The size of what it has so far.
+        bytes: u64,
+    },
+    /// It is filling their cache.
+    Warming,
+    /// It has its new slots as of this checkpoint; `None` if it keeps those that it has.
+    Ready(Option<Epoch>),
+    /// It cannot get ready, for this reason, and keeps trying.
+    Failing(String),
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Stage::Loading { bytes } => write!(f, "loading its tables, {} MiB so far", bytes >> 20),
+            Stage::Warming => f.write_str("warming its cache"),
+            Stage::Ready(_) => f.write_str("ready"),
+            Stage::Failing(reason) => f.write_str(reason),
+        }
+    }
+}
+
 /// A stage in a node's life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
     /// It is finding its ledger, or loading the starting tables.
     Starting,
+    /// It has no part in the ledger, and waits for `layout apply` to give it one.
+    Standby,
     /// It is bringing its tables to the newest complete checkpoint.
     Restoring,
     /// It is replaying the order log, or waiting to hear from another shard.
@@ -87,6 +141,7 @@ impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Phase::Starting => "starting",
+            Phase::Standby => "standing by",
             Phase::Restoring => "restoring",
             Phase::CatchingUp => "catching up",
             Phase::Serving => "serving",

@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_engine::{Checkpoint, Layout};
@@ -45,8 +46,9 @@ impl Event for Erase {
     }
 }
 
-fn notebook() -> Application {
-    Application::builder("notebook", 1).table(NOTES).stream::<Erase>("erasures", 1).build().unwrap()
+fn notebook() -> Arc<Application> {
+    let notebook = Application::builder("notebook", 1).table(NOTES).stream::<Erase>("erasures", 1);
+    Arc::new(notebook.build().unwrap())
 }
 
 fn folder_with(files: &[NamedFile]) -> TempDir {
@@ -62,7 +64,7 @@ fn files_under(folder: &Path) -> Vec<PathBuf> {
 
 /// Starts a ledger from a folder and exports it. A refusal must leave no ledger.
 fn convert(
-    application: &Application,
+    application: &Arc<Application>,
     from: &Path,
     to: Format,
 ) -> Result<(TempDir, Snapshot), String> {
@@ -75,13 +77,20 @@ fn convert(
     })?;
     let genesis = Checkpoint::genesis(&layout, []);
     let name = application.name().into();
-    let identity = Identity { ledger: 1, application: name, fingerprint: 0, layout, kafka: None };
+    let identity = Identity {
+        ledger: 1,
+        application: name,
+        fingerprint: application.fingerprint(),
+        layout,
+        kafka: None,
+        era: Default::default(),
+    };
     futures::executor::block_on(archive.create_ledger(&identity, &genesis, &starting)).unwrap();
     let snapshot = tables::export_newest(application, &archive, out.path(), to).unwrap();
     Ok((out, snapshot))
 }
 
-fn through_parquet(application: &Application, from: &Path) -> (TempDir, Snapshot) {
+fn through_parquet(application: &Arc<Application>, from: &Path) -> (TempDir, Snapshot) {
     let (parquet, _) = convert(application, from, Format::Parquet).unwrap();
     convert(application, parquet.path(), Format::Csv).unwrap()
 }
@@ -111,7 +120,7 @@ fn many_notes(rows: u64) -> String {
 #[test]
 fn the_conformance_tables_come_back_as_they_went_in() {
     let vectors = Path::new(env!("CARGO_MANIFEST_DIR")).join("../tallyway/vectors/final");
-    let application = tallyway::application();
+    let application = Arc::new(tallyway::application());
     let (out, snapshot) = through_parquet(&application, &vectors);
     for table in application.tables() {
         let file = format!("{}.csv", table.name());
@@ -210,7 +219,8 @@ fn a_wrong_header_or_a_stray_file_is_refused() {
 #[test]
 fn parquet_with_other_columns_is_refused() {
     let (out, _) =
-        convert(&tallyway::application(), tempdir().unwrap().path(), Format::Parquet).unwrap();
+        convert(&Arc::new(tallyway::application()), tempdir().unwrap().path(), Format::Parquet)
+            .unwrap();
     let message =
         refusal(&[("notes.parquet", &fs::read(out.path().join("wallets.parquet")).unwrap())]);
     assert!(message.starts_with("notes.parquet, field `currency`: the table has no"), "{message}");

@@ -8,7 +8,7 @@ use ledgerline_api::{Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::script::{Access, Key, Script, Step, letter, stir};
+use crate::script::{Access, Key, Script, Step, first_seen, letter, stir};
 
 #[derive(Serialize, Deserialize)]
 struct Account {
@@ -47,10 +47,10 @@ impl Flaw {
 }
 
 /// An application with one stream for each of these counts of partitions.
-pub fn build(partitions: &[u32], flaw: Option<Flaw>) -> Application {
-    let tables = Application::builder("scripts", 1).table(ACCOUNTS).table(CELLS).table(NOTES);
+pub fn build(version: u32, partitions: &[u32], flaw: Option<Flaw>) -> Application {
+    let tables = Application::builder("scripts", version).table(ACCOUNTS).table(CELLS).table(NOTES);
     let streams = partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
-        let codec = Scripts { packs: stream % 2 == 1, flaw };
+        let codec = Scripts { packs: stream % 2 == 1, version, flaw };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)
     });
     streams.build().expect("the application is well formed")
@@ -59,13 +59,14 @@ pub fn build(partitions: &[u32], flaw: Option<Flaw>) -> Application {
 struct Scripts {
     /// Whether events travel to their executors in a compact form, or as they came.
     packs: bool,
+    version: u32,
     flaw: Option<Flaw>,
 }
 
 impl Codec<Run> for Scripts {
     fn parse(&self, value: &[u8]) -> Result<Run, Rejection> {
         let script = serde_json::from_slice(value).map_err(|_| Rejection::MALFORMED)?;
-        Ok(Run { script, flaw: self.flaw })
+        Ok(Run { script, version: self.version, flaw: self.flaw })
     }
 
     fn pack(&self, run: &Run, value: &[u8], packed: &mut Vec<u8>) {
@@ -80,12 +81,17 @@ impl Codec<Run> for Scripts {
         if !self.packs {
             return self.parse(packed).ok();
         }
-        Some(Run { script: postcard::from_bytes(packed).ok()?, flaw: self.flaw })
+        Some(Run {
+            script: postcard::from_bytes(packed).ok()?,
+            version: self.version,
+            flaw: self.flaw,
+        })
     }
 }
 
 struct Run {
     script: Script,
+    version: u32,
     flaw: Option<Flaw>,
 }
 
@@ -118,7 +124,8 @@ impl Event for Run {
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Report, Rejection> {
-        let mut report = Report { seen: self.script.id, boast: String::new() };
+        let mut report =
+            Report { seen: first_seen(self.script.id, self.version), boast: String::new() };
         for &step in &self.script.steps {
             self.take(step, transaction, &mut report)?;
         }

@@ -198,6 +198,7 @@ impl History {
         &self,
         mut model: Model,
         checkpoints: impl Iterator<Item = (Epoch, &'a Tables)>,
+        version_of: impl Fn(Epoch) -> u32,
         coverage: &mut Coverage,
     ) -> Verdict {
         let mut moments = Vec::new();
@@ -244,7 +245,7 @@ impl History {
                         InputOrder,
                         "event {id} ran after event {last_id:?}"
                     );
-                    let outcome = model.run(&event.content);
+                    let outcome = model.run(&event.content, version_of(point.0));
                     coverage.note(outcome.map_or_else(|reason| reason, |_| "applied"));
                     let status = if outcome.is_ok() { "applied" } else { "rejected" };
                     let got = (fields.status.as_str(), fields.seen, fields.reason.as_deref());

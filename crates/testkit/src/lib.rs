@@ -24,5 +24,5 @@ mod workload;
 mod world;
 
 pub use application::Flaw;
-pub use scenario::{Fault, Scenario};
+pub use scenario::{Change, Fault, Scenario};
 pub use verdict::{Coverage, Failure, Promise, Summary};

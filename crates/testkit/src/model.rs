@@ -11,7 +11,7 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::TableSchema;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::script::{Access, Content, Key, Script, Step, letter, stir};
+use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, stir};
 
 /// A row is at most 64 KiB, and a text of about that length is stored after three bytes.
 const LONGEST_TEXT: usize = 65_536 - 3;
@@ -42,14 +42,14 @@ impl Model {
         model
     }
 
-    pub fn run(&mut self, content: &Content) -> Outcome {
+    pub fn run(&mut self, content: &Content, version: u32) -> Outcome {
         let script = match content {
             Content::Script(script) => script,
             Content::Garbage | Content::Null => return Err("malformed"),
             Content::Oversized => return Err("too_large"),
         };
         let mut draft = Draft { script, before: &self.rows, changes: BTreeMap::new() };
-        let outcome = draft.run();
+        let outcome = draft.run(version);
         if matches!(outcome, Ok(_) | Err("refused")) {
             draft.changes.into_iter().for_each(|(key, row)| self.set(key, row));
         }
@@ -104,8 +104,8 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    fn run(&mut self) -> Outcome {
-        let (mut seen, mut boasted) = (self.script.id, false);
+    fn run(&mut self, version: u32) -> Outcome {
+        let (mut seen, mut boasted) = (first_seen(self.script.id, version), false);
         for &step in &self.script.steps {
             match step {
                 Step::Read(key) => {

@@ -65,6 +65,17 @@ impl Fault {
     ];
 }
 
+/// A change to a running ledger. It may leave the layout as it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Change {
+    /// How many shards there are afterwards.
+    pub shards: u16,
+    /// How many replicas each then has.
+    pub replicas: u8,
+    /// Whether it activates the next version, which has other results and one more stream.
+    pub upgrades: bool,
+}
+
 /// One run's cluster, traffic and weather. A test may change the public fields before it runs.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -80,6 +91,8 @@ pub struct Scenario {
     pub events_per_executor: u32,
     /// With more shards than this, data goes through relays.
     pub relay_above_shards: u16,
+    /// The changes that are approved during the storm, in order.
+    pub changes: Vec<Change>,
     /// The kinds of fault in the storm.
     pub faults: Vec<Fault>,
     /// Whether some replicas then stay out of action while the rest must carry on.
@@ -152,6 +165,7 @@ impl Scenario {
             doubled_percent: dice.pick(&[0, 2, 20]),
             forged_one_in: None,
             late_percent: dice.pick(&[0, 1, 5]),
+            changes: Vec::new(),
             flaw: None,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
@@ -191,6 +205,25 @@ impl Scenario {
     /// The same scenario with no fault and no lost message. Messages still overtake each other.
     pub fn without_faults(self) -> Scenario {
         Scenario { faults: Vec::new(), loses_replicas: false, lost_percent: 0, ..self }
+    }
+
+    /// The same scenario with a few changes of the layout and the version, and no flaw.
+    pub fn with_changes(self) -> Scenario {
+        let dice = &mut Dice::new(self.seed.rotate_left(16) ^ 2);
+        let mut shape = (self.shards, self.replicas);
+        let changes = (0..dice.within(1..=3)).map(|_| {
+            if !self.is_embedded() && !dice.one_in(5) {
+                let (shards, replicas) = draw_shape(dice);
+                shape = (dice.pick(&[shape.0, shards.min(12), shards.min(12)]), replicas);
+            }
+            Change { shards: shape.0, replicas: shape.1, upgrades: dice.one_in(2) }
+        });
+        Scenario { changes: changes.collect(), flaw: None, ..self }
+    }
+
+    /// An embedded ledger gives results only to tickets.
+    pub(crate) fn is_embedded(&self) -> bool {
+        (self.shards, self.replicas, self.lanes) == (1, 1, 1)
     }
 
     /// The same cluster without faults, but each shard's last replica has this flaw. It must halt.

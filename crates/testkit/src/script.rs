@@ -3,7 +3,7 @@
 //! This file only says what they mean. The application runs them through the public API, and the
 //! serial model runs them again on a plain map, with no code in common.
 //!
-//! A script carries a number, `seen`, that starts as its id and is stirred by all that it reads.
+//! A script carries a number, `seen`, that starts from its id and is stirred by all that it reads.
 //! What it writes and reports depends on `seen`, so one stale read changes its result, and spreads.
 
 use serde::{Deserialize, Serialize};
@@ -63,6 +63,11 @@ pub enum Content {
     Garbage,
     Null,
     Oversized,
+}
+
+/// What a script has seen at its start. It differs by version, so the wrong version's run shows.
+pub fn first_seen(id: u64, version: u32) -> u64 {
+    id + u64::from(version - 1)
 }
 
 /// What a script has seen after it also read a row that sums up as `row`.

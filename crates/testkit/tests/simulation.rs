@@ -59,6 +59,22 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
 }
 
 #[test]
+fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
+    let coverage = run_all((0..1000).map(|seed| Scenario::from_seed(seed).with_changes()));
+    let rare_paths = [
+        "ends of eras found in the store",
+        "faults in mid-change",
+        "layouts changed",
+        "results recalled",
+        "versions activated",
+    ];
+    for what in rare_paths {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn on_1_to_64_shards_late_and_doubled_messages_leave_the_run_serial() {
     run_all((1..=64).map(|shards| {
         let mut scenario = Scenario::with_shape(shards.into(), shards, 1).without_faults();

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::boundary::Boundary;
 use crate::codec::{Malformed, Reader};
 use crate::transaction::Key;
 
 /// Which transaction declares which row. Both are numbered in order of appearance.
 #[derive(Default)]
 pub(super) struct Conflicts<'a> {
-    pub checkpoint: bool,
+    pub boundary: Boundary,
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
@@ -37,7 +38,7 @@ pub(super) struct Packing {
 }
 
 impl<'a> Conflicts<'a> {
-    /// Reads each lane's declaration: a checkpoint flag, and then its transactions' keys.
+    /// Reads each lane's declaration: a boundary, and then its transactions' keys.
     pub fn read(declarations: &'a [Bytes], seed: u64) -> Result<Conflicts<'a>, Malformed> {
         let expected_keys = declarations.iter().map(Bytes::len).sum::<usize>() / 12;
         let mut this = Conflicts {
@@ -49,7 +50,7 @@ impl<'a> Conflicts<'a> {
         let mut index = HashTable::with_capacity(expected_keys);
         for declaration in declarations {
             let mut reader = Reader(declaration);
-            this.checkpoint |= reader.flag()?;
+            this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
             let first = this.transactions();
             while !reader.is_empty() {
                 for _ in 0..reader.count()? {

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use self::owner::Owner;
 use self::plan::{Plan, Route, Work};
+use crate::boundary::Boundary;
 use crate::codec::{Malformed, Reader};
 use crate::context::Urgency;
 use crate::exchange::Gather;
@@ -86,7 +87,7 @@ impl Groups {
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         let to = shard.context.layout().planner_of(epoch).0;
-        let body = [&[declared.checkpoint.into()], &declared.keys[..]].concat();
+        let body = [&[declared.boundary as u8], &declared.keys[..]].concat();
         shard.send(Data::new(Name { epoch, step: Step::Declare, from: lane.0, to }, body))?;
         let errand = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
         errand.expect("only this home's batches of open epochs are declared").declared =
@@ -105,7 +106,11 @@ impl Groups {
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
             let mut plan = Plan::decode(&bodies[0], shard.context.layout())?;
-            self.owner.handle_plan(epoch, std::mem::take(&mut plan.loans), plan.checkpoint);
+            if plan.boundary == Boundary::Era {
+                shard.context.last = Some(epoch);
+            }
+            let loans = std::mem::take(&mut plan.loans);
+            self.owner.handle_plan(epoch, loans, plan.boundary.is_checkpoint());
             duties.take_on(epoch, plan, shard)?;
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.borrowed) {

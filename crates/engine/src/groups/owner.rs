@@ -79,6 +79,9 @@ impl Owner {
         // Cells don't outlive their generation, so nothing is reserved past a checkpoint.
         let behind_checkpoint = self.reserved.back().is_some_and(|last| last.checkpoint);
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
+        if shard.context.is_beyond_era(epoch) {
+            return Ok(false);
+        }
         if behind_checkpoint || shard.rows.await_store(&shard.context) {
             return Ok(false);
         }

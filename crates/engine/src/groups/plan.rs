@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 
+use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::{LaneId, Layout, ShardId};
 
 #[derive(Default)]
 pub(super) struct Plan {
-    pub checkpoint: bool,
+    pub boundary: Boundary,
     /// How many transactions the whole epoch has, and its largest group.
     pub transactions: u32,
     pub largest_group: u32,
@@ -84,7 +85,7 @@ impl Plan {
         let key_bytes: usize = self.loans.iter().map(|loan| loan.keys.len()).sum();
         let route_bytes: usize = self.routes.iter().map(|route| route.executor_of.len()).sum();
         let mut out = Vec::with_capacity(key_bytes + route_bytes + self.work.uses.len() + 256);
-        out.push(self.checkpoint.into());
+        out.push(self.boundary as u8);
         out.put_number(self.transactions.into());
         out.put_number(self.largest_group.into());
         out.put_list(&self.loans, |out, loan| {
@@ -115,7 +116,7 @@ impl Plan {
         let lane = |reader: &mut Reader| reader.below(layout.lanes).map(LaneId);
         let bytes = |reader: &mut Reader| reader.bytes().map(|bytes| body.slice_ref(bytes));
         Ok(Plan {
-            checkpoint: reader.flag()?,
+            boundary: Boundary::read(reader)?,
             transactions: reader.number()?,
             largest_group: reader.number()?,
             loans: reader.list(|item| {

@@ -16,7 +16,7 @@ pub(super) fn plan(
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let packing = conflicts.pack(layout.shards.into(), layout.events_per_executor as usize);
     let blank = |_| Plan {
-        checkpoint: conflicts.checkpoint,
+        boundary: conflicts.boundary,
         transactions: conflicts.transactions() as u32,
         largest_group: packing.largest_group,
         ..Plan::default()

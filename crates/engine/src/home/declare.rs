@@ -5,6 +5,7 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, StreamId};
 
 use crate::batch::Batch;
+use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::source::Record;
 use crate::transaction::{Key, Transaction};
@@ -14,8 +15,8 @@ use crate::{Partition, Ticket};
 ///
 /// Its transactions are its events, less those rejected while being declared, and then its reads.
 pub(crate) struct Declared {
-    /// Whether the epoch ends in a checkpoint, if this lane is the one that says so.
-    pub checkpoint: bool,
+    /// What ends with the epoch, if this lane is the one that says so.
+    pub boundary: Boundary,
     /// How many transactions there are.
     pub count: usize,
     /// For each transaction, a count and that many [`Key`]s.
@@ -89,7 +90,7 @@ pub(super) fn declare(application: &Application, batch: &Batch) -> Result<Declar
         Transaction::Read.write(&mut out.transactions);
     }
     Ok(Declared {
-        checkpoint: batch.header.checkpoint,
+        boundary: batch.header.boundary,
         count: out.count,
         keys: out.keys.into(),
         transactions: out.transactions.into(),

@@ -92,6 +92,7 @@ impl Home {
         let released = self.released.get_mut(&lane).expect("the lane is this home's");
         while let Some(stay) = self.batches.get_mut(&(released.next(), lane))
             && let Stage::Answered(answers) = &mut stay.stage
+            && !context.is_beyond_era(released.next())
         {
             *released = released.next();
             context.trace(*released).answered = Some(context.now);

@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 pub(crate) use self::sequencer::{Pace, Sequencer};
 use crate::batch::Batch;
+use crate::boundary::Boundary;
 use crate::context::Context;
 use crate::{Epoch, LaneId, LaneState, Layout, LogCommand, Stop};
 
@@ -88,6 +89,13 @@ impl Lane {
                     "the batch at offset {offset} of lane {lane} is bad: {error}"
                 ))
             })?;
+            // Such a batch may hold events of a stream that this era does not have.
+            context.era_is_over |=
+                batch.as_ref().is_some_and(|it| it.header.era > context.setup.era);
+            if context.era_is_over {
+                self.read_to_end = false;
+                break;
+            }
             if let Some(batch) = batch.filter(|batch| self.counts(batch)) {
                 self.check_runs(&batch, context.layout())?;
                 self.accept(batch, context);
@@ -125,6 +133,9 @@ impl Lane {
         });
         let first_results = first_results.collect();
         context.learn_begun(*epoch);
+        if batch.header.boundary == Boundary::Era {
+            context.last = Some(*epoch);
+        }
         self.sequencer.handle_ordered(&batch, context);
         self.waiting.push_back(Ordered { batch, first_results, state_after: state.clone() });
     }

@@ -14,6 +14,7 @@ use super::Head;
 use super::author::Author;
 use super::queue::{Queue, Room};
 use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
+use crate::boundary::Boundary;
 use crate::context::Context;
 use crate::{Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Read};
 use crate::{Stop, Ticket};
@@ -34,6 +35,8 @@ pub(crate) struct Pace {
     pub holding: bool,
     /// A checkpoint at or after this epoch is wanted without waiting for its time.
     pub checkpoint_wanted: Epoch,
+    /// A checkpoint is wanted at once, as the last of this era.
+    pub ends_era: bool,
 }
 
 pub(crate) struct Sequencer {
@@ -116,7 +119,7 @@ impl Sequencer {
         }
         self.appended_at = context.now;
         self.author.handle_ordered(batch.header.epoch, batch.header.author);
-        if batch.header.checkpoint {
+        if batch.header.boundary.is_checkpoint() {
             self.checkpoint = (batch.header.epoch, context.now);
         }
         for run in &batch.runs {
@@ -215,6 +218,9 @@ impl Sequencer {
 
     /// When the batch for `epoch` should be cut, if anything calls for one.
     fn due_at(&self, epoch: Epoch, pace: &Pace, context: &Context) -> Option<Duration> {
+        if context.is_beyond_era(epoch) {
+            return None;
+        }
         if epoch <= context.begun {
             return (epoch <= context.window_end()).then_some(context.now);
         }
@@ -235,11 +241,11 @@ impl Sequencer {
     /// From when on `epoch` should end in a checkpoint. One must complete before the next begins.
     fn checkpoint_due_at(&self, epoch: Epoch, pace: &Pace, context: &Context) -> Option<Duration> {
         let (last, last_at) = self.checkpoint;
-        let unfinished =
-            last > context.complete || self.under_way.iter().any(|b| b.header.checkpoint);
+        let unfinished = last > context.complete
+            || self.under_way.iter().any(|b| b.header.boundary.is_checkpoint());
         if self.lane != LaneId(0) || unfinished {
             None
-        } else if pace.checkpoint_wanted > last {
+        } else if pace.ends_era || pace.checkpoint_wanted > last {
             Some(context.now)
         } else {
             (epoch > last.next()).then_some(last_at + context.settings().checkpoint_interval)
@@ -247,13 +253,18 @@ impl Sequencer {
     }
 
     fn append(&mut self, epoch: Epoch, head: &Head, pace: &Pace, context: &mut Context) {
-        let checkpoint_at = self.checkpoint_due_at(epoch, pace, context);
+        let boundary = match self.checkpoint_due_at(epoch, pace, context) {
+            Some(_) if pace.ends_era => Boundary::Era,
+            Some(due_at) if due_at <= context.now => Boundary::Checkpoint,
+            _ => Boundary::None,
+        };
         let header = Header {
+            era: context.setup.era,
             lane: self.lane,
             epoch,
             follows: self.under_way.back().map_or(head.state.digest, |last| last.digest),
             author: context.setup.node.replica,
-            checkpoint: checkpoint_at.is_some_and(|at| at <= context.now),
+            boundary,
         };
         if epoch > context.begun {
             begin(epoch, context);

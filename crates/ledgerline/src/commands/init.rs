@@ -10,7 +10,7 @@ use anyhow::Context;
 use ledgerline_engine::{Checkpoint, Epoch};
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::Config;
-use ledgerline_node::identity::Identity;
+use ledgerline_node::identity::{Era, Identity};
 use ledgerline_node::log::kafka::{self, TopicNames};
 use ledgerline_node::tables;
 
@@ -44,9 +44,11 @@ impl Init {
             )
         })?;
         let archive = Archive::open(&config.store)?;
-        if let Some(identity) = archive.identity().await? {
+        if archive.identity().await?.is_some() {
+            let identity = archive.current_identity().await?;
             identity.check(&application, &config)?;
-            kafka::check(brokers, &application, &identity).await?;
+            identity.check_layout(&application, &config)?;
+            kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
             let has_source = self.from.is_some() || self.from_store.is_some();
             let tables = if has_source { " No tables were loaded." } else { "" };
             println!(
@@ -65,6 +67,7 @@ impl Init {
             fingerprint: application.fingerprint(),
             layout: config.layout(&application),
             kafka: Some(prepared.identity),
+            era: Era::first(&application, &config),
         };
         let import = {
             let (application, layout, archive) =

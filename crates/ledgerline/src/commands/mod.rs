@@ -1,6 +1,7 @@
 //! The commands that every application gets, one file each.
 
 mod certificates;
+mod change;
 mod checkpoints;
 mod init;
 mod local;
@@ -33,6 +34,12 @@ pub enum Command {
     Snapshot(snapshot::Snapshot),
     /// Lists the checkpoints that a store keeps, from which `init --from-store` can start a ledger.
     Checkpoints(checkpoints::Checkpoints),
+    /// Changes a running cluster's shards, replicas or nodes.
+    #[command(subcommand)]
+    Layout(change::Layout),
+    /// Switches a running ledger to a later version of its application.
+    #[command(subcommand)]
+    Version(change::Version),
     /// Makes certificates and tokens for trying out security, and prints their configuration.
     Certificates(certificates::Certificates),
 }
@@ -44,10 +51,12 @@ impl Command {
             Self::Certificates(command) => command.run(),
             Self::Checkpoints(command) => command.run(&application).await,
             Self::Init(command) => command.run(application).await,
-            Self::Local(command) => command.run().await,
+            Self::Local(command) => command.run(application).await,
             Self::Serve(options) => serve::run(options, application).await,
             Self::Node(command) => command.run(application).await,
             Self::Status(command) => command.run().await,
+            Self::Layout(command) => command.run(application).await,
+            Self::Version(command) => command.run(application).await,
             Self::Snapshot(command) => command.run(application).await,
         }
     }

@@ -30,9 +30,9 @@ impl Node {
             "{} has no [kafka] section; run an embedded ledger with `serve`",
             self.config.display()
         );
-        let (id, own) = config.member(&self.name)?;
+        let (_, own) = config.member(&self.name)?;
         let listener = ledgerline_node::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
-        tracing::info!("{} is {id}, at {}", self.name, config.security.url(listener.local_addr()?));
+        tracing::info!("{} is at {}", self.name, config.security.url(listener.local_addr()?));
         let node = ledgerline_node::Node::new(application, config, &self.name, listener)?;
         node.run(shutdown_signal()).await
     }

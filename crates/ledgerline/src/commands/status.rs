@@ -7,6 +7,7 @@ use anyhow::ensure;
 use futures::future::join_all;
 use ledgerline_node::config::{Config, NodeConfig};
 use ledgerline_node::security::Role;
+use ledgerline_node::status::Preparation;
 use serde::Serialize;
 
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -156,6 +157,9 @@ impl NodeOverview {
         let mut remarks: Vec<String> = self.error.iter().cloned().collect();
         let Some(status) = &self.status else { return remarks };
         remarks.extend(status.problems.iter().cloned());
+        if let Some(Preparation { stage, .. }) = &status.preparation {
+            remarks.push(format!("a change of the layout or version is proposed: {stage}"));
+        }
         if let Some(engine) = &status.engine {
             if engine.holding {
                 remarks.push("holds new events back, for a checkpoint or for results".into());

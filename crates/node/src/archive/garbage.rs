@@ -63,7 +63,9 @@ impl Archive {
     /// Collects a shard's share of the garbage. Any replica may call it at any time.
     pub async fn collect_garbage(&self, shard: ShardId, retention: Retention) -> Result<Collected> {
         let survey = self.retire_checkpoints(retention).await?;
-        let slots = survey.oldest.layout.slots_of(shard);
+        // Just after a change, the slots are still shared out as in the era before.
+        let layout = &survey.oldest.layout;
+        let slots = if shard.0 < layout.shards { layout.slots_of(shard) } else { 0..0 };
         let folders = self.data_folders(&slots).await?;
         // Files are listed before indexes, so that no finished layer is seen without its index.
         let mut files: HashMap<LayerName, Vec<Listed>> = HashMap::new();
@@ -75,6 +77,12 @@ impl Archive {
             }
         }
         let mut catalog = self.objects.catalog(&(slots.start..u16::MAX)).await?;
+        if survey.oldest.era > 0 {
+            let mut parts = catalog.layers.iter().filter(|name| name.table.is_none());
+            let has_inherited =
+                parts.any(|it| slots.contains(&it.slots.start) && it.slots != slots);
+            self.share_released(shard, has_inherited).await?;
+        }
         self.delete_indexes(&mut catalog, &slots, &survey).await?;
         let mut garbage = Vec::new();
         for (name, files) in files {

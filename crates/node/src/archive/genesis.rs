@@ -78,7 +78,7 @@ impl StartingTables {
 }
 
 impl Archive {
-    /// The ledger's identity, or `None` if the store holds no ledger.
+    /// The ledger's identity in its first era, or `None` if the store holds no ledger.
     pub async fn identity(&self) -> Result<Option<Identity>> {
         let root: Option<Root> = self.objects.find(IDENTITY).await?;
         if root.is_none() && !self.checkpoints().await?.is_empty() {
@@ -101,6 +101,7 @@ impl Archive {
         let StartingTables { layout, tables, attempt, bases } = tables;
         let manifest = Manifest {
             checkpoint: checkpoint.clone(),
+            era: 0,
             layout: layout.clone(),
             tables: tables.clone(),
         };
@@ -123,11 +124,14 @@ impl Archive {
         ArchiveError::Refused(format!("{url} already holds a ledger; name an empty store"))
     }
 
+    pub(super) fn holds_no_ledger(&self) -> ArchiveError {
+        ArchiveError::Refused(format!("{} holds no ledger; run `init` first", self.url()))
+    }
+
     /// Writes epoch 0's indexes and manifest, which follow from the identity. Anyone may.
     pub(super) async fn finish_creating(&self) -> Result<Manifest> {
         let Some(Root { attempt, .. }) = self.objects.find(IDENTITY).await? else {
-            let url = self.url();
-            return Err(ArchiveError::Refused(format!("{url} holds no ledger; run `init` first")));
+            return Err(self.holds_no_ledger());
         };
         if !self.objects.list(PARTS).await?.is_empty() {
             // The ledger has run, so starting from epoch 0 could forget what it did.

@@ -10,6 +10,8 @@ use super::{Archive, ArchiveError, MANIFESTS, Result};
 pub struct Manifest {
     /// The epoch, and where every lane stood.
     pub checkpoint: Checkpoint,
+    /// The number of the era that the epochs after it belong to.
+    pub era: u32,
     /// The ledger's shape from this checkpoint on.
     pub layout: Layout,
     /// The tables' names, by id.

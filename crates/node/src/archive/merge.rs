@@ -51,6 +51,9 @@ impl Archive {
         newest: &Manifest,
         mut pace: impl FnMut(u64) -> ControlFlow<()>,
     ) -> Result<Merged> {
+        if !newest.layout.contains(node) {
+            return Ok(Merged::default());
+        }
         let slots = newest.layout.slots_of(node.shard);
         let due = DELTAS_PER_MERGE + DELTAS_PER_REPLICA * usize::from(node.replica);
         let mut merged = Merged::default();

@@ -10,6 +10,8 @@
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
+//! eras/          each proposed change of the layout or version, and its verdict
+//! released/      after a change: how many results each home no longer needs
 //! ```
 //!
 //! No node is in charge. Objects never change, a small document written last makes files count,
@@ -20,6 +22,7 @@
 
 mod delta;
 mod document;
+mod eras;
 mod error;
 mod folder;
 mod garbage;
@@ -45,6 +48,7 @@ use parking_lot::Mutex;
 
 pub use self::delta::Delta;
 pub(crate) use self::delta::SlotSorter;
+pub use self::eras::{Proposal, Verdict};
 pub use self::error::{ArchiveError, Result};
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
@@ -68,6 +72,8 @@ const LAYERS: &str = "layers";
 const DATA: &str = "data";
 const PINS: &str = "pins";
 const STAGED: &str = "staged";
+const ERAS: &str = "eras";
+const RELEASED: &str = "released";
 const GENESIS: &str = "genesis";
 
 /// A ledger's place in an object store. Cloning is cheap, and it works under any async runtime.

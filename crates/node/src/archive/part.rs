@@ -25,6 +25,8 @@ pub struct SortedPart {
     pub epoch: Epoch,
     /// The checkpoint before it.
     pub previous: Epoch,
+    /// Whether it is the last of its era.
+    pub ends_era: bool,
     /// The lanes that the shard is home to.
     pub lanes: Vec<LaneState>,
     /// Those lanes' results since `previous`, by epoch.
@@ -39,6 +41,7 @@ impl SortedPart {
         Self {
             epoch: part.epoch,
             previous: part.previous,
+            ends_era: part.ends_era,
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             delta: Arc::new(Delta::new(part.changes())),
@@ -82,12 +85,20 @@ impl Archive {
     /// Fails with [`ArchiveError::Diverged`] if another replica's part differs.
     pub async fn upload_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
         let newest = self.newest_manifest().await?;
-        let name = part_name(&newest, shard, part);
-        let path = name.index_path();
         let is_complete = newest.epoch() >= part.epoch;
         if !is_complete && newest.epoch() != part.previous {
             return Err(self.objects.missing(&manifest_path(part.previous)));
         }
+        // A late part may be of an earlier era, and is named by that era's layout.
+        let earlier = match is_complete && newest.era > 0 {
+            true => match self.manifest(part.previous).await {
+                Err(error) if error.is_missing() => return Ok(true),
+                found => Some(found?),
+            },
+            false => None,
+        };
+        let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part);
+        let path = name.index_path();
         let results = part.results.clone();
         let summary = Summary {
             previous: part.previous,
@@ -132,7 +143,11 @@ impl Archive {
             let parts = format!("{PARTS}/{:020}_*", part.epoch.0);
             return Err(self.objects.corrupt(&parts, "the parts do not name each lane once"));
         }
-        let manifest = Manifest { checkpoint: Checkpoint { epoch: part.epoch, lanes }, ..previous };
+        let checkpoint = Checkpoint { epoch: part.epoch, lanes };
+        let mut manifest = Manifest { checkpoint, ..previous };
+        if part.ends_era {
+            manifest = self.open_next_era(manifest).await?;
+        }
         self.objects.create(&manifest_path(part.epoch), document::encode(&manifest)).await?;
         Ok(true)
     }

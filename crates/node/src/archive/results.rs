@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use ledgerline_engine::{Partition, Results};
+use ledgerline_engine::{Partition, Results, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;
@@ -17,7 +17,7 @@ use zstd::zstd_safe::CParameter;
 use super::layer::LayerName;
 use super::objects::{Objects, REQUESTS_AT_ONCE, block_on, spawn_blocking};
 use super::part::PartRecord;
-use super::{Archive, ArchiveError, PARTS, Result};
+use super::{Archive, ArchiveError, PARTS, RELEASED, Result, document};
 
 const SEGMENT_BYTES: usize = 4 << 20;
 const FILE_BYTES: usize = 16 << 20;
@@ -71,6 +71,25 @@ impl Archive {
     /// results. Until then they are kept, however old they are.
     pub fn release_results(&self, partition: Partition, count: u64) {
         self.released.lock().insert(partition, count);
+    }
+
+    /// A part of an earlier layout holds the results of what are now several homes, and only each
+    /// home knows which of its own may go. So all say so, and a collector of such parts `listens`.
+    pub(super) async fn share_released(&self, shard: ShardId, listens: bool) -> Result<()> {
+        let own = Vec::from_iter(self.released.lock().clone());
+        self.objects.put(&format!("{RELEASED}/{shard}.json"), document::encode(&own)).await?;
+        if !listens {
+            return Ok(());
+        }
+        for object in self.objects.list(RELEASED).await? {
+            let theirs: Vec<(Partition, u64)> = self.objects.read(&object.path).await?;
+            let mut released = self.released.lock();
+            for (partition, count) in theirs {
+                let known = released.entry(partition).or_default();
+                *known = count.max(*known);
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn is_released(&self, segment: &ResultsSegment) -> bool {

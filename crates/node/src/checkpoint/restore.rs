@@ -9,7 +9,7 @@ use ledgerline_engine::Checkpoint;
 use tokio_util::sync::CancellationToken;
 
 use super::failure::{Backoff, Failure, persist};
-use crate::archive::{Archive, ArchiveError, Manifest, Piece};
+use crate::archive::{Archive, ArchiveError, Manifest, Piece, put_row, rows_in};
 use crate::background;
 use crate::store::{Store, StoreError, Writer};
 
@@ -21,12 +21,19 @@ const LONG_ROUND: Duration = Duration::from_secs(5);
 const TRIES_WITH_FILES_MISSING: u32 = 4;
 /// About what one thread holds while it downloads a piece and writes its file.
 const THREAD_BYTES: u64 = 64 << 20;
+/// Changes up to this size pass through memory, which keeps the cache warm.
+const SMALL_PIECE_BYTES: u64 = 16 << 20;
 
 /// Brings the store to the newest complete checkpoint, reading only what it lacks, and returns that
 /// checkpoint. Any earlier [`Checkpointer`](super::Checkpointer) loses its right to write.
+/// It is `None` if that checkpoint is not of `era`, as the node may then need another store.
 ///
 /// It waits out outages and a full disk, and may be cancelled or killed at any moment.
-pub async fn restore(store: &Arc<Store>, archive: &Archive) -> anyhow::Result<Checkpoint> {
+pub async fn restore(
+    store: &Arc<Store>,
+    archive: &Archive,
+    era: u32,
+) -> anyhow::Result<Option<Checkpoint>> {
     let writer = background::run("restore", {
         let store = store.clone();
         move || store.writer()
@@ -35,23 +42,31 @@ pub async fn restore(store: &Arc<Store>, archive: &Archive) -> anyhow::Result<Ch
     let mut last_round = Duration::MAX;
     loop {
         let (from, start) = (store.epoch(), Instant::now());
-        let reached = reach_newest(&writer, archive).await.context("cannot restore the tables")?;
+        let reached = reach_newest(&writer, archive, era).await;
+        let Some(reached) = reached.context("cannot restore the tables")? else { return Ok(None) };
         let round = start.elapsed();
         if from != Some(reached.epoch()) {
             tracing::info!(epoch = %reached.epoch(), took = ?round, "restored the tables");
         }
         if round < LONG_ROUND || round >= last_round {
-            return Ok(reached.checkpoint);
+            return Ok(Some(reached.checkpoint));
         }
         last_round = round;
     }
 }
 
-async fn reach_newest(writer: &Writer, archive: &Archive) -> Result<Manifest, Failure> {
+async fn reach_newest(
+    writer: &Writer,
+    archive: &Archive,
+    era: u32,
+) -> Result<Option<Manifest>, Failure> {
     persist(STEP, || archive.check_not_halted()).await?;
     let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
     loop {
         let newest = persist(STEP, || archive.newest_manifest()).await?;
+        if newest.era != era {
+            return Ok(None);
+        }
         tries = if failed_at == Some(newest.epoch()) { tries + 1 } else { 1 };
         match reach(writer, archive, &newest).await {
             Err(failure @ Failure::Archive(ArchiveError::Missing { .. }))
@@ -60,7 +75,7 @@ async fn reach_newest(writer: &Writer, archive: &Archive) -> Result<Manifest, Fa
                 failed_at = Some(newest.epoch());
                 tokio::time::sleep(backoff.next_wait(&failure)).await;
             }
-            outcome => return outcome.map(|()| newest),
+            outcome => return outcome.map(|()| Some(newest)),
         }
     }
 }
@@ -114,8 +129,15 @@ fn load_patiently(
 }
 
 fn load(writer: &Writer, archive: &Archive, piece: &Piece) -> Result<(), Failure> {
-    let mut load = writer.load(piece.table, piece.slots.clone(), piece.replaces)?;
     let mut rows = archive.read(piece);
+    if !piece.replaces && piece.bytes <= SMALL_PIECE_BYTES {
+        let mut changes = Vec::new();
+        while let Some((key, value)) = rows.next_row()? {
+            put_row(&mut changes, key, value);
+        }
+        return Ok(writer.change(piece.table, || rows_in(&changes))?);
+    }
+    let mut load = writer.load(piece.table, piece.slots.clone(), piece.replaces)?;
     while let Some((key, value)) = rows.next_row()? {
         load.push(key, value)?;
     }

@@ -15,15 +15,16 @@ use futures::stream::FuturesUnordered;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Epoch, Input, NodeId, Read, ReadAnswer, Report};
-use tokio::sync::{oneshot, watch};
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{sleep, timeout};
 
 use self::tickets::Tickets;
 use crate::Inputs;
 use crate::log::{Log, Submission, SubmitError};
 use crate::mesh::Mesh;
 use crate::metrics::Metrics;
-use crate::status::{Phase, Status};
+use crate::status::{Phase, Preparation, Status};
 use crate::store::Store;
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
@@ -31,6 +32,7 @@ const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
 const RESULT_PATIENCE: Duration = Duration::from_secs(30);
 const REPORT_PATIENCE: Duration = Duration::from_secs(1);
 const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(300);
+const DRAIN_POLL: Duration = Duration::from_millis(2);
 const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
 const READ_WAITS_MS: [u64; 5] = [500, 1000, 2000, 4000, 8000];
@@ -48,6 +50,10 @@ pub(crate) enum Failure {
 
 /// The way to a running replica. It ends when this is dropped.
 pub(crate) struct Running {
+    pub era: u32,
+    pub node: NodeId,
+    /// The version that it runs.
+    pub application: Arc<Application>,
     pub inputs: Inputs,
     pub questions: crossbeam_channel::Sender<oneshot::Sender<Report>>,
     pub log: Arc<dyn Log>,
@@ -58,30 +64,38 @@ pub(crate) struct Running {
 enum State {
     Waiting(Phase),
     Running(Running),
+    /// Its era is ending, and new requests wait for the next replica.
+    Draining(Running),
 }
 
 pub(crate) struct Desk {
-    pub application: Arc<Application>,
+    /// The newest version in this binary.
+    application: Arc<Application>,
     pub tickets: Tickets,
     pub metrics: Metrics,
     name: String,
+    /// Its part according to the configuration, which is shown while it has no replica.
     node: NodeId,
     started: Instant,
     state: watch::Sender<State>,
     newest_complete: watch::Sender<Epoch>,
+    preparation: Mutex<Option<Preparation>>,
+    prompt: Notify,
 }
 
 impl Desk {
     pub fn new(application: Arc<Application>, name: &str, node: NodeId) -> Desk {
         Desk {
             application,
-            tickets: Tickets::new(node),
+            tickets: Tickets::new(),
             metrics: Metrics::new(),
             name: name.into(),
             node,
             started: Instant::now(),
             state: watch::Sender::new(State::Waiting(Phase::Starting)),
             newest_complete: watch::Sender::default(),
+            preparation: Mutex::default(),
+            prompt: Notify::new(),
         }
     }
 
@@ -95,6 +109,37 @@ impl Desk {
         self.state.send_replace(State::Waiting(phase));
     }
 
+    /// Keeps new requests from the running replica, and returns once it has answered all others.
+    pub async fn drain(&self) {
+        self.state.send_modify(|state| {
+            *state = match std::mem::replace(state, State::Waiting(Phase::Restoring)) {
+                State::Running(running) => State::Draining(running),
+                other => other,
+            }
+        });
+        while !self.tickets.are_all_settled() {
+            sleep(DRAIN_POLL).await;
+        }
+    }
+
+    /// Has the node look for a proposed change or its verdict now.
+    pub fn prompt(&self) {
+        self.prompt.notify_one();
+    }
+
+    pub async fn prompted(&self) {
+        self.prompt.notified().await;
+    }
+
+    pub fn note_preparation(&self, preparation: Option<Preparation>) {
+        *self.preparation.lock() = preparation;
+    }
+
+    /// The version that runs now. A later one has all its tables and streams, and reads its rows.
+    pub async fn application(&self) -> Result<Arc<Application>, Failure> {
+        self.with_replica(|running| running.application.clone()).await
+    }
+
     pub fn note_complete(&self, epoch: Epoch) {
         self.newest_complete.send_modify(|newest| *newest = epoch.max(*newest));
     }
@@ -106,9 +151,12 @@ impl Desk {
         body: Bytes,
         ranges: Vec<Range<usize>>,
     ) -> Result<Vec<Bytes>, Failure> {
-        let claim = self.tickets.claim(ranges.len());
-        let events = Submission { stream, first_ticket: claim.first, body, ranges };
-        let submitting = self.with_replica(|running| running.log.submit(events)).await?;
+        let submit = |running: &Running| {
+            let claim = self.tickets.claim(running.node, ranges.len());
+            let events = Submission { stream, first_ticket: claim.first, body, ranges };
+            (claim, running.log.submit(events))
+        };
+        let (claim, submitting) = self.with_replica(submit).await?;
         let results = async {
             let reason = match submitting.await {
                 Ok(()) => "the node stopped before the results came".into(),
@@ -128,10 +176,12 @@ impl Desk {
     pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
         let mut tries = FuturesUnordered::new();
         for wait_ms in READ_WAITS_MS {
-            let claim = self.tickets.claim(1);
-            let read = Input::Read(Read { ticket: claim.first, keys: keys.to_vec() });
-            self.with_replica(|running| running.inputs.send(read)).await?;
-            tries.push(claim.replies());
+            let ask = |running: &Running| {
+                let claim = self.tickets.claim(running.node, 1);
+                running.inputs.send(Input::Read(Read { ticket: claim.first, keys: keys.to_vec() }));
+                claim
+            };
+            tries.push(self.with_replica(ask).await?.replies());
             let Ok(Some(Some(replies))) =
                 timeout(Duration::from_millis(wait_ms), tries.next()).await
             else {
@@ -163,7 +213,8 @@ impl Desk {
     }
 
     pub async fn status(&self) -> Status {
-        let mut status = Status::new(&self.name, self.node, self.application.name());
+        let mut status = Status::new(&self.name, self.node, &self.application);
+        status.preparation = self.preparation.lock().clone();
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         (status.events, status.rejected_events) = self.metrics.events();
         let (asker, report) = oneshot::channel();
@@ -172,7 +223,10 @@ impl Desk {
                 status.phase = *phase;
                 return status;
             }
-            State::Running(Running { questions, log, mesh, store, .. }) => {
+            State::Running(running) | State::Draining(running) => {
+                let Running { era, node, application, questions, log, mesh, store, .. } = running;
+                (status.shard, status.replica) = (node.shard.0, node.replica);
+                (status.era, status.version) = (Some(*era), Some(application.version()));
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
@@ -191,11 +245,15 @@ impl Desk {
     /// `act` must not block, and must not keep any part of the replica alive.
     async fn with_replica<T>(&self, act: impl FnOnce(&Running) -> T) -> Result<T, Failure> {
         let mut changes = self.state.subscribe();
-        let settled = changes
-            .wait_for(|state| matches!(state, State::Running(_) | State::Waiting(Phase::Stopping)));
+        let settled = changes.wait_for(|state| {
+            matches!(state, State::Running(_) | State::Waiting(Phase::Stopping | Phase::Standby))
+        });
         drop(timeout(REPLICA_PATIENCE, settled).await);
         match &*self.state.borrow() {
             State::Running(running) => Ok(act(running)),
+            State::Draining(_) => {
+                Err(Failure::Unavailable("the ledger is changing its layout or version".into()))
+            }
             State::Waiting(phase) => Err(Failure::Unavailable(format!("the node is {phase}"))),
         }
     }

@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 pub(crate) struct Tickets {
-    node: NodeId,
     issued: Mutex<Issued>,
 }
 
@@ -35,21 +34,21 @@ pub(crate) struct Claim<'a> {
 }
 
 impl Tickets {
-    pub fn new(node: NodeId) -> Tickets {
+    pub fn new() -> Tickets {
         // A replay answers the tickets of earlier processes, which must not be mistaken for ours.
         let next_number = rand::random::<u64>() >> 1;
-        Tickets { node, issued: Mutex::new(Issued { next_number, waiters: BTreeMap::new() }) }
+        Tickets { issued: Mutex::new(Issued { next_number, waiters: BTreeMap::new() }) }
     }
 
-    /// Takes `count` tickets; at least one.
-    pub fn claim(&self, count: usize) -> Claim<'_> {
+    /// Takes `count` tickets in the name of `node`; at least one.
+    pub fn claim(&self, node: NodeId, count: usize) -> Claim<'_> {
         let (wake, woken) = oneshot::channel();
         let waiter = Waiter { replies: vec![None; count], missing: count, wake: Some(wake) };
         let mut issued = self.issued.lock();
         let number = issued.next_number;
         issued.next_number += count as u64;
         issued.waiters.insert(number, waiter);
-        Claim { tickets: self, first: Ticket { node: self.node, number }, woken }
+        Claim { tickets: self, first: Ticket { node, number }, woken }
     }
 
     pub fn deliver(&self, replies: Vec<Reply>) {
@@ -67,6 +66,10 @@ impl Tickets {
                 waiter.accept((reply.number - first) as usize, reply.body);
             }
         }
+    }
+
+    pub fn are_all_settled(&self) -> bool {
+        self.issued.lock().waiters.is_empty()
     }
 
     /// Wakes every request without its replies.

@@ -56,7 +56,7 @@ pub(super) async fn send_event(
     body: Body,
 ) -> Result<Response, Error> {
     let (body, room) = api.admission.receive(body).await?;
-    let stream = find_stream(&api, &stream)?;
+    let stream = find_stream(&api, &stream).await?;
     let whole = 0..body.len();
     let results = api.desk.send_events(stream, body, vec![whole]).await?;
     Ok(answer(JSON, room, lines(&results)))
@@ -83,7 +83,7 @@ pub(super) async fn send_batch(
     body: Body,
 ) -> Result<Response, Error> {
     let (body, mut room) = api.admission.receive(body).await?;
-    let stream = find_stream(&api, &stream)?;
+    let stream = find_stream(&api, &stream).await?;
     let events = split_lines(&body)?;
     if events.is_empty() {
         return Ok(answer(NDJSON, room, Vec::new()));
@@ -93,8 +93,8 @@ pub(super) async fn send_batch(
     Ok(answer(NDJSON, room, lines(&results)))
 }
 
-fn find_stream(api: &super::Api, name: &str) -> Result<StreamId, Error> {
-    let application = &api.desk.application;
+async fn find_stream(api: &super::Api, name: &str) -> Result<StreamId, Error> {
+    let application = api.desk.application().await?;
     application.stream_named(name).ok_or_else(|| {
         let names: Vec<&str> = application.streams().iter().map(|it| &*it.name).collect();
         Kind::NotFound.because(format!("there is no stream `{name}`; try {}", names.join(", ")))

@@ -35,6 +35,20 @@ pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteC
     Ok(Json(CompleteCheckpoint { epoch: api.desk.checkpoint().await?.0 }))
 }
 
+/// Look for a change of the layout or version now
+///
+/// A change is proposed and approved in the object store. This only spares the wait until the node
+/// would look there by itself.
+#[utoipa::path(
+    post,
+    path = "/v1/changes/look",
+    responses((status = 200, body = Status, description = "The node's state before it looked")),
+)]
+pub(super) async fn look_for_change(State(api): Shared) -> Json<Status> {
+    api.desk.prompt();
+    Json(api.desk.status().await)
+}
+
 /// Describe this node
 #[utoipa::path(
     get,

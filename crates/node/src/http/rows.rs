@@ -65,7 +65,7 @@ pub(super) async fn read_row(
     Path((table, key)): Path<(String, String)>,
 ) -> Result<Response, Error> {
     let room = api.admission.enter()?;
-    let application = &api.desk.application;
+    let application = &api.desk.application().await?;
     let absent = format!("{table} has no row `{key}`");
     let keys = [find_table(application, &table)?
         .key_from_text(&key)
@@ -73,6 +73,8 @@ pub(super) async fn read_row(
     let found = api.desk.read(&keys).await?;
     let row = found.rows[0].as_ref().ok_or_else(|| Kind::NotFound.because(absent))?;
     let mut json = Vec::new();
+    // The read may have run in a later version, whose rows have more columns.
+    let application = &api.desk.application().await?;
     write_row(application, &keys[0], row, &mut json)?;
     json.push(b'\n');
     Ok(answer(JSON, room, json))
@@ -94,10 +96,11 @@ pub(super) async fn read_rows(State(api): Shared, body: Body) -> Result<Response
         return Err(Kind::TooLarge.because(format!("a read may have {MAX_READ_BYTES} bytes")));
     }
     room.grow(body.len() * PARSED_JSON_FACTOR)?;
-    let application = &api.desk.application;
+    let application = &api.desk.application().await?;
     let keys = parse_keys(application, &body)?;
     room.grow(keys.len() * ROW_BYTES)?;
     let found = api.desk.read(&keys).await?;
+    let application = &api.desk.application().await?;
     Ok(answer(JSON, room, write_rows(application, &keys, &found)?))
 }
 

@@ -18,7 +18,7 @@ const MAGIC: [u8; 8] = *b"LDGRMESH";
 const VERSION: u64 = 1;
 const WELCOME: u8 = 0;
 
-/// The magic, the version, ledger, application, layout, sender and receiver, and their checksum.
+/// The magic, the version, ledger, application, layout, era and sender, receiver, and a checksum.
 type Hello = [[u8; 8]; 8];
 
 /// Why a listener turned a dialler away.
@@ -29,18 +29,21 @@ pub(super) enum Refusal {
     Application,
     Layout,
     Address,
+    /// No mistake: the nodes of a ledger reach a new era one by one.
+    Era,
     /// Found by TLS, and so never sent as a verdict.
     Certificate,
 }
 
 impl Refusal {
     /// In the order of the hello's words.
-    const ALL: [Refusal; 5] = [
+    const ALL: [Refusal; 6] = [
         Refusal::Version,
         Refusal::Ledger,
         Refusal::Application,
         Refusal::Layout,
         Refusal::Address,
+        Refusal::Era,
     ];
 }
 
@@ -66,6 +69,10 @@ impl fmt::Display for Refusal {
                 "another node than the one dialled listens at that address; \
                  list the nodes in the same order, with the same `mesh` addresses, on every machine"
             }
+            Refusal::Era => {
+                "one of the two has yet to follow a change of the layout or version; \
+                 if this lasts, check that it reaches the object store"
+            }
             Refusal::Certificate => {
                 "TLS failed; give every node [security.mesh] with the same `ca`, and a certificate \
                  from it that names the node's `mesh` host and serves both clients and servers"
@@ -85,6 +92,7 @@ pub(super) fn blame_certificates(error: anyhow::Error) -> anyhow::Error {
 /// What a node says about itself, and expects its peers to agree with.
 pub(super) struct Credentials {
     facts: [u64; 4],
+    era: u32,
     node: NodeId,
 }
 
@@ -92,7 +100,7 @@ impl Credentials {
     pub fn new(identity: &Identity, node: NodeId) -> Credentials {
         let shape = serde_json::to_vec(&identity.layout).expect("a layout is plain data");
         let facts = [VERSION, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
-        Credentials { facts, node }
+        Credentials { facts, era: identity.era.number, node }
     }
 
     /// Introduces this node to `peer`. If it is turned away, the error is a [`Refusal`].
@@ -102,7 +110,7 @@ impl Credentials {
         peer: NodeId,
     ) -> anyhow::Result<()> {
         let [version, ledger, application, layout] = self.facts;
-        let (from, to) = (node_word(self.node), node_word(peer));
+        let (from, to) = (u64::from(self.era) << 32 | node_word(self.node), node_word(peer));
         let mut hello: Hello =
             [0, version, ledger, application, layout, from, to, 0].map(u64::to_le_bytes);
         hello[0] = MAGIC;
@@ -134,6 +142,9 @@ impl Credentials {
         let [_, facts @ .., from, to, _] = hello.map(u64::from_le_bytes);
         let peer = NodeId { shard: ShardId((from >> 8) as u16), replica: from as u8 };
         let verdict = match (0..facts.len()).find(|&index| facts[index] != self.facts[index]) {
+            _ if facts[..2] == self.facts[..2] && from >> 32 != u64::from(self.era) => {
+                Err(Refusal::Era)
+            }
             Some(index) => Err(Refusal::ALL[index]),
             None if to == node_word(self.node) && is_peer(peer) => Ok(peer),
             None => Err(Refusal::Address),

@@ -191,7 +191,10 @@ impl Link {
         drop(queue);
         match before.problem {
             None => tracing::warn!("lost {} at {problem}", self.peer),
-            Some(known) if known != problem && error.is::<Refusal>() => {
+            Some(known)
+                if known != problem
+                    && error.downcast_ref::<Refusal>().is_some_and(|it| *it != Refusal::Era) =>
+            {
                 tracing::error!("refused by {} at {problem}", self.peer);
             }
             Some(_) => {}

@@ -191,6 +191,11 @@ pub(crate) fn protections(config: &Config, address: &str) -> anyhow::Result<(Con
     Ok((files.connector().context("in [security.mesh]")?, acceptor))
 }
 
+/// Checks that a node that does not run yet will be able to listen for its peers.
+pub(crate) fn check_address(config: &Config, node: NodeId) -> anyhow::Result<()> {
+    mesh_addresses(config)?.get(&node).map_or(Ok(()), |own| Listener::bind(own).map(drop))
+}
+
 fn mesh_addresses(config: &Config) -> anyhow::Result<BTreeMap<NodeId, String>> {
     let addresses = config.members().map(|(id, node)| {
         let missing = || format!("node `{}` has no `mesh` address; give it one", node.name);

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ColumnFamily, DB, DBCompactionStyle, DBCompressionType,
-    DBPinnableSlice, DBRawIterator, Env, Error, IngestExternalFileOptions, LogLevel, Options,
-    ReadOptions, UniversalCompactOptions, properties,
+    DBPinnableSlice, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, Env, Error,
+    IngestExternalFileOptions, LogLevel, Options, ReadOptions, UniversalCompactOptions, properties,
 };
 
 use super::cache::Size;
@@ -40,7 +40,8 @@ fn key_bounds(table: TableId, slots: &Range<u16>) -> [[u8; KEY_PREFIX_BYTES]; 2]
 }
 
 impl Database {
-    /// Opens the tables with these names, or with `create` makes them.
+    /// Opens the tables with these names, or with `create` makes them. Those that a later version
+    /// of the application adds are made if missing, and left alone by a binary that lacks it.
     pub fn open(
         path: &Path,
         tables: &[&str],
@@ -54,7 +55,6 @@ impl Database {
         let mut options = Options::default();
         options.set_env(&environment);
         options.create_if_missing(create);
-        options.create_missing_column_families(create);
         // A quarter of the jobs, and at least one, is set aside for flushes, of which there are none.
         options.set_max_background_jobs(1 + (cores / 4).clamp(1, 3) as i32);
         options.set_auto_tuned_ratelimiter(COMPACTION_BYTES_PER_SECOND, 20_000, 10);
@@ -70,7 +70,12 @@ impl Database {
 
         let file_options = file_options(cache_bytes);
         let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
-        let described = families.iter().map(|name| (name, table_options(&file_options)));
+        let mut found = DB::list_cf(&options, path).unwrap_or_default();
+        let has_tables = families.first().is_some_and(|first| found.contains(first));
+        options.create_missing_column_families(create || has_tables);
+        found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
+        let described =
+            families.iter().chain(&found).map(|name| (name, table_options(&file_options)));
         let database = DB::open_cf_with_opts(&options, path, described)?;
         Ok(Database { database, families, file_options })
     }

@@ -42,8 +42,6 @@ pub(super) struct Owner {
     pub format: u32,
     pub ledger: u64,
     pub application: String,
-    pub fingerprint: u64,
-    pub shard: u16,
     pub slots: Range<u16>,
 }
 
@@ -56,10 +54,8 @@ impl Owner {
             format!("the tables of the application `{}`", self.application)
         } else if self.ledger != other.ledger {
             format!("the tables of another ledger ({:016x})", self.ledger)
-        } else if self.fingerprint != other.fingerprint {
-            format!("the tables of another version of `{}`", self.application)
         } else {
-            format!("the tables of another shard ({}, with slots {:?})", self.shard, self.slots)
+            format!("the tables of another shard (with slots {:?})", self.slots)
         }
     }
 }
@@ -103,6 +99,21 @@ impl Folder {
             TryLockError::Error(error) => failed(error),
         })?;
         Ok(Folder { path: path.into(), owner, damage: OnceLock::new(), _lock: lock })
+    }
+
+    /// Deletes a folder if its label says that it is this ledger's. What a crash leaves of it is
+    /// still labelled, and holds no checkpoint.
+    pub fn discard(path: &Path, ledger: u64) -> Result<()> {
+        let bytes = fs::read(path.join(LABEL)).unwrap_or_default();
+        let json = bytes.split(|&byte| byte == b'\n').next().unwrap_or_default();
+        let label = serde_json::from_slice::<Label>(json).ok();
+        let Some(Label { owner, .. }) = label.filter(|label| label.owner.ledger == ledger) else {
+            return Ok(());
+        };
+        let folder = Folder::lock(path, owner)?;
+        folder.write_mark(None)?;
+        let removed = [TABLES, STAGING, SET_ASIDE].iter().try_for_each(|it| remove(&path.join(it)));
+        removed.and_then(|()| remove(path)).map_err(|it| folder.disk_error("delete the tables", it))
     }
 
     pub fn tables(&self) -> PathBuf {

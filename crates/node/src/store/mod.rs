@@ -70,8 +70,6 @@ impl Store {
             format: folder::FORMAT,
             ledger: identity.ledger,
             application: application.name().into(),
-            fingerprint: application.fingerprint(),
-            shard: shard.0,
             slots: slots.clone(),
         };
         let folder = Folder::lock(folder, owner)?;
@@ -96,6 +94,18 @@ impl Store {
             mark: Mutex::new(mark),
             newest_writer: RwLock::new(0),
         }))
+    }
+
+    /// Deletes the closed store in `folder`, if it is one of this ledger's. This blocks.
+    pub fn discard(folder: &Path, ledger: u64) -> Result<()> {
+        Folder::discard(folder, ledger)
+    }
+
+    /// Limits the cache to its own slots' share, where the node's stores have `all_slots` together.
+    pub(crate) fn share_cache(&self, all_slots: usize) {
+        if self.tables.cache.share(all_slots) {
+            self.warmer.wake();
+        }
     }
 
     /// The checkpoint that the store holds; `None` until its first restore is over.

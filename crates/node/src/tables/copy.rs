@@ -25,7 +25,7 @@ pub fn copy_checkpoint(
     archive: &Archive,
 ) -> Result<(StartingTables, Epoch)> {
     let url = source.url();
-    let old = block_on(source.identity())?.with_context(|| format!("{url} holds no ledger"))?;
+    block_on(source.identity())?.with_context(|| format!("{url} holds no ledger"))?;
     let manifest = match epoch {
         None => block_on(source.newest_manifest())?,
         Some(epoch) => {
@@ -35,9 +35,11 @@ pub fn copy_checkpoint(
             block_on(source.manifest(epoch))?
         }
     };
+    let old = block_on(source.identity_in(manifest.era))?;
     ensure!(
         old.fingerprint == application.fingerprint(),
-        "{url} was written by another application or version; run the binary that wrote it",
+        "{url} was written by another application or version; \
+         run a binary whose newest version is the one that wrote it",
     );
     let plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
     let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());

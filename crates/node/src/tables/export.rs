@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
@@ -39,7 +40,7 @@ pub struct Snapshot {
 /// Exports the newest complete checkpoint into the folder `out`, replacing an earlier export.
 /// It blocks.
 pub fn export_newest(
-    application: &Application,
+    application: &Arc<Application>,
     archive: &Archive,
     out: &Path,
     format: Format,
@@ -54,14 +55,16 @@ pub fn export_newest(
     export(application, archive, &manifest, out, format)
 }
 
-/// Exports one checkpoint into the folder `out`, replacing an earlier export. It blocks.
+/// Exports one checkpoint into the folder `out`, replacing an earlier export. It has the tables and
+/// columns of the version that runs from that checkpoint on. It blocks.
 pub fn export(
-    application: &Application,
+    application: &Arc<Application>,
     archive: &Archive,
     manifest: &Manifest,
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
+    let application = block_on(archive.identity_in(manifest.era))?.version_in(application)?;
     ensure!(
         application.tables().iter().map(TableSchema::name).eq(&manifest.tables),
         "the ledger at {} has other tables than this binary; run the ledger's own binary",

@@ -42,7 +42,7 @@ pub fn open_folder(path: &Path) -> Archive {
 pub fn identity(ledger: u64, shards: u16) -> Identity {
     let layout = Layout { shards, replicas: 2, ..Layout::default() };
     let application = "test".into();
-    Identity { ledger, application, fingerprint: 0, layout, kafka: None }
+    Identity { ledger, application, fingerprint: 0, layout, kafka: None, era: Default::default() }
 }
 
 pub fn create(archive: &Archive, identity: &Identity) -> Result<()> {
@@ -73,6 +73,8 @@ pub struct Ledger {
     /// The tables as of each checkpoint.
     pub history: BTreeMap<Epoch, Tables>,
     pub random: StdRng,
+    /// Whether the next checkpoint is the last of its era.
+    pub ends_era: bool,
     folder: Option<TempDir>,
 }
 
@@ -82,7 +84,7 @@ impl Ledger {
         create(&archive, &identity).unwrap();
         let history = BTreeMap::from([(Epoch(0), Tables::new())]);
         let random = StdRng::seed_from_u64(seed);
-        Self { archive, layout: identity.layout, history, random, folder: None }
+        Self { archive, layout: identity.layout, history, random, ends_era: false, folder: None }
     }
 
     pub fn in_folder(shards: u16, seed: u64) -> Self {
@@ -129,7 +131,8 @@ impl Ledger {
             let state = |lane| LaneState { lane, log_offset, digest: 7, sources: vec![source] };
             let lanes: Vec<_> = self.layout.lanes_of(shard).map(state).collect();
             let results = lanes.iter().map(|_| results.clone()).collect();
-            (shard, SortedPart { epoch, previous, lanes, results, delta: Arc::new(delta) })
+            let (ends_era, delta) = (self.ends_era, Arc::new(delta));
+            (shard, SortedPart { epoch, previous, ends_era, lanes, results, delta })
         });
         parts.collect()
     }

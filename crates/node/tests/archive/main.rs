@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod damage;
+mod eras;
 mod forgery;
 mod garbage;
 mod ledger;

@@ -103,6 +103,7 @@ impl Ledger {
             fingerprint: self.application.fingerprint(),
             layout: Layout::new(&self.application, 1, 1, 1),
             kafka: Some(prepared.identity),
+            era: Default::default(),
         };
         let genesis = Checkpoint::genesis(&identity.layout, prepared.starts);
         self.created = Some((identity, genesis));

@@ -63,6 +63,7 @@ impl Site {
             fingerprint: 11,
             layout,
             kafka: None,
+            era: Default::default(),
         };
         let mut site = Site {
             addresses: Vec::new(),

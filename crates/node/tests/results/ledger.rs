@@ -76,6 +76,7 @@ impl Ledger {
                 fingerprint: 1,
                 layout: layout.clone(),
                 kafka: Some(create_topic(&client, kafka.bootstrap().split(',').count()).await),
+                era: Default::default(),
             };
             let tables = StartingTables::empty(["rows"], &layout);
             archive.create_ledger(&identity, &checkpoint, &tables).await.unwrap();
@@ -111,6 +112,7 @@ impl Ledger {
         self.checkpoint.lanes[0].sources =
             partitions().map(|partition| SourceState { partition, position, results }).collect();
         let part = SortedPart {
+            ends_era: false,
             epoch: Epoch(epoch),
             previous,
             lanes: self.checkpoint.lanes.clone(),

@@ -94,7 +94,7 @@ async fn a_replica_that_diverges_stores_nothing_and_halts_the_whole_ledger() {
 
     sound.checkpointer.save(ledger.part(2, &changes_at(2)));
     assert!(sound.stored().await.unwrap_err().to_string().contains("halted"));
-    let refusal = restore(&faulty.store, &ledger.archive).await.unwrap_err();
+    let refusal = restore(&faulty.store, &ledger.archive, 0).await.unwrap_err();
     assert!(format!("{refusal:#}").contains("halted"));
 }
 

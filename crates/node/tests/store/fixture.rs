@@ -54,6 +54,7 @@ pub fn identity(shards: u16) -> Identity {
         fingerprint: application.fingerprint(),
         layout: Layout::new(&application, shards, 2, 1),
         kafka: None,
+        era: Default::default(),
     }
 }
 

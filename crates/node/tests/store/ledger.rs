@@ -84,7 +84,7 @@ impl Ledger {
     }
 
     pub async fn restore(&self, store: &Arc<Store>) -> u64 {
-        restore(store, &self.archive).await.unwrap().epoch.0
+        restore(store, &self.archive, 0).await.unwrap().unwrap().epoch.0
     }
 
     /// Restores and starts a replica of shard 0.

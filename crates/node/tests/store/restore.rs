@@ -47,7 +47,7 @@ async fn a_restart_reads_only_what_the_disk_lacks() {
     ledger.restore(&store).await;
     check_holds(&store, 5);
 
-    let refusal = restore(&ledger.store("empty"), &ledger.archive).await.unwrap_err();
+    let refusal = restore(&ledger.store("empty"), &ledger.archive, 0).await.unwrap_err();
     assert!(format!("{refusal:#}").contains("is missing"));
 }
 
@@ -89,7 +89,7 @@ async fn a_damaged_file_in_the_archive_fails_the_restore_and_is_named() {
     bytes[10] ^= 1;
     fs::write(&file, bytes).unwrap();
     let store = ledger.store("own");
-    let refusal = format!("{:#}", restore(&store, &ledger.archive).await.unwrap_err());
+    let refusal = format!("{:#}", restore(&store, &ledger.archive, 0).await.unwrap_err());
     assert!(refusal.contains(file.to_str().unwrap()), "{refusal}");
     assert_eq!(store.epoch(), None);
 }

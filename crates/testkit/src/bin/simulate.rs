@@ -24,6 +24,9 @@ struct Arguments {
     /// Runs 4 shards of 2 replicas under steady traffic, and loses one replica for a while.
     #[arg(long)]
     failover: bool,
+    /// Changes the layout and the version a few times during the storm.
+    #[arg(long, conflicts_with = "failover")]
+    changes: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -69,6 +72,9 @@ fn main() -> ExitCode {
 fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     let mut scenario =
         if arguments.failover { Scenario::failover(seed, 4, 2) } else { Scenario::from_seed(seed) };
+    if arguments.changes {
+        scenario = scenario.with_changes();
+    }
     if arguments.without_faults {
         scenario = scenario.without_faults();
     }

@@ -38,6 +38,7 @@ struct Saved {
 #[derive(PartialEq)]
 struct Content {
     previous: Epoch,
+    ends_era: bool,
     lanes: Vec<LaneState>,
     results: Vec<Results>,
     changes: BTreeMap<Bytes, Option<Bytes>>,
@@ -84,7 +85,11 @@ impl World<'_> {
     }
 
     /// Runs a request of a process to the store, as soon as the store can be reached.
-    fn at_store(&mut self, id: ProcessId, request: impl FnOnce(&mut World) -> Verdict + 'static) {
+    pub(super) fn at_store(
+        &mut self,
+        id: ProcessId,
+        request: impl FnOnce(&mut World) -> Verdict + 'static,
+    ) {
         let machine = self.process(id).machine;
         let usual = self.scenario.latencies.store;
         let delay = if self.reaches_store(machine) { self.delay(usual) } else { TRY_AGAIN_AFTER };
@@ -102,12 +107,14 @@ impl World<'_> {
         let copy = Bytes::copy_from_slice;
         let content = Content {
             previous: part.previous,
+            ends_era: part.ends_era,
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             changes: part.changes().map(|(key, row)| (copy(key), row.map(copy))).collect(),
         };
         let distinct = content.changes.len() == part.changes().count();
-        let owned = content.changes.keys().all(|key| self.layout.owner_of(key) == node.shard);
+        let owned =
+            content.changes.keys().all(|key| self.layout_of(id).owner_of(key) == node.shard);
         check!(distinct && owned, Conduct, "{node} saved a row twice, or another shard's");
         let first = self.archive.parts.get(&(epoch, node.shard));
         let agrees = first.is_none_or(|first| first.content == content);
@@ -152,8 +159,12 @@ impl World<'_> {
         self.coverage.note("checkpoints");
         let newest = self.archive.newest();
         let (mut tables, mut lanes) = (self.archive.tables(newest).clone(), Vec::new());
+        let ends_era = self.archive.parts[&(epoch, ShardId(0))].content.ends_era;
+        let may_end = self.approved_era > self.era();
+        check!(may_end || !ends_era, Conduct, "checkpoint {epoch} ends an era unasked");
         for shard in self.layout.all_shards() {
             let part = &self.archive.parts[&(epoch, shard)].content;
+            check!(part.ends_era == ends_era, Agreement, "shards differ on how {epoch} ends");
             check!(part.previous == newest, Conduct, "checkpoint {epoch} does not follow {newest}");
             lanes.extend(part.lanes.iter().cloned());
             for (key, row) in &part.changes {
@@ -177,7 +188,11 @@ impl World<'_> {
         let is_whole = lanes.iter().map(|state| state.lane).eq(self.layout.all_lanes());
         check!(is_whole, Conduct, "checkpoint {epoch} does not hold each lane once");
         self.check_archived_results(&lanes)?;
-        self.archive.complete.insert(epoch, (Checkpoint { epoch, lanes }, tables));
+        let mut checkpoint = Checkpoint { epoch, lanes };
+        if ends_era {
+            self.begin_era(&mut checkpoint);
+        }
+        self.archive.complete.insert(epoch, (checkpoint, tables));
         Ok(())
     }
 

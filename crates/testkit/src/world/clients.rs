@@ -102,7 +102,9 @@ impl World<'_> {
         let (id, needs_id) = (self.history.next_id(), self.reuses_offset(partition));
         let content = self.scenario.workload.content(&mut self.dice, id as u64, needs_id);
         let ticket = (!self.publishes() || self.dice.one_in(5)).then(|| {
-            let node = self.machines[self.dice.index(self.machines.len())].node;
+            let nodes = self.machines.iter().map(|machine| machine.node);
+            let members: Vec<_> = nodes.filter(|&node| self.layout.contains(node)).collect();
+            let node = members[self.dice.index(members.len())];
             self.clients.unreplied.insert(self.clients.tickets.len());
             self.ticket(node, Purpose::Event(id))
         });

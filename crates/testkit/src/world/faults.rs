@@ -47,7 +47,7 @@ impl World<'_> {
         }
     }
 
-    fn strike(&mut self, fault: Fault) {
+    pub(super) fn strike(&mut self, fault: Fault) {
         let left = self.storm_ends_at.saturating_sub(self.now);
         let span = self.dice.any_scale_up_to(millis(16_000)).min(left);
         self.trace.fault(self.now, format_args!("{fault:?} for {span:?}"));
@@ -108,21 +108,24 @@ impl World<'_> {
         Vec::new()
     }
 
-    /// Puts replicas out of action in any way, but leaves every shard one that is healthy.
+    /// Puts replicas out of action in any way, but leaves every shard one that is healthy, in
+    /// this era and in those to come.
     pub(super) fn lose_replicas(&mut self) -> Vec<Remedy> {
-        let (replicas, mut remedies) = (usize::from(self.layout.replicas), Vec::new());
+        let fewest = self.eras[self.era()..].iter().map(|era| era.layout.replicas).min();
+        let (replicas, mut remedies) = (usize::from(fewest.unwrap_or(1)), Vec::new());
         let percent = self.dice.pick(&[30, 100]);
-        for first in (0..usize::from(self.layout.shards)).map(|shard| shard * replicas) {
-            let healthy = first + self.dice.index(replicas);
-            for machine in first..first + replicas {
-                if machine == healthy || !self.dice.percent(percent) {
+        let listeners: Vec<_> = self.listeners.clone().into_iter().collect();
+        for shard in listeners.chunk_by(|(left, _), (right, _)| left.shard == right.shard) {
+            let healthy = self.dice.index(replicas);
+            for &(node, machine) in shard {
+                if usize::from(node.replica) == healthy || !self.dice.percent(percent) {
                     continue;
                 }
                 remedies.push(self.lose_replica(machine));
             }
         }
         if self.dice.one_in(5) {
-            let machine = self.dice.index(usize::from(self.layout.shards) * replicas);
+            let machine = self.dice.index(listeners.len());
             remedies.push(self.add_twin(machine));
         }
         remedies

@@ -6,6 +6,7 @@
 mod agenda;
 mod archive;
 mod clients;
+mod eras;
 mod faults;
 mod forgery;
 mod network;
@@ -16,28 +17,29 @@ mod sources;
 mod story;
 mod trace;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_api::Application;
-use ledgerline_engine::{Layout, Partition};
+use ledgerline_engine::{Layout, NodeId, Partition};
 
 use self::agenda::Agenda;
 use self::archive::Archive;
 use self::clients::Clients;
+use self::eras::{Era, all_eras};
 use self::network::Network;
 use self::order_log::Lane;
-use self::process::{Machine, Process, ProcessId};
+use self::process::{Machine, MachineId, Process, ProcessId};
 use self::results_topic::ResultsTopic;
 use self::sources::Source;
 use self::trace::Trace;
+use crate::Scenario;
 use crate::dice::{Dice, millis};
 use crate::history::History;
 use crate::model::{Model, Row};
 use crate::script::Key;
 use crate::verdict::{Coverage, Verdict};
-use crate::{Scenario, application};
 
 /// Nothing that arrives at all takes longer than this.
 pub const LONGEST_DELAY: Duration = millis(1_500);
@@ -48,8 +50,12 @@ pub const FLUSH_TIME: Duration = millis(3_000);
 
 pub struct World<'a> {
     scenario: &'a Scenario,
+    /// The first version. All have the same tables.
     application: Arc<Application>,
+    /// The layout of the newest complete checkpoint.
     layout: Layout,
+    eras: Vec<Era>,
+    approved_era: usize,
     starting_rows: Vec<(Key, Row)>,
 
     dice: Dice,
@@ -58,8 +64,10 @@ pub struct World<'a> {
     /// Until then things get lost, doubled and late.
     storm_ends_at: Duration,
 
-    /// One for each node, in the layout's order, and then those of twins.
+    /// One for each node of any era, and then those of twins.
     machines: Vec<Machine>,
+    /// The machine that peers dial for each node.
+    listeners: BTreeMap<NodeId, MachineId>,
     /// Every process that ever ran; `None` once it has ended.
     processes: Vec<Option<Box<Process>>>,
     network: Network,
@@ -77,12 +85,9 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario) -> World<'a> {
         let mut dice = Dice::new(scenario.seed);
-        let application = Arc::new(application::build(&scenario.partitions, None));
-        let layout = Layout {
-            events_per_executor: scenario.events_per_executor,
-            relay_above_shards: scenario.relay_above_shards,
-            ..Layout::new(&application, scenario.shards, scenario.replicas, scenario.lanes)
-        };
+        let eras = all_eras(scenario);
+        let (application, layout) = (eras[0].application.clone(), eras[0].layout.clone());
+        let nodes: BTreeSet<NodeId> = eras.iter().flat_map(|era| era.layout.all_nodes()).collect();
         World {
             scenario,
             starting_rows: scenario.workload.starting_rows(&mut dice),
@@ -90,7 +95,8 @@ impl<'a> World<'a> {
             now: Duration::ZERO,
             agenda: Agenda::default(),
             storm_ends_at: scenario.storm,
-            machines: layout.all_nodes().map(Machine::new).collect(),
+            machines: nodes.iter().copied().map(Machine::new).collect(),
+            listeners: nodes.into_iter().zip(0..).collect(),
             processes: Vec::new(),
             network: Network::default(),
             sources: BTreeMap::new(),
@@ -103,6 +109,8 @@ impl<'a> World<'a> {
             trace: Trace::new(scenario.prints_trace),
             application,
             layout,
+            eras,
+            approved_era: 0,
         }
     }
 
@@ -112,7 +120,7 @@ impl<'a> World<'a> {
 
     /// Whether results go to results partitions. An embedded ledger has none.
     fn publishes(&self) -> bool {
-        (self.layout.shards, self.layout.replicas, self.layout.lanes) != (1, 1, 1)
+        !self.scenario.is_embedded()
     }
 
     fn after(&mut self, delay: Duration, action: impl FnOnce(&mut World) -> Verdict + 'static) {

@@ -65,8 +65,9 @@ impl World<'_> {
                 self.network.carries(machine, other) || self.network.carries(other, machine);
             let (near, far) = (&self.machines[machine], &self.machines[other]);
             let (Some(near_id), Some(far_id)) = (near.process, far.process) else { continue };
-            if reaches && near.node != far.node {
-                for (id, peer) in [(near_id, far.node), (far_id, near.node)] {
+            let (near, far) = (near.node, far.node);
+            if reaches && near != far && self.process(near_id).era == self.process(far_id).era {
+                for (id, peer) in [(near_id, far), (far_id, near)] {
                     let delay = self.delay(self.scenario.latencies.mesh * 4);
                     self.give_later(id, delay, Input::Connected(peer));
                 }
@@ -99,15 +100,17 @@ impl World<'_> {
     }
 
     /// The process that listens under a name gets the message, and so may that name's twins.
+    /// Processes of different eras refuse each other.
     fn send(&mut self, id: ProcessId, peer: NodeId, message: &Message) -> Verdict {
         let (from, node) = (self.process(id).machine, self.process(id).node);
-        check!(peer != node && self.layout.contains(peer), Conduct, "{node} sent to {peer}");
-        let replicas = usize::from(self.layout.replicas);
-        let listener = usize::from(peer.shard.0) * replicas + usize::from(peer.replica);
-        let twins = usize::from(self.layout.shards) * replicas..self.machines.len();
-        for to in [listener].into_iter().chain(twins) {
+        check!(peer != node && self.layout_of(id).contains(peer), Conduct, "{node} sent to {peer}");
+        let twins = self.listeners.len()..self.machines.len();
+        for to in [self.listeners[&peer]].into_iter().chain(twins) {
             let machine = &self.machines[to];
             let Some(receiver) = machine.process.filter(|_| machine.node == peer) else { continue };
+            if self.process(receiver).era != self.process(id).era {
+                continue;
+            }
             for _ in 0..if self.network.carries(from, to) { self.copies() } else { 0 } {
                 let (delay, message) =
                     (self.delay(self.scenario.latencies.mesh), on_wire(message)?);

@@ -59,6 +59,7 @@ impl Machine {
 pub struct Process {
     pub machine: MachineId,
     pub node: NodeId,
+    pub era: usize,
     pub replica: Replica,
     publisher: Option<Publisher>,
     /// How far its clock is ahead of the world's.
@@ -131,7 +132,8 @@ impl World<'_> {
     }
 
     /// Brings the disk to the newest complete checkpoint, and starts from there. Newer ones may
-    /// be completed meanwhile, the more so the more the disk lacks.
+    /// be completed meanwhile, the more so the more the disk lacks. A machine that has no part in
+    /// that checkpoint's era stands by.
     pub(super) fn start_process(&mut self, machine: MachineId) {
         let (boots, epoch) = (self.machines[machine].boots, self.archive.newest());
         let lacking = match self.machines[machine].disk {
@@ -139,8 +141,9 @@ impl World<'_> {
             Some(_) => 2,
             None => 4,
         };
+        let stands_by = !self.layout.contains(self.machines[machine].node);
         let is_held_up = move |world: &World| {
-            world.machines[machine].pauses > 0 || !world.reaches_store(machine)
+            stands_by || world.machines[machine].pauses > 0 || !world.reaches_store(machine)
         };
         let usual = self.scenario.latencies.store * lacking;
         let delay = if is_held_up(self) { millis(100) } else { self.delay(usual) };
@@ -169,19 +172,21 @@ impl World<'_> {
             // A replica that jumped over the flawed event would have nothing to disagree about.
             settings.jump_after = Duration::from_secs(3_600);
         }
+        let era = self.era_after(checkpoint.epoch);
         let application = match scenario.flaw.filter(|_| node.replica + 1 == scenario.replicas) {
-            Some(flaw) => Arc::new(application::build(&scenario.partitions, Some(flaw))),
-            None => self.application.clone(),
+            Some(flaw) => Arc::new(application::build(1, &scenario.partitions, Some(flaw))),
+            None => self.eras[era].application.clone(),
         };
-        let layout = self.layout.clone();
+        let layout = self.eras[era].layout.clone();
         let publishes = settings.publishes && layout.lanes_of(node.shard).next().is_some();
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
-        let setup = Setup { application, ledger: LEDGER, layout, node, settings };
+        let setup = Setup { application, ledger: LEDGER, era: era as u32, layout, node, settings };
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
             machine,
             node,
+            era,
             replica: Replica::new(setup, checkpoint, self.now + clock_lead),
             publisher,
             clock_lead,
@@ -197,6 +202,7 @@ impl World<'_> {
         })));
         self.machines[machine].process = Some(id);
         self.connect_to_all(machine);
+        self.watch_eras(id);
         for partition in self.sources.keys().copied().collect::<Vec<_>>() {
             self.announce(id, partition);
         }
@@ -304,6 +310,8 @@ impl World<'_> {
             }
             Output::Done(trace) => {
                 let last = std::mem::replace(&mut self.process(id).done, trace.epoch);
+                let era = self.era_after(last);
+                check!(era == self.process(id).era, Conduct, "{node} did an epoch of era {era}");
                 check!(
                     trace.epoch == last.next(),
                     Conduct,
@@ -311,11 +319,7 @@ impl World<'_> {
                     trace.epoch
                 );
             }
-            Output::Jump => {
-                self.coverage.note("jumps");
-                self.end_process(machine);
-                self.start_process(machine);
-            }
+            Output::Jump => self.jump(id),
             Output::Stop(Stop::Diverged(_)) if self.scenario.flaw.is_some() => {
                 self.machines[machine].halted = true;
                 self.end_process(machine);
@@ -323,6 +327,13 @@ impl World<'_> {
             Output::Stop(stop) => broken!(Agreement, "{node} stopped: {stop}"),
         }
         Ok(())
+    }
+
+    pub(super) fn jump(&mut self, id: ProcessId) {
+        let machine = self.process(id).machine;
+        self.coverage.note("jumps");
+        self.end_process(machine);
+        self.start_process(machine);
     }
 
     fn carry_out_for_log(&mut self, id: ProcessId, command: LogCommand) -> Verdict {
@@ -350,7 +361,7 @@ impl World<'_> {
         let tables = self.archive.tables(machine.disk.expect("a process starts on a full disk"));
         let mut fetched = fetch.answer();
         for key in fetch.keys() {
-            let owns = self.layout.owner_of(key) == machine.node.shard;
+            let owns = self.layout_of(id).owner_of(key) == machine.node.shard;
             check!(owns, Conduct, "{} fetched another shard's row", machine.node);
             fetched.push(tables.get(key).map(|row| &row[..]));
         }

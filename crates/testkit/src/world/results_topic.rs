@@ -148,7 +148,8 @@ impl World<'_> {
 
     fn find_leaders(&mut self, id: ProcessId) {
         let shard = self.process(id).node.shard;
-        let is_ours = |partition| self.layout.home_of(self.layout.lane_of(partition)) == shard;
+        let layout = self.layout_of(id);
+        let is_ours = |it| self.knows(id, it) && layout.home_of(layout.lane_of(it)) == shard;
         let leaders =
             self.results.partitions.iter().map(|(&partition, log)| (partition, log.leader));
         let leaders = leaders.filter(|&(partition, _)| is_ours(partition)).collect();

@@ -58,6 +58,9 @@ impl World<'_> {
     }
 
     pub(super) fn announce(&mut self, id: ProcessId, partition: Partition) {
+        if !self.knows(id, partition) {
+            return;
+        }
         let delay = self.delay(self.scenario.latencies.kafka * 4);
         self.give_later(id, delay, Input::Partition(partition));
     }

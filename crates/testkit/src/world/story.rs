@@ -1,6 +1,6 @@
 //! The course of a run.
 //!
-//! 1. A storm: traffic under faults. The ledger may stall, and must only stay right.
+//! 1. A storm: traffic under faults, and perhaps changes. The ledger may stall, and must only stay right.
 //! 2. Some replicas stay out of action. The others must finish the storm's work, and more.
 //! 3. All come back. They must catch up, answer every ticket, take a snapshot and come to rest.
 //! 4. All that was ever answered is compared with the serial run.
@@ -10,13 +10,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Checkpoint, Partition, Position};
+use ledgerline_engine::{Checkpoint, Epoch, Partition, Position};
 
 use super::{PRODUCER_EXPIRY, World};
 use crate::Scenario;
 use crate::dice::millis;
 use crate::script::{Access, Key, Step};
-use crate::verdict::{Summary, Verdict, broken, check};
+use crate::verdict::{Coverage, Summary, Verdict, broken, check};
 
 /// How often a goal is looked at.
 const GLANCE: Duration = millis(50);
@@ -65,6 +65,7 @@ impl World<'_> {
         let (storm, events) = (self.scenario.storm, self.scenario.storm_events);
         self.plan_traffic(events, storm);
         self.plan_faults();
+        self.plan_changes();
         self.pass(storm)?;
 
         self.trace.fault(self.now, "the storm is over");
@@ -116,7 +117,12 @@ impl World<'_> {
             self.history.check_all_published()?;
         }
         let (model, checkpoints) = (self.starting_model(), self.archive.all_tables());
-        self.history.check_serial(model, checkpoints, &mut self.coverage)
+        let version_of =
+            |epoch: Epoch| self.eras[self.era_after(epoch.minus(1))].application.version();
+        let mut outcomes = Coverage::default();
+        self.history.check_serial(model, checkpoints, version_of, &mut outcomes)?;
+        self.coverage.add(&outcomes);
+        Ok(())
     }
 
     /// The flaw may show in one event only, and in no result. The ledger must halt all the same.
@@ -187,6 +193,7 @@ impl World<'_> {
             + self.unpublished()
             + self.clients.readers.len() as u64
             + snapshots
+            + self.changes_left()
     }
 
     fn unpublished(&self) -> u64 {
@@ -202,14 +209,15 @@ impl World<'_> {
         let (epoch, checkpoint) = (self.history.newest_epoch(), self.archive.newest());
         let left = self.machines.iter().filter(|machine| machine.downs == 0).map(|machine| {
             let Some(process) = machine.process.and_then(|id| self.processes[id].as_ref()) else {
-                return epoch.0 + 3;
+                return if self.layout.contains(machine.node) { epoch.0 + 3 } else { 0 };
             };
             let report = process.replica.report();
             epoch.minus(report.done.0).0
                 + u64::from(!report.caught_up)
+                + u64::from(process.era < self.era())
                 + u64::from(report.stored < checkpoint)
         });
-        left.sum()
+        left.sum::<u64>() + self.changes_left()
     }
 
     fn describe(&self) -> String {

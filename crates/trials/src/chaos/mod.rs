@@ -37,6 +37,8 @@ const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
 const NEWS_INTERVAL: Duration = Duration::from_secs(5);
 /// The disks are copied every so many rounds, so an old disk may be of any age up to that.
 const ROUNDS_PER_DISK_COPY: usize = 8;
+/// About how long an undisturbed change of small tables takes.
+const LATEST_FAULT_IN_CHANGE_MS: u64 = 3_000;
 
 /// The load of a trial, and its bounds. Its methods block, and tell their progress to `news`.
 #[derive(Clone, Debug)]
@@ -191,6 +193,11 @@ impl Play<'_> {
     /// A fault need be masked only if it is alone, and finds the cluster `recovered`.
     fn round(&mut self, round: &Round, recovered: bool) -> Result<()> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(round.seed);
+        if self.shape.changes {
+            self.stage.begin_change()?;
+            self.tell("changing the layout".into());
+            self.wait(Duration::from_millis(round.seed % LATEST_FAULT_IN_CHANGE_MS))?;
+        }
         for (index, &fault) in round.faults.iter().enumerate() {
             let victim = self.stage.strike(fault, &mut random)?;
             self.tell(format!("{fault}: {victim}"));
@@ -209,6 +216,7 @@ impl Play<'_> {
 
     fn recover(&mut self) -> Result<()> {
         self.expect_results("after all was mended")?;
+        self.stage.finish_change()?;
         self.stage.await_recovery()?;
         self.tell(format!("recovered; {}", self.clients));
         Ok(())

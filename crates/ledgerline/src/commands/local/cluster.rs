@@ -11,8 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use ledgerline_local::{BUCKET, KAFKA_USER, Servers, Service, Size, find, shut_down};
 use ledgerline_node::config::{
-    Config, KafkaConfig, Mechanism, NodeConfig, SaslConfig, StoreConfig, Tuning,
-    machine_memory_bytes,
+    Config, KafkaConfig, Mechanism, SaslConfig, StoreConfig, Tuning, machine_memory_bytes,
 };
 use ledgerline_node::security::SecurityConfig;
 use ledgerline_security::TestFiles;
@@ -40,25 +39,20 @@ pub struct Cluster {
 impl Cluster {
     /// Lays out a cluster under the canonical path `dir`, without touching it.
     pub fn new(dir: &Path, shape: Shape) -> Cluster {
-        let first_http_port = shape.port_base + Servers::port_count(shape.brokers);
-        let count = shape.shards * shape.replicas;
         let secured = shape.secure.then(|| TestFiles::at(dir.join(SECRETS_FOLDER)));
         let mut servers = Servers::new(dir, shape.brokers, shape.port_base, Size::Full);
         secured.iter().for_each(|files| servers.secure(files));
-        let node = |index| {
-            let (shard, replica) = (index / shape.replicas, index % shape.replicas);
-            let name = format!("node-{shard}-{replica}");
-            Node {
-                dir: dir.join(&name),
-                name,
-                shard,
-                config_file: dir.join(CONFIG_FILE),
-                http: loopback(first_http_port + index),
-                mesh: loopback(first_http_port + count + index),
-                secured: secured.clone(),
-            }
-        };
-        Cluster { dir: dir.to_owned(), servers, nodes: (0..count).map(node).collect(), shape }
+        let nodes = shape.nodes().map(|(shard, name, [http, mesh])| Node {
+            dir: dir.join(&name),
+            name,
+            shard,
+            config_file: dir.join(CONFIG_FILE),
+            http: loopback(http),
+            mesh: loopback(mesh),
+            secured: secured.clone(),
+            probe: "/readyz",
+        });
+        Cluster { dir: dir.to_owned(), servers, nodes: nodes.collect(), shape }
     }
 
     /// The cluster in `dir`, if there is one.
@@ -104,6 +98,9 @@ impl Cluster {
     /// Brokers go before the controllers, which they need in order to stop cleanly.
     pub fn stop(&self, patience: Duration) {
         shut_down(&self.nodes, patience);
+        if let Some(next) = self.shape.next.clone() {
+            shut_down(&Cluster::new(&self.dir, *next).nodes, patience);
+        }
         shut_down(&self.servers.brokers, patience);
         shut_down(&self.servers.all(), patience);
     }
@@ -131,13 +128,6 @@ impl Cluster {
         tuning.memory_mib.get_or_insert(memory_mib.max(LEAST_NODE_MEMORY_MIB));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         tuning.cores.get_or_insert((cores / self.nodes.len()).max(2));
-        let node = |node: &Node| NodeConfig {
-            name: node.name.clone(),
-            shard: node.shard,
-            dir: node.name.clone().into(),
-            mesh: Some(node.mesh.to_string()),
-            http: node.http.to_string(),
-        };
         let secured = self.shape.secure.then(|| TestFiles::at(SECRETS_FOLDER));
         let config = Config {
             store: StoreConfig {
@@ -162,8 +152,15 @@ impl Cluster {
             }),
             security: secured.as_ref().map(SecurityConfig::for_trials).unwrap_or_default(),
             tuning,
-            nodes: self.nodes.iter().map(node).collect(),
+            nodes: self.nodes.iter().map(Node::config).collect(),
         };
+        self.write(CONFIG_FILE, &toml::to_string(&config)?)
+    }
+
+    /// Lists this cluster's nodes in the configuration, and keeps its other settings.
+    pub fn write_nodes(&self) -> Result<()> {
+        let mut config: Config = toml::from_str(&fs::read_to_string(self.config_file())?)?;
+        config.nodes = self.nodes.iter().map(Node::config).collect();
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 

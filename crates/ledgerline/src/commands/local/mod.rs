@@ -2,19 +2,25 @@
 
 mod cluster;
 mod node;
+mod resize;
 mod shape;
 mod single;
 mod up;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use ledgerline_local::Jars;
+
+use crate::Application;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Local {
     /// Starts a cluster, or whatever of it is down, and returns when it serves
     Up(up::Up),
+    /// Changes a running cluster's shards or replicas, without stopping it
+    Resize(resize::Resize),
     /// Stops a cluster, and keeps its data
     Down {
         /// The cluster's folder
@@ -30,9 +36,10 @@ pub enum Local {
 }
 
 impl Local {
-    pub(crate) async fn run(self) -> Result<()> {
+    pub(crate) async fn run(self, application: Arc<Application>) -> Result<()> {
         let run = move || match self {
-            Local::Up(up) => up.run(),
+            Local::Up(up) => up.run(&application),
+            Local::Resize(resize) => resize.run(&application),
             Local::Down { dir } => up::down(&dir),
             Local::Fetch => Jars::locate()?.fetch().map(|dir| println!("{}", dir.display())),
             Local::Single(single) => single.run(),

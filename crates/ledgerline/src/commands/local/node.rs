@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_local::Service;
+use ledgerline_node::config::NodeConfig;
 use ledgerline_security::TestFiles;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub struct Node {
     pub name: String,
     pub shard: u16,
@@ -21,6 +23,8 @@ pub struct Node {
     pub http: SocketAddr,
     pub mesh: SocketAddr,
     pub secured: Option<TestFiles>,
+    /// The route that tells whether it serves.
+    pub probe: &'static str,
 }
 
 pub fn loopback(port: u16) -> SocketAddr {
@@ -33,12 +37,22 @@ pub fn this_executable() -> Result<Command> {
 }
 
 impl Node {
+    pub fn config(&self) -> NodeConfig {
+        NodeConfig {
+            name: self.name.clone(),
+            shard: self.shard,
+            dir: self.name.clone().into(),
+            mesh: Some(self.mesh.to_string()),
+            http: self.http.to_string(),
+        }
+    }
+
     fn readiness_status(&self) -> Result<[u8; 3]> {
         let socket = TcpStream::connect_timeout(&self.http, PROBE_TIMEOUT)?;
         socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
         let tls = self.secured.as_ref().map(|files| files.client().connector()).transpose()?;
         let mut socket = tls.unwrap_or_default().secure_blocking(socket, &self.http.to_string())?;
-        socket.write_all(b"GET /readyz HTTP/1.0\r\n\r\n")?;
+        socket.write_all(format!("GET {} HTTP/1.0\r\n\r\n", self.probe).as_bytes())?;
         let mut start = *b"HTTP/1.0 ???";
         socket.read_exact(&mut start)?;
         let [.., hundreds, tens, ones] = start;

@@ -1,5 +1,6 @@
-//! What is fixed when a local cluster is created. It is kept in `local.json`.
+//! How many of each process a local cluster has, and on which ports. It is kept in `local.json`.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -46,6 +47,44 @@ pub struct Shape {
     pub port_base: u16,
     /// False until `init` has succeeded. Until then the folder holds nothing worth keeping.
     pub created: bool,
+    /// Each node's HTTP and mesh ports, once a resize has changed the usual pattern.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub ports: BTreeMap<String, [u16; 2]>,
+    /// What a resize that is under way aims at.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<Box<Shape>>,
+}
+
+impl Shape {
+    /// Each node's shard, name, and HTTP and mesh ports.
+    pub fn nodes(&self) -> impl Iterator<Item = (u16, String, [u16; 2])> + '_ {
+        let (first_port, count) = (self.first_node_port(), self.shards * self.replicas);
+        (0..count).map(move |index| {
+            let (shard, replica) = (index / self.replicas, index % self.replicas);
+            let name = format!("node-{shard}-{replica}");
+            let usual = || [index, count + index].map(|place| first_port.saturating_add(place));
+            let ports = self.ports.get(&name).copied().unwrap_or_else(usual);
+            (shard, name, ports)
+        })
+    }
+
+    /// Nodes that stay keep their ports, and new ones get the first that are free.
+    pub fn resized(&self, shards: u16, replicas: u16) -> Result<Shape> {
+        let known: BTreeMap<_, _> = self.nodes().map(|(_, name, ports)| (name, ports)).collect();
+        let is_taken = |port| known.values().any(|ports| ports.contains(&port));
+        let ports = self.first_node_port()..=u16::MAX;
+        let mut free = ports.filter(|&port| !is_taken(port) && port_is_free(port));
+        let resized = Shape { shards, replicas, next: None, ..self.clone() };
+        let ports = resized.nodes().map(|(_, name, _)| {
+            let ports = known.get(&name).copied().or_else(|| Some([free.next()?, free.next()?]));
+            Ok((name, ports.context("there are no free ports for more nodes")?))
+        });
+        Ok(Shape { ports: ports.collect::<Result<_>>()?, ..resized })
+    }
+
+    fn first_node_port(&self) -> u16 {
+        self.port_base + Servers::port_count(self.brokers)
+    }
 }
 
 impl ShapeFlags {
@@ -60,6 +99,8 @@ impl ShapeFlags {
             secure: self.secure,
             port_base: 0,
             created: false,
+            ports: BTreeMap::new(),
+            next: None,
         };
         let count = Servers::port_count(shape.brokers) + 2 * shape.shards * shape.replicas;
         let check = |base: u16| -> Result<u16> {

@@ -5,6 +5,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,12 +15,14 @@ use ledgerline_security::TestFiles;
 
 use super::cluster::Cluster;
 use super::node::this_executable;
+use super::resize;
 use super::shape::ShapeFlags;
+use crate::Application;
 
 /// Brokers check their logs after a crash, and a node may have to fetch and replay a whole shard.
-const START_PATIENCE: Duration = Duration::from_secs(600);
+pub const START_PATIENCE: Duration = Duration::from_secs(600);
 /// A broker that is killed instead has to check its logs at the next start.
-const STOP_PATIENCE: Duration = Duration::from_secs(20);
+pub const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Args)]
 pub struct Up {
@@ -37,14 +40,14 @@ pub struct Up {
 }
 
 impl Up {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, application: &Arc<Application>) -> Result<()> {
         let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
         Jars::locate()?.fetch()?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
         let (dir, _lock) = lock(&self.dir)?;
         let cluster = match Cluster::open(&dir)? {
-            Some(cluster) if cluster.shape.created => self.repair(cluster, tuning)?,
+            Some(cluster) if cluster.shape.created => self.repair(cluster, tuning, application)?,
             Some(interrupted) => {
                 interrupted.remove()?;
                 self.create(&dir, tuning)?
@@ -60,10 +63,15 @@ impl Up {
         Ok(())
     }
 
-    fn repair(&self, cluster: Cluster, tuning: Tuning) -> Result<Cluster> {
+    fn repair(
+        &self,
+        cluster: Cluster,
+        tuning: Tuning,
+        application: &Arc<Application>,
+    ) -> Result<Cluster> {
         self.shape.check(&cluster.shape).with_context(|| {
             let dir = cluster.dir.display();
-            format!("{dir} holds a cluster of another layout; leave those flags out, or name another --dir")
+            format!("{dir} holds a cluster of another layout; leave those flags out, use `local resize`, or name another --dir")
         })?;
         if self.from.is_some() || !self.tune.is_empty() {
             eprintln!("The cluster exists already, so --from and --tune have no effect.");
@@ -71,7 +79,11 @@ impl Up {
         if !cluster.config_file().exists() {
             cluster.write_config(tuning)?;
         }
-        let started = start_servers(&cluster).and_then(|()| start_nodes(&cluster));
+        let cluster = match start_servers(&cluster) {
+            Ok(()) => resize::finish(cluster, application)?,
+            Err(error) => return cluster.write_listing().and(Err(error)),
+        };
+        let started = start_nodes(&cluster);
         started.and(cluster.write_listing()).map(|()| cluster)
     }
 
@@ -113,7 +125,7 @@ impl Up {
     }
 }
 
-fn start_servers(cluster: &Cluster) -> Result<()> {
+pub fn start_servers(cluster: &Cluster) -> Result<()> {
     bring_up(&cluster.servers.all(), Lifetime::Detached, START_PATIENCE)
 }
 
@@ -133,7 +145,7 @@ pub fn down(dir: &Path) -> Result<()> {
 
 /// Waits for any other `local` command on this folder. Also returns the folder's canonical path,
 /// by which its processes are recognised.
-fn lock(dir: &Path) -> Result<(PathBuf, File)> {
+pub fn lock(dir: &Path) -> Result<(PathBuf, File)> {
     let lock = || -> std::io::Result<_> {
         let folder = File::open(dir)?;
         folder.lock()?;

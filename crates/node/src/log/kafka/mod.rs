@@ -32,7 +32,7 @@ use self::order::{Appender, Reader};
 use self::results::Publishing;
 use self::sources::{Sources, Wishes};
 use self::submit::Submitter;
-pub use self::topics::{Prepared, TopicNames, check, prepare};
+pub use self::topics::{Prepared, TopicNames, check, prepare, prepare_version};
 use self::topics::{Topics, UNREACHABLE};
 use super::{Log, Submission, SubmitError};
 use crate::Inputs;

@@ -53,6 +53,8 @@ pub(super) struct Cache {
     tables: Vec<Table>,
     slots: Range<u16>,
     memory_bytes: usize,
+    /// The slots of all caches that share that memory.
+    sharing_slots: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -108,7 +110,13 @@ impl Cache {
         let empty_slots = || slots.clone().map(|_| RwLock::default()).collect();
         let tables = (0..tables).map(|_| Table { slots: empty_slots(), ..Table::default() });
         let memory_bytes = memory_bytes.saturating_sub(fixed_bytes);
-        Cache { tables: tables.collect(), slots, memory_bytes }
+        let sharing_slots = slots.len().into();
+        Cache { tables: tables.collect(), slots, memory_bytes, sharing_slots }
+    }
+
+    /// Sets how many slots share the memory from the next rebalance on, and says if that is news.
+    pub fn share(&self, all_slots: usize) -> bool {
+        self.sharing_slots.swap(all_slots, Relaxed) != all_slots
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -216,7 +224,8 @@ impl Cache {
         };
         let demands: Vec<_> = self.tables.iter().zip(stored).map(demand).collect();
         let mut worth_scanning = Vec::new();
-        for (index, allowance_bytes) in budget::allowances(&demands, self.memory_bytes) {
+        let share_bytes = self.memory_bytes / self.sharing_slots.load(Relaxed) * self.slots.len();
+        for (index, allowance_bytes) in budget::allowances(&demands, share_bytes) {
             let table = &self.tables[index];
             *table.stored.lock() = stored[index];
             table.allowance_bytes.store(allowance_bytes, Relaxed);

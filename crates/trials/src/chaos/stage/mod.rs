@@ -3,6 +3,7 @@
 //! Each node has a configuration file of its own, in which every other address is that of a
 //! [`Link`]. No process outlives the stage, however the trial ends.
 
+mod changes;
 mod disks;
 mod faults;
 mod network;
@@ -19,6 +20,7 @@ use ledgerline_kafka::Client;
 use ledgerline_local::{BUCKET, Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, shut_down};
 use tokio::runtime::Handle;
 
+use self::changes::Applying;
 use self::network::{Condition, Link};
 use self::node::{Node, Process};
 use super::{Ledger, Trial};
@@ -45,6 +47,8 @@ pub struct Shape {
     pub sync_inputs: bool,
     /// Lines for the `[tuning]` section.
     pub tuning: Vec<String>,
+    /// Whether each round of faults strikes during a change of the layout.
+    pub changes: bool,
 }
 
 pub(super) struct Stage {
@@ -54,6 +58,9 @@ pub(super) struct Stage {
     servers: Servers,
     nodes: Vec<Node>,
     twin: Option<Process>,
+    /// How far the newest change moves each node's shard from its first.
+    shard_shift: u16,
+    applying: Option<Applying>,
     /// After the servers' ports come two for each node, and two for a twin.
     ports: Ports,
     reaper: Reaper,
@@ -75,6 +82,8 @@ impl Stage {
             servers,
             nodes: Vec::new(),
             twin: None,
+            shard_shift: 0,
+            applying: None,
             ports,
             reaper: Reaper::start()?,
         };
@@ -231,6 +240,7 @@ impl Stage {
             };
             let (name, dir) = (process.name(), process.dir.file_name().unwrap_or_default());
             let (mesh, http) = (loopback(mesh_port), loopback(process.http_port));
+            let shard = (shard + self.shard_shift) % self.shape.shards;
             _ = writeln!(text, "[[nodes]]\nname = '{name}'\nshard = {shard}\ndir = {dir:?}");
             _ = writeln!(text, "mesh = '{mesh}'\nhttp = '{http}'");
         }

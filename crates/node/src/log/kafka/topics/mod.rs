@@ -109,34 +109,68 @@ pub struct Prepared {
 pub async fn prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
     let client = config.client()?;
     let names = TopicNames::new(config, application);
-    let layout = Layout::new(application, 1, 1, config.lanes);
-    let mut starts = Vec::new();
-    for (stream, schema) in names.streams().zip(application.streams()) {
-        let (source, results) = (names.source(stream), names.results(stream));
-        let lane_of = |index| layout.lane_of(Partition { stream, index });
-        let count =
-            create(&client, config, source, Role::Source, schema.partitions, lane_of).await?;
-        if create(&client, config, results, Role::Results, count, lane_of).await? < count {
-            client.grow_topic(results, count as i32).await?;
-        }
-        for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
-            starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
-        }
-    }
+    let starts = create_streams(&client, config, application, 0).await?;
     let lane_of = |index| LaneId(index as u16);
     create(&client, config, names.order(), Role::Order, config.lanes.into(), lane_of).await?;
-    for (name, _) in names.all().filter(|(_, role)| *role != Role::Source) {
-        ensure!(
-            client.offsets(name, OffsetOf::End).await?.iter().all(|end| *end == 0),
-            "topic `{name}` has been written to, probably by another ledger, and a new ledger \
-             needs it unused; set another `topic_prefix` under [kafka], or delete the topic",
-        );
-    }
+    check_unused(&client, names.order()).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
     let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
     let producer_id = client.new_producer_id().await?;
     let identity = KafkaIdentity { topic_ids: topic_ids.collect(), producer_id, producer_epoch: 0 };
     Ok(Prepared { identity, starts })
+}
+
+/// Like [`prepare`], for the streams that `application` adds to a running ledger.
+pub async fn prepare_version(
+    config: &KafkaConfig,
+    application: &Application,
+    running: &Identity,
+) -> anyhow::Result<Prepared> {
+    let (client, names) = (config.client()?, TopicNames::new(config, application));
+    let mut identity = running.kafka.clone().context("an embedded ledger has no topics")?;
+    let known_streams = running.layout.first_lanes.len();
+    // Under a wrong prefix, the topics would be made in the wrong place.
+    recorded_id(&identity, names.order())?;
+    let starts = create_streams(&client, config, application, known_streams).await?;
+    for (name, topic) in Topics::check(&client, config, &names, None).await?.checked {
+        let id = identity.topic_ids.entry(name.clone()).or_insert_with(|| topic.id.to_string());
+        ensure!(*id == topic.id.to_string(), replaced(&name));
+    }
+    Ok(Prepared { identity, starts })
+}
+
+/// Creates the topics of all streams but the first `skipped`, and returns where their sources begin.
+async fn create_streams(
+    client: &Client,
+    config: &KafkaConfig,
+    application: &Application,
+    skipped: usize,
+) -> anyhow::Result<Vec<(Partition, Position)>> {
+    let (names, mut starts) = (TopicNames::new(config, application), Vec::new());
+    let layout = Layout::new(application, 1, 1, config.lanes);
+    for (stream, schema) in names.streams().zip(application.streams()).skip(skipped) {
+        let (source, results) = (names.source(stream), names.results(stream));
+        let lane_of = |index| layout.lane_of(Partition { stream, index });
+        let count =
+            create(client, config, source, Role::Source, schema.partitions, lane_of).await?;
+        if create(client, config, results, Role::Results, count, lane_of).await? < count {
+            client.grow_topic(results, count as i32).await?;
+        }
+        check_unused(client, results).await?;
+        for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
+            starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
+        }
+    }
+    Ok(starts)
+}
+
+async fn check_unused(client: &Client, name: &str) -> anyhow::Result<()> {
+    ensure!(
+        client.offsets(name, OffsetOf::End).await?.iter().all(|end| *end == 0),
+        "topic `{name}` has been written to, probably by another ledger, and this one needs it \
+         unused; delete the topic, or give a new ledger another `topic_prefix` under [kafka]",
+    );
+    Ok(())
 }
 
 /// Checks an existing ledger's topics, as a starting node does, but without waiting for brokers.

@@ -1,0 +1,27 @@
+//! What ends with an epoch. Lane 0's batch says so, and the plan tells every shard.
+//!
+//! An *era* is a stretch of epochs with one layout and one version of the application. It ends in a
+//! checkpoint, from which the next era's replicas start like any others. Lanes other than lane 0
+//! learn of the end too late to stop there, but batches mean the same in every era: the old
+//! replicas lend no rows and release no answers for them, and the new ones run them.
+
+use crate::codec::{Malformed, Reader};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Boundary {
+    #[default]
+    None,
+    Checkpoint,
+    /// A checkpoint that is the last of its era.
+    Era,
+}
+
+impl Boundary {
+    pub fn is_checkpoint(self) -> bool {
+        self != Boundary::None
+    }
+
+    pub fn read(reader: &mut Reader) -> Result<Boundary, Malformed> {
+        reader.one_of([Boundary::None, Boundary::Checkpoint, Boundary::Era])
+    }
+}

@@ -1,0 +1,268 @@
+//! Changing a running ledger's layout or version.
+//!
+//! A change is proposed in the object store, approved there once every node that will have a part
+//! is ready for it, and then finished by the nodes alone. The caller holds no state, so calling
+//! again resumes a change that was interrupted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use ledgerline_engine::{Epoch, Layout};
+use ledgerline_node::archive::{Archive, Proposal, Verdict};
+use ledgerline_node::config::{Config, NodeConfig};
+use ledgerline_node::identity::{Era, Identity};
+use ledgerline_node::log::kafka;
+use ledgerline_node::security::Role;
+use ledgerline_node::status::{Phase, Stage, Status};
+use tokio::time::sleep;
+
+use crate::{Application, snapshot};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const NODE_PATIENCE: Duration = Duration::from_secs(2);
+/// Events wait while the last delta is saved and loaded. Each of these checkpoints holds only what
+/// happened while the one before was, so the deltas shrink.
+const QUICK_CHECKPOINTS: usize = 3;
+
+/// Gives the ledger the shards, replicas and nodes that `config` lists, and returns once they
+/// serve. `progress` is told what it waits for. Returns whether there was anything to change.
+pub async fn apply_layout(
+    application: &Arc<Application>,
+    config: &Config,
+    progress: impl FnMut(&str),
+) -> Result<bool> {
+    let change = Change::open(application, config).await?;
+    let (running, version) = (&change.running, change.running.version_in(application)?);
+    let (layout, era) = (config.layout(version), running.era.with_members(config));
+    if layout == running.layout && era.has_members_of(&running.era) {
+        return change.find_nothing_to_do().await;
+    }
+    ensure!(config.kafka.is_some(), "an embedded ledger's layout cannot be changed");
+    check_addresses(&running.configure(config), config)?;
+    let identity = Identity { layout, era, ..running.clone() };
+    change.carry_out(proposal(identity, version), progress).await.map(|()| true)
+}
+
+/// Switches the ledger to a later version that `application` holds, by default its newest, and
+/// returns that version's number once the nodes serve it; `None` if they ran it already.
+pub async fn activate_version(
+    application: &Arc<Application>,
+    config: &Config,
+    version: Option<u32>,
+    progress: impl FnMut(&str),
+) -> Result<Option<u32>> {
+    let change = Change::open(application, config).await?;
+    let (running, version) = (&change.running, version.unwrap_or(application.version()));
+    let current = running.version_in(application)?.version();
+    if version == current {
+        return change.find_nothing_to_do().await.map(|_| None);
+    }
+    ensure!(
+        version > current,
+        "the ledger runs version {current}, whose rows version {version} may not be able to \
+         read; release the old logic as a new version instead"
+    );
+    let next = application.versions().find(|it| it.version() == version);
+    let next = next.with_context(|| format!("this binary does not hold version {version}"))?;
+    change.check_nodes_hold(version).await?;
+
+    let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
+    let identity = Identity {
+        fingerprint: next.fingerprint(),
+        layout: Layout { first_lanes, ..running.layout.clone() },
+        era: Era { version, ..running.era.clone() },
+        ..running.clone()
+    };
+    let mut proposal = proposal(identity, next);
+    if let Some(brokers) = &config.kafka {
+        let prepared = kafka::prepare_version(brokers, next, running).await?;
+        (proposal.identity.kafka, proposal.starts) = (Some(prepared.identity), prepared.starts);
+    }
+    change.carry_out(proposal, progress).await.map(|()| Some(version))
+}
+
+/// Cancels the change that is being prepared, and describes it; `None` if there is none.
+pub async fn cancel(application: &Arc<Application>, config: &Config) -> Result<Option<String>> {
+    let change = Change::open(application, config).await?;
+    let Some(proposal) = change.archive.proposal_after(change.running.era.number).await? else {
+        return Ok(None);
+    };
+    let described = describe(&proposal.identity);
+    ensure!(
+        change.archive.decide(proposal.era(), Verdict::Cancelled).await? == Verdict::Cancelled,
+        "the change to {described} is approved, and can no longer be cancelled. Keep its nodes \
+         running until they have finished it, and then make another change"
+    );
+    change.survey(&proposal.identity).await;
+    Ok(Some(described))
+}
+
+fn proposal(identity: Identity, version: &Application) -> Proposal {
+    let tables = version.tables().iter().map(|table| table.name().to_owned()).collect();
+    Proposal { identity, tables, starts: Vec::new() }
+}
+
+fn describe(Identity { layout, era, .. }: &Identity) -> String {
+    format!("version {} on {} shards of {} replicas", era.version, layout.shards, layout.replicas)
+}
+
+/// Old and new nodes run side by side for a while, so no two of them can share an address.
+fn check_addresses(old: &Config, new: &Config) -> Result<()> {
+    for node in &new.nodes {
+        let mut others = old.nodes.iter().chain(&new.nodes).filter(|it| it.name != node.name);
+        if let Some(other) = others.find(|it| it.mesh == node.mesh || it.http == node.http) {
+            bail!("`{}` has an address of `{}`; give it its own", node.name, other.name);
+        }
+    }
+    Ok(())
+}
+
+struct Change<'a> {
+    config: &'a Config,
+    archive: Archive,
+    running: Identity,
+    client: reqwest::Client,
+}
+
+impl<'a> Change<'a> {
+    async fn open(application: &Application, config: &'a Config) -> Result<Change<'a>> {
+        let archive = Archive::open(&config.store)?;
+        let running = archive.current_identity().await?;
+        running.check(application, config)?;
+        let client = config.security.client(Role::Admin)?;
+        Ok(Change { config, archive, running, client: client.timeout(NODE_PATIENCE).build()? })
+    }
+
+    /// It is not true that all is as asked for while a change to something else is under way.
+    async fn find_nothing_to_do(&self) -> Result<bool> {
+        match self.archive.proposal_after(self.running.era.number).await? {
+            Some(other) => Err(in_the_way(&other)),
+            None => Ok(false),
+        }
+    }
+
+    async fn check_nodes_hold(&self, version: u32) -> Result<()> {
+        let mut lacking = String::new();
+        for (name, status) in self.survey(&self.running).await {
+            match status {
+                Ok(status) if status.versions.contains(&version) => {}
+                Ok(status) => lacking += &format!("\n  {name} holds only {:?}", status.versions),
+                Err(problem) => lacking += &format!("\n  {name} {problem}"),
+            }
+        }
+        ensure!(
+            lacking.is_empty(),
+            "first run a binary that holds version {version} on every node:{lacking}"
+        );
+        Ok(())
+    }
+
+    async fn carry_out(&self, wanted: Proposal, mut progress: impl FnMut(&str)) -> Result<()> {
+        let proposal = self.archive.propose(self.running.era.number, wanted.clone()).await?;
+        let (next, wanted) = (&proposal.identity, &wanted.identity);
+        if (next.fingerprint, &next.layout) != (wanted.fingerprint, &wanted.layout)
+            || !next.era.has_members_of(&wanted.era)
+        {
+            return Err(in_the_way(&proposal));
+        }
+        progress(&format!("changing from {} to {}", describe(&self.running), describe(next)));
+        self.prepare(next, &mut progress).await?;
+        ensure!(
+            self.archive.decide(proposal.era(), Verdict::Approved).await? == Verdict::Approved,
+            "the change was cancelled, and the ledger stays as it was"
+        );
+        progress("approved; the nodes finish the change even if this command ends");
+        let has_switched = |status: &Status| match status.era >= Some(next.era.number) {
+            true if status.phase == Phase::Serving => None,
+            true => Some(status.phase.to_string()),
+            false => Some("switching".into()),
+        };
+        loop {
+            let (_, waits) =
+                tokio::join!(self.survey(&self.running), self.waits(next, has_switched));
+            let Some(waits) = waits else { return Ok(()) };
+            progress(&waits);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns once the next era's nodes are ready and close behind, or there is a verdict.
+    async fn prepare(&self, next: &Identity, progress: &mut impl FnMut(&str)) -> Result<()> {
+        let (mut checkpoints, mut checkpoint) = (0, Epoch(0));
+        while self.archive.verdict(next.era.number).await?.is_none() {
+            let lacks = |status: &Status| lack_of(status, next.era.number, checkpoint);
+            if let Some(waits) = self.waits(next, lacks).await {
+                progress(&waits);
+                sleep(POLL_INTERVAL).await;
+            } else if checkpoints < QUICK_CHECKPOINTS {
+                checkpoints += 1;
+                progress(&format!("taking checkpoint {checkpoints} of {QUICK_CHECKPOINTS}"));
+                checkpoint =
+                    snapshot::take_checkpoint(&self.running.configure(self.config)).await?;
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says which of an era's nodes still lack something, if any do.
+    async fn waits(
+        &self,
+        era: &Identity,
+        lack: impl Fn(&Status) -> Option<String>,
+    ) -> Option<String> {
+        let statuses = self.survey(era).await;
+        let lacking = statuses.iter().filter_map(|(name, status)| {
+            Some((name, status.as_ref().map_or_else(|problem| Some(problem.clone()), &lack)?))
+        });
+        let lacking: Vec<_> = lacking.collect();
+        let ((name, lack), all) = (lacking.first()?, statuses.len());
+        Some(format!("{} of {all} nodes are ready; {name}: {lack}", all - lacking.len()))
+    }
+
+    /// Prompts an era's nodes to look at the object store, and returns what each says of itself.
+    async fn survey(&self, era: &Identity) -> Vec<(String, Result<Status, String>)> {
+        let ask = async |NodeConfig { name, http, .. }| {
+            let answer = async {
+                let request = self
+                    .client
+                    .post(format!("{}/v1/changes/look", self.config.security.url(&http)));
+                let status: Status = request.send().await?.error_for_status()?.json().await?;
+                ensure!(status.name == name, "`{}` answers there instead", status.name);
+                Ok(status)
+            };
+            let silent = |error: anyhow::Error| {
+                format!("does not answer at {http} ({}); start it", error.root_cause())
+            };
+            let status = answer.await.map_err(silent);
+            (name, status)
+        };
+        join_all(era.configure(self.config).nodes.into_iter().map(ask)).await
+    }
+}
+
+/// What keeps a node from being ready for an era, with its new slots as of `checkpoint`.
+fn lack_of(status: &Status, era: u32, checkpoint: Epoch) -> Option<String> {
+    if !matches!(status.phase, Phase::Serving | Phase::Standby) {
+        return Some(status.phase.to_string());
+    }
+    match status.preparation.as_ref().filter(|it| it.era == era).map(|it| &it.stage) {
+        None => Some("has yet to see the change in the object store".into()),
+        Some(Stage::Ready(Some(loaded))) if *loaded < checkpoint => {
+            Some("loading the newest checkpoint".into())
+        }
+        Some(Stage::Ready(_)) => None,
+        Some(stage) => Some(stage.to_string()),
+    }
+}
+
+fn in_the_way(other: &Proposal) -> anyhow::Error {
+    anyhow::anyhow!(
+        "another change is under way, to {}. Finish it by repeating its command, or end it with \
+         `layout cancel` or `version cancel`",
+        describe(&other.identity)
+    )
+}

@@ -1,0 +1,124 @@
+//! `local resize`: `layout apply` for a local cluster, with its nodes started and cleared away.
+//!
+//! The shape that it aims at is written down first, so that `local up` can finish the job.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use ledgerline_local::{Lifetime, bring_up, shut_down};
+use ledgerline_node::archive::{Archive, Verdict};
+use ledgerline_node::config::Config;
+use tokio::runtime::Handle;
+
+use super::cluster::Cluster;
+use super::node::Node;
+use super::up::{START_PATIENCE, STOP_PATIENCE, lock, start_servers};
+use crate::commands::change::show_progress;
+use crate::{Application, change};
+
+#[derive(Debug, clap::Args)]
+pub struct Resize {
+    /// The cluster's folder
+    #[arg(long)]
+    dir: PathBuf,
+    /// How many shards it is to have [default: as many as now]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    shards: Option<u16>,
+    /// How many nodes are to hold each shard [default: as many as now]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=3))]
+    replicas: Option<u16>,
+}
+
+impl Resize {
+    pub fn run(self, application: &Arc<Application>) -> Result<()> {
+        let (dir, _lock) = lock(&self.dir)?;
+        let mut cluster =
+            Cluster::open(&dir)?.filter(|it| it.shape.created).with_context(|| {
+                format!(
+                    "{} holds no cluster; name the --dir that `local up` was given",
+                    dir.display()
+                )
+            })?;
+        start_servers(&cluster)?;
+        let aim = cluster.shape.next.as_deref().unwrap_or(&cluster.shape);
+        let shape = (self.shards.unwrap_or(aim.shards), self.replicas.unwrap_or(aim.replicas));
+        if cluster.shape.next.is_some() && shape != (aim.shards, aim.replicas) {
+            cluster = give_up(cluster, application)?;
+        }
+        if cluster.shape.next.is_none() {
+            cluster.shape.next = Some(Box::new(cluster.shape.resized(shape.0, shape.1)?));
+            cluster.write_shape()?;
+        }
+        let Cluster { shape, .. } = finish(cluster, application)?;
+        println!("The cluster has {} shards of {} replicas.", shape.shards, shape.replicas);
+        Ok(())
+    }
+}
+
+/// Takes a cluster whose servers run to its next shape, if it has one, from wherever it has got to.
+pub fn finish(old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
+    let Some(shape) = old.shape.next.clone() else { return Ok(old) };
+    let new = Cluster::new(&old.dir, *shape);
+    // A node reads the configuration only as it starts, and must find itself there.
+    if !is_approved(&new, application)? {
+        old.write_nodes()?;
+        start_without_waiting(&old.nodes)?;
+    }
+    new.write_nodes()?;
+    start_without_waiting(&new.nodes)?;
+    new.write_listing()?;
+    let config = Config::load(&new.config_file())?;
+    Handle::current().block_on(change::apply_layout(application, &config, show_progress()))?;
+    settle_on(new, &old)
+}
+
+/// Cancels an interrupted resize, or finishes it if it is too late for that.
+fn give_up(mut old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
+    let new = Cluster::new(&old.dir, *old.shape.next.clone().context("nothing was interrupted")?);
+    if is_approved(&new, application)? {
+        return finish(old, application);
+    }
+    Handle::current().block_on(change::cancel(application, &Config::load(&old.config_file())?))?;
+    old.shape.next = None;
+    old.write_nodes()?;
+    settle_on(old, &new)
+}
+
+/// Whether the ledger has this cluster's layout, or is certain to get it.
+fn is_approved(new: &Cluster, application: &Application) -> Result<bool> {
+    let config = Config::load(&new.config_file())?;
+    let archive = Archive::open(&config.store)?;
+    Handle::current().block_on(async {
+        let mut identity = archive.current_identity().await?;
+        identity.check(application, &config)?;
+        if let Some(next) = archive.proposal_after(identity.era.number).await?
+            && archive.verdict(next.era()).await? == Some(Verdict::Approved)
+        {
+            identity = next.identity;
+        }
+        let (shards, replicas) = (identity.layout.shards, identity.layout.replicas.into());
+        Ok((shards, replicas) == (new.shape.shards, new.shape.replicas))
+    })
+}
+
+/// A standby is not ready until the switch, which it is started for.
+fn start_without_waiting(nodes: &[Node]) -> Result<()> {
+    let nodes: Vec<_> =
+        nodes.iter().map(|node| Node { probe: "/healthz", ..node.clone() }).collect();
+    bring_up(&nodes, Lifetime::Detached, START_PATIENCE)
+}
+
+/// Clears away the nodes that only `other` has, and makes `kept` the cluster.
+fn settle_on(kept: Cluster, other: &Cluster) -> Result<Cluster> {
+    let is_spare = |node: &&Node| kept.nodes.iter().all(|it| it.name != node.name);
+    let spare: Vec<_> = other.nodes.iter().filter(is_spare).cloned().collect();
+    shut_down(&spare, STOP_PATIENCE);
+    for Node { dir, .. } in spare.iter().filter(|node| node.dir.exists()) {
+        fs::remove_dir_all(dir).with_context(|| format!("can't delete {}", dir.display()))?;
+    }
+    kept.write_shape()?;
+    kept.write_listing()?;
+    Ok(kept)
+}

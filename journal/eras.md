@@ -1,0 +1,38 @@
+# Layouts and versions change by a jump into a new era
+
+**Problem.** Shards, replicas, machines and the application's version must change under load, with no wait over 2 s,
+and survive any fault in mid-change. The options were reasoned, not measured against each other.
+
+| option | why not, or why |
+| --- | --- |
+| move slots between live replicas, an epoch at a time | No pause, but the planner, the exchange, kept data and checkpoints would all need two layouts at once, and recovery a second path. Versions would need a mechanism of their own. |
+| put the new layout into a batch | Standbys read no log, so they could not preload, and a node that starts needs its part before it can read any. |
+| have the manifest's writer switch, with no mark in the log | Old replicas would have given answers past the checkpoint, which a new version would give differently. |
+| **mark a checkpoint as the era's last, then jump** | One recovery path for both changes. The engine gains one flag value and a few guards. The cost is a pause of one checkpoint and one restore. |
+
+**Cancelling.** With one conditional create, a cancel would race with a mark that may already be in the log. So there
+are two: a proposal, and a verdict that is final. Only an approved era is ever marked, and the mark needs no number.
+
+**Found on the way.**
+- A node that slept can read the new era's batches, with streams that it does not know. Batches carry their author's
+  era, and such a batch makes the node jump.
+- A restore dropped the cache of every slot that it touched, so following checkpoints would have left the new store
+  cold at the switch. Small changes now pass through the cache.
+- A part of the old layout holds results of several new homes, and no one collector could tell that all were published.
+  It would have been kept for ever. Homes now share their counts, but only in a ledger that has changed.
+- An embedded ledger's queued events live in the replica, and a jump would have dropped them. HTTP requests are now
+  drained before the era is ended.
+- The preloaded store would have doubled the cache. The two now share it by their slots.
+
+**The longest wait,** on a 32-core Xeon (Emerald Rapids) VM shared with builds, with 3 brokers and S3Proxy on the
+same machine. Every event of the whole run counts, from its scheduled time to its result. `verify` passed after each
+Tallyway run, and the orders' rows equalled their results.
+
+| change | load | load average | longest wait |
+| --- | --- | --- | --- |
+| 4 to 8 shards and back, 2 replicas | Tallyway, 4M wallets, 50,000 events/s | 143 | 1.62 s (median 0.15 s) |
+| version 1 to 2, 4 shards of 2 | orders, 19,000 events/s over HTTP | 160 | 0.80 s (0.34 s before it) |
+
+The first switch took one node 0.29 s from approval to running again: 0.16 s to the last checkpoint, 0.10 s to load its
+delta, and 0.03 s to connect. The second took 1.19 s, of which 0.91 s passed before the checkpoint was complete.
+Not measured: separate machines, a real S3, or tables larger than memory.

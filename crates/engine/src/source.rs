@@ -65,16 +65,33 @@ impl ChunkBuilder {
     /// Adds a record; offsets must rise. Of an oversized value only the length is kept.
     #[inline]
     pub fn push(&mut self, offset: i64, value: Option<&[u8]>, ticket: Option<Ticket>) {
+        let payload = match value {
+            None => Payload::Null,
+            Some(value) if value.len() > MAX_EVENT_BYTES => {
+                Payload::Oversized { bytes: value.len() as u64 }
+            }
+            Some(value) => Payload::Value(value),
+        };
+        self.push_payload(offset, payload, ticket);
+    }
+
+    /// Adds a record whose value was too large to be read at all.
+    pub fn push_oversized(&mut self, offset: i64, bytes: u64) {
+        self.push_payload(offset, Payload::Oversized { bytes }, None);
+    }
+
+    #[inline]
+    fn push_payload(&mut self, offset: i64, payload: Payload<'_>, ticket: Option<Ticket>) {
         let flags = if ticket.is_some() { HAS_TICKET } else { 0 };
         self.count += 1;
         self.records.put_number(offset as u64);
-        match value {
-            None => self.records.push(NULL | flags),
-            Some(value) if value.len() > MAX_EVENT_BYTES => {
+        match payload {
+            Payload::Null => self.records.push(NULL | flags),
+            Payload::Oversized { bytes } => {
                 self.records.push(OVERSIZED | flags);
-                self.records.put_count(value.len());
+                self.records.put_number(bytes);
             }
-            Some(value) => {
+            Payload::Value(value) => {
                 self.records.push(VALUE | flags);
                 self.records.put_bytes(value);
             }

@@ -4,6 +4,7 @@
 //! epoch up to our offset, the broker says where the logs part, instead of serving other records
 //! under the same offsets. The check is part of the fetch, so no election can slip in between.
 
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -130,12 +131,10 @@ impl Fetched {
     #[inline]
     pub fn for_each(&self, scratch: &mut Scratch, mut visit: impl FnMut(Record<'_>)) -> Result<()> {
         for batch in self.committed() {
-            for record in batch?.records(scratch)? {
-                let record = record?;
-                if record.offset >= self.from.offset {
-                    visit(record);
-                }
-            }
+            let _never_breaks = batch?.read(scratch, self.from.offset, |record| {
+                visit(record);
+                ControlFlow::Continue(())
+            })?;
         }
         Ok(())
     }

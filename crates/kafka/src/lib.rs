@@ -51,10 +51,7 @@ mod security;
 mod transport;
 
 pub use admin::NewTopic;
-pub use batch::{
-    Batch, BatchWriter, Batches, Compression, MAX_DECOMPRESSED_BYTES, ProducerSequence, Record,
-    Records, Scratch,
-};
+pub use batch::{Batch, BatchWriter, Batches, Compression, ProducerSequence, Record, Scratch};
 pub use client::Client;
 pub use connection::Connection;
 pub use consumer::{Consumer, ConsumerOptions, Content, Deliveries, Delivery};

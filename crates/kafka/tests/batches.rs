@@ -1,10 +1,9 @@
 //! The batch reader and writer, against each other and against damaged bytes.
 
 use std::io::Write;
+use std::ops::ControlFlow::{Break, Continue};
 
-use ledgerline_kafka::{
-    BatchWriter, Batches, Compression, MAX_DECOMPRESSED_BYTES, ProducerSequence, Result, Scratch,
-};
+use ledgerline_kafka::{BatchWriter, Batches, Compression, ProducerSequence, Result, Scratch};
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
@@ -35,11 +34,11 @@ fn read(bytes: &[u8]) -> Result<Vec<Fields>> {
     let mut scratch = Scratch::default();
     let mut records = Vec::new();
     for batch in Batches::new(bytes) {
-        for record in batch?.records(&mut scratch)? {
-            let record = record?;
+        let _ = batch?.read(&mut scratch, 0, |record| {
             records
                 .push([record.key, record.value, record.header("h")].map(|it| it.map(Vec::from)));
-        }
+            Continue(())
+        })?;
     }
     Ok(records)
 }
@@ -67,7 +66,7 @@ fn snappy(body: &[u8]) -> Vec<u8> {
 
 fn xerial(body: &[u8]) -> Vec<u8> {
     let mut framed = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01".to_vec();
-    for block in body.chunks(500).map(snappy) {
+    for block in body.chunks(body.len() / 7 + 1).map(snappy) {
         framed.extend((block.len() as u32).to_be_bytes());
         framed.extend(block);
     }
@@ -142,14 +141,57 @@ fn a_batch_that_compaction_emptied_still_moves_the_offset_on() {
 }
 
 #[test]
-fn decompression_is_bounded() {
+fn a_batch_that_only_claims_to_be_huge_is_refused() {
     let batch = write(&[Fields::default()], Compression::None);
     let megabyte = zstd::encode_all(&vec![0; 1 << 20][..], 1).unwrap();
-    let bomb = megabyte.repeat((MAX_DECOMPRESSED_BYTES >> 20) + 1);
     let claims_four_gigabytes = [0xff, 0xff, 0xff, 0xff, 0x0f];
-    for batch in [with_body(&batch, ZSTD, &bomb), with_body(&batch, SNAPPY, &claims_four_gigabytes)]
-    {
-        assert!(read(&batch).unwrap_err().to_string().contains("expands to more than"));
+    assert!(read(&with_body(&batch, ZSTD, &megabyte.repeat(300))).is_err());
+    assert!(read(&with_body(&batch, SNAPPY, &claims_four_gigabytes)).is_err());
+}
+
+#[test]
+fn giant_keys_values_and_headers_are_skipped_in_every_codec_and_their_neighbours_are_read() {
+    let (giant, small) = (Some(vec![7; 17 << 20]), Some(vec![1, 2, 3]));
+    let usual = [small.clone(), small.clone(), small.clone()];
+    let mut records = vec![usual.clone(); 5];
+    (1..4).for_each(|index| records[index][index - 1] = giant.clone());
+    let expected = [
+        usual.clone(),
+        [None, small.clone(), None],
+        [small.clone(), None, None],
+        [small.clone(), small, None],
+        usual,
+    ];
+    let [compressed @ .., _plain] = in_every_codec(&records);
+    for bytes in compressed {
+        assert!(read(&bytes).unwrap() == expected);
+        let (batch, mut skipped) = (Batches::new(&bytes).next().unwrap().unwrap(), Vec::new());
+        let flow = batch.read(&mut Scratch::default(), 1, |record| {
+            skipped.push(record.skipped_value_bytes);
+            Continue(())
+        });
+        assert!(flow.unwrap().is_continue());
+        assert_eq!(skipped, [None, Some(17 << 20), None, None]);
+    }
+}
+
+#[test]
+fn huge_batches_can_be_read_in_pieces_in_any_order() {
+    let record =
+        |fill, number: u32| [Some(number.to_be_bytes().into()), Some(vec![fill; 999]), None];
+    let batches = [1, 2].map(|fill| {
+        write(&(0..20_000).map(|number| record(fill, number)).collect::<Vec<_>>(), Compression::Lz4)
+    });
+    let mut scratch = Scratch::default();
+    for (which, from) in [(0, 0), (1, 0), (0, 100), (1, 19_000), (0, 50), (1, 19_900), (0, 200)] {
+        let (batch, mut next) = (Batches::new(&batches[which]).next().unwrap().unwrap(), from);
+        let flow = batch.read(&mut scratch, from.into(), |found| {
+            let [key, value, _] = record(which as u8 + 1, next);
+            assert_eq!((found.key, found.value), (key.as_deref(), value.as_deref()));
+            next += 1;
+            if next == from + 100 { Break(()) } else { Continue(()) }
+        });
+        assert!(flow.unwrap().is_break());
     }
 }
 

@@ -6,11 +6,12 @@
 
 mod compression;
 mod reader;
+mod stream;
 mod varint;
 mod writer;
 
-pub use compression::{Compression, MAX_DECOMPRESSED_BYTES, Scratch};
-pub use reader::{Batch, Batches, Record, Records};
+pub use compression::{Compression, Scratch};
+pub use reader::{Batch, Batches, Record};
 pub use writer::{BatchWriter, ProducerSequence};
 
 const MAGIC: u8 = 2;

@@ -1,7 +1,14 @@
 //! Reads record batches in place. No input, however malformed, makes it panic.
 
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use super::stream::{Sizes, Stream};
 use super::{HEADER_BYTES, MAGIC, Scratch, at, attribute, checksum, varint};
 use crate::{Error, Result};
+
+/// How many half-read batches a [`Scratch`] keeps. Each holds a decoder's window.
+const MOST_UNFINISHED: usize = 8;
+const MISMATCH: &str = "its records do not match its header";
 
 /// The whole batches in some fetched bytes. Brokers cut a response at a byte limit, so a partial
 /// batch at the end is normal, and is left out.
@@ -30,7 +37,7 @@ impl<'a> Iterator for Batches<'a> {
     }
 }
 
-/// One batch. Its checksum is verified when its [records](Self::records) are read.
+/// One batch. Its checksum is verified when it is [read](Self::read).
 #[derive(Debug, Clone, Copy)]
 pub struct Batch<'a> {
     bytes: &'a [u8],
@@ -84,20 +91,90 @@ impl<'a> Batch<'a> {
         self.attributes() & attribute::CONTROL != 0
     }
 
-    /// Verifies the checksum, and decompresses into `scratch` if the batch is compressed.
-    pub fn records<'s>(&self, scratch: &'s mut Scratch) -> Result<Records<'s>>
-    where
-        'a: 's,
-    {
+    /// Verifies the checksum, and visits the records from `from_offset` on until `visit` breaks.
+    /// Their offsets rise, and may have gaps. Memory stays bounded however far the batch expands.
+    #[inline]
+    pub fn read(
+        &self,
+        scratch: &mut Scratch,
+        from_offset: i64,
+        mut visit: impl FnMut(Record<'_>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>> {
         self.verify()?;
-        let remaining = self.i32(at::RECORD_COUNT);
-        let body = &self.bytes[HEADER_BYTES..];
-        let rest = match self.attributes() & attribute::COMPRESSION {
-            _ if remaining == 0 => &[],
-            0 => body,
+        let (count, body) = (self.i32(at::RECORD_COUNT), &self.bytes[HEADER_BYTES..]);
+        let unfinished = (scratch.unfinished.iter())
+            .position(|stream| stream.next_offset <= from_offset && stream.batch == self.bytes);
+        let records = match self.codec() {
+            _ if count == 0 => Some(&[][..]),
+            0 => Some(body),
+            _ if unfinished.is_some() => None,
             codec => scratch.decompress(codec, body).map_err(|error| self.damaged(error))?,
         };
-        Ok(Records { batch: *self, rest, remaining, next_offset: self.base_offset() })
+        let Some(mut rest) = records else {
+            let stream = unfinished.and_then(|index| scratch.unfinished.remove(index));
+            return self.read_stream(stream, scratch, from_offset, &mut visit);
+        };
+        let mut next_offset = self.base_offset();
+        for _ in 0..count {
+            let body = varint::take_string(&mut rest).flatten();
+            let record = body.and_then(|body| self.parse(body, &mut next_offset));
+            let record = record.ok_or_else(|| self.damaged(MISMATCH))?;
+            if record.offset >= from_offset && visit(record).is_break() {
+                return Ok(Break(()));
+            }
+        }
+        if rest.is_empty() { Ok(Continue(())) } else { Err(self.damaged(MISMATCH)) }
+    }
+
+    #[cold]
+    fn read_stream(
+        &self,
+        unfinished: Option<Stream>,
+        scratch: &mut Scratch,
+        from_offset: i64,
+        visit: &mut dyn FnMut(Record<'_>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>> {
+        let damaged = |error: std::io::Error| self.damaged(error);
+        let count = self.i32(at::RECORD_COUNT);
+        let begin = || Stream::new(self.bytes, self.codec(), count, self.base_offset());
+        let mut stream = unfinished.map_or_else(begin, Ok).map_err(damaged)?;
+        while stream.remaining > 0 {
+            let Sizes { record_bytes, skipped_value_bytes } =
+                stream.read_record(&mut scratch.buffer).map_err(damaged)?;
+            let record = self.parse(&scratch.buffer, &mut stream.next_offset);
+            let record = record.ok_or_else(|| self.damaged(MISMATCH))?;
+            let record = Record { size_bytes: record_bytes, skipped_value_bytes, ..record };
+            if record.offset >= from_offset && visit(record).is_break() {
+                scratch.unfinished.extend((stream.remaining > 0).then_some(stream));
+                if scratch.unfinished.len() > MOST_UNFINISHED {
+                    scratch.unfinished.pop_front();
+                }
+                return Ok(Break(()));
+            }
+        }
+        let is_at_end = stream.is_at_end().map_err(damaged)?;
+        if is_at_end { Ok(Continue(())) } else { Err(self.damaged(MISMATCH)) }
+    }
+
+    #[inline]
+    fn parse<'r>(&self, mut body: &'r [u8], next_offset: &mut i64) -> Option<Record<'r>> {
+        let size_bytes = body.len() as u64;
+        let _attributes = body.split_off_first()?;
+        let _timestamp_delta = varint::take(&mut body)?;
+        let offset = self.base_offset().checked_add(varint::take(&mut body)?)?;
+        if !(*next_offset..self.end_offset()).contains(&offset) {
+            return None;
+        }
+        *next_offset = offset + 1;
+        Some(Record {
+            offset,
+            leader_epoch: self.leader_epoch(),
+            key: varint::take_string(&mut body)?,
+            value: varint::take_string(&mut body)?,
+            skipped_value_bytes: None,
+            size_bytes,
+            headers: body,
+        })
     }
 
     pub(crate) fn verify(&self) -> Result<()> {
@@ -108,6 +185,10 @@ impl<'a> Batch<'a> {
     #[cold]
     fn damaged(&self, why: impl std::fmt::Display) -> Error {
         Error::Invalid(format!("cannot read the batch at offset {}: {why}", self.base_offset()))
+    }
+
+    fn codec(&self) -> i16 {
+        self.attributes() & attribute::COMPRESSION
     }
 
     fn attributes(&self) -> i16 {
@@ -124,52 +205,10 @@ impl<'a> Batch<'a> {
     }
 }
 
-/// The records of one batch. Their offsets rise, and may have gaps.
-#[derive(Debug)]
-pub struct Records<'a> {
-    batch: Batch<'a>,
-    rest: &'a [u8],
-    remaining: i32,
-    next_offset: i64,
-}
-
-impl<'a> Records<'a> {
-    #[inline]
-    fn take(&mut self) -> Option<Record<'a>> {
-        let mut body = varint::take_string(&mut self.rest)??;
-        let _attributes = body.split_off_first()?;
-        let _timestamp_delta = varint::take(&mut body)?;
-        let offset = self.batch.base_offset().checked_add(varint::take(&mut body)?)?;
-        if !(self.next_offset..self.batch.end_offset()).contains(&offset) {
-            return None;
-        }
-        self.next_offset = offset + 1;
-        let key = varint::take_string(&mut body)?;
-        let value = varint::take_string(&mut body)?;
-        Some(Record { offset, leader_epoch: self.batch.leader_epoch(), key, value, headers: body })
-    }
-}
-
-impl<'a> Iterator for Records<'a> {
-    type Item = Result<Record<'a>>;
-
-    #[inline]
-    fn next(&mut self) -> Option<Self::Item> {
-        if self.remaining == 0 && self.rest.is_empty() {
-            return None;
-        }
-        if self.remaining > 0
-            && let Some(record) = self.take()
-        {
-            self.remaining -= 1;
-            return Some(Ok(record));
-        }
-        (self.remaining, self.rest) = (0, &[]);
-        Some(Err(self.batch.damaged("its records do not match its header")))
-    }
-}
-
 /// One record, borrowed from its batch.
+///
+/// In a compressed batch, a record of more than 16 MiB comes without its headers, and without a key
+/// or a value that is itself so large.
 #[derive(Debug, Clone, Copy)]
 pub struct Record<'a> {
     /// Its offset in the partition.
@@ -180,6 +219,10 @@ pub struct Record<'a> {
     pub key: Option<&'a [u8]>,
     /// Its value, unless that is null.
     pub value: Option<&'a [u8]>,
+    /// The size of its value, if that was left out.
+    pub skipped_value_bytes: Option<u64>,
+    /// The size of the whole record, decompressed.
+    pub size_bytes: u64,
     headers: &'a [u8],
 }
 

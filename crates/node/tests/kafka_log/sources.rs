@@ -35,6 +35,27 @@ async fn a_fetch_that_expands_enormously_arrives_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_batch_that_expands_to_hundreds_of_megabytes_arrives_without_its_giant_value() {
+    let ledger = Ledger::new().await;
+    let (giant, large) = ("x".repeat(300_000_000), "y".repeat(900_000));
+    let numbers: Vec<_> = (0..90_000).map(|number| number.to_string()).collect();
+    let values = [&giant].into_iter().chain([&large; 50]).chain(&numbers);
+    let in_one_batch = [
+        ("compression.codec", "zstd"),
+        ("message.max.bytes", "1000000000"),
+        ("batch.size", "1000000000"),
+        ("batch.num.messages", "1000000"),
+        ("linger.ms", "60000"),
+    ];
+    ledger.producer(&in_one_batch).send_raw(0, values.clone().map(|it| Some(it.as_str())));
+    let node = ledger.start().await;
+    node.follow(0, START);
+    let events = node.events_until(&mut { START }, &numbers[89_999]);
+    let expected = (0..).zip(values).map(|(at, value)| (at, (at > 0).then(|| value.clone()), None));
+    assert!(events.into_iter().eq(expected));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn null_empty_and_oversized_values_are_records_too() {
     let ledger = Ledger::new().await;
     let oversized = "x".repeat(1_500_000);

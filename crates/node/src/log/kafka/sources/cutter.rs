@@ -1,13 +1,15 @@
 //! Cuts what was fetched from one source partition into chunks.
 
+use std::ops::ControlFlow::{self, Break, Continue};
+
 use ledgerline_engine::{Chunk, ChunkBuilder, Partition, Position, Ticket};
 use ledgerline_kafka::{Batch, Error, Fetched, Scratch};
 
 use crate::log::kafka::TICKET_HEADER;
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// One fetch can expand a thousandfold. What lies beyond this much is fetched again.
-const FETCH_BYTES: usize = 16 << 20;
+/// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
+const FETCH_BYTES: u64 = 16 << 20;
 
 /// Builds the chunks that lead on from a position. A chunk never spans two leader epochs.
 pub struct Cutter {
@@ -19,7 +21,7 @@ pub struct Cutter {
     to: Position,
     open: ChunkBuilder,
     chunks: Vec<Chunk>,
-    cut_bytes: usize,
+    read_bytes: u64,
 }
 
 /// What a fetch held.
@@ -48,15 +50,14 @@ impl Cutter {
             to: from,
             open,
             chunks: Vec::new(),
-            cut_bytes: 0,
+            read_bytes: 0,
         };
         let mut whole = true;
         for batch in fetched.committed() {
-            if cutter.cut_bytes >= FETCH_BYTES {
+            if cutter.add(&batch?, scratch)?.is_break() {
                 whole = false;
                 break;
             }
-            cutter.add(&batch?, scratch)?;
         }
         if whole && fetched.next != fetched.from {
             let leader_epoch = fetched.next.leader_epoch.unwrap_or(-1);
@@ -66,21 +67,27 @@ impl Cutter {
         Ok(Cut { chunks: cutter.chunks, to: cutter.to, whole })
     }
 
-    fn add(&mut self, batch: &Batch<'_>, scratch: &mut Scratch) -> Result<(), Error> {
+    fn add(&mut self, batch: &Batch<'_>, scratch: &mut Scratch) -> Result<ControlFlow<()>, Error> {
         let leader_epoch = batch.leader_epoch();
         let end = Position { leader_epoch, offset: batch.end_offset() };
         if end <= self.to {
-            return Ok(());
+            return Ok(Continue(()));
         }
-        for record in batch.records(scratch)? {
-            let record = record?;
+        let flow = batch.read(scratch, self.first_offset, |record| {
             if self.advance(Position { leader_epoch, offset: record.offset + 1 }) {
+                self.read_bytes += record.size_bytes;
                 let ticket = record.header(TICKET_HEADER).and_then(Ticket::from_bytes);
-                self.open.push(record.offset, record.value, ticket);
+                match record.skipped_value_bytes {
+                    None => self.open.push(record.offset, record.value, ticket),
+                    Some(bytes) => self.open.push_oversized(record.offset, bytes),
+                }
             }
+            if self.read_bytes < FETCH_BYTES { Continue(()) } else { Break(()) }
+        })?;
+        if flow.is_continue() {
+            self.advance(end);
         }
-        self.advance(end);
-        Ok(())
+        Ok(flow)
     }
 
     /// Moves on to `position`, unless that is not new.
@@ -102,7 +109,6 @@ impl Cutter {
         if self.to != self.from {
             let next = ChunkBuilder::with_capacity(next_capacity_bytes.min(2 * CHUNK_BYTES));
             let chunk = std::mem::replace(&mut self.open, next);
-            self.cut_bytes += chunk.bytes();
             self.chunks.push(chunk.finish(self.partition, self.from, self.to));
             self.from = self.to;
         }

@@ -205,8 +205,8 @@ pub enum Message {
     Bundle(Bundle),
     /// Digests of data that the receiver has, or makes itself, so that it can compare.
     Digests(Vec<(Name, u64)>),
-    /// The sender has this data, with this digest, but expects a sibling to send it.
-    Offer(Name, u64),
+    /// The sender has this data, with this digest and size, but expects a sibling to send it.
+    Offer(Name, u64, u32),
     /// Asks for data again.
     Want(Vec<Name>),
     /// The sender's progress.
@@ -244,10 +244,11 @@ impl Message {
                 name.write(out);
                 out.put_fixed(*digest);
             }),
-            Message::Offer(name, digest) => {
+            Message::Offer(name, digest, bytes) => {
                 out.push(12);
                 name.write(out);
                 out.put_fixed(*digest);
+                out.put_number((*bytes).into());
             }
             Message::Want(names) => put_list(out, 2, names, |out, name| name.write(out)),
             Message::Progress(Progress { done, begun, complete, unsaved_bytes }) => {
@@ -318,7 +319,7 @@ impl Message {
                     Ok(Data { name, digest, body: bytes.slice_ref(item.bytes()?) })
                 })?,
             }),
-            12 => Message::Offer(Name::read(reader)?, reader.fixed()?),
+            12 => Message::Offer(Name::read(reader)?, reader.fixed()?, reader.number()?),
             13 => Message::EndEra,
             _ => return Err(Malformed("unknown kind of message")),
         };

@@ -200,7 +200,9 @@ impl Replica {
                     .into_iter()
                     .try_for_each(|seen| exchange.receive(from, seen, None, context))?;
             }
-            Message::Offer(name, digest) => exchange.handle_offer(from, name, digest, context)?,
+            Message::Offer(name, digest, bytes) => {
+                exchange.handle_offer(from, (name, digest), bytes, context)?;
+            }
             Message::Want(names) => context.mesh(MeshCommand::Resend(from, names)),
             Message::Progress(progress) => {
                 context.learn_begun(progress.begun);
@@ -346,7 +348,8 @@ impl Replica {
         let theirs = self.shard.exchange.peers.most_unsaved_bytes();
         let unsaved_bytes = self.saving.unsaved_bytes(&self.shard).max(theirs);
         let most = context.settings().unsaved_bytes;
-        let early = if unsaved_bytes > most / 4 { context.done } else { Epoch(0) };
+        let enough = context.settings().checkpoint_bytes.min(most / 4);
+        let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
         Pace {
             holding: self.backlog || unsaved_bytes > most,
             checkpoint_wanted: self.checkpoint_wanted.max(early),

@@ -27,7 +27,7 @@ pub struct Settings {
     pub offer_from_bytes: usize,
     /// How long offered data may take to come unasked.
     pub hedge_after: Duration,
-    /// How long data may be overdue before it is asked for.
+    /// How long data may be overdue before it is asked for. Most losses are noticed sooner.
     pub ask_after: Duration,
     /// How often an undisturbed node tells its peers of its progress.
     pub progress_interval: Duration,
@@ -36,8 +36,10 @@ pub struct Settings {
     /// The time between checkpoints while events arrive.
     pub checkpoint_interval: Duration,
     /// New events wait while any node must keep more than this for want of a checkpoint.
-    /// At a quarter of it, a checkpoint is begun early.
     pub unsaved_bytes: u64,
+    /// A checkpoint is begun early once any node must keep this much, or a quarter of
+    /// `unsaved_bytes`. So a node's memory, and its replay, don't grow with the rate.
+    pub checkpoint_bytes: u64,
     /// Whether results go to results partitions, and not only to tickets.
     pub publishes: bool,
 }
@@ -48,7 +50,7 @@ impl Default for Settings {
             epoch_interval: Duration::from_millis(10),
             epochs_in_flight: 5,
             window_epochs: 32,
-            batch_events: 16_384,
+            batch_events: 4096,
             batch_bytes: 3 << 20,
             batch_keys: 100_000,
             source_buffer_bytes: 2 << 20,
@@ -56,11 +58,12 @@ impl Default for Settings {
             append_again_after: Duration::from_millis(400),
             offer_from_bytes: 8 << 10,
             hedge_after: Duration::from_millis(6),
-            ask_after: Duration::from_millis(100),
+            ask_after: Duration::from_millis(400),
             progress_interval: Duration::from_secs(1),
             jump_after: Duration::from_secs(2),
             checkpoint_interval: Duration::from_secs(10),
             unsaved_bytes: 4 << 30,
+            checkpoint_bytes: 256 << 20,
             publishes: true,
         }
     }

@@ -151,10 +151,14 @@ pub struct Tuning {
     pub cores: Option<usize>,
     /// The least time between two epochs.
     pub epoch_interval_ms: Option<u64>,
+    /// The most events in an epoch.
+    pub epoch_events: Option<usize>,
     /// How many epochs may be begun and not yet done.
     pub epochs_in_flight: Option<u64>,
     /// Data of this size or more goes to one replica of a shard, and is only offered to the rest.
     pub offer_from_bytes: Option<usize>,
+    /// A checkpoint is begun early once a node has this much to save.
+    pub checkpoint_mib: Option<u64>,
     /// The time between checkpoints while events arrive.
     pub checkpoint_interval_ms: Option<u64>,
     /// An epoch gets one executor for about this many events. It is part of the layout.
@@ -255,6 +259,10 @@ impl Config {
             unsaved_bytes: self.memory_bytes() / 3,
             ..Settings::default()
         };
+        // Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
+        let lanes = self.kafka.as_ref().map_or(1, |kafka| usize::from(kafka.lanes));
+        settings.batch_events =
+            (self.tuning.epoch_events.unwrap_or(32_768) / lanes).clamp(1, 16_384);
         if self.kafka.is_none() {
             settings.epoch_interval = Duration::from_millis(2);
         }
@@ -266,6 +274,9 @@ impl Config {
         }
         settings.offer_from_bytes =
             self.tuning.offer_from_bytes.unwrap_or(settings.offer_from_bytes);
+        if let Some(mib) = self.tuning.checkpoint_mib {
+            settings.checkpoint_bytes = mib.saturating_mul(1 << 20);
+        }
         settings.epochs_in_flight =
             self.tuning.epochs_in_flight.unwrap_or(settings.epochs_in_flight);
         settings

@@ -25,8 +25,8 @@ use crate::{
 /// For how many done epochs late copies are still compared.
 const COMPARED_EPOCHS: u64 = 256;
 
-/// A replica that has sent nothing for this many epochs is not waited for when its sibling offers.
-const PARTNER_LAG_EPOCHS: u64 = 8;
+/// Large data comes late when the network is busy, which is the worst time to ask for it twice.
+const PATIENCE_PER_BYTE: Duration = Duration::from_nanos(50);
 
 /// Asking backs off to this many times the first wait, so as not to feed a congested network.
 const MOST_BACKOFF: u32 = 8;
@@ -161,7 +161,14 @@ impl Exchange {
             } else if node.replica != context.setup.node.replica
                 && data.body.len() >= context.settings().offer_from_bytes
             {
-                context.mesh(MeshCommand::Send(node, Message::Offer(data.name, data.digest)));
+                context.mesh(MeshCommand::Send(
+                    node,
+                    Message::Offer(
+                        data.name,
+                        data.digest,
+                        u32::try_from(data.body.len()).unwrap_or(u32::MAX),
+                    ),
+                ));
             } else {
                 context.mesh(MeshCommand::Send(node, Message::Data(data.clone())));
             }
@@ -215,7 +222,7 @@ impl Exchange {
             return Err(Stop::Corrupt(format!("{from} sent {name}, which is not for this shard")));
         }
         context.learn_begun(name.epoch);
-        self.peers.note_working(from, name.epoch);
+        self.peers.note_missed(from, false);
         if name.epoch > context.window_end() {
             self.peers.note_dropped(NodeId { shard: sender, ..from }, name.epoch);
             return Ok(());
@@ -226,8 +233,8 @@ impl Exchange {
     pub fn handle_offer(
         &mut self,
         from: NodeId,
-        name: Name,
-        digest: u64,
+        (name, digest): (Name, u64),
+        bytes: u32,
         context: &mut Context,
     ) -> Result<(), Stop> {
         self.receive(from, (name, digest), None, context)?;
@@ -235,9 +242,9 @@ impl Exchange {
         else {
             return Ok(());
         };
-        let partner = NodeId { replica: context.setup.node.replica, ..from };
-        let is_worth_waiting = self.peers.works_on(partner, name.epoch.minus(PARTNER_LAG_EPOCHS));
-        let ask_at = context.now + context.settings().hedge_after * u32::from(is_worth_waiting);
+        let patience = context.settings().hedge_after + PATIENCE_PER_BYTE * bytes;
+        let is_missed = self.peers.is_missed(partner_of(from, context));
+        let ask_at = if is_missed { context.now } else { context.now + patience };
         *content = Content::Offered(from, ask_at);
         if let Some(wanted) = self.wanted.get_mut(&name) {
             *wanted = Wanted { ask_at, times_asked: 0 };
@@ -324,7 +331,10 @@ impl Exchange {
             // A replica that is catching up asks for everything, so one copy must usually do.
             let only = match self.seen.get(&name).map(|seen| &seen.content) {
                 _ if wanted.times_asked > 0 => None,
-                Some(Content::Offered(by, _)) => Some(*by),
+                Some(&Content::Offered(by, _)) => {
+                    self.peers.note_missed(partner_of(by, context), true);
+                    Some(by)
+                }
                 _ => self.peers.that_sent(sender, name.epoch),
             };
             for node in context.layout().nodes_of(sender) {
@@ -384,6 +394,11 @@ impl Exchange {
     pub fn wanted(&self, epoch: Epoch) -> impl Iterator<Item = Name> {
         self.wanted.keys().copied().filter(move |name| name.epoch == epoch)
     }
+}
+
+/// The replica of a peer's shard that pushes large data to this one.
+fn partner_of(peer: NodeId, context: &Context) -> NodeId {
+    NodeId { replica: context.setup.node.replica, ..peer }
 }
 
 fn differ(one: NodeId, other: NodeId, name: Name) -> Stop {

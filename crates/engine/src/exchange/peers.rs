@@ -28,8 +28,8 @@ struct Peer {
     heard_at: Option<Duration>,
     /// It has sent its data up to about this epoch, so what is missing will not come unasked.
     sent: Epoch,
-    /// The newest epoch for which anything has come from it.
-    working_on: Epoch,
+    /// Its data had to be taken from a sibling, and it has sent none since.
+    missed: bool,
 }
 
 impl Peers {
@@ -76,13 +76,13 @@ impl Peers {
         self.peers[index].sent = self.peers[index].sent.max(epoch);
     }
 
-    pub fn note_working(&mut self, node: NodeId, epoch: Epoch) {
+    pub fn note_missed(&mut self, node: NodeId, missed: bool) {
         let index = self.index(node);
-        self.peers[index].working_on = self.peers[index].working_on.max(epoch);
+        self.peers[index].missed = missed;
     }
 
-    pub fn works_on(&self, node: NodeId, epoch: Epoch) -> bool {
-        self.peers[self.index(node)].working_on >= epoch
+    pub fn is_missed(&self, node: NodeId) -> bool {
+        self.peers[self.index(node)].missed
     }
 
     pub fn is_done_with(&self, node: NodeId, epoch: Epoch) -> bool {

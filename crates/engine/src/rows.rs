@@ -17,7 +17,7 @@ use crate::generation::{CellId, Generation};
 use crate::{Epoch, Fetch, Fetched, Output};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
-const KEYS_PER_FETCH: usize = 512;
+const KEYS_PER_FETCH: usize = 1024;
 
 const KEYS_WARMED_TOGETHER: usize = 64;
 
@@ -44,8 +44,14 @@ impl Rows {
 
     /// Finds or makes each key's cell, which is good until the next [`Rows::seal`]. Epochs reserve
     /// in order, each ending with [`Rows::fetch_reserved`].
-    pub fn reserve(&mut self, keys: &[&[u8]], epoch: Epoch, context: &mut Context) -> Vec<CellId> {
-        let mut cells = Vec::with_capacity(keys.len());
+    pub fn reserve(
+        &mut self,
+        keys: &[&[u8]],
+        epoch: Epoch,
+        cells: &mut Vec<CellId>,
+        context: &mut Context,
+    ) {
+        cells.reserve(keys.len());
         let (mut hashes, mut found) = (Vec::new(), Vec::new());
         for keys in keys.chunks(KEYS_WARMED_TOGETHER) {
             hashes.clear();
@@ -56,7 +62,6 @@ impl Rows {
                 cells.push(self.reserve_one(key, hash, epoch, context));
             }
         }
-        cells
     }
 
     #[inline]

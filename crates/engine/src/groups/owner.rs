@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
+
 use super::plan::Loan;
 use crate::codec::{Malformed, Put, Reader};
 use crate::context::Context;
@@ -12,6 +14,9 @@ use crate::exchange::Gather;
 use crate::generation::CellId;
 use crate::shard::Shard;
 use crate::{Data, Epoch, Name, ShardId, Step, Stop};
+
+/// Reserving goes in steps of this many keys, so that rows that come back don't wait for it.
+const KEYS_PER_STEP: usize = 2048;
 
 pub(super) struct Owner {
     /// The last epoch whose rows have all come back.
@@ -34,6 +39,8 @@ struct ReservedLoan {
     executor: ShardId,
     returns: bool,
     cells: Vec<CellId>,
+    /// The keys that have no cell yet.
+    keys_left: Bytes,
 }
 
 impl Owner {
@@ -50,7 +57,7 @@ impl Owner {
         let Some(oldest) = self.reserved.front_mut() else { return Ok(false) };
         let epoch = oldest.epoch;
         if !oldest.lent {
-            let fetched = shard.rows.are_fetched(epoch);
+            let fetched = oldest.next_unreserved().is_none() && shard.rows.are_fetched(epoch);
             if fetched {
                 oldest.lend(shard)?;
             }
@@ -76,6 +83,11 @@ impl Owner {
 
     /// Finds cells for the next planned epoch, and starts fetching. Says whether it could.
     pub fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        if let Some(newest) = self.reserved.back_mut()
+            && newest.reserve_more(shard)?
+        {
+            return Ok(true);
+        }
         // Cells don't outlive their generation, so nothing is reserved past a checkpoint.
         let behind_checkpoint = self.reserved.back().is_some_and(|last| last.checkpoint);
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
@@ -86,16 +98,13 @@ impl Owner {
             return Ok(false);
         }
         let Some((planned, checkpoint)) = self.planned.remove(&epoch) else { return Ok(false) };
-        let mut loans = Vec::with_capacity(planned.len());
-        for Loan { executor, returns, keys } in planned {
-            let (mut reader, mut listed) = (Reader(&keys), Vec::with_capacity(keys.len() / 12));
-            while !reader.is_empty() {
-                listed.push(reader.stored_key()?);
-            }
-            let cells = shard.rows.reserve(&listed, epoch, &mut shard.context);
-            loans.push(ReservedLoan { executor, returns, cells });
-        }
-        shard.rows.fetch_reserved(epoch, &mut shard.context);
+        let unreserved = |Loan { executor, returns, keys }| ReservedLoan {
+            executor,
+            returns,
+            cells: Vec::new(),
+            keys_left: keys,
+        };
+        let loans: Vec<_> = planned.into_iter().map(unreserved).collect();
         let returning = loans.iter().filter(|loan| loan.returns);
         let names = returning.map(|loan| return_name(epoch, loan.executor, &shard.context));
         let returns = Some(shard.exchange.gather(names, &shard.context));
@@ -109,6 +118,26 @@ fn return_name(epoch: Epoch, executor: ShardId, context: &Context) -> Name {
 }
 
 impl Reserved {
+    fn next_unreserved(&mut self) -> Option<&mut ReservedLoan> {
+        self.loans.iter_mut().find(|loan| !loan.keys_left.is_empty())
+    }
+
+    /// Finds cells for some more keys, and says whether any were left.
+    fn reserve_more(&mut self, shard: &mut Shard) -> Result<bool, Malformed> {
+        let epoch = self.epoch;
+        let Some(loan) = self.next_unreserved() else { return Ok(false) };
+        let (mut reader, mut keys) = (Reader(&loan.keys_left), Vec::new());
+        while !reader.is_empty() && keys.len() < KEYS_PER_STEP {
+            keys.push(reader.stored_key()?);
+        }
+        shard.rows.reserve(&keys, epoch, &mut loan.cells, &mut shard.context);
+        loan.keys_left = loan.keys_left.slice_ref(reader.0);
+        if self.next_unreserved().is_none() {
+            shard.rows.fetch_reserved(epoch, &mut shard.context);
+        }
+        Ok(true)
+    }
+
     fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
         let (epoch, from) = (self.epoch, shard.context.shard().0);
         let loans = self.loans.iter().map(|ReservedLoan { executor, cells, .. }| {

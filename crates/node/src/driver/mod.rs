@@ -108,8 +108,13 @@ impl Driver {
                 self.replica.handle(input?, self.started.elapsed());
             }
             while let Some(output) = self.replica.poll(self.started.elapsed()) {
+                // A fetch means that the replica is working ahead, and inputs may be more pressing.
+                let may_yield = matches!(output, Output::Fetch(_));
                 if let ControlFlow::Break(ending) = self.shell.carry_out(output) {
                     return Ok(ending);
+                }
+                if may_yield && !self.inputs.is_empty() {
+                    break;
                 }
             }
             match self.questions.try_recv() {

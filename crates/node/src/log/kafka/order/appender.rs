@@ -13,6 +13,7 @@ use ledgerline_kafka::{Acks, BatchWriter, Client, Compression, ErrorCode, TopicP
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::packing::Packer;
 use crate::log::kafka::Tasks;
 
 /// One request is being fsynced while the next waits in the socket. Whatever else comes meanwhile
@@ -21,7 +22,6 @@ const REQUESTS_IN_FLIGHT: usize = 2;
 /// Batches share a request up to this size. A larger batch goes alone.
 const REQUEST_BYTES: usize = 4 << 20;
 const MAX_QUEUED_BATCHES: usize = 32;
-const COMPRESS_FROM_BYTES: usize = 1024;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
 /// The batches that wait to be appended to one lane.
@@ -75,16 +75,14 @@ impl Appender {
             self.queued.notified().await;
         }
         let connection = client.connect_to_leader(lane).await?;
-        let mut writer = BatchWriter::default();
+        let (mut packer, mut writer) = (Packer::new(), BatchWriter::default());
         let mut answers = FuturesOrdered::new();
         loop {
             while answers.len() < REQUESTS_IN_FLIGHT
                 && let Some(batches) = self.take()
             {
-                batches.iter().for_each(|batch| writer.push(None, Some(batch), &[]));
-                let small = writer.size_bytes() < COMPRESS_FROM_BYTES;
-                let compression = if small { Compression::None } else { Compression::Lz4 };
-                let records = vec![(lane.clone(), writer.finish(None, compression))];
+                batches.iter().for_each(|batch| writer.push(None, Some(&packer.pack(batch)), &[]));
+                let records = vec![(lane.clone(), writer.finish(None, Compression::None))];
                 // A broker serves a connection's requests one at a time. Waiting for the followers
                 // here would only keep the next batch from the leader's disk.
                 let answer = connection.produce(Acks::Leader, records);

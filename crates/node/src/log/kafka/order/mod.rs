@@ -5,6 +5,7 @@
 //! watermark, and that passes a record only when every replica in sync has fsynced it.
 
 mod appender;
+mod packing;
 mod reader;
 
 pub use self::appender::Appender;

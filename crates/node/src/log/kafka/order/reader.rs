@@ -13,6 +13,7 @@ use ledgerline_kafka::{
 };
 use parking_lot::Mutex;
 
+use super::packing::Unpacker;
 use crate::Inputs;
 use crate::log::kafka::Tasks;
 use crate::log::kafka::topics::Topics;
@@ -86,14 +87,14 @@ impl Reader {
 
     /// Takes in what is fetched. Ends only with an error that trying again cannot cure.
     async fn run(self: Arc<Self>, mut deliveries: Deliveries) -> anyhow::Result<()> {
-        let mut scratch = Scratch::default();
+        let (mut scratch, mut unpacker) = Default::default();
         loop {
             let delivery = deliveries.next().await;
             let partition = delivery.partition;
             let id = LaneId(partition.index as u16);
             match delivery.content {
                 Content::Records(fetched) => self
-                    .receive(id, &fetched, &mut scratch)
+                    .receive(id, &fetched, &mut scratch, &mut unpacker)
                     .with_context(|| format!("cannot read {partition}; check its leader's disk"))?,
                 Content::Diverged { from, to } if to.offset < from.offset => {
                     return Err(lost(&partition, to.offset, from.offset));
@@ -104,10 +105,16 @@ impl Reader {
         }
     }
 
-    fn receive(&self, id: LaneId, fetched: &Fetched, scratch: &mut Scratch) -> Result<(), Error> {
+    fn receive(
+        &self,
+        id: LaneId,
+        fetched: &Fetched,
+        scratch: &mut Scratch,
+        unpacker: &mut Unpacker,
+    ) -> Result<(), Error> {
         let mut records = Vec::new();
         fetched.for_each(scratch, |record| {
-            records.push((record.offset, Bytes::copy_from_slice(record.value.unwrap_or_default())));
+            records.push((record.offset, unpacker.unpack(record.value.unwrap_or_default())));
         })?;
         let mut lanes = self.lanes.lock();
         // The replica may have asked for another offset while these were decompressed.

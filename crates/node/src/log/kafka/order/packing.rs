@@ -1,0 +1,39 @@
+//! Batches are compressed here, and not by Kafka's own means, under which a broker unpacks each one
+//! to look at it. Every byte saved is three that need no fsync.
+
+use bytes::Bytes;
+use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::get_frame_content_size;
+
+const LEVEL: i32 = 1;
+const PACK_FROM_BYTES: usize = 1024;
+/// No batch is this large.
+const MOST_UNPACKED_BYTES: u64 = 16 << 20;
+
+pub struct Packer(Compressor<'static>);
+
+impl Packer {
+    pub fn new() -> Packer {
+        Packer(Compressor::new(LEVEL).expect("the level is valid"))
+    }
+
+    pub fn pack(&mut self, batch: &Bytes) -> Bytes {
+        if batch.len() < PACK_FROM_BYTES {
+            return batch.clone();
+        }
+        self.0.compress(batch).expect("compressing into memory cannot fail").into()
+    }
+}
+
+#[derive(Default)]
+pub struct Unpacker(Decompressor<'static>);
+
+impl Unpacker {
+    /// What is not a sound zstd frame is left as it is, for the engine to use or skip.
+    pub fn unpack(&mut self, record: &[u8]) -> Bytes {
+        let size = get_frame_content_size(record).ok().flatten();
+        let size = size.filter(|&size| size <= MOST_UNPACKED_BYTES);
+        let unpacked = size.and_then(|size| self.0.decompress(record, size as usize).ok());
+        unpacked.map_or_else(|| Bytes::copy_from_slice(record), Bytes::from)
+    }
+}

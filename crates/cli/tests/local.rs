@@ -38,12 +38,25 @@ impl Folder {
 
     /// Captures the output, so it would hang if a started process kept the pipes open.
     fn local(&self, command: &str, flags: &str) -> Output {
-        Command::new(LEDGERLINE)
-            .current_dir(self.root.path())
-            .args(["local", command, "--dir", "cluster"])
-            .args(flags.split_whitespace())
-            .output()
-            .unwrap()
+        self.command(command, flags).output().unwrap()
+    }
+
+    fn command(&self, command: &str, flags: &str) -> Command {
+        let mut local = Command::new(LEDGERLINE);
+        local.current_dir(self.root.path()).args(["local", command, "--dir", "cluster"]);
+        local.args(flags.split_whitespace());
+        local
+    }
+
+    /// Runs `up` with a `java` that fails, and complains only on its standard output.
+    fn up_with_broken_java(&self) -> Output {
+        let home = TempDir::new().unwrap();
+        fs::create_dir(home.path().join("bin")).unwrap();
+        let write = r"printf '#!/bin/sh\necho no heap; exit 3\n' >bin/java && chmod +x bin/java";
+        assert!(
+            Command::new("sh").current_dir(&home).args(["-c", write]).status().unwrap().success()
+        );
+        self.command("up", "").env("JAVA_HOME", home.path()).output().unwrap()
     }
 
     fn create(&self) -> Output {
@@ -120,6 +133,7 @@ fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
     assert_eq!(folder.process("node-0-1")["pid"], paused["pid"]);
     assert_eq!(folder.transfer("node-0-0", "b"), 800);
 
+    assert_succeeds(folder.up_with_broken_java());
     assert_fails(folder.local("up", "--shards 2"), "created with --shards 1, not 2");
 
     folder.signal("node-0-1", "STOP");
@@ -178,4 +192,11 @@ fn single_servers_find_each_other_by_name() {
         assert!(Instant::now() < deadline, "the servers never came to serve");
         std::thread::sleep(Duration::from_millis(50));
     }
+}
+
+#[test]
+fn a_java_that_cannot_start_is_reported_with_what_it_said() {
+    let output = Folder::new("").up_with_broken_java();
+    assert_fails(output.clone(), "exit status: 3");
+    assert_fails(output, "no heap");
 }

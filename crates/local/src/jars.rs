@@ -139,7 +139,7 @@ fn java_program() -> PathBuf {
 }
 
 fn check_java() -> Result<()> {
-    const ADVICE: &str = "install it (`apt install openjdk-17-jre-headless`), or set JAVA_HOME";
+    const ADVICE: &str = "install Java (`apt install openjdk-17-jre-headless`), or set JAVA_HOME";
     let output = Command::new(java_program())
         .arg("-version")
         .stdin(Stdio::null())
@@ -151,6 +151,17 @@ fn check_java() -> Result<()> {
     let major: String = version.chars().take_while(char::is_ascii_digit).collect();
     match major.parse::<u32>() {
         Ok(major) if major >= OLDEST_JAVA => Ok(()),
-        _ => bail!("Kafka needs Java {OLDEST_JAVA} or newer; {ADVICE}. Found: {}", banner.trim()),
+        Ok(_) => {
+            bail!("Kafka needs Java {OLDEST_JAVA} or newer; {ADVICE}. Found: {}", banner.trim())
+        }
+        // A JVM that lacks memory or threads says so on its standard output.
+        Err(_) => bail!(
+            "`{} -version` gave no version ({}); if the machine is short of memory, try again, \
+             and otherwise {ADVICE}. It said: {}{}",
+            java_program().display(),
+            output.status,
+            String::from_utf8_lossy(&output.stdout).trim(),
+            banner.trim(),
+        ),
     }
 }

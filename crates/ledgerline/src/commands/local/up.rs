@@ -42,7 +42,6 @@ pub struct Up {
 impl Up {
     pub fn run(self, application: &Arc<Application>) -> Result<()> {
         let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
-        Jars::locate()?.fetch()?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
         let (dir, _lock) = lock(&self.dir)?;
@@ -91,6 +90,7 @@ impl Up {
         if let Some(tables) = &self.from {
             ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
         }
+        Jars::locate()?.fetch()?;
         let mut cluster = Cluster::new(dir, self.shape.new_shape()?);
         cluster.check_vacant()?;
         if let Err(error) = self.start_first_time(&mut cluster, tuning) {

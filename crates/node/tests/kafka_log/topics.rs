@@ -118,3 +118,14 @@ async fn unreachable_brokers_fail_init_and_are_waited_for_by_a_node() {
     let (node, ()) = tokio::join!(ledger.start(), outage);
     assert_eq!(node.read_log(0), (Vec::new(), true));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_broker_that_forgets_producers_too_soon_is_refused_and_kafkas_default_is_not() {
+    let ledger_with = |expiry_ms| {
+        let kafka = TestCluster::builder().brokers(1);
+        Ledger::planned(Arc::new(kafka.setting("producer.id.expiration.ms", expiry_ms).start()), 1)
+    };
+    let error = ledger_with("60000").create().await.unwrap_err();
+    assert_says(error, &["broker 0 has producer.id.expiration.ms=60000", "Fix"]);
+    ledger_with("86400000").create().await.unwrap();
+}

@@ -3,6 +3,7 @@
 //! Kafka is trusted only as far as it is checked. `init` and every starting node run the same
 //! checks, and a running node keeps watching that no topic is deleted or replaced.
 
+mod brokers;
 mod placement;
 mod settings;
 mod watch;
@@ -241,7 +242,7 @@ impl Topics {
             Ok(((name.to_owned(), checked), problems))
         });
         let (checked, problems): (_, Vec<_>) = try_join_all(checks).await?.into_iter().unzip();
-        let problems = problems.concat();
+        let problems = [problems.concat(), brokers::problems(client).await].concat();
         ensure!(problems.is_empty(), "Kafka is not safe to use:\n- {}", problems.join("\n- "));
         Ok(Topics { names: names.clone(), checked })
     }

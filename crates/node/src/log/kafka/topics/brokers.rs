@@ -1,0 +1,46 @@
+//! The one setting of the brokers themselves that a promise rests on.
+//!
+//! A broker that has forgotten the publishers' producer id takes any batch, so a publisher writes
+//! only on an end that it has just read on the same connection. That makes an idle partition safe
+//! whenever its producer expires. What is left is a node that pauses just before it writes: its
+//! connection must be closed before its sibling's batches are forgotten.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_kafka::Client;
+use tokio::time::timeout;
+
+const EXPIRY: &str = "producer.id.expiration.ms";
+const IDLE: &str = "connections.max.idle.ms";
+/// Kafka's default, and the least for a broker that never closes a silent connection.
+const DAY_MS: i64 = 86_400_000;
+/// A paused broker must not hold up a node's start. It is checked at a later one.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What is unsafe about the brokers that answer, each with its fix.
+pub async fn problems(client: &Client) -> Vec<String> {
+    let check = |broker| async move {
+        match timeout(PATIENCE, client.broker_settings(broker)).await {
+            Ok(Ok(settings)) => return problem(broker, &settings),
+            Ok(Err(error)) => tracing::warn!("cannot check {EXPIRY} of broker {broker}: {error}"),
+            Err(_) => tracing::warn!("cannot check {EXPIRY} of broker {broker}: it is silent"),
+        }
+        None
+    };
+    let brokers: Vec<_> = client.metadata().brokers().map(|(broker, _)| broker).collect();
+    join_all(brokers.into_iter().map(check)).await.into_iter().flatten().collect()
+}
+
+fn problem(broker: i32, settings: &BTreeMap<String, String>) -> Option<String> {
+    let number = |name| settings.get(name)?.parse::<i64>().ok();
+    let (expiry_ms, idle_ms) = (number(EXPIRY)?, number(IDLE)?);
+    let least_ms = if idle_ms > 0 { idle_ms.saturating_mul(2).min(DAY_MS) } else { DAY_MS };
+    (expiry_ms < least_ms).then(|| {
+        format!(
+            "broker {broker} has {EXPIRY}={expiry_ms} and {IDLE}={idle_ms}, so a paused node can \
+             write a result twice. Fix: set {EXPIRY}={DAY_MS} on every broker"
+        )
+    })
+}

@@ -30,7 +30,12 @@ with "Kafka put result number 80 at offset 200". Without idle reads and the look
 `a_tail_lost_while_idle_…` and `a_strangers_record_…` fail.
 
 One gap remains, by reasoning: a pause between the last check and the write to the socket, longer than the broker
-remembers a producer. Brokers close silent connections long before that, unless configured otherwise.
+remembers a producer. Brokers close silent connections long before that, and a starting node checks that they do.
+
+A stranger's record first stopped the ledger for good. But it shifts only offsets, and not the ledger's sequences, so
+going back from the end tells exactly how many there are. The operator puts that number into the configuration, and
+the shell subtracts it. Doing so unasked would hide that consumers are being given forged results. Draining into a new
+ledger instead would have lost the unpublished results (both reasoned, not measured).
 
 ## Racing or hedging
 

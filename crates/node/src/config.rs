@@ -1,6 +1,6 @@
 //! `ledgerline.toml`: one file that describes a whole ledger, and is the same on every machine.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -99,6 +99,10 @@ pub struct KafkaConfig {
     /// Goes on when unread input was deleted, instead of stopping. Set it for one start only.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skip_deleted_input: bool,
+    /// How many records of other writers a results partition holds, by `TOPIC-PARTITION`.
+    /// The error that such a record causes gives the line to add.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub foreign_records: BTreeMap<String, u64>,
     /// Encrypts every connection. A `certificate` and `key` are for brokers that ask for one.
     pub tls: Option<TlsFiles>,
     /// Logs in on every connection.

@@ -74,6 +74,7 @@ impl Ledger {
             lanes: 1,
             sync_inputs: false,
             skip_deleted_input: false,
+            foreign_records: Default::default(),
             tls: None,
             sasl: None,
         };

@@ -18,7 +18,7 @@ use ledgerline_node::Inputs;
 use ledgerline_node::archive::{Archive, Delta, SortedPart, StartingTables};
 use ledgerline_node::config::StoreConfig;
 use ledgerline_node::identity::{Identity, KafkaIdentity};
-use ledgerline_node::log::kafka::results::Publishing;
+use ledgerline_node::log::kafka::results::{Destinations, Publishing};
 use tokio::runtime::Runtime;
 
 pub const TOPIC: &str = "events.results";
@@ -52,6 +52,8 @@ pub struct Ledger {
     pub runtime: Runtime,
     pub client: Client,
     pub identity: Identity,
+    /// How many records of strangers partition 0 is said to hold.
+    pub foreign_records: u64,
     archive: Archive,
     checkpoint: Checkpoint,
     pub kafka: TestCluster,
@@ -82,7 +84,7 @@ impl Ledger {
             archive.create_ledger(&identity, &checkpoint, &tables).await.unwrap();
             (client, identity)
         });
-        Ledger { runtime, client, identity, archive, checkpoint, kafka }
+        Ledger { runtime, client, identity, foreign_records: 0, archive, checkpoint, kafka }
     }
 
     /// A replica that starts from the newest checkpoint.
@@ -95,7 +97,10 @@ impl Ledger {
         let (inputs, heard) = Inputs::new();
         let publishing = Publishing::start(
             &Client::new([self.kafka.bootstrap()]),
-            vec![TOPIC.to_owned()],
+            Destinations {
+                topics: vec![TOPIC.to_owned()],
+                foreign_records: [(format!("{TOPIC}-0"), self.foreign_records)].into(),
+            },
             &self.identity,
             ShardId(0),
             &self.checkpoint,
@@ -141,28 +146,36 @@ impl Ledger {
         self.within_patience(async {
             for index in 0..PARTITIONS {
                 let partition = TopicPartition::new(TOPIC, index as i32);
+                let foreign = if index == 0 { self.foreign_records } else { 0 };
                 let end = || self.client.offset(&partition, OffsetOf::End);
-                while !end().await.is_ok_and(|end| end as u64 >= counts.end) {
+                while !end().await.is_ok_and(|end| end as u64 >= counts.end + foreign) {
                     self.client.refreshed().await;
                 }
-                self.read_back(&partition, counts.clone()).await;
-                assert_eq!(end().await.unwrap() as u64, counts.end, "{partition} has too much");
+                self.read_back(&partition, counts.clone(), foreign).await;
+                assert_eq!(
+                    end().await.unwrap() as u64,
+                    counts.end + foreign,
+                    "{partition} has too much"
+                );
             }
         });
     }
 
-    async fn read_back(&self, partition: &TopicPartition, mut counts: Range<u64>) {
+    async fn read_back(&self, partition: &TopicPartition, mut counts: Range<u64>, foreign: u64) {
         let (consumer, mut deliveries) = Consumer::start(&self.client, ConsumerOptions::default());
         consumer.assign(partition, Position::at(counts.start as i64));
-        let mut scratch = Scratch::default();
+        let (mut scratch, mut passed) = (Scratch::default(), 0);
         while !counts.is_empty() {
             let Content::Records(fetched) = deliveries.next().await.content else {
                 panic!("{partition} cannot be read");
             };
             let check = |found: ledgerline_kafka::Record| {
+                if found.key.is_none() && passed < foreign {
+                    return passed += 1;
+                }
                 let count = counts.next().expect("more records than results");
                 let (key, value) = record(partition.index as u32, count);
-                assert_eq!(found.offset as u64, count);
+                assert_eq!(found.offset as u64, count + passed);
                 assert_eq!(found.value.map(String::from_utf8_lossy), Some(value.into()));
                 assert_eq!(found.key, Some(key.as_bytes()));
             };

@@ -207,6 +207,23 @@ fn a_publisher_that_wakes_after_the_broker_forgot_the_producer_writes_no_duplica
 }
 
 #[test]
+fn replicas_that_race_on_a_partition_whose_producer_expired_while_idle_write_each_result_once() {
+    const EXPIRY: Duration = Duration::from_secs(4);
+    let kafka = (TestCluster::builder().brokers(1))
+        .setting("producer.id.expiration.ms", &EXPIRY.as_millis().to_string())
+        .setting("producer.id.expiration.check.interval.ms", "100");
+    let ledger = Ledger::create(kafka.start());
+    let mut replicas = [ledger.replica(), ledger.replica()];
+    for first in [1, 4, 7] {
+        replicas.iter().for_each(|replica| replica.publish(first..first + 3, true));
+        replicas.iter_mut().for_each(|replica| replica.await_published(first + 2));
+        // The idleness is the fault itself.
+        std::thread::sleep(EXPIRY * 3 / 2);
+    }
+    ledger.assert_holds(1..10);
+}
+
+#[test]
 fn publishing_goes_on_after_the_records_and_the_producers_state_are_gone() {
     let ledger = Ledger::create(TestCluster::kafka(1));
     let mut replicas = [ledger.replica(), ledger.replica()];
@@ -240,6 +257,30 @@ fn a_strangers_record_stops_the_node_and_never_passes_for_a_result() {
         let error = replica.await_stop();
         assert!(error.contains("partition 0 of topic `events.results` holds a record"), "{error}");
     }
+}
+
+#[test]
+fn the_setting_that_the_error_names_passes_strangers_records_and_loses_no_result() {
+    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    let mut running = ledger.replica();
+    running.publish(1..3, true);
+    running.await_published(2);
+    // First they are the last records, and then results may have landed behind one.
+    for (strangers, total, epochs) in [(2, 2, 3..3), (1, 3, 5..7)] {
+        (0..strangers).for_each(|_| _ = append(&ledger, None).unwrap());
+        running.publish(epochs.clone(), true);
+        running.await_stop();
+        for wrong in [total - 1, total + 1] {
+            ledger.foreign_records = wrong;
+            let error = ledger.replica().await_stop();
+            assert!(error.contains(&format!(r#""events.results-0" = {total}"#)), "{error}");
+        }
+        ledger.foreign_records = total;
+        running = ledger.replica();
+        running.publish(1..epochs.end + 2, true);
+        running.await_published(epochs.end + 1);
+    }
+    ledger.assert_holds(1..9);
 }
 
 #[test]

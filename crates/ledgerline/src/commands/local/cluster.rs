@@ -140,6 +140,7 @@ impl Cluster {
                 brokers: self.servers.brokers.iter().map(|broker| broker.address()).collect(),
                 topic_prefix: String::new(),
                 skip_deleted_input: false,
+                foreign_records: Default::default(),
                 replication: self.shape.brokers.min(3) as u8,
                 lanes: self.shape.lanes,
                 sync_inputs: self.shape.sync_inputs,

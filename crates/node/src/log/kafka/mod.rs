@@ -29,7 +29,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::order::{Appender, Reader};
-use self::results::Publishing;
+use self::results::{Destinations, Publishing};
 use self::sources::{Sources, Wishes};
 use self::submit::Submitter;
 pub use self::topics::{Prepared, TopicNames, check, prepare, prepare_version};
@@ -77,7 +77,10 @@ impl KafkaLog {
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
-        let results = names.streams().map(|stream| names.results(stream).to_owned()).collect();
+        let results = Destinations {
+            topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
+            foreign_records: config.foreign_records.clone(),
+        };
         let (archive, sink) = (archive.clone(), inputs.clone());
         let publishing =
             Publishing::start(&client, results, identity, shard, checkpoint, archive, sink)?;

@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_engine::Partition;
-use ledgerline_engine::publisher::{
-    Batch, Broker, End, Input, Leader, Outcome, Request, sequence_of,
-};
+use ledgerline_engine::publisher::{Batch, Broker, End, Input, Leader, Outcome, Request};
 use ledgerline_kafka::{
     Acks, BatchWriter, Batches, Compression, Connection, ErrorCode, FetchLimits, FetchOutcome,
     FetchPartition, Position, ProducerSequence,
 };
 use tokio::time::Instant;
 
+use super::strangers::Census;
 use super::topics::ResultsTopics;
 
 /// How long a partition with a stalled follower may hold up the others of its request. After that
@@ -22,6 +21,8 @@ use super::topics::ResultsTopics;
 const REPLICATION_WAIT: Duration = Duration::from_millis(100);
 /// Smaller batches save too little to pay for the broker's unpacking them.
 const COMPRESS_FROM_BYTES: usize = 2048;
+/// How far back to look for the records of other writers.
+const MOST_INSPECTED_BATCHES: usize = 10_000;
 
 pub struct Link {
     connection: Connection,
@@ -34,7 +35,7 @@ pub struct Link {
 #[derive(Clone, Copy, Default)]
 struct Inspection {
     last_read: u64,
-    /// The record before this one was the ledger's own.
+    /// The records before this one are accounted for.
     passed: u64,
 }
 
@@ -73,51 +74,88 @@ impl Link {
             if let Some(end) = unless_passing(answer)?
                 && self.inspect(partition, leader, end.high_watermark).await?
             {
-                ends.insert(
-                    partition,
-                    End { committed: end.high_watermark, appended: end.log_end },
-                );
+                let foreign = self.topics.foreign_records(partition);
+                let [committed, appended] =
+                    [end.high_watermark, end.log_end].map(|end| end.saturating_sub(foreign));
+                ends.insert(partition, End { committed, appended });
             }
         }
         Ok(Some(Input::Ends(self.broker(), ends)))
     }
 
-    /// Checks that the last batch is the ledger's own and in its place, as a stranger's record
-    /// would otherwise pass for a result. Returns whether `end` may be used.
+    /// Checks that there are just as many foreign records as the configuration says, as a
+    /// stranger's record would otherwise pass for a result. Returns whether `end` may be used.
     ///
     /// It looks when it first sees records, and whenever they stop coming. In between, the
     /// broker's own check of sequences refuses whatever follows a stranger's record.
     async fn inspect(&mut self, partition: Partition, leader: Leader, end: u64) -> Result<bool> {
         let inspection = self.inspections.entry(partition).or_default();
         let is_moving = std::mem::replace(&mut inspection.last_read, end) != end;
-        if end == 0 || end == inspection.passed || (is_moving && inspection.passed > 0) {
+        let known = self.topics.foreign_records(partition);
+        // A lost tail may have taken foreign records with it.
+        let may_skip =
+            is_moving && inspection.passed > 0 && (known == 0 || end > inspection.passed);
+        if end >= known && (end == inspection.passed || may_skip) {
             return Ok(true);
         }
-        let last = FetchPartition {
+        match self.count_strangers(partition, leader, end).await? {
+            None => return Ok(false),
+            Some(found) if found != known => return Err(self.topics.shifted(partition, found)),
+            Some(_) => self.inspections.entry(partition).or_default().passed = end,
+        }
+        Ok(true)
+    }
+
+    /// Gives `None` if the broker cannot tell just now.
+    async fn count_strangers(
+        &self,
+        partition: Partition,
+        leader: Leader,
+        end: u64,
+    ) -> Result<Option<u64>> {
+        if end == 0 {
+            return Ok(Some(0));
+        }
+        let known = self.topics.foreign_records(partition);
+        let mut census = Census::new(self.topics.producer_id, known, end);
+        for _ in 0..MOST_INSPECTED_BATCHES {
+            let bytes = match self.fetch_batch(partition, leader, census.reached - 1).await {
+                Ok(FetchOutcome::Records(fetched)) => fetched.bytes,
+                Err(error) if error.code() == Some(ErrorCode::OffsetOutOfRange) => {
+                    let retention_deleted_all = census.reached == end;
+                    if retention_deleted_all {
+                        return Ok(Some(known));
+                    }
+                    break;
+                }
+                other => return unless_passing(other).map(|_| None),
+            };
+            // A stranger's open transaction hides the batch until it ends.
+            let Some(batch) = Batches::new(&bytes).next().transpose()? else { return Ok(None) };
+            match census.take(&batch) {
+                None => {}
+                Some(total) if census.explains(total) => return Ok(Some(total)),
+                Some(_) => break,
+            }
+        }
+        let evidence = format!("its results from offset {} on are out of place", census.reached);
+        Err(self.topics.spoiled(partition, evidence))
+    }
+
+    async fn fetch_batch(
+        &self,
+        partition: Partition,
+        leader: Leader,
+        offset: u64,
+    ) -> ledgerline_kafka::Result<FetchOutcome> {
+        let wanted = FetchPartition {
             partition: self.topics.partition(partition),
             topic_id: self.topics.topic_id(partition),
             current_leader_epoch: leader.epoch,
-            from: Position::at(end as i64 - 1),
+            from: Position::at(offset as i64),
         };
         let one_batch = FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
-        let fetched = self.connection.fetch(&[last], one_batch).await;
-        let bytes = match fetched.and_then(|mut outcomes| outcomes.swap_remove(0)) {
-            Ok(FetchOutcome::Records(fetched)) => fetched.bytes,
-            // Retention has deleted every record.
-            Err(error) if error.code() == Some(ErrorCode::OffsetOutOfRange) => Default::default(),
-            other => return unless_passing(other).map(|_| false),
-        };
-        if let Some(batch) = Batches::new(&bytes).next().transpose()? {
-            let (offset, producer, sequence) =
-                (batch.base_offset(), batch.producer_id(), batch.base_sequence());
-            if (producer, sequence) != (self.topics.producer_id, sequence_of(offset as u64)) {
-                let evidence =
-                    format!("offset {offset} is record {sequence} of producer {producer}");
-                return Err(self.topics.spoiled(partition, evidence));
-            }
-        }
-        inspection.passed = end;
-        Ok(true)
+        self.connection.fetch(&[wanted], one_batch).await?.swap_remove(0)
     }
 
     async fn produce(&mut self, batches: &[Batch], expires: Instant) -> Result<Option<Input>> {
@@ -135,7 +173,10 @@ impl Link {
                 Err(error) if error.code() == Some(ErrorCode::OutOfOrderSequenceNumber) => {
                     Some(Outcome::OutOfSequence)
                 }
-                other => unless_passing(other)?.map(|at| Outcome::Committed { offset: at as u64 }),
+                other => unless_passing(other)?.map(|at| {
+                    let foreign = self.topics.foreign_records(batch.partition);
+                    Outcome::Committed { offset: (at as u64).wrapping_sub(foreign) }
+                }),
             };
             outcomes.extend(outcome.map(|outcome| (batch.partition, outcome)));
         }

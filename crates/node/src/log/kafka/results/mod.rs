@@ -5,6 +5,7 @@
 //! task of its own, so a stalled broker or store holds up nothing else.
 
 mod link;
+mod strangers;
 mod topics;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::link::Link;
+pub use self::topics::Destinations;
 use self::topics::ResultsTopics;
 use crate::Inputs;
 use crate::archive::Archive;
@@ -36,21 +38,20 @@ pub struct Publishing {
 }
 
 impl Publishing {
-    /// Starts publishing `shard`'s results from `checkpoint` on. `topics` names each stream's
-    /// results topic, in the order of the streams.
+    /// Starts publishing `shard`'s results from `checkpoint` on.
     pub fn start(
         client: &Client,
-        topics: Vec<String>,
+        destinations: Destinations,
         identity: &Identity,
         shard: ShardId,
         checkpoint: &Checkpoint,
         archive: Archive,
         inputs: Inputs,
     ) -> Result<Publishing> {
-        topics.iter().for_each(|topic| client.track(topic));
+        destinations.topics.iter().for_each(|topic| client.track(topic));
         let shell = Shell {
             publisher: Publisher::new(Settings::default(), &identity.layout, shard, checkpoint),
-            topics: Arc::new(ResultsTopics::new(topics, identity, shard)?),
+            topics: Arc::new(ResultsTopics::new(destinations, identity, shard)?),
             client: client.clone(),
             archive,
             inputs: inputs.clone(),
@@ -156,7 +157,7 @@ impl Shell {
                     self.archive.release_results(partition, count);
                 }
             }
-            Output::Stop(stop) => return Err(self.topics.spoiled(stop.partition(), stop)),
+            Output::Stop(stop) => return Err(self.topics.disturbed(stop.partition(), stop)),
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! A replica is replaced at every jump, and there is none while the node restores. The desk lasts
 //! as long as the process, and so do its tickets and metrics.
 
+mod allowance;
 mod tickets;
 
 use std::ops::Range;
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::allowance::Allowance;
 use self::tickets::Tickets;
 use crate::Inputs;
 use crate::log::{Log, Submission, SubmitError};
@@ -36,6 +38,7 @@ const DRAIN_POLL: Duration = Duration::from_millis(2);
 const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
 const READ_WAITS_MS: [u64; 5] = [500, 1000, 2000, 4000, 8000];
+const NO_ROOM_FOR_RESULTS: &str = "the results are too large to keep; send smaller batches";
 
 /// Why a request got no answer from the ledger.
 #[derive(Debug)]
@@ -150,9 +153,10 @@ impl Desk {
         stream: StreamId,
         body: Bytes,
         ranges: Vec<Range<usize>>,
+        allowance: &Arc<Allowance>,
     ) -> Result<Vec<Bytes>, Failure> {
         let submit = |running: &Running| {
-            let claim = self.tickets.claim(running.node, ranges.len());
+            let claim = self.tickets.claim(running.node, ranges.len(), Some(allowance.clone()));
             let events = Submission { stream, first_ticket: claim.first, body, ranges };
             (claim, running.log.submit(events))
         };
@@ -165,7 +169,10 @@ impl Desk {
                 // If the events did arrive, their results will.
                 Err(SubmitError::Unknown(reason)) => reason,
             };
-            claim.replies().await.ok_or(Failure::OutcomeUnknown(reason))
+            claim.replies().await.ok_or_else(|| match allowance.was_exceeded() {
+                true => Failure::OutcomeUnknown(NO_ROOM_FOR_RESULTS.into()),
+                false => Failure::OutcomeUnknown(reason),
+            })
         };
         timeout(RESULT_PATIENCE, results).await.unwrap_or_else(|_| {
             Err(Failure::OutcomeUnknown(format!("no result came within {RESULT_PATIENCE:?}")))
@@ -177,7 +184,7 @@ impl Desk {
         let mut tries = FuturesUnordered::new();
         for wait_ms in READ_WAITS_MS {
             let ask = |running: &Running| {
-                let claim = self.tickets.claim(running.node, 1);
+                let claim = self.tickets.claim(running.node, 1, None);
                 running.inputs.send(Input::Read(Read { ticket: claim.first, keys: keys.to_vec() }));
                 claim
             };

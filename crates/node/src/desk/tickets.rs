@@ -4,11 +4,14 @@
 //! last reply is in.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_engine::{NodeId, Reply, Ticket};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+
+use super::Allowance;
 
 pub(crate) struct Tickets {
     issued: Mutex<Issued>,
@@ -23,6 +26,8 @@ struct Issued {
 struct Waiter {
     replies: Vec<Option<Bytes>>,
     missing: usize,
+    bytes: usize,
+    allowance: Option<Arc<Allowance>>,
     wake: Option<oneshot::Sender<()>>,
 }
 
@@ -41,9 +46,20 @@ impl Tickets {
     }
 
     /// Takes `count` tickets in the name of `node`; at least one.
-    pub fn claim(&self, node: NodeId, count: usize) -> Claim<'_> {
+    pub fn claim(
+        &self,
+        node: NodeId,
+        count: usize,
+        allowance: Option<Arc<Allowance>>,
+    ) -> Claim<'_> {
         let (wake, woken) = oneshot::channel();
-        let waiter = Waiter { replies: vec![None; count], missing: count, wake: Some(wake) };
+        let waiter = Waiter {
+            replies: vec![None; count],
+            missing: count,
+            bytes: 0,
+            allowance,
+            wake: Some(wake),
+        };
         let mut issued = self.issued.lock();
         let number = issued.next_number;
         issued.next_number += count as u64;
@@ -65,6 +81,11 @@ impl Tickets {
             while let Some(reply) = replies.next_if(|reply| numbers.contains(&reply.number)) {
                 waiter.accept((reply.number - first) as usize, reply.body);
             }
+            if waiter.allowance.as_ref().is_some_and(|it| !it.covers(waiter.bytes)) {
+                issued.waiters.remove(&first);
+            } else if let Some(wake) = waiter.wake.take_if(|_| waiter.missing == 0) {
+                let _ = wake.send(());
+            }
         }
     }
 
@@ -80,17 +101,16 @@ impl Tickets {
 
 impl Waiter {
     fn accept(&mut self, index: usize, body: Bytes) {
-        if self.replies[index].replace(body).is_none() {
-            self.missing -= 1;
-        }
-        if let Some(wake) = self.wake.take_if(|_| self.missing == 0) {
-            let _ = wake.send(());
+        if self.replies[index].is_none() {
+            (self.missing, self.bytes) = (self.missing - 1, self.bytes + body.len());
+            self.replies[index] = Some(body);
         }
     }
 }
 
 impl Claim<'_> {
-    /// Every ticket's reply, in order; or `None` if the node stops first.
+    /// Every ticket's reply, in order; or `None` if the node stops first, or they outgrow their
+    /// allowance.
     pub async fn replies(mut self) -> Option<Vec<Bytes>> {
         (&mut self.woken).await.ok()?;
         self.withdraw()?.replies.into_iter().collect()

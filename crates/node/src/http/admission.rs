@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::error::{Error, Kind};
+use crate::desk::Allowance;
 
 const MAX_BODY_BYTES: usize = 8 << 20;
 /// About what a request costs beside its body.
@@ -20,21 +21,46 @@ const REQUEST_BYTES: usize = 4 << 10;
 /// A client that sends slowly must not hold room for long.
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
 
-pub(super) struct Admission(Arc<Semaphore>);
+pub(super) struct Admission {
+    requests: Arc<Semaphore>,
+    /// For what answers take beyond their typical size.
+    large_answers: Arc<Semaphore>,
+    pool_bytes: usize,
+}
 
 /// One request's room.
-pub(super) struct Room(OwnedSemaphorePermit);
+pub(super) struct Room {
+    reserved: OwnedSemaphorePermit,
+    allowance: Option<Arc<Allowance>>,
+}
 
 impl Admission {
     /// The largest request fits even on the smallest node.
     pub fn for_memory(memory_bytes: u64) -> Admission {
-        let bytes = (memory_bytes / 64).clamp(32 << 20, 256 << 20);
-        Admission(Arc::new(Semaphore::new(bytes as usize)))
+        let pool_bytes = (memory_bytes / 64).clamp(32 << 20, 256 << 20) as usize;
+        let [requests, large_answers] = [(); 2].map(|()| Arc::new(Semaphore::new(pool_bytes)));
+        Admission { requests, large_answers, pool_bytes }
+    }
+
+    /// Lets the answer in `room` be about `typical_bytes` for certain, and more while there is room.
+    pub fn allow(&self, room: &mut Room, typical_bytes: usize) -> Arc<Allowance> {
+        let allowance = Allowance::new(REQUEST_BYTES + typical_bytes, &self.large_answers);
+        room.allowance.insert(allowance).clone()
+    }
+
+    /// Makes room for an answer that has grown to `bytes`, and whose request had no effect.
+    pub fn check(&self, allowance: &Allowance, bytes: usize) -> Result<(), Error> {
+        let most_bytes = self.pool_bytes;
+        if bytes > most_bytes {
+            let advice = format!("an answer may have {most_bytes} bytes; ask for fewer rows");
+            return Err(Kind::TooLarge.because(advice));
+        }
+        if allowance.covers(bytes) { Ok(()) } else { Err(overloaded()) }
     }
 
     /// Makes room for a request that has no body.
     pub fn enter(&self) -> Result<Room, Error> {
-        reserve(&self.0, REQUEST_BYTES).map(Room)
+        Ok(Room { reserved: reserve(&self.requests, REQUEST_BYTES)?, allowance: None })
     }
 
     /// Makes room for a request, and reads its body.
@@ -73,7 +99,7 @@ impl Admission {
 
 impl Room {
     pub fn grow(&mut self, bytes: usize) -> Result<(), Error> {
-        self.0.merge(reserve(self.0.semaphore(), bytes)?);
+        self.reserved.merge(reserve(self.reserved.semaphore(), bytes)?);
         Ok(())
     }
 
@@ -109,7 +135,11 @@ impl AsRef<[u8]> for Held {
 }
 
 fn reserve(free: &Arc<Semaphore>, bytes: usize) -> Result<OwnedSemaphorePermit, Error> {
-    free.clone().try_acquire_many_owned(u32::try_from(bytes).unwrap_or(u32::MAX)).map_err(|_| {
-        Kind::Overloaded.because("too many requests are in progress; send less at once")
-    })
+    free.clone()
+        .try_acquire_many_owned(u32::try_from(bytes).unwrap_or(u32::MAX))
+        .map_err(|_| overloaded())
+}
+
+fn overloaded() -> Error {
+    Kind::Overloaded.because("too many requests are in progress; send less at once")
 }

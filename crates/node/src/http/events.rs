@@ -55,10 +55,11 @@ pub(super) async fn send_event(
     Path(stream): Path<String>,
     body: Body,
 ) -> Result<Response, Error> {
-    let (body, room) = api.admission.receive(body).await?;
+    let (body, mut room) = api.admission.receive(body).await?;
     let stream = find_stream(&api, &stream).await?;
     let whole = 0..body.len();
-    let results = api.desk.send_events(stream, body, vec![whole]).await?;
+    let allowance = api.admission.allow(&mut room, EVENT_BYTES);
+    let results = api.desk.send_events(stream, body, vec![whole], &allowance).await?;
     Ok(answer(JSON, room, lines(&results)))
 }
 
@@ -89,7 +90,8 @@ pub(super) async fn send_batch(
         return Ok(answer(NDJSON, room, Vec::new()));
     }
     room.grow(events.len() * EVENT_BYTES)?;
-    let results = api.desk.send_events(stream, body, events).await?;
+    let allowance = api.admission.allow(&mut room, events.len() * EVENT_BYTES);
+    let results = api.desk.send_events(stream, body, events, &allowance).await?;
     Ok(answer(NDJSON, room, lines(&results)))
 }
 

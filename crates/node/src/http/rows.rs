@@ -64,7 +64,7 @@ pub(super) async fn read_row(
     State(api): Shared,
     Path((table, key)): Path<(String, String)>,
 ) -> Result<Response, Error> {
-    let room = api.admission.enter()?;
+    let mut room = api.admission.enter()?;
     let application = &api.desk.application().await?;
     let absent = format!("{table} has no row `{key}`");
     let keys = [find_table(application, &table)?
@@ -77,6 +77,7 @@ pub(super) async fn read_row(
     let application = &api.desk.application().await?;
     write_row(application, &keys[0], row, &mut json)?;
     json.push(b'\n');
+    api.admission.check(&api.admission.allow(&mut room, ROW_BYTES), json.len())?;
     Ok(answer(JSON, room, json))
 }
 
@@ -101,7 +102,9 @@ pub(super) async fn read_rows(State(api): Shared, body: Body) -> Result<Response
     room.grow(keys.len() * ROW_BYTES)?;
     let found = api.desk.read(&keys).await?;
     let application = &api.desk.application().await?;
-    Ok(answer(JSON, room, write_rows(application, &keys, &found)?))
+    let allowance = api.admission.allow(&mut room, keys.len() * ROW_BYTES);
+    let check = |bytes| api.admission.check(&allowance, bytes);
+    Ok(answer(JSON, room, write_rows(application, &keys, &found, check)?))
 }
 
 fn find_table<'a>(application: &'a Application, name: &str) -> Result<&'a TableSchema, Error> {
@@ -130,6 +133,7 @@ fn write_rows(
     application: &Application,
     keys: &[Vec<u8>],
     ReadAnswer { epoch, position, rows }: &ReadAnswer,
+    check_size: impl Fn(usize) -> Result<(), Error>,
 ) -> Result<Vec<u8>, Error> {
     let mut json = format!(r#"{{"epoch":{epoch},"position":{position},"rows":["#).into_bytes();
     for (index, (key, row)) in keys.iter().zip(rows).enumerate() {
@@ -140,6 +144,7 @@ fn write_rows(
             Some(row) => write_row(application, key, row, &mut json)?,
             None => json.extend_from_slice(b"null"),
         }
+        check_size(json.len())?;
     }
     json.extend_from_slice(b"]}\n");
     Ok(json)

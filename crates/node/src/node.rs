@@ -219,12 +219,12 @@ impl Node {
     ) -> Result<()> {
         let start = async {
             let application = identity.version_in(&self.application)?;
-            let store = ledger.stores.of(identity, id.shard).await?;
-            let role = Role { identity, id, application, store };
             self.desk.close(Phase::Restoring);
             if is_cold {
-                warm_up(&role, &ledger.archive).await?;
+                warm_up_or_start_over(ledger, identity, id).await?;
             }
+            let store = ledger.stores.of(identity, id.shard).await?;
+            let role = Role { identity, id, application, store };
             self.start_replica(&role, &ledger.archive).await
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
@@ -334,9 +334,22 @@ impl Node {
     }
 }
 
+/// Most corruption shows only once the tables are read. Opening them again sets them aside.
+async fn warm_up_or_start_over(ledger: &Ledger, identity: &Identity, id: NodeId) -> Result<()> {
+    let Ledger { archive, stores } = ledger;
+    let store = stores.of(identity, id.shard).await?;
+    let warmed = warm_up(&store, identity, archive).await;
+    if !store.is_corrupt() || identity.kafka.is_none() {
+        return warmed;
+    }
+    drop(store);
+    stores.clone().close().await;
+    warm_up(&stores.of(identity, id.shard).await?, identity, archive).await
+}
+
 /// A replay on a cold cache reads rows from RocksDB one by one, and starves the scans that load
 /// them far more cheaply. The smallest tables are loaded first, so a short wait gains most.
-async fn warm_up(Role { identity, store, .. }: &Role<'_>, archive: &Archive) -> Result<()> {
+async fn warm_up(store: &Arc<Store>, identity: &Identity, archive: &Archive) -> Result<()> {
     checkpoint::restore(store, archive, identity.era.number).await?;
     let warm = async {
         while store.is_worth_waiting_for() {

@@ -61,3 +61,26 @@ fn a_backlog_gets_each_result_once_though_all_nodes_die_in_it_and_lose_their_dis
     let verdict = ledger.succeeds(&verify);
     assert!(verdict.contains(&format!("passed: {} events", 3 * EVENTS_PER_BACKLOG)), "{verdict}");
 }
+
+#[test]
+fn rows_that_prove_corrupt_while_a_node_starts_are_restored_in_that_same_start() {
+    let tables = TempDir::new().unwrap();
+    Accounts::new(10_000).unwrap().write_tables(tables.path()).unwrap();
+    let ledger = TestLedger::create(BINARY, 1, 1, tables.path());
+    let (node, wallet) = (&ledger.nodes[0], "/v1/tables/wallets/rows/1");
+    ledger.start();
+    let before = node.request("GET", wallet, "").unwrap();
+    ledger.kill_nodes();
+    let store = node.dir().join("store");
+    for file in fs::read_dir(store.join("tables")).unwrap().map(|entry| entry.unwrap().path()) {
+        let mut bytes = fs::read(&file).unwrap();
+        // Rows come first in a file, and opening it reads only its end.
+        if file.extension().is_some_and(|it| it == "sst") && bytes.len() > 50_000 {
+            bytes[100] ^= 1;
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    ledger.start();
+    assert!(store.join("set-aside/damage").exists());
+    assert_eq!(node.request("GET", wallet, "").unwrap(), before);
+}

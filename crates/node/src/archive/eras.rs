@@ -117,7 +117,7 @@ impl Archive {
 
     /// Turns the manifest of an era's last checkpoint into the next era's first.
     pub(super) async fn open_next_era(&self, last: Manifest) -> Result<Manifest> {
-        let Manifest { mut checkpoint, era, tables: earlier_tables, .. } = last;
+        let Manifest { mut checkpoint, era, tables: earlier_tables, lineage, .. } = last;
         let (number, proposal) = self.find_proposal(era).await?;
         let is_approved = self.verdict(number).await? == Some(Verdict::Approved);
         let Some(Proposal { identity, tables, starts }) = proposal.filter(|_| is_approved) else {
@@ -127,7 +127,7 @@ impl Archive {
             self.write_empty_base(table, checkpoint.epoch).await?;
         }
         checkpoint.add_sources(&identity.layout, starts);
-        Ok(Manifest { checkpoint, era: number, layout: identity.layout, tables })
+        Ok(Manifest { checkpoint, era: number, layout: identity.layout, tables, lineage })
     }
 
     async fn write_empty_base(&self, table: u8, to: Epoch) -> Result<()> {

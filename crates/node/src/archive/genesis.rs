@@ -100,6 +100,7 @@ impl Archive {
         assert!(checkpoint.epoch == Epoch(0) && identity.layout == tables.layout);
         let StartingTables { layout, tables, attempt, bases } = tables;
         let manifest = Manifest {
+            lineage: Default::default(),
             checkpoint: checkpoint.clone(),
             era: 0,
             layout: layout.clone(),

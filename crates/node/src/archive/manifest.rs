@@ -3,7 +3,7 @@
 use ledgerline_engine::{Checkpoint, Epoch, Layout};
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, ArchiveError, MANIFESTS, Result};
+use super::{Archive, ArchiveError, Lineage, MANIFESTS, Result};
 
 /// A complete checkpoint: all that is needed to resume from it, or to find its rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct Manifest {
     pub layout: Layout,
     /// The tables' names, by id.
     pub tables: Vec<String>,
+    /// Which history it belongs to.
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 impl Manifest {

@@ -122,7 +122,7 @@ impl Archive {
         Ok(is_complete || self.complete(newest, part).await?)
     }
 
-    async fn complete(&self, previous: Manifest, part: &SortedPart) -> Result<bool> {
+    async fn complete(&self, mut previous: Manifest, part: &SortedPart) -> Result<bool> {
         let shards = previous.layout.all_shards();
         let paths: Vec<_> =
             shards.map(|shard| part_name(&previous, shard, part).index_path()).collect();
@@ -137,6 +137,8 @@ impl Archive {
         let Some(records) = records.into_iter().collect::<Option<Vec<_>>>() else {
             return Ok(true);
         };
+        let summaries: Vec<_> = records.iter().map(|part| &part.summary).collect();
+        previous.lineage.extend(part.epoch, &document::encode(&summaries));
         let mut lanes: Vec<_> = records.into_iter().flat_map(|part| part.summary.lanes).collect();
         lanes.sort_by_key(|state| state.lane);
         if !lanes.iter().map(|state| state.lane).eq(previous.layout.all_lanes()) {

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::{Failure, persist};
 use super::tidy::{self, Retire, Stored};
-use crate::archive::{Archive, ArchiveError, Retention, SortedPart};
+use crate::archive::{Archive, ArchiveError, Retention, SortedPart, Stamp};
 use crate::store::{Store, StoreError, Writer};
 use crate::{Inputs, background};
 
@@ -136,13 +136,15 @@ impl Uploader {
     async fn run(
         mut self,
         mut parts: mpsc::UnboundedReceiver<Part>,
-        to_ingest: mpsc::Sender<(Part, SortedPart)>,
+        to_ingest: mpsc::Sender<(Part, SortedPart, Stamp)>,
     ) -> Result<(), Failure> {
         while let Some(part) = parts.recv().await {
             let (sorted, part) = background::run("sort", || (SortedPart::new(&part), part)).await;
             self.complete(&sorted).await?;
             self.inputs.send(Input::CheckpointComplete(part.epoch));
-            let _ = to_ingest.send((part, sorted)).await;
+            let newest = persist("storing a checkpoint", || self.archive.newest_manifest()).await?;
+            let stamp = newest.lineage.stamp(part.epoch);
+            let _ = to_ingest.send((part, sorted, stamp)).await;
         }
         Ok(())
     }
@@ -178,16 +180,16 @@ impl Uploader {
 
 async fn ingest_all(
     writer: Writer,
-    mut parts: mpsc::Receiver<(Part, SortedPart)>,
+    mut parts: mpsc::Receiver<(Part, SortedPart, Stamp)>,
     stored: watch::Sender<Stored>,
     inputs: Inputs,
 ) -> Result<(), Failure> {
     let mut last_stored_at = Instant::now();
-    while let Some((part, sorted)) = parts.recv().await {
+    while let Some((part, sorted, stamp)) = parts.recv().await {
         let left = Arc::new(Mutex::new(sorted.delta.tables().collect()));
         let attempt = || {
             let (writer, sorted, left) = (writer.clone(), sorted.clone(), left.clone());
-            background::run("ingest", move || ingest(&writer, &sorted, &left))
+            background::run("ingest", move || ingest(&writer, &sorted, stamp, &left))
         };
         let bytes = persist("storing a checkpoint", attempt).await?;
         tracing::debug!(epoch = %part.epoch, rows = sorted.delta.len(), bytes, "stored a checkpoint");
@@ -208,10 +210,12 @@ async fn ingest_all(
 fn ingest(
     writer: &Writer,
     part: &SortedPart,
+    stamp: Stamp,
     left: &Mutex<Vec<TableId>>,
 ) -> Result<u64, StoreError> {
     let (store, delta) = (writer.store(), &part.delta);
     writer.check_follows(part.previous)?;
+    writer.begin(stamp)?;
     let tables = left.lock().clone();
     let threads = tables.len().min(store.resources().cores / 4);
     background::share(threads, tables, |table| {

@@ -82,10 +82,17 @@ async fn reach_newest(
 
 async fn reach(writer: &Writer, archive: &Archive, target: &Manifest) -> Result<(), Failure> {
     let (store, epoch) = (writer.store(), target.epoch());
-    if store.epoch() > Some(epoch) {
-        tracing::warn!(%epoch, "this disk is ahead of the archive, and is restored from nothing");
+    let stamp = target.lineage.stamp(epoch);
+    let is_ancestor = store.newest() == stamp || target.lineage.includes(store.newest());
+    if store.epoch().is_some_and(|stored| stored > epoch || !is_ancestor) {
+        tracing::warn!(
+            %epoch,
+            "this disk is ahead of the archive, from an abandoned history or many hours old, and \
+             is restored from nothing"
+        );
         persist(STEP, || write(writer, Writer::disown)).await?;
     }
+    persist(STEP, || write(writer, move |writer| writer.begin(stamp))).await?;
     if store.epoch() != Some(epoch) {
         let plan = persist(STEP, || archive.plan(store.slots(), store.epoch(), target)).await?;
         let cancelled = CancellationToken::new();

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::{Result, StoreError};
+use crate::archive::Stamp;
 use crate::lock::lock_patiently;
 
 /// Covers the label and the way that rows lie in RocksDB.
@@ -67,6 +68,9 @@ pub(super) struct Mark {
     pub epoch: Epoch,
     /// RocksDB's sequence number then. A lower one later means that it has lost files.
     pub sequence: u64,
+    /// The newest checkpoint that any row may be from.
+    #[serde(default)]
+    pub newest: Stamp,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -29,6 +29,7 @@ use self::folder::{Folder, Mark, Owner};
 use self::tables::Tables;
 use self::warmer::Warmer;
 pub use self::writer::{Load, Writer};
+use crate::archive::Stamp;
 use crate::identity::Identity;
 
 /// RocksDB's cache gets one part in this many of the memory. It mostly holds indexes and filters.
@@ -50,6 +51,8 @@ pub struct Store {
     names: Vec<String>,
     resources: Resources,
     mark: Mutex<Option<Mark>>,
+    /// As in the mark, but also kept while there is none.
+    newest: Mutex<Stamp>,
     newest_writer: RwLock<u64>,
 }
 
@@ -92,6 +95,7 @@ impl Store {
             names: names.into_iter().map(String::from).collect(),
             resources,
             mark: Mutex::new(mark),
+            newest: Mutex::new(mark.map(|mark| mark.newest).unwrap_or_default()),
             newest_writer: RwLock::new(0),
         }))
     }
@@ -111,6 +115,16 @@ impl Store {
     /// The checkpoint that the store holds; `None` until its first restore is over.
     pub fn epoch(&self) -> Option<Epoch> {
         self.mark.lock().map(|mark| mark.epoch)
+    }
+
+    /// The newest checkpoint that any of its rows may be from.
+    pub fn newest(&self) -> Stamp {
+        *self.newest.lock()
+    }
+
+    /// Whether any thread has found the tables corrupt.
+    pub(crate) fn is_corrupt(&self) -> bool {
+        self.tables.folder.check_undamaged().is_err()
     }
 
     /// The shard's slots.

@@ -3,7 +3,8 @@
 //!
 //! A crash between those steps leaves some rows ahead of the label. That is harmless, because they
 //! are from a complete checkpoint, and the way from the label's epoch to that checkpoint or any
-//! later one sets each of them again.
+//! later one sets each of them again. The label names that checkpoint first, in case the archive
+//! is rolled back and there is no such way.
 
 use std::cmp::Ordering;
 use std::fs::{self, File};
@@ -23,6 +24,7 @@ use super::database::FILE_BYTES;
 use super::error::{Result, StoreError};
 use super::folder::Mark;
 use super::tables::Tables;
+use crate::archive::Stamp;
 
 /// The right to change a store. Only the newest has it, so work that outlives a jump does no harm.
 ///
@@ -55,6 +57,15 @@ impl Writer {
         Ok(())
     }
 
+    /// Records, durably, that the rows to come are from this checkpoint or its ancestors.
+    pub fn begin(&self, newest: Stamp) -> Result<()> {
+        let _turn = self.turn()?;
+        let mark = *self.store.mark.lock();
+        self.write_mark(mark.map(|mark| Mark { newest, ..mark }))?;
+        *self.store.newest.lock() = newest;
+        Ok(())
+    }
+
     /// Applies changes to one table, given in key order, and keeps the cache warm. `rows` is called
     /// twice. `None` deletes a row.
     pub fn change<'a, I>(&self, table: TableId, rows: impl Fn() -> I) -> Result<()>
@@ -83,7 +94,7 @@ impl Writer {
     /// Records, durably, that every table is now as of this checkpoint, and warms the cache.
     pub fn commit(&self, epoch: Epoch) -> Result<()> {
         let sequence = self.store.tables.database.sequence();
-        self.set_mark(Some(Mark { epoch, sequence }))?;
+        self.set_mark(Some(Mark { epoch, sequence, newest: self.store.newest() }))?;
         self.store.tables.rebalance();
         self.store.warmer.wake();
         Ok(())
@@ -96,6 +107,10 @@ impl Writer {
 
     fn set_mark(&self, new: Option<Mark>) -> Result<()> {
         let _turn = self.turn()?;
+        self.write_mark(new)
+    }
+
+    fn write_mark(&self, new: Option<Mark>) -> Result<()> {
         if *self.store.mark.lock() != new {
             self.store.tables.folder.write_mark(new)?;
             *self.store.mark.lock() = new;

@@ -34,6 +34,12 @@ pub fn check_holds(store: &Store, epoch: u64) {
     check(store, &model, &all_keys(NUMBERS));
 }
 
+/// The archive's row files, if the ledger has one shard.
+pub fn row_files(folder: &Path) -> Vec<PathBuf> {
+    let files = std::fs::read_dir(folder.join("archive/data/0000-4096")).unwrap();
+    files.map(|entry| entry.unwrap().path()).collect()
+}
+
 pub struct Ledger {
     pub folder: PathBuf,
     pub identity: Identity,
@@ -64,9 +70,14 @@ impl Ledger {
     /// Uploads shard 0's parts, as a replica elsewhere would.
     pub async fn upload(&self, epochs: impl IntoIterator<Item = u64>) {
         for epoch in epochs {
-            let part = SortedPart::new(&self.part(epoch, &changes_at(epoch)));
-            self.archive.upload_part(ShardId(0), &part).await.unwrap();
+            self.upload_changes(epoch, &changes_at(epoch)).await;
         }
+    }
+
+    /// Uploads these changes as the checkpoint at `epoch`.
+    pub async fn upload_changes(&self, epoch: u64, changes: &Changes) {
+        let part = SortedPart::new(&self.part(epoch, changes));
+        self.archive.upload_part(ShardId(0), &part).await.unwrap();
     }
 
     /// Merges what is due, and collects all but the newest checkpoint.
@@ -129,6 +140,15 @@ pub async fn next<T: Send + 'static>(receiver: &Receiver<T>) -> T {
     tokio::task::spawn_blocking(move || receiver.recv_timeout(PATIENCE)).await.unwrap().unwrap()
 }
 
+pub async fn wait_until(holds: impl Fn() -> bool) {
+    let poll = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, poll).await.unwrap();
+}
+
 /// The warnings that this thread logs, so that a test can mend a fault once it has been met.
 pub struct Warnings(Receiver<String>);
 
@@ -136,10 +156,13 @@ thread_local! {
     static LINES: (Sender<String>, Receiver<String>) = crossbeam_channel::unbounded();
 }
 
+static ALL_LINES: parking_lot::Mutex<String> = parking_lot::Mutex::new(String::new());
+
 struct ToThisThread;
 
 impl Write for ToThisThread {
     fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        ALL_LINES.lock().push_str(&String::from_utf8_lossy(line));
         let _ = LINES.try_with(|lines| lines.0.send(String::from_utf8_lossy(line).into()));
         Ok(line.len())
     }
@@ -154,6 +177,11 @@ impl Warnings {
         static SUBSCRIBE: Once = Once::new();
         SUBSCRIBE.call_once(|| tracing_subscriber::fmt().with_writer(|| ToThisThread).init());
         Warnings(LINES.with(|lines| lines.1.clone()))
+    }
+
+    /// `text` must be unique to one test.
+    pub async fn wait_on_any_thread_for(&self, text: &str) {
+        wait_until(|| ALL_LINES.lock().contains(text)).await;
     }
 
     pub async fn wait_for(&self, text: &str) {

@@ -2,7 +2,9 @@
 
 mod cache;
 mod checkpoints;
+mod collected;
 mod fixture;
 mod folder;
+mod histories;
 mod ledger;
 mod restore;

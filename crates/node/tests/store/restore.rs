@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -12,11 +12,6 @@ use tempfile::tempdir;
 
 use crate::fixture::*;
 use crate::ledger::*;
-
-fn row_files(folder: &Path) -> Vec<PathBuf> {
-    let files = fs::read_dir(folder.join("archive/data/0000-4096")).unwrap();
-    files.map(|entry| entry.unwrap().path()).collect()
-}
 
 #[tokio::test]
 async fn a_disk_of_any_age_reaches_the_newest_checkpoint_also_while_it_is_open() {

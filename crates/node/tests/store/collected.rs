@@ -1,0 +1,67 @@
+//! A pin keeps a checkpoint, but not its layers. Readers that lose those to a merge plan again.
+
+use std::fs::{self, File};
+use std::sync::Arc;
+
+use ledgerline_node::tables::{self, Format};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use tempfile::tempdir;
+
+use crate::fixture::*;
+use crate::ledger::*;
+
+/// Enough for a merge to be due.
+const EPOCHS: u64 = 9;
+
+async fn merge_and_collect(ledger: &Ledger) {
+    let planned = row_files(&ledger.folder);
+    ledger.tidy().await;
+    assert!(planned.iter().any(|file| !file.exists()), "nothing was collected");
+}
+
+#[tokio::test]
+async fn a_restore_plans_again_when_a_merge_replaces_its_layers() {
+    let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=EPOCHS).await;
+    let (store, own) = (ledger.store("own"), folder.path().join("own"));
+    // This holds the restore up once it has planned, and before it has stored any piece.
+    let obstacle = Obstacle::at(own.join("staging"));
+    let interfere = async {
+        warnings.wait_on_any_thread_for(&format!("a checkpoint in {}", own.display())).await;
+        merge_and_collect(&ledger).await;
+        drop(obstacle);
+    };
+    tokio::join!(ledger.restore(&store), interfere);
+    warnings.wait_for("is missing").await;
+    check_holds(&store, EPOCHS);
+}
+
+#[tokio::test]
+async fn an_export_plans_again_when_a_merge_replaces_its_layers() {
+    let (folder, application) = (tempdir().unwrap(), Arc::new(application("sample")));
+    let ledger = Ledger::create(folder.path(), 1).await;
+    for epoch in 1..=EPOCHS {
+        let key = application.tables()[0].key_from_text(&epoch.to_string()).unwrap();
+        ledger.upload_changes(epoch, &Changes::from([(key, Some(b"\x01x".into()))])).await;
+    }
+    // Once it has planned, an export deletes the old seal. Then it blocks on opening this pipe.
+    let out = tempdir().unwrap();
+    let [seal, table, pipe] = ["snapshot.json", "first.csv", "pipe"].map(|it| out.path().join(it));
+    fs::write(&seal, "").unwrap();
+    mknodat(CWD, &table, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    let (archive, into) = (ledger.archive.clone(), out.path().to_owned());
+    let manifest = archive.newest_manifest().await.unwrap();
+    let export = move || tables::export(&application, &archive, &manifest, &into, Format::Csv);
+    let export = std::thread::spawn(export);
+
+    wait_until(|| !seal.exists()).await;
+    merge_and_collect(&ledger).await;
+    fs::rename(&table, &pipe).unwrap();
+    let _both_ends = File::options().read(true).write(true).open(pipe).unwrap();
+    assert_eq!(export.join().unwrap().unwrap().rows["first"], EPOCHS);
+    let text = fs::read_to_string(table).unwrap();
+    let mut lines: Vec<_> = text.lines().skip(1).collect();
+    lines.sort();
+    assert_eq!(lines, (1..=EPOCHS).map(|id| format!("{id},x")).collect::<Vec<_>>());
+}

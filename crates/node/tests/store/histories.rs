@@ -1,0 +1,79 @@
+//! Disks from a history that the archive has abandoned, because it was put back from a backup.
+
+use std::fs;
+use std::path::Path;
+
+use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_engine::Epoch;
+use tempfile::tempdir;
+
+use crate::fixture::*;
+use crate::ledger::*;
+
+/// Changes that the surviving history never makes.
+fn abandoned_changes() -> Changes {
+    changes_at(1000)
+}
+
+/// Leaves the archive in `folder` with the usual checkpoints up to `epoch`, and no trace of others.
+async fn roll_back(folder: &Path, epoch: u64) -> Ledger {
+    fs::remove_dir_all(folder.join("archive")).unwrap();
+    let ledger = Ledger::create(folder, 1).await;
+    ledger.upload(1..=epoch).await;
+    ledger
+}
+
+#[tokio::test]
+async fn a_disk_of_an_abandoned_history_is_restored_from_nothing_however_far_the_new_one_is() {
+    for newest in [3, 4, 12] {
+        let folder = tempdir().unwrap();
+        let ledger = Ledger::create(folder.path(), 1).await;
+        ledger.upload(1..=2).await;
+        let replica = ledger.replica(0).await;
+        replica.checkpointer.save(ledger.part(3, &abandoned_changes()));
+        replica.stored().await.unwrap();
+        let restored = ledger.store("restored");
+        ledger.restore(&restored).await;
+        drop((restored, replica.checkpointer));
+
+        let ledger = roll_back(folder.path(), newest).await;
+        ledger.tidy().await;
+        for store in [replica.store, ledger.store("restored")] {
+            ledger.restore(&store).await;
+            check_holds(&store, newest);
+        }
+    }
+}
+
+#[tokio::test]
+async fn rows_of_an_abandoned_checkpoint_that_was_stored_in_part_do_not_survive() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=2).await;
+    let store = ledger.store("own");
+    ledger.restore(&store).await;
+    let (changes, table, writer) = (abandoned_changes(), TableId(1), store.writer());
+    ledger.upload_changes(3, &changes).await;
+    writer.begin(ledger.archive.newest_manifest().await.unwrap().lineage.stamp(Epoch(3))).unwrap();
+    writer.change(table, || rows(&changes).filter(|row| table_of(row.0) == table)).unwrap();
+    drop((writer, store));
+
+    let ledger = roll_back(folder.path(), 2).await;
+    let store = ledger.store("own");
+    ledger.restore(&store).await;
+    check_holds(&store, 2);
+}
+
+#[tokio::test]
+async fn a_disk_that_saved_its_own_checkpoints_is_trusted() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    let replica = ledger.replica(0).await;
+    replica.checkpointer.save(ledger.part(1, &changes_at(1)));
+    replica.stored().await.unwrap();
+    drop(replica.checkpointer);
+    row_files(folder.path()).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    ledger.upload([2]).await;
+    ledger.restore(&replica.store).await;
+    check_holds(&replica.store, 2);
+}

@@ -198,9 +198,11 @@ async fn create(
     if metadata.topic(name).is_err() {
         let brokers: Vec<_> = metadata.brokers().map(|(broker, _)| broker).collect();
         let copies = usize::from(config.replication);
+        let (for_order, for_others) = placement::divide(&brokers, copies);
+        let brokers = if role == Role::Order { for_order } else { for_others };
         // Keeping replicas in different racks matters more, and Kafka sees to that.
         let placement = (brokers.len() >= copies && !metadata.has_racks())
-            .then(|| placement::place(partitions, (config.lanes, lane_of), &brokers, copies));
+            .then(|| placement::place(partitions, (config.lanes, lane_of), brokers, copies));
         let topic = NewTopic {
             name: name.to_owned(),
             partitions: partitions as i32,

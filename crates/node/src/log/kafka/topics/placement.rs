@@ -3,9 +3,21 @@
 //! A request costs a broker far more than a record does. If one broker leads all of a lane's
 //! sources and results, the lane's home needs one fetch and one produce an epoch, and not one for
 //! every broker. So the lanes are laid end to end, and that line is cut into a piece for each broker.
+//!
+//! Every epoch waits for every lane, so a hiccup of any broker that holds the order log delays all
+//! events. Where there are enough brokers, a few therefore hold the order log and nothing else.
 
 use ledgerline_engine::LaneId;
 use ledgerline_kafka::BrokerId;
+
+/// The brokers for the order log, and those for sources and results.
+pub(super) fn divide(brokers: &[BrokerId], copies: usize) -> (&[BrokerId], &[BrokerId]) {
+    if brokers.len() < 3 * copies {
+        return (brokers, brokers);
+    }
+    let (others, order) = brokers.split_at(brokers.len() - copies.max(brokers.len() / 4));
+    (order, others)
+}
 
 /// Each partition's replicas, its leader first. `lane_of` must deal the partitions out in turn.
 pub(super) fn place(

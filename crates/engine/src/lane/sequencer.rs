@@ -230,6 +230,9 @@ impl Sequencer {
         let has_events = !pace.holding && self.queues.values().any(|queue| !queue.is_empty());
         let wanted_at = match has_events || !self.reads.is_empty() {
             true => context.now,
+            // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
+            // would then come after it, and call for another.
+            false if !self.under_way.is_empty() => return None,
             false => self.checkpoint_due_at(epoch, pace, context)?,
         };
         // Lanes take their turns a little apart, so that usually one begins and the others follow.

@@ -137,7 +137,7 @@ impl World<'_> {
     }
 
     /// Reads that were asked again may still be queued, and epochs may still land. After that the
-    /// order log must stand still.
+    /// order log must stand still, and one more checkpoint must be the last.
     fn expect_rest(&mut self) -> Verdict {
         let records =
             |world: &World| world.lanes.iter().map(|lane| lane.records.len()).sum::<usize>();
@@ -146,7 +146,15 @@ impl World<'_> {
             let (before, reads_before) = (records(self), self.clients.answered_reads.len());
             self.pass(REST)?;
             if records(self) == before {
-                return Ok(());
+                let intervals = self.scenario.settings.iter().map(|it| it.0.checkpoint_interval);
+                let interval = intervals.max().unwrap_or_default() + REST;
+                self.pass(interval)?;
+                let at_rest = records(self);
+                self.pass(interval)?;
+                if records(self) == at_rest {
+                    return Ok(());
+                }
+                break;
             }
             needless_rounds += u32::from(self.clients.answered_reads.len() == reads_before);
         }

@@ -60,7 +60,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
 
 #[test]
 fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
-    let coverage = run_all((0..1000).map(|seed| Scenario::from_seed(seed).with_changes()));
+    let coverage = run_all((0..2000).map(|seed| Scenario::from_seed(seed).with_changes()));
     let rare_paths = [
         "ends of eras found in the store",
         "faults in mid-change",

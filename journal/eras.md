@@ -25,14 +25,30 @@ are two: a proposal, and a verdict that is final. Only an approved era is ever m
 - The preloaded store would have doubled the cache. The two now share it by their slots.
 
 **The longest wait,** on a 32-core Xeon (Emerald Rapids) VM shared with builds, with 3 brokers and S3Proxy on the
-same machine. Every event of the whole run counts, from its scheduled time to its result. `verify` passed after each
+same machine. Every event after the warm-up counts, from its scheduled time to its result. `verify` passed after each
 Tallyway run, and the orders' rows equalled their results.
 
-| change | load | load average | longest wait |
-| --- | --- | --- | --- |
-| 4 to 8 shards and back, 2 replicas | Tallyway, 4M wallets, 50,000 events/s | 143 | 1.62 s (median 0.15 s) |
-| version 1 to 2, 4 shards of 2 | orders, 19,000 events/s over HTTP | 160 | 0.80 s (0.34 s before it) |
+| change | load | code | load average | longest wait |
+| --- | --- | --- | --- | --- |
+| 4 to 8 shards and back, 2 replicas | Tallyway, 4M wallets, 50,000 events/s | a draft of 434d44d | 143 | 1.62 s (median 0.15 s) |
+| the same, twice more | the same | 434d44d | 105, 170 | 0.67 s, 1.59 s (medians 0.08 s, 0.28 s) |
+| version 1 to 2, 4 shards of 2 | orders, 19,000 events/s over HTTP | a draft of 434d44d | 160 | 0.80 s (0.34 s before it) |
 
-The first switch took one node 0.29 s from approval to running again: 0.16 s to the last checkpoint, 0.10 s to load its
+A run at 250,000 events/s on 10M wallets says nothing about the pause: the busy machine was 7 s behind before the change
+began, and the load had been cut short by the time of the switch. It passed `verify`.
+
+In the first run, the first switch took one node 0.29 s from approval to running again: 0.16 s to the last checkpoint, 0.10 s to load its
 delta, and 0.03 s to connect. The second took 1.19 s, of which 0.91 s passed before the checkpoint was complete.
 Not measured: separate machines, a real S3, or tables larger than memory.
+
+**Under faults.** 12,000 seeds of `simulate --changes` pass, and so did `chaos --changes` with seeds 1 (14 rounds) and 2
+(every fault). To see that the simulation can fail, each of the engine's guards was removed in turn:
+
+| without the guard against | caught at seed |
+| --- | --- |
+| reading a later era's batch | 5 |
+| lending rows past the last epoch | 21 |
+| releasing answers past the last epoch | 1395, so the test runs 2,000 seeds and not 1,000 |
+
+Seed 6359 once stalled, on a bug that needs no change: a sibling cut off from the log kept announcing a batch beyond
+this replica's window, and so kept it from stepping in. e73fba8 fixed it.

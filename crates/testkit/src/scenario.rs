@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::{Settings, publisher};
+use ledgerline_engine::{Layout, Settings, publisher};
 
 use crate::dice::{Dice, millis};
 use crate::verdict::{Failure, Summary};
@@ -114,6 +114,7 @@ pub struct Scenario {
     pub(crate) partitions: Vec<u32>,
     pub(crate) brokers: usize,
     pub(crate) is_failover: bool,
+    pub(crate) fan_out_groups: Option<usize>,
     /// Each process takes one of these at its start, as nodes may differ in their settings.
     pub(crate) settings: Vec<(Settings, publisher::Settings)>,
     pub(crate) workload: Workload,
@@ -170,6 +171,7 @@ impl Scenario {
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
             is_failover: false,
+            fan_out_groups: None,
             brokers: dice.pick(&[1, 3]),
             settings: (0..dice.pick(&[1, 1, 3]))
                 .map(|_| (draw_settings(dice), draw_publisher_settings(dice)))
@@ -199,6 +201,21 @@ impl Scenario {
             settings: vec![(settings, usual_publisher_settings())],
             latencies: Latencies { mesh, kafka, job, fetch, store },
             ..Scenario::with_shape(seed, shards, replicas).without_faults()
+        }
+    }
+
+    /// Two replicas, eight lanes and the usual settings, under traffic that has every shard lend to
+    /// each of this many executors. It fills in [`Summary::busiest_node_messages`].
+    pub fn fan_out(shards: u16, executors: usize) -> Scenario {
+        Scenario {
+            is_failover: false,
+            fan_out_groups: Some(executors),
+            lanes: 8,
+            partitions: vec![8],
+            events_per_executor: 1,
+            relay_above_shards: Layout::default().relay_above_shards,
+            settings: vec![(Settings::default(), usual_publisher_settings())],
+            ..Scenario::failover(0, shards, 2)
         }
     }
 

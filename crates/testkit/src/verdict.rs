@@ -93,6 +93,9 @@ pub struct Summary {
     pub simulated: Duration,
     /// The longest time from an event's sending until its result was committed.
     pub longest_wait: Duration,
+    /// For each epoch that a [`Scenario::fan_out`](crate::Scenario::fan_out) counted, the most messages
+    /// that one node sent and was sent. Sorted.
+    pub busiest_node_messages: Vec<u32>,
     /// What happened in it.
     pub coverage: Coverage,
 }

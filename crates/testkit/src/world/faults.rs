@@ -142,7 +142,7 @@ impl World<'_> {
         }
     }
 
-    fn switch_off(&mut self, machine: MachineId) -> Remedy {
+    pub(super) fn switch_off(&mut self, machine: MachineId) -> Remedy {
         self.coverage.note("crashes");
         self.end_process(machine);
         self.machines[machine].downs += 1;

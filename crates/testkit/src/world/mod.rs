@@ -7,6 +7,7 @@ mod agenda;
 mod archive;
 mod clients;
 mod eras;
+mod fan_out;
 mod faults;
 mod forgery;
 mod network;
@@ -28,6 +29,7 @@ use self::agenda::Agenda;
 use self::archive::Archive;
 use self::clients::Clients;
 use self::eras::{Era, all_eras};
+use self::fan_out::Tally;
 use self::network::Network;
 use self::order_log::Lane;
 use self::process::{Machine, MachineId, Process, ProcessId};
@@ -79,6 +81,7 @@ pub struct World<'a> {
 
     history: History,
     coverage: Coverage,
+    tally: Tally,
     trace: Trace,
 }
 
@@ -106,6 +109,7 @@ impl<'a> World<'a> {
             clients: Clients::default(),
             history: History::default(),
             coverage: Coverage::default(),
+            tally: Tally::default(),
             trace: Trace::new(scenario.prints_trace),
             application,
             layout,

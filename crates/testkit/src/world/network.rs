@@ -104,6 +104,8 @@ impl World<'_> {
     fn send(&mut self, id: ProcessId, peer: NodeId, message: &Message) -> Verdict {
         let (from, node) = (self.process(id).machine, self.process(id).node);
         check!(peer != node && self.layout_of(id).contains(peer), Conduct, "{node} sent to {peer}");
+        let working_on = self.process(id).done.next();
+        self.tally.count([node, peer], message, working_on);
         let twins = self.listeners.len()..self.machines.len();
         for to in [self.listeners[&peer]].into_iter().chain(twins) {
             let machine = &self.machines[to];

@@ -31,6 +31,9 @@ impl World<'_> {
             match self.scenario {
                 Scenario { flaw: Some(_), .. } => self.expect_halt(),
                 Scenario { is_failover: true, .. } => self.fail_over().and_then(|()| self.finish()),
+                Scenario { fan_out_groups: Some(groups), .. } => {
+                    self.count_fan_out(*groups).and_then(|()| self.finish())
+                }
                 _ => self.weather_storm().and_then(|()| self.finish()),
             }
         }));
@@ -44,7 +47,13 @@ impl World<'_> {
             return Err(failure);
         }
         let (trace_digest, longest_wait) = (self.trace.digest(), self.history.longest_wait);
-        Ok(Summary { trace_digest, simulated: self.now, longest_wait, coverage: self.coverage })
+        Ok(Summary {
+            trace_digest,
+            simulated: self.now,
+            longest_wait,
+            busiest_node_messages: self.tally.busiest(),
+            coverage: self.coverage,
+        })
     }
 
     fn create_ledger(&mut self) {
@@ -161,7 +170,7 @@ impl World<'_> {
         broken!(Conduct, "the order log keeps growing with no traffic{}", self.describe())
     }
 
-    fn pass(&mut self, span: Duration) -> Verdict {
+    pub(super) fn pass(&mut self, span: Duration) -> Verdict {
         let end = self.now + span;
         while let Some((at, action)) = self.agenda.next_by(end) {
             self.now = at;
@@ -172,7 +181,7 @@ impl World<'_> {
     }
 
     /// Runs until nothing is left of a goal. What is left must keep reaching new lows.
-    fn reach(&mut self, goal: &str, left: impl Fn(&Self) -> u64) -> Verdict {
+    pub(super) fn reach(&mut self, goal: &str, left: impl Fn(&Self) -> u64) -> Verdict {
         let (mut least, mut since) = (u64::MAX, self.now);
         loop {
             self.pass(GLANCE)?;
@@ -194,7 +203,7 @@ impl World<'_> {
         }
     }
 
-    fn work_left(&self) -> u64 {
+    pub(super) fn work_left(&self) -> u64 {
         let snapshots = u64::from(self.archive.newest() < self.clients.wanted_checkpoint);
         // An event that gets its result is then unpublished, and that must count as a step.
         2 * self.history.unanswered as u64
@@ -213,7 +222,7 @@ impl World<'_> {
         self.clients.unreplied.len() as u64
     }
 
-    fn catching_up_left(&self) -> u64 {
+    pub(super) fn catching_up_left(&self) -> u64 {
         let (epoch, checkpoint) = (self.history.newest_epoch(), self.archive.newest());
         let left = self.machines.iter().filter(|machine| machine.downs == 0).map(|machine| {
             let Some(process) = machine.process.and_then(|id| self.processes[id].as_ref()) else {

@@ -108,3 +108,17 @@ fn an_application_that_is_not_deterministic_halts_the_ledger() {
         Scenario::with_shape(seed, shards, replicas).with_flaw(flaw)
     }));
 }
+
+/// Four times the nodes may cost twice the messages and a little; without relays they cost four times.
+#[test]
+fn the_busiest_nodes_messages_per_epoch_grow_with_the_square_root_of_the_node_count() {
+    let runs = [(64, 4), (256, 4), (256, 12)].par_iter().map(|&(shards, executors)| {
+        let summary = Scenario::fan_out(shards, executors).run().expect("answers are right");
+        let busiest = summary.busiest_node_messages;
+        assert!(busiest.len() >= 20, "only {} epochs were counted", busiest.len());
+        f64::from(busiest[busiest.len() / 2])
+    });
+    let [small, large, more_executors] = runs.collect::<Vec<_>>()[..] else { unreachable!() };
+    assert!(large < 2.2 * small, "{small} messages on 128 nodes, and {large} on 512");
+    assert!(more_executors < 2.0 * large, "{large} for 4 executors, and {more_executors} for 12");
+}

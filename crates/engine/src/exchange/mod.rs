@@ -109,7 +109,8 @@ impl Exchange {
             return all.into_iter().try_for_each(|data| self.send(data, context));
         };
         let remote = self.keep(all, context)?;
-        let relay_for = |data: &Data| grid.relay_for(data.name.receiver(context.layout()), epoch);
+        let (this, layout) = (context.shard(), context.layout());
+        let relay_for = |data: &Data| grid.spreader_for(this, data.name.receiver(layout), epoch);
         by_shard(remote, relay_for).into_iter().try_for_each(|(relay, data)| {
             self.send_bundle(relay, Bundle { epoch, hop: Hop::Spread, data }, context)
         })
@@ -125,7 +126,7 @@ impl Exchange {
         let Some(relay) = &self.relay else {
             return all.into_iter().try_for_each(|data| self.send(data, context));
         };
-        let relay = relay.grid.relay_for(context.shard(), epoch);
+        let relay = relay.grid.collector_for(context.shard(), epoch);
         let data = self.keep(all, context)?;
         self.send_bundle(relay, Bundle { epoch, hop: Hop::Collect, data }, context)
     }

@@ -1,15 +1,17 @@
 //! Relaying, so that on many shards no node sends or gets a message for each of them.
 //!
 //! A planner has data for every shard, and an executor swaps rows with most. So shards are laid out
-//! in a square, and in each epoch one shard of every row relays for that row. Data for many shards
-//! is *spread* through their rows' relays, and loans are *collected* by the lender's own. No node
-//! then handles more than a few times the square root of the shard count, for one hop more.
+//! in a square, and shards take turns at relaying for their row. Data for many shards is *spread*
+//! through one relay in each row, and a row's loans are *collected* by one of its own. No node then
+//! handles more than a few times the square root of the shard count, for one hop more.
 //!
 //! Relays are only a way to deliver. Senders still keep their data, and what a relay drops is asked
 //! for from them, like any other loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Bundle, Data, Epoch, Hop, Layout, Name, NodeId, ShardId, Stop};
 
@@ -32,11 +34,21 @@ impl Grid {
         first..self.shards.min(first + self.width)
     }
 
-    /// The shard that relays for `shard`'s row.
-    pub fn relay_for(self, shard: ShardId, epoch: Epoch) -> ShardId {
-        let row = self.row_of(shard);
+    /// The shard that collects the loans of `lender`'s row.
+    pub fn collector_for(self, lender: ShardId, epoch: Epoch) -> ShardId {
         // Rows take their turns out of step with the planner, which would otherwise always relay too.
-        ShardId(row.start + ((epoch.0 + u64::from(self.width / 2)) % row.len() as u64) as u16)
+        self.in_row_of(lender, epoch.0 + u64::from(self.width / 2))
+    }
+
+    /// The shard that spreads `sender`'s data over `receiver`'s row. That takes a message for each
+    /// of its shards, so an epoch's senders share the work out over the whole row.
+    pub fn spreader_for(self, sender: ShardId, receiver: ShardId, epoch: Epoch) -> ShardId {
+        self.in_row_of(receiver, xxh3_64_with_seed(&epoch.0.to_le_bytes(), sender.0.into()))
+    }
+
+    fn in_row_of(self, shard: ShardId, turn: u64) -> ShardId {
+        let row = self.row_of(shard);
+        ShardId(row.start + (turn % row.len() as u64) as u16)
     }
 
     /// Whether two shards share a row or a column. Any two are neighbours of a third.

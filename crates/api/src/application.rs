@@ -63,7 +63,7 @@ impl Application {
         std::iter::successors(Some(self), |version| version.earlier.as_ref())
     }
 
-    /// A hash of the name, the version, the tables with their columns, and the streams.
+    /// A hash of the name, the version, the tables with their columns and lifetimes, and the streams.
     pub fn fingerprint(&self) -> u64 {
         let tables = self
             .tables
@@ -72,7 +72,20 @@ impl Application {
         let streams = self.streams.iter().map(|stream| (&stream.name, stream.partitions));
         let definition =
             (&self.name, self.version, Vec::from_iter(tables), Vec::from_iter(streams));
-        xxh3_64(&postcard::to_stdvec(&definition).expect("names and numbers can be serialized"))
+        let mut bytes =
+            postcard::to_stdvec(&definition).expect("names and numbers can be serialized");
+        for table in &self.tables {
+            if let Some(lifetime) = table.lifetime() {
+                bytes.push(table.id().0);
+                bytes.extend(lifetime.as_millis().to_le_bytes());
+            }
+        }
+        xxh3_64(&bytes)
+    }
+
+    /// The tables whose rows [expire](Table::expires_after).
+    pub fn expiring_tables(&self) -> impl Iterator<Item = TableId> {
+        self.tables.iter().filter(|table| table.lifetime().is_some()).map(TableSchema::id)
     }
 
     /// The tables, indexed by [`TableId`].

@@ -4,10 +4,13 @@
 //! of just such a serial run.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::erased::{Cell, Declaration, Effects, Payload, RowError, Slots, TableSchema, table_of};
+use crate::erased::{
+    Cell, Declaration, Effects, LedgerTime, Payload, RowError, Slots, TableSchema, table_of,
+};
 use crate::{Application, Record, Table, stored};
 
 /// Runs an application in memory. It is for tests, so a name or table that the application lacks
@@ -15,6 +18,9 @@ use crate::{Application, Record, Table, stored};
 pub struct Harness {
     application: Application,
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// When each row of an expiring table goes.
+    deadlines: BTreeMap<Vec<u8>, LedgerTime>,
+    time: LedgerTime,
     declaration: Declaration,
     effects: Effects,
 }
@@ -22,8 +28,16 @@ pub struct Harness {
 impl Harness {
     /// A ledger with empty tables.
     pub fn new(application: Application) -> Self {
-        let (declaration, effects) = Default::default();
-        Self { application, rows: BTreeMap::new(), declaration, effects }
+        let (rows, deadlines, declaration, effects) = Default::default();
+        Self { application, rows, deadlines, time: LedgerTime::START, declaration, effects }
+    }
+
+    /// Lets time pass, so that rows [expire](Table::expires_after). Nothing else moves it.
+    pub fn pass_time(&mut self, span: Duration) {
+        self.time = self.time.plus(span);
+        for (key, _) in self.deadlines.extract_if(.., |_, deadline| *deadline <= self.time) {
+            self.rows.remove(&key);
+        }
     }
 
     /// Runs one event and returns its result, which lacks only `offset`, `epoch` and `position`.
@@ -35,7 +49,8 @@ impl Harness {
     /// Like [`send`](Self::send), for any record that a source may hold.
     #[track_caller]
     pub fn send_payload(&mut self, stream: &str, event: Payload) -> Value {
-        let Self { application, rows, declaration, effects } = self;
+        let Self { application, rows, declaration, effects, .. } = self;
+        let mut writes = Vec::new();
         let Some(stream) = application.stream_named(stream) else {
             panic!("the application has no stream {stream}");
         };
@@ -45,10 +60,7 @@ impl Harness {
             let row = |index: usize| rows.get(keys[index]).map(Vec::as_slice);
             application.apply(stream, declaration.packed(), keys.len(), &row, effects);
             for (index, row) in effects.writes() {
-                match row {
-                    Some(row) => rows.insert(keys[index].to_vec(), row.to_vec()),
-                    None => rows.remove(keys[index]),
-                };
+                writes.push((keys[index].to_vec(), row.map(<[u8]>::to_vec)));
             }
             effects.outcome()
         });
@@ -57,6 +69,7 @@ impl Harness {
         if let Some(id) = declaration.id() {
             result["id"] = id.into();
         }
+        writes.into_iter().for_each(|(key, row)| self.write(key, row));
         result
     }
 
@@ -72,21 +85,20 @@ impl Harness {
     pub fn put<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K, row: &R) {
         let mut bytes = Vec::new();
         stored::append(row, &mut bytes).expect("the row can be stored");
-        self.rows.insert(self.stored_key(table, key), bytes);
+        self.write(self.stored_key(table, key), Some(bytes));
     }
 
     /// Loads starting rows from CSV text that has a header line and no quoting.
     #[track_caller]
     pub fn load_csv(&mut self, table: &str, csv: &str) -> Result<(), RowError> {
-        let table = schema(&self.application, table);
-        let mut lines = csv.lines();
-        if lines.next() != Some(&header(table)) {
-            return Err(RowError::new(format!("the first line must be {}", header(table))));
+        let (header, mut lines) = (header(schema(&self.application, table)), csv.lines());
+        if lines.next() != Some(&header) {
+            return Err(RowError::new(format!("the first line must be {header}")));
         }
         for line in lines {
             let (mut key, mut row) = Default::default();
-            table.encode_text(line.split(','), &mut key, &mut row)?;
-            self.rows.insert(key, row);
+            schema(&self.application, table).encode_text(line.split(','), &mut key, &mut row)?;
+            self.write(key, Some(row));
         }
         Ok(())
     }
@@ -104,6 +116,17 @@ impl Harness {
         }
         lines[1..].sort();
         lines.concat()
+    }
+
+    fn write(&mut self, key: Vec<u8>, row: Option<Vec<u8>>) {
+        if let Some(lifetime) = self.application.tables()[usize::from(table_of(&key).0)].lifetime()
+        {
+            self.deadlines.insert(key.clone(), self.time.plus(lifetime));
+        }
+        match row {
+            Some(row) => self.rows.insert(key, row),
+            None => self.rows.remove(&key),
+        };
     }
 
     #[track_caller]

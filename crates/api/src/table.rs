@@ -3,6 +3,7 @@
 //! It holds no data, so it is a `const` that any number of streams share.
 
 use std::marker::PhantomData;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,6 +30,7 @@ pub struct Table<K, R> {
     pub(crate) name_hash: u64,
     pub(crate) key_columns: &'static [&'static str],
     pub(crate) placement: Option<fn(&K) -> Placement>,
+    pub(crate) lifetime: Option<Duration>,
     row: PhantomData<fn() -> R>,
 }
 
@@ -36,7 +38,7 @@ impl<K, R> Table<K, R> {
     /// Names a table and the columns of its key. The row's columns are named by its fields.
     pub const fn new(name: &'static str, key_columns: &'static [&'static str]) -> Self {
         let name_hash = const_xxh3::xxh3_64(name.as_bytes());
-        Self { name, name_hash, key_columns, placement: None, row: PhantomData }
+        Self { name, name_hash, key_columns, placement: None, lifetime: None, row: PhantomData }
     }
 
     /// Keeps rows on the same shard as related rows. This affects speed, never results.
@@ -52,6 +54,23 @@ impl<K, R> Table<K, R> {
     /// ```
     pub const fn placed_by(mut self, placement: fn(&K) -> Placement) -> Self {
         self.placement = Some(placement);
+        self
+    }
+
+    /// Makes each row vanish this long after it was last put. Reading a row does not renew it.
+    ///
+    /// The time is the ledger's own: the order log decides it, so it is the same on every replica
+    /// and in every replay. It stands still while the ledger is down.
+    ///
+    /// ```
+    /// # use std::time::Duration;
+    /// # use ledgerline_api::Table;
+    /// # struct Receipt;
+    /// const SEEN: Table<String, Receipt> =
+    ///     Table::new("seen", &["id"]).expires_after(Duration::from_secs(30 * 24 * 3600));
+    /// ```
+    pub const fn expires_after(mut self, lifetime: Duration) -> Self {
+        self.lifetime = Some(lifetime);
         self
     }
 

@@ -1,10 +1,11 @@
 //! A record of the order log: one lane's share of one epoch.
 //!
 //! ```text
-//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary | runs | reads
+//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary time | runs | reads
 //! ```
 
 use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::boundary::Boundary;
@@ -31,6 +32,8 @@ pub(crate) struct Header {
     pub author: u8,
     /// What ends with the epoch. Only lane 0 says so.
     pub boundary: Boundary,
+    /// The ledger's time in the epoch. Only lane 0 says so.
+    pub time: LedgerTime,
 }
 
 /// A batch's events come first, run by run, and then its reads.
@@ -68,6 +71,7 @@ impl Batch {
         out.put_number(header.epoch.0);
         out.put_fixed(header.follows);
         out.extend([header.author, header.boundary as u8]);
+        out.put_number(header.time.0);
         out.put_count(runs.len());
         for chunks in runs {
             let last = chunks.last().expect("a run has a chunk");
@@ -109,6 +113,7 @@ impl Batch {
             follows: reader.fixed()?,
             author: reader.byte()?,
             boundary: Boundary::read(reader)?,
+            time: LedgerTime(reader.number()?),
         };
         let runs = reader.list(|reader| {
             let partition = reader.partition()?;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
@@ -22,11 +23,17 @@ impl Checkpoint {
         layout: &Layout,
         starts: impl IntoIterator<Item = (Partition, Position)>,
     ) -> Checkpoint {
-        let empty = |lane| LaneState { lane, log_offset: 0, digest: 0, sources: Vec::new() };
+        let time = LedgerTime::START;
+        let empty = |lane| LaneState { lane, log_offset: 0, digest: 0, time, sources: Vec::new() };
         let lanes = layout.all_lanes().map(empty).collect();
         let mut genesis = Checkpoint { epoch: Epoch(0), lanes };
         genesis.add_sources(layout, starts);
         genesis
+    }
+
+    /// The ledger's time in its last epoch. Rows that have expired by then are absent for good.
+    pub fn time(&self) -> LedgerTime {
+        self.lanes.first().map_or(LedgerTime::START, |lane| lane.time)
     }
 
     /// Says where the partitions of streams that are new at this checkpoint begin.
@@ -51,6 +58,9 @@ pub struct LaneState {
     pub log_offset: i64,
     /// That batch's digest, which the next batch must name.
     pub digest: u64,
+    /// That batch's time, which only lane 0 keeps.
+    #[serde(default)]
+    pub time: LedgerTime,
     /// The lane's partitions, sorted. One that is missing is at its start, with no results.
     pub sources: Vec<SourceState>,
 }
@@ -87,6 +97,8 @@ pub struct Part {
     pub epoch: Epoch,
     /// The checkpoint before it.
     pub previous: Epoch,
+    /// The ledger's time in `epoch`.
+    pub time: LedgerTime,
     /// Whether it is the last of its era, so that its manifest must name the next.
     pub ends_era: bool,
     /// The lanes that this shard is home to, as of `epoch`.
@@ -110,7 +122,8 @@ impl Part {
             let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
             rows.set(cell, row);
         }
-        Part { epoch, previous, ends_era: false, lanes, results: Vec::new(), rows: Arc::new(rows) }
+        let (time, rows) = (LedgerTime::START, Arc::new(rows));
+        Part { epoch, previous, time, ends_era: false, lanes, results: Vec::new(), rows }
     }
 
     /// Each row written since `previous`, once, with its last value; `None` if it was deleted.

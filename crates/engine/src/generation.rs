@@ -104,6 +104,11 @@ impl Generation {
         self.row(self.cell(cell))
     }
 
+    #[inline]
+    pub fn key_of(&self, cell: CellId) -> &[u8] {
+        self.key(self.cell(cell))
+    }
+
     /// Gives a cell the value that it had before this generation.
     #[inline]
     pub fn fill(&mut self, cell: CellId, row: Option<&[u8]>) {

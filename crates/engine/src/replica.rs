@@ -89,7 +89,7 @@ impl Replica {
             ended: false,
             shard: Shard {
                 exchange: Exchange::new(&context),
-                rows: Rows::new(context.setup.ledger),
+                rows: Rows::new(&context.setup),
                 home: Home::new(&context),
                 context,
             },
@@ -318,11 +318,12 @@ impl Replica {
             return false;
         }
         let trace = oldest.remove().trace;
+        let time = trace.time;
         context.done = epoch;
         context.output(Output::Done(trace));
         exchange.settle(context);
         let (lanes, results) = home.close(epoch);
-        self.saving.handle_done(lanes, results, &mut self.shard);
+        self.saving.handle_done(time, lanes, results, &mut self.shard);
         true
     }
 

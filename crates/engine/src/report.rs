@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
@@ -37,6 +38,8 @@ pub struct Report {
 pub struct Trace {
     /// The epoch.
     pub epoch: Epoch,
+    /// The ledger's time in it.
+    pub time: LedgerTime,
     /// Events of this shard's lanes.
     pub events: u32,
     /// How many of them were rejected.

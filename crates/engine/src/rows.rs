@@ -6,15 +6,20 @@
 //! checkpoint's changes; once the store has taken them in, it is dropped whole. So nothing is ever
 //! pinned, copied out or evicted row by row, and a fetched value cannot be stale: no generation
 //! held the key, and nothing can write it before it has been lent.
+//!
+//! Rows of expiring tables get their deadlines here, and lose them as they are lent. An expired
+//! one is lent as absent, so nobody can tell whether this replica's store has dropped it yet.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
 use crate::generation::{CellId, Generation};
-use crate::{Epoch, Fetch, Fetched, Output};
+use crate::{Epoch, Fetch, Fetched, Output, Setup};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
 const KEYS_PER_FETCH: usize = 1024;
@@ -34,12 +39,18 @@ pub(crate) struct Rows {
     fetch: Fetch,
     /// The epoch of every fetch under way.
     fetching: Vec<Epoch>,
+    /// The application, if any of its tables expires.
+    expiring: Option<Arc<Application>>,
+    /// Where a row is put together with its deadline.
+    stamped: Vec<u8>,
 }
 
 impl Rows {
-    pub fn new(seed: u64) -> Rows {
-        let (sealed, fetch, fetching) = Default::default();
-        Rows { seed, open: Generation::with_room_for(0), sealed, fetch, fetching }
+    pub fn new(Setup { application, ledger, .. }: &Setup) -> Rows {
+        let (sealed, fetch, fetching, stamped) = Default::default();
+        let expiring = application.expiring_tables().next().map(|_| application.clone());
+        let open = Generation::with_room_for(0);
+        Rows { seed: *ledger, open, sealed, fetch, fetching, expiring, stamped }
     }
 
     /// Finds or makes each key's cell, which is good until the next [`Rows::seal`]. Epochs reserve
@@ -118,13 +129,19 @@ impl Rows {
     }
 
     #[inline]
-    pub fn get(&self, cell: CellId) -> Option<&[u8]> {
-        self.open.get(cell)
+    pub fn get(&self, cell: CellId, now: LedgerTime) -> Option<&[u8]> {
+        let stored = self.open.get(cell)?;
+        let Some(application) = &self.expiring else { return Some(stored) };
+        schema_of(application, self.open.key_of(cell))?.live_row(stored, now)
     }
 
     #[inline]
-    pub fn set(&mut self, cell: CellId, row: Option<&[u8]>) {
-        self.open.set(cell, row);
+    pub fn set(&mut self, cell: CellId, row: Option<&[u8]>, now: LedgerTime) {
+        let table = self.expiring.as_ref().and_then(|it| schema_of(it, self.open.key_of(cell)));
+        let Some((table, row)) = table.zip(row) else { return self.open.set(cell, row) };
+        row.clone_into(&mut self.stamped);
+        table.add_deadline(&mut self.stamped, now);
+        self.open.set(cell, Some(&self.stamped));
     }
 
     /// Ends the open generation at a checkpoint. No later epoch may have reserved anything.
@@ -156,4 +173,9 @@ impl Rows {
         unstored >= MOST_UNSTORED
             || (unstored > 0 && self.bytes_after(Epoch(0)) > context.settings().unsaved_bytes)
     }
+}
+
+#[inline]
+fn schema_of<'a>(application: &'a Application, key: &[u8]) -> Option<&'a TableSchema> {
+    application.tables().get(usize::from(table_of(key).0))
 }

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ledgerline_api::erased::LedgerTime;
+
 use crate::context::Context;
 use crate::shard::Shard;
 use crate::{Epoch, LaneState, MeshCommand, Output, Part, Results};
@@ -34,7 +36,13 @@ impl Saving {
     }
 
     /// Notes the epoch that was just done, and hands over a part if it ends in a checkpoint.
-    pub fn handle_done(&mut self, lanes: Vec<LaneState>, results: Vec<Results>, shard: &mut Shard) {
+    pub fn handle_done(
+        &mut self,
+        time: LedgerTime,
+        lanes: Vec<LaneState>,
+        results: Vec<Results>,
+        shard: &mut Shard,
+    ) {
         let Context { done: epoch, complete, now, .. } = shard.context;
         self.stuck_since = (complete > epoch).then_some(now);
         self.results_bytes += results.iter().map(|results| results.bytes() as u64).sum::<u64>();
@@ -45,7 +53,7 @@ impl Saving {
             let results_bytes = std::mem::take(&mut self.results_bytes);
             self.incomplete.extend((epoch > complete).then_some((epoch, results_bytes)));
             let ends_era = shard.context.last == Some(epoch);
-            let part = Part { epoch, previous, ends_era, lanes, results, rows };
+            let part = Part { epoch, previous, time, ends_era, lanes, results, rows };
             shard.context.output(Output::Save(part));
         }
     }

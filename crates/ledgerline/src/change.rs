@@ -101,7 +101,7 @@ pub async fn cancel(application: &Arc<Application>, config: &Config) -> Result<O
 
 fn proposal(identity: Identity, version: &Application) -> Proposal {
     let tables = version.tables().iter().map(|table| table.name().to_owned()).collect();
-    Proposal { identity, tables, starts: Vec::new() }
+    Proposal { identity, tables, expiring: version.expiring_tables().collect(), starts: Vec::new() }
 }
 
 fn describe(Identity { layout, era, .. }: &Identity) -> String {

@@ -1,6 +1,7 @@
 //! The application that the simulated cluster runs: an interpreter of scripts, on the public API.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use ledgerline_api::erased::MAX_RESULT_BYTES;
 use ledgerline_api::{Application, Codec, Event, Keys, Placement, Record};
@@ -46,9 +47,19 @@ impl Flaw {
     pub const ALL: [Flaw; 3] = [Flaw::Keys, Flaw::Rows, Flaw::Results];
 }
 
-/// An application with one stream for each of these counts of partitions.
-pub fn build(version: u32, partitions: &[u32], flaw: Option<Flaw>) -> Application {
-    let tables = Application::builder("scripts", version).table(ACCOUNTS).table(CELLS).table(NOTES);
+/// An application with one stream for each of these counts of partitions. With a `lifetime`, cells
+/// and notes expire, and the sooner the later the version.
+pub fn build(
+    version: u32,
+    partitions: &[u32],
+    lifetime: Option<Duration>,
+    flaw: Option<Flaw>,
+) -> Application {
+    let (cells, notes) = match lifetime.map(|lifetime| lifetime / version) {
+        Some(lifetime) => (CELLS.expires_after(lifetime), NOTES.expires_after(lifetime * 3)),
+        None => (CELLS, NOTES),
+    };
+    let tables = Application::builder("scripts", version).table(ACCOUNTS).table(cells).table(notes);
     let streams = partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
         let codec = Scripts { packs: stream % 2 == 1, version, flaw };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)

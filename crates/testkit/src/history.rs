@@ -3,14 +3,17 @@
 //! An answer counts from the moment a replica gives it out, whether or not it reaches a client.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_api::Application;
 use ledgerline_engine::{Epoch, Partition, ReadAnswer, Results};
 use serde::Deserialize;
 
 use crate::model::{Model, Tables};
 use crate::script::Content;
+use crate::times::Times;
 use crate::verdict::{Coverage, Verdict, broken, check};
 
 /// A point in the serial order: after this epoch's events of a lower position.
@@ -60,6 +63,7 @@ pub struct History {
     /// Events that are not lost and have no result yet.
     pub unanswered: usize,
     pub longest_wait: Duration,
+    pub times: Times,
 }
 
 impl History {
@@ -198,7 +202,7 @@ impl History {
         &self,
         mut model: Model,
         checkpoints: impl Iterator<Item = (Epoch, &'a Tables)>,
-        version_of: impl Fn(Epoch) -> u32,
+        version_of: impl Fn(Epoch) -> Arc<Application>,
         coverage: &mut Coverage,
     ) -> Verdict {
         let mut moments = Vec::new();
@@ -214,10 +218,12 @@ impl History {
 
         let (mut last_point, mut last_ids) = (None, BTreeMap::new());
         for (point, moment) in moments {
+            let expired = model.enter_epoch(self.times.of(point.0)?, version_of(point.0));
+            (0..expired).for_each(|_| coverage.note("rows expired"));
             match moment {
                 Moment::Checkpoint(tables) => {
                     check!(
-                        *tables == model.stored,
+                        model.equals(tables),
                         Atomic,
                         "checkpoint {} is not the serial run",
                         point.0
@@ -245,7 +251,7 @@ impl History {
                         InputOrder,
                         "event {id} ran after event {last_id:?}"
                     );
-                    let outcome = model.run(&event.content, version_of(point.0));
+                    let outcome = model.run(&event.content);
                     coverage.note(outcome.map_or_else(|reason| reason, |_| "applied"));
                     let status = if outcome.is_ok() { "applied" } else { "rejected" };
                     let got = (fields.status.as_str(), fields.seen, fields.reason.as_deref());

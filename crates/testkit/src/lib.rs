@@ -19,6 +19,7 @@ mod history;
 mod model;
 mod scenario;
 mod script;
+mod times;
 mod verdict;
 mod workload;
 mod world;

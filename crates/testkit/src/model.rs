@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::TableSchema;
+use ledgerline_api::erased::{LedgerTime, TableSchema};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, stir};
@@ -31,25 +31,55 @@ pub enum Row {
 pub struct Model {
     application: Arc<Application>,
     rows: BTreeMap<Key, Row>,
-    /// The same rows as the engine should hold them.
+    /// The same rows as reads should give them.
     pub stored: Tables,
+    time: LedgerTime,
+    /// When each row of an expiring table goes.
+    deadlines: BTreeMap<Key, u64>,
 }
 
 impl Model {
     pub fn new(application: Arc<Application>, rows: &[(Key, Row)]) -> Model {
-        let mut model = Model { application, rows: BTreeMap::new(), stored: Tables::new() };
+        let (stored, time, deadlines) = Default::default();
+        let mut model = Model { application, rows: BTreeMap::new(), stored, time, deadlines };
         rows.iter().for_each(|(key, row)| model.set(*key, Some(row.clone())));
         model
     }
 
-    pub fn run(&mut self, content: &Content, version: u32) -> Outcome {
+    /// Goes on at this time with this version, and returns how many rows that expires.
+    pub fn enter_epoch(&mut self, time: LedgerTime, application: Arc<Application>) -> usize {
+        (self.time, self.application) = (time, application);
+        let due = self.deadlines.iter().filter(|(_, deadline)| **deadline <= time.0);
+        let expired: Vec<Key> = due.map(|(key, _)| *key).collect();
+        expired.iter().for_each(|&key| self.set(key, None));
+        expired.len()
+    }
+
+    /// The rows as a checkpoint should hold them, with their deadlines.
+    pub fn checkpoint(&self) -> Tables {
+        let mut tables = self.stored.clone();
+        for (&key, deadline) in &self.deadlines {
+            let row = tables.entry(stored_key(&self.application, key).into()).or_default();
+            *row = [&row[..], &deadline.to_le_bytes()].concat().into();
+        }
+        tables
+    }
+
+    /// Whether a checkpoint's rows are these, apart from any that have expired.
+    pub fn equals(&self, tables: &Tables) -> bool {
+        let live =
+            tables.iter().filter(|(key, row)| !has_expired(&self.application, key, row, self.time));
+        live.eq(&self.checkpoint())
+    }
+
+    pub fn run(&mut self, content: &Content) -> Outcome {
         let script = match content {
             Content::Script(script) => script,
             Content::Garbage | Content::Null => return Err("malformed"),
             Content::Oversized => return Err("too_large"),
         };
         let mut draft = Draft { script, before: &self.rows, changes: BTreeMap::new() };
-        let outcome = draft.run(version);
+        let outcome = draft.run(self.application.version());
         if matches!(outcome, Ok(_) | Err("refused")) {
             draft.changes.into_iter().for_each(|(key, row)| self.set(key, row));
         }
@@ -60,6 +90,7 @@ impl Model {
         let Some(row) = row else {
             self.stored.remove(stored_key(&self.application, key).as_slice());
             self.rows.remove(&key);
+            self.deadlines.remove(&key);
             return;
         };
         let (table, key_text) = locate(&self.application, key);
@@ -72,12 +103,20 @@ impl Model {
         table.encode_text(cells, &mut key_bytes, &mut row_bytes).expect("the row fits its table");
         self.stored.insert(key_bytes.into(), row_bytes.into());
         self.rows.insert(key, row);
+        if let Some(lifetime) = table.lifetime() {
+            self.deadlines.insert(key, self.time.0 + lifetime.as_millis() as u64);
+        }
     }
 }
 
 pub fn stored_key(application: &Application, key: Key) -> Vec<u8> {
     let (table, text) = locate(application, key);
     table.key_from_text(&text).expect("the key fits its table")
+}
+
+pub fn has_expired(application: &Application, key: &[u8], row: &[u8], time: LedgerTime) -> bool {
+    application.expiring_tables().any(|table| table.0 == key[0])
+        && row.last_chunk().is_some_and(|&deadline| u64::from_le_bytes(deadline) <= time.0)
 }
 
 /// The sum of all balances in stored tables.

@@ -107,6 +107,8 @@ pub struct Scenario {
     pub late_percent: u64,
     /// How the last replica of each shard differs from the others. The run must then halt.
     pub flaw: Option<Flaw>,
+    /// About how long rows live, if two of the three tables expire.
+    pub lifetime: Option<Duration>,
     /// Whether to print every input and output.
     pub prints_trace: bool,
 
@@ -168,6 +170,7 @@ impl Scenario {
             late_percent: dice.pick(&[0, 1, 5]),
             changes: Vec::new(),
             flaw: None,
+            lifetime: None,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
             is_failover: false,
@@ -236,6 +239,13 @@ impl Scenario {
             Change { shards: shape.0, replicas: shape.1, upgrades: dice.one_in(2) }
         });
         Scenario { changes: changes.collect(), flaw: None, ..self }
+    }
+
+    /// The same scenario with tables that expire and clocks that leap, and no flaw.
+    pub fn with_expiry(self) -> Scenario {
+        let dice = &mut Dice::new(self.seed.rotate_left(8) ^ 3);
+        let lifetime = millis(dice.pick(&[4, 40, 400, 4_000, 70_000]));
+        Scenario { lifetime: Some(lifetime), flaw: None, ..self }
     }
 
     /// An embedded ledger gives results only to tickets.

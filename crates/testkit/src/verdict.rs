@@ -25,6 +25,8 @@ pub enum Promise {
     Agreement,
     /// Replicas that disagree stop the ledger.
     Halts,
+    /// The ledger's time passes, in bounded steps, and no faster than real time.
+    Time,
     /// The engine keeps to the rules of its interface, and rests when it has no work.
     Conduct,
 }

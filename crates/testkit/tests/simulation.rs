@@ -75,6 +75,18 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 }
 
 #[test]
+fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
+    let coverage = run_all((0..600).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_expiry();
+        if seed % 3 == 0 { scenario.with_changes() } else { scenario }
+    }));
+    for what in ["clock leaps", "expired rows dropped", "expired rows fetched", "rows expired"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn on_1_to_64_shards_late_and_doubled_messages_leave_the_run_serial() {
     run_all((1..=64).map(|shards| {
         let mut scenario = Scenario::with_shape(shards.into(), shards, 1).without_faults();
@@ -120,5 +132,5 @@ fn the_busiest_nodes_messages_per_epoch_grow_with_the_square_root_of_the_node_co
     });
     let [small, large, more_executors] = runs.collect::<Vec<_>>()[..] else { unreachable!() };
     assert!(large < 2.2 * small, "{small} messages on 128 nodes, and {large} on 512");
-    assert!(more_executors < 2.0 * large, "{large} for 4 executors, and {more_executors} for 12");
+    assert!(more_executors < 1.5 * large, "{large} for 4 executors, and {more_executors} for 12");
 }

@@ -6,12 +6,14 @@
 //! An *outcome* is a list of JSON members without braces, such as `"status":"applied","balance":8`.
 //! The engine makes a result of it by adding the offset, epoch, position and id.
 
+mod expiry;
 mod generated;
 mod stream;
 mod table;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
 pub use self::stream::{Declaration, Effects, StreamSchema};
 pub(crate) use self::table::Slots;
@@ -28,7 +30,7 @@ pub const MAX_KEY_BYTES: usize = 1024;
 pub const MAX_ID_BYTES: usize = 1024;
 /// The limit on the distinct keys of one event.
 pub const MAX_KEYS: usize = 10_000;
-/// The limit on a stored row. A stored row is never empty.
+/// The limit on a stored row, not counting its deadline. A stored row is never empty.
 pub const MAX_ROW_BYTES: usize = 64 << 10;
 /// The limit on an outcome.
 pub const MAX_RESULT_BYTES: usize = 64 << 10;

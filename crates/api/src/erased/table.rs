@@ -4,6 +4,7 @@
 //! never reaches storage.
 
 use std::any::Any;
+use std::time::Duration;
 
 use serde_json::Value;
 
@@ -21,6 +22,7 @@ pub struct TableSchema {
     name_hash: u64,
     columns: Vec<Column>,
     key_column_count: usize,
+    lifetime: Option<Duration>,
     typed: Box<dyn TypedTable>,
     pub(crate) generator: Option<Generator>,
 }
@@ -30,12 +32,16 @@ impl TableSchema {
         id: TableId,
         table: Table<K, R>,
     ) -> Result<Self, String> {
+        if table.lifetime.is_some_and(|lifetime| lifetime < Duration::from_millis(1)) {
+            return Err("rows must live for at least a millisecond".into());
+        }
         Ok(Self {
             id,
             name: table.name,
             name_hash: table.name_hash,
             columns: columns::trace::<K, R>(table.key_columns)?,
             key_column_count: table.key_columns.len(),
+            lifetime: table.lifetime,
             typed: Box::new(table),
             generator: None,
         })
@@ -59,6 +65,12 @@ impl TableSchema {
     /// The columns of the key.
     pub fn key_columns(&self) -> &[Column] {
         &self.columns[..self.key_column_count]
+    }
+
+    /// How long a row lives after it is written, if the table expires.
+    #[inline]
+    pub fn lifetime(&self) -> Option<Duration> {
+        self.lifetime
     }
 
     /// What makes this table's starting rows from a recipe, if anything does.
@@ -148,6 +160,9 @@ impl TableSchema {
         let (name, kept) = (self.name, earlier.row_columns());
         if self.key_columns() != earlier.key_columns() || !self.row_columns().starts_with(kept) {
             return Err(format!("table {name} must keep its columns; add columns only at the end"));
+        }
+        if self.lifetime.is_some() != earlier.lifetime.is_some() {
+            return Err(format!("table {name} can't begin or cease to expire; add a new table"));
         }
         if self.typed.lacks_defaults(kept.len()) {
             return Err(format!("each column added to table {name} needs #[serde(default)]"));

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
+use ledgerline_api::erased::LedgerTime;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::boundary::Boundary;
@@ -14,6 +15,7 @@ use crate::transaction::Key;
 #[derive(Default)]
 pub(super) struct Conflicts<'a> {
     pub boundary: Boundary,
+    pub time: LedgerTime,
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
@@ -38,7 +40,7 @@ pub(super) struct Packing {
 }
 
 impl<'a> Conflicts<'a> {
-    /// Reads each lane's declaration: a boundary, and then its transactions' keys.
+    /// Reads each lane's declaration: a boundary, a time, and then its transactions' keys.
     pub fn read(declarations: &'a [Bytes], seed: u64) -> Result<Conflicts<'a>, Malformed> {
         let expected_keys = declarations.iter().map(Bytes::len).sum::<usize>() / 12;
         let mut this = Conflicts {
@@ -51,6 +53,7 @@ impl<'a> Conflicts<'a> {
         for declaration in declarations {
             let mut reader = Reader(declaration);
             this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
+            this.time = this.time.max(LedgerTime(reader.number()?));
             let first = this.transactions();
             while !reader.is_empty() {
                 for _ in 0..reader.count()? {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use self::owner::Owner;
 use self::plan::{Plan, Route, Work};
 use crate::boundary::Boundary;
-use crate::codec::{Malformed, Reader};
+use crate::codec::{Malformed, Put, Reader};
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::home::{Declared, Outcomes};
@@ -87,7 +87,9 @@ impl Groups {
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         let to = shard.context.layout().planner_of(epoch).0;
-        let body = [&[declared.boundary as u8], &declared.keys[..]].concat();
+        let mut body = vec![declared.boundary as u8];
+        body.put_number(declared.time.0);
+        body.extend_from_slice(&declared.keys);
         shard.send(Data::new(Name { epoch, step: Step::Declare, from: lane.0, to }, body))?;
         let errand = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
         errand.expect("only this home's batches of open epochs are declared").declared =
@@ -109,8 +111,7 @@ impl Groups {
             if plan.boundary == Boundary::Era {
                 shard.context.last = Some(epoch);
             }
-            let loans = std::mem::take(&mut plan.loans);
-            self.owner.handle_plan(epoch, loans, plan.boundary.is_checkpoint());
+            self.owner.handle_plan(epoch, &mut plan);
             duties.take_on(epoch, plan, shard)?;
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.borrowed) {
@@ -143,7 +144,7 @@ impl Duties {
     fn take_on(&mut self, epoch: Epoch, plan: Plan, shard: &mut Shard) -> Result<(), Stop> {
         let now = shard.context.now;
         let trace = shard.context.trace(epoch);
-        trace.planned = Some(now);
+        (trace.planned, trace.time) = (Some(now), plan.time);
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
         for route in plan.routes {
             let errand = self.lanes.get_mut(&route.lane);

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
 
-use super::plan::Loan;
+use super::plan::{Loan, Plan};
 use crate::codec::{Malformed, Put, Reader};
 use crate::context::Context;
 use crate::exchange::Gather;
@@ -21,14 +22,15 @@ const KEYS_PER_STEP: usize = 2048;
 pub(super) struct Owner {
     /// The last epoch whose rows have all come back.
     pub returned: Epoch,
-    /// Loans that have no cells yet, with whether their epoch ends in a checkpoint.
-    planned: BTreeMap<Epoch, (Vec<Loan>, bool)>,
+    /// Loans that have no cells yet, with their epoch's time and whether it ends in a checkpoint.
+    planned: BTreeMap<Epoch, (Vec<Loan>, LedgerTime, bool)>,
     /// The epochs right after `returned`.
     reserved: VecDeque<Reserved>,
 }
 
 struct Reserved {
     epoch: Epoch,
+    time: LedgerTime,
     checkpoint: bool,
     loans: Vec<ReservedLoan>,
     lent: bool,
@@ -48,8 +50,10 @@ impl Owner {
         Owner { returned, planned: BTreeMap::new(), reserved: VecDeque::new() }
     }
 
-    pub fn handle_plan(&mut self, epoch: Epoch, loans: Vec<Loan>, checkpoint: bool) {
-        self.planned.insert(epoch, (loans, checkpoint));
+    /// Takes a plan's loans.
+    pub fn handle_plan(&mut self, epoch: Epoch, plan: &mut Plan) {
+        let loans = std::mem::take(&mut plan.loans);
+        self.planned.insert(epoch, (loans, plan.time, plan.boundary.is_checkpoint()));
     }
 
     /// Lends the oldest epoch's rows or takes them back. Says whether it could.
@@ -69,7 +73,7 @@ impl Owner {
             while !reader.is_empty() {
                 let cell = cells.nth(reader.number()?);
                 let cell = cell.ok_or(Malformed("a row was returned that was not lent"))?;
-                shard.rows.set(*cell, reader.optional()?);
+                shard.rows.set(*cell, reader.optional()?, oldest.time);
             }
         }
         if oldest.checkpoint {
@@ -97,7 +101,9 @@ impl Owner {
         if behind_checkpoint || shard.rows.await_store(&shard.context) {
             return Ok(false);
         }
-        let Some((planned, checkpoint)) = self.planned.remove(&epoch) else { return Ok(false) };
+        let Some((planned, time, checkpoint)) = self.planned.remove(&epoch) else {
+            return Ok(false);
+        };
         let unreserved = |Loan { executor, returns, keys }| ReservedLoan {
             executor,
             returns,
@@ -108,7 +114,7 @@ impl Owner {
         let returning = loans.iter().filter(|loan| loan.returns);
         let names = returning.map(|loan| return_name(epoch, loan.executor, &shard.context));
         let returns = Some(shard.exchange.gather(names, &shard.context));
-        self.reserved.push_back(Reserved { epoch, checkpoint, loans, lent: false, returns });
+        self.reserved.push_back(Reserved { epoch, time, checkpoint, loans, lent: false, returns });
         Ok(true)
     }
 }
@@ -142,7 +148,7 @@ impl Reserved {
         let (epoch, from) = (self.epoch, shard.context.shard().0);
         let loans = self.loans.iter().map(|ReservedLoan { executor, cells, .. }| {
             let mut body = Vec::with_capacity(cells.len() * 16);
-            cells.iter().for_each(|&cell| body.put_optional(shard.rows.get(cell)));
+            cells.iter().for_each(|&cell| body.put_optional(shard.rows.get(cell, self.time)));
             Data::new(Name { epoch, step: Step::Lend, from, to: executor.0 }, body)
         });
         shard.exchange.lend(epoch, loans.collect(), &mut shard.context)?;

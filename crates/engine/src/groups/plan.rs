@@ -1,6 +1,7 @@
 //! One shard's part of an epoch's plan, as the planner writes it and the shard reads it.
 
 use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
 
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
@@ -9,6 +10,7 @@ use crate::{LaneId, Layout, ShardId};
 #[derive(Default)]
 pub(super) struct Plan {
     pub boundary: Boundary,
+    pub time: LedgerTime,
     /// How many transactions the whole epoch has, and its largest group.
     pub transactions: u32,
     pub largest_group: u32,
@@ -86,6 +88,7 @@ impl Plan {
         let route_bytes: usize = self.routes.iter().map(|route| route.executor_of.len()).sum();
         let mut out = Vec::with_capacity(key_bytes + route_bytes + self.work.uses.len() + 256);
         out.push(self.boundary as u8);
+        out.put_number(self.time.0);
         out.put_number(self.transactions.into());
         out.put_number(self.largest_group.into());
         out.put_list(&self.loans, |out, loan| {
@@ -117,6 +120,7 @@ impl Plan {
         let bytes = |reader: &mut Reader| reader.bytes().map(|bytes| body.slice_ref(bytes));
         Ok(Plan {
             boundary: Boundary::read(reader)?,
+            time: LedgerTime(reader.number()?),
             transactions: reader.number()?,
             largest_group: reader.number()?,
             loans: reader.list(|item| {

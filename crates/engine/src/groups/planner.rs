@@ -17,6 +17,7 @@ pub(super) fn plan(
     let packing = conflicts.pack(layout.shards.into(), layout.events_per_executor as usize);
     let blank = |_| Plan {
         boundary: conflicts.boundary,
+        time: conflicts.time,
         transactions: conflicts.transactions() as u32,
         largest_group: packing.largest_group,
         ..Plan::default()

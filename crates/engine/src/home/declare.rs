@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, StreamId};
+use ledgerline_api::erased::{Declaration, LedgerTime, StreamId};
 
 use crate::batch::Batch;
 use crate::boundary::Boundary;
@@ -17,6 +17,8 @@ use crate::{Partition, Ticket};
 pub(crate) struct Declared {
     /// What ends with the epoch, if this lane is the one that says so.
     pub boundary: Boundary,
+    /// Likewise, the ledger's time.
+    pub time: LedgerTime,
     /// How many transactions there are.
     pub count: usize,
     /// For each transaction, a count and that many [`Key`]s.
@@ -91,6 +93,7 @@ pub(super) fn declare(application: &Application, batch: &Batch) -> Result<Declar
     }
     Ok(Declared {
         boundary: batch.header.boundary,
+        time: batch.header.time,
         count: out.count,
         keys: out.keys.into(),
         transactions: out.transactions.into(),

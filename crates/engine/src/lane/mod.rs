@@ -5,6 +5,7 @@
 //! replica may append at any time, and a wrong guess about who should costs only a wasted record.
 
 mod author;
+mod clock;
 mod queue;
 mod sequencer;
 
@@ -119,9 +120,11 @@ impl Lane {
         Err(Stop::Corrupt(format!("batch {epoch} of lane {lane} has events of another lane")))
     }
 
-    fn accept(&mut self, batch: Batch, context: &mut Context) {
+    fn accept(&mut self, mut batch: Batch, context: &mut Context) {
         let Head { epoch, state, .. } = &mut self.head;
         *epoch = batch.header.epoch;
+        batch.header.time = clock::bounded(batch.header.time, state.time);
+        state.time = batch.header.time;
         state.digest = batch.digest;
         state.log_offset = self.next_offset;
         let first_results = batch.runs.iter().map(|run| {

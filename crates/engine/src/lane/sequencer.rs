@@ -9,9 +9,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
 
 use super::Head;
 use super::author::Author;
+use super::clock::{Clock, IDLE_STEP};
 use super::queue::{Queue, Room};
 use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
 use crate::boundary::Boundary;
@@ -46,6 +48,7 @@ pub(crate) struct Sequencer {
     /// A read can reach the log through a sibling before it reaches this replica.
     ordered_reads: VecDeque<Ticket>,
     author: Author,
+    clock: Clock,
     /// This replica's batches after the head, each following the one before.
     under_way: VecDeque<UnderWay>,
     /// When `under_way` last made headway or was appended again.
@@ -76,6 +79,7 @@ impl Sequencer {
             reads: VecDeque::new(),
             ordered_reads: VecDeque::new(),
             author: Author::new(state.lane, context),
+            clock: Clock::resuming(state.time, context.now),
             under_way: VecDeque::new(),
             appended_at: context.now,
             announced_at: context.now,
@@ -116,6 +120,7 @@ impl Sequencer {
     pub(super) fn handle_ordered(&mut self, batch: &Batch, context: &Context) {
         if self.under_way.pop_front_if(|ours| ours.digest == batch.digest).is_none() {
             self.give_up_under_way();
+            self.clock = Clock::resuming(batch.header.time, context.now);
         }
         self.appended_at = context.now;
         self.author.handle_ordered(batch.header.epoch, batch.header.author);
@@ -251,7 +256,9 @@ impl Sequencer {
         } else if pace.ends_era || pace.checkpoint_wanted > last {
             Some(context.now)
         } else {
-            (epoch > last.next()).then_some(last_at + context.settings().checkpoint_interval)
+            let usual = (epoch > last.next()).then_some(context.settings().checkpoint_interval);
+            let idle = context.setup.application.expiring_tables().next().map(|_| IDLE_STEP);
+            usual.into_iter().chain(idle).min().map(|interval| last_at + interval)
         }
     }
 
@@ -268,6 +275,10 @@ impl Sequencer {
             follows: self.under_way.back().map_or(head.state.digest, |last| last.digest),
             author: context.setup.node.replica,
             boundary,
+            time: match self.lane {
+                LaneId(0) => self.clock.step(context.now),
+                _ => LedgerTime::START,
+            },
         };
         if epoch > context.begun {
             begin(epoch, context);

@@ -7,7 +7,7 @@
 //! A number is taken only when all since the running era's are cancelled. So an era has at most one
 //! approved successor, and that was proposed with this era in view.
 
-use ledgerline_api::erased::SLOTS;
+use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_engine::{Epoch, Partition, Position};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,9 @@ pub struct Proposal {
     pub identity: Identity,
     /// The tables' names, by id.
     pub tables: Vec<String>,
+    /// The tables whose rows end in a deadline.
+    #[serde(default)]
+    pub expiring: Vec<TableId>,
     /// Where the partitions of added streams begin.
     pub starts: Vec<(Partition, Position)>,
 }
@@ -120,14 +123,16 @@ impl Archive {
         let Manifest { mut checkpoint, era, tables: earlier_tables, lineage, .. } = last;
         let (number, proposal) = self.find_proposal(era).await?;
         let is_approved = self.verdict(number).await? == Some(Verdict::Approved);
-        let Some(Proposal { identity, tables, starts }) = proposal.filter(|_| is_approved) else {
+        let Some(Proposal { identity, tables, expiring, starts }) =
+            proposal.filter(|_| is_approved)
+        else {
             return Err(ArchiveError::Missing { what: self.objects.locate(&verdict_path(number)) });
         };
         for table in (0..=u8::MAX).take(tables.len()).skip(earlier_tables.len()) {
             self.write_empty_base(table, checkpoint.epoch).await?;
         }
         checkpoint.add_sources(&identity.layout, starts);
-        Ok(Manifest { checkpoint, era: number, layout: identity.layout, tables, lineage })
+        Ok(Manifest { checkpoint, era: number, layout: identity.layout, tables, expiring, lineage })
     }
 
     async fn write_empty_base(&self, table: u8, to: Epoch) -> Result<()> {

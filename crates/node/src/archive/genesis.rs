@@ -5,7 +5,8 @@
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_api::erased::TableId;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, TableId, TableSchema};
 use ledgerline_engine::{Checkpoint, Epoch, Layout};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,9 @@ use crate::identity::Identity;
 pub struct StartingTables {
     layout: Layout,
     tables: Vec<String>,
+    expiring: Vec<TableId>,
+    /// The time that their deadlines go by, at which the new ledger starts.
+    time: LedgerTime,
     attempt: u64,
     bases: Vec<(LayerName, Vec<RowFile>)>,
 }
@@ -56,7 +60,14 @@ impl StartingTables {
                 bases.push((name, Vec::new()));
             }
         }
-        Self { layout: layout.clone(), tables, attempt, bases }
+        let (expiring, time) = Default::default();
+        Self { layout: layout.clone(), tables, expiring, time, attempt, bases }
+    }
+
+    /// An application's tables, with no rows, as of this time.
+    pub(crate) fn of(application: &Application, layout: &Layout, time: LedgerTime) -> Self {
+        let empty = Self::empty(application.tables().iter().map(TableSchema::name), layout);
+        Self { expiring: application.expiring_tables().collect(), time, ..empty }
     }
 
     /// Makes staged rows their table's. `ranges` cover all slots in order, and are all written.
@@ -98,13 +109,16 @@ impl Archive {
         tables: &StartingTables,
     ) -> Result<()> {
         assert!(checkpoint.epoch == Epoch(0) && identity.layout == tables.layout);
-        let StartingTables { layout, tables, attempt, bases } = tables;
+        let StartingTables { layout, tables, expiring, time, attempt, bases } = tables;
+        let mut checkpoint = checkpoint.clone();
+        checkpoint.lanes[0].time = *time;
         let manifest = Manifest {
             lineage: Default::default(),
-            checkpoint: checkpoint.clone(),
+            checkpoint,
             era: 0,
             layout: layout.clone(),
             tables: tables.clone(),
+            expiring: expiring.clone(),
         };
         let genesis = Genesis { manifest, bases: bases.clone() };
         self.objects.put(&genesis_path(*attempt), document::encode(&genesis)).await?;

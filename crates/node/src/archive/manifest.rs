@@ -1,5 +1,6 @@
 //! A checkpoint is complete when its manifest exists.
 
+use ledgerline_api::erased::TableId;
 use ledgerline_engine::{Checkpoint, Epoch, Layout};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,9 @@ pub struct Manifest {
     pub layout: Layout,
     /// The tables' names, by id.
     pub tables: Vec<String>,
+    /// The tables whose rows end in a deadline.
+    #[serde(default)]
+    pub expiring: Vec<TableId>,
     /// Which history it belongs to.
     #[serde(default)]
     pub lineage: Lineage,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_api::erased::TableId;
+use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_engine::Epoch;
 
 use super::layer::{LayerName, overlap};
@@ -46,6 +46,8 @@ pub struct Piece {
     pub replaces: bool,
     /// About how much reading it downloads.
     pub bytes: u64,
+    /// If the table expires, the checkpoint's time. Rows that have expired by then read as deleted.
+    pub(super) time: Option<LedgerTime>,
     /// Each layer's files, oldest layer first.
     pub(super) layers: Vec<Vec<RowFile>>,
 }
@@ -55,11 +57,12 @@ impl Piece {
     pub(crate) fn within(&self, slots: &Range<u16>) -> Option<Piece> {
         let slots = self.slots.start.max(slots.start)..self.slots.end.min(slots.end);
         let layers = self.layers.iter().map(Vec::as_slice);
-        (!slots.is_empty()).then(|| Piece::new(self.table, slots, self.replaces, layers))
+        (!slots.is_empty()).then(|| Piece::new(self.table, self.time, slots, self.replaces, layers))
     }
 
     fn new<'a>(
         table: TableId,
+        time: Option<LedgerTime>,
         slots: Range<u16>,
         replaces: bool,
         layers: impl Iterator<Item = &'a [RowFile]>,
@@ -69,13 +72,14 @@ impl Piece {
         });
         let layers: Vec<Vec<_>> = layers.filter(|files: &Vec<_>| !files.is_empty()).collect();
         let bytes = layers.iter().flatten().map(|file| bytes_within(file, &slots)).sum();
-        Piece { table, slots, replaces, bytes, layers }
+        Piece { table, slots, replaces, bytes, time, layers }
     }
 }
 
 /// The layers to lay over each other for one table's slots, oldest first.
 pub(super) struct Chain {
     pub table: TableId,
+    time: Option<LedgerTime>,
     pub slots: Range<u16>,
     pub layers: Vec<Layer>,
 }
@@ -129,6 +133,7 @@ impl Archive {
         let mut chains = Vec::new();
         for table in tables {
             let names: Vec<_> = all.iter().filter(|name| is_useful(name, table)).collect();
+            let time = to.expiring.contains(&table).then(|| to.checkpoint.time());
             for slots in cut(&slots, &names) {
                 let names = names.iter().filter(|name| overlap(&name.slots, &slots));
                 let layers = names.map(|&name| Layer::new(name, &files[name], table, &slots));
@@ -138,7 +143,7 @@ impl Archive {
                         format!("a layer of `{table}`, slots {slots:?}, epoch {epoch}, in {url}");
                     ArchiveError::Missing { what }
                 })?;
-                chains.push(Chain { table, slots, layers });
+                chains.push(Chain { table, time, slots, layers });
             }
         }
         Ok((chains, pin))
@@ -205,7 +210,7 @@ impl Chain {
         let edge = |piece: u64| self.slots.start + (piece * slot_count / count) as u16;
         let pieces = (0..count).map(|piece| {
             let layers = self.layers.iter().map(|layer| layer.files.as_slice());
-            Piece::new(self.table, edge(piece)..edge(piece + 1), replaces, layers)
+            Piece::new(self.table, self.time, edge(piece)..edge(piece + 1), replaces, layers)
         });
         pieces.collect()
     }

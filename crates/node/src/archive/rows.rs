@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{TableId, slot_of, table_of};
+use ledgerline_api::erased::{LedgerTime, TableId, slot_of, table_of};
 
 use super::layer::overlap;
 use super::objects::{Objects, Task, block_on, spawn};
@@ -34,7 +34,8 @@ impl Archive {
             };
             Cursor::new(piece.table, fetcher)
         });
-        Rows { cursors: cursors.collect(), heap: None, key: Vec::new(), replaces: piece.replaces }
+        let Piece { replaces, time, .. } = *piece;
+        Rows { cursors: cursors.collect(), heap: None, key: Vec::new(), replaces, time }
     }
 }
 
@@ -47,10 +48,11 @@ pub struct Rows {
     /// The key last taken from the top, which older layers may repeat.
     key: Vec<u8>,
     replaces: bool,
+    time: Option<LedgerTime>,
 }
 
 impl Rows {
-    /// The next row. A piece that replaces its slots yields no deletions.
+    /// The next row. An expired one is a deletion, and a piece that replaces its slots yields none.
     ///
     /// Blocks on the store, so it must not be called from async code. After an error, drop the
     /// reader.
@@ -64,6 +66,13 @@ impl Rows {
             if cursors[top].key() != key.as_slice() {
                 key.clear();
                 key.extend_from_slice(cursors[top].key());
+                if self
+                    .time
+                    .zip(cursors[top].row().1)
+                    .is_some_and(|(now, row)| now.has_expired(row))
+                {
+                    cursors[top].value = None;
+                }
                 if !self.replaces || cursors[top].value.is_some() {
                     return Ok(Some(cursors[top].row()));
                 }

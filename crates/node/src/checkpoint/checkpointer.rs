@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::FutureExt;
-use ledgerline_api::erased::TableId;
+use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_engine::{Epoch, Input, Layout, NodeId, Part};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -187,9 +187,10 @@ async fn ingest_all(
     let mut last_stored_at = Instant::now();
     while let Some((part, sorted, stamp)) = parts.recv().await {
         let left = Arc::new(Mutex::new(sorted.delta.tables().collect()));
+        let time = part.time;
         let attempt = || {
             let (writer, sorted, left) = (writer.clone(), sorted.clone(), left.clone());
-            background::run("ingest", move || ingest(&writer, &sorted, stamp, &left))
+            background::run("ingest", move || ingest(&writer, &sorted, stamp, time, &left))
         };
         let bytes = persist("storing a checkpoint", attempt).await?;
         tracing::debug!(epoch = %part.epoch, rows = sorted.delta.len(), bytes, "stored a checkpoint");
@@ -211,6 +212,7 @@ fn ingest(
     writer: &Writer,
     part: &SortedPart,
     stamp: Stamp,
+    time: LedgerTime,
     left: &Mutex<Vec<TableId>>,
 ) -> Result<u64, StoreError> {
     let (store, delta) = (writer.store(), &part.delta);
@@ -223,6 +225,7 @@ fn ingest(
         left.lock().retain(|&other| other != table);
         Ok(())
     })?;
+    writer.expire(time)?;
     writer.commit(part.epoch)?;
     Ok(delta.rows().map(|(key, value)| (key.len() + value.map_or(0, <[u8]>::len)) as u64).sum())
 }

@@ -107,7 +107,9 @@ async fn reach(writer: &Writer, archive: &Archive, target: &Manifest) -> Result<
         };
         background::run("restore", load_all).await?;
     }
-    persist(STEP, || write(writer, move |writer| writer.commit(epoch))).await
+    let time = target.checkpoint.time();
+    let commit = move |writer: &Writer| writer.expire(time).and_then(|()| writer.commit(epoch));
+    persist(STEP, || write(writer, commit)).await
 }
 
 async fn write(

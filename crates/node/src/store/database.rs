@@ -5,12 +5,14 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, ColumnFamily, DB, DBCompactionStyle, DBCompressionType,
-    DBPinnableSlice, DBRawIterator, DEFAULT_COLUMN_FAMILY_NAME, Env, Error,
-    IngestExternalFileOptions, LogLevel, Options, ReadOptions, UniversalCompactOptions, properties,
+    BlockBasedIndexType, BlockBasedOptions, ColumnFamily, CompactionDecision, DB,
+    DBCompactionStyle, DBCompressionType, DBPinnableSlice, DBRawIterator,
+    DEFAULT_COLUMN_FAMILY_NAME, Env, Error, IngestExternalFileOptions, LogLevel, Options,
+    ReadOptions, UniversalCompactOptions, properties,
 };
 
 use super::cache::Size;
+use super::expiry::Expiry;
 
 /// The cache answers most lookups, so a table may have many sorted runs, and is rewritten seldom.
 const SORTED_RUNS: i32 = 10;
@@ -45,6 +47,7 @@ impl Database {
     pub fn open(
         path: &Path,
         tables: &[&str],
+        expiry: &Expiry,
         create: bool,
         cache_bytes: usize,
         cores: usize,
@@ -74,8 +77,10 @@ impl Database {
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
-        let described =
-            families.iter().chain(&found).map(|name| (name, table_options(&file_options)));
+        let described = (0..=u8::MAX).map(TableId).zip(&families);
+        let described = described
+            .map(|(table, name)| (name, with_expiry(table_options(&file_options), table, expiry)))
+            .chain(found.iter().map(|name| (name, table_options(&file_options))));
         let database = DB::open_cf_with_opts(&options, path, described)?;
         Ok(Database { database, families, file_options })
     }
@@ -181,5 +186,19 @@ fn table_options(file_options: &Options) -> Options {
     // Nothing goes through the memtable, whose size also sets how much free disk RocksDB waits for
     // before it resumes after a full disk.
     options.set_write_buffer_size(1 << 20);
+    options
+}
+
+fn with_expiry(mut options: Options, table: TableId, expiry: &Expiry) -> Options {
+    if expiry.applies_to(table) {
+        let expiry = expiry.clone();
+        options.set_compaction_filter("expiry", move |_level, _key: &[u8], row: &[u8]| {
+            if expiry.may_drop(table, row) {
+                CompactionDecision::Remove
+            } else {
+                CompactionDecision::Keep
+            }
+        });
+    }
     options
 }

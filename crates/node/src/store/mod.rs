@@ -7,6 +7,7 @@
 mod cache;
 mod database;
 mod error;
+mod expiry;
 mod folder;
 mod tables;
 mod warmer;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use self::database::Database;
 pub use self::error::{Result, StoreError};
+use self::expiry::Expiry;
 use self::folder::{Folder, Mark, Owner};
 use self::tables::Tables;
 use self::warmer::Warmer;
@@ -79,7 +81,8 @@ impl Store {
         let names: Vec<_> = application.tables().iter().map(|table| table.name()).collect();
         let memory_bytes = usize::try_from(resources.memory_bytes).unwrap_or(usize::MAX);
         let database_bytes = memory_bytes / DATABASE_MEMORY_PARTS;
-        let open = || open_database(&folder, &names, database_bytes, resources.cores);
+        let expiry = Expiry::new(application);
+        let open = || open_database(&folder, &names, &expiry, database_bytes, resources.cores);
         let (database, mark) = match open() {
             Err(StoreError::Corrupt { problem, folder: path }) if identity.kafka.is_some() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
@@ -88,7 +91,8 @@ impl Store {
             }
             opened => opened?,
         };
-        let tables = Arc::new(Tables::new(folder, database, slots, memory_bytes - database_bytes));
+        let cache_bytes = memory_bytes - database_bytes;
+        let tables = Arc::new(Tables::new(folder, database, expiry, slots, cache_bytes));
         Ok(Arc::new(Store {
             warmer: Warmer::start(tables.clone(), resources.cores),
             tables,
@@ -174,11 +178,13 @@ impl Store {
 fn open_database(
     folder: &Folder,
     names: &[&str],
+    expiry: &Expiry,
     cache_bytes: usize,
     cores: usize,
 ) -> Result<(Database, Option<Mark>)> {
     let mark = folder.recover()?;
-    let opened = Database::open(&folder.tables(), names, mark.is_none(), cache_bytes, cores);
+    let opened =
+        Database::open(&folder.tables(), names, expiry, mark.is_none(), cache_bytes, cores);
     let database = opened.map_err(|error| match error.kind() {
         // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.
         rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::cache::{Cache, Lookup, Miss};
 use super::database::Database;
 use super::error::Result;
+use super::expiry::Expiry;
 use super::folder::Folder;
 
 pub(super) struct Tables {
@@ -22,6 +23,7 @@ pub(super) struct Tables {
     pub database: Database,
     /// After the database, so that the lock outlasts it.
     pub folder: Folder,
+    pub expiry: Expiry,
     pub fetched_keys: AtomicU64,
     pub missed_keys: AtomicU64,
     /// Two threads that shared the memory at once could each hand out the same bytes.
@@ -32,6 +34,7 @@ impl Tables {
     pub fn new(
         folder: Folder,
         database: Database,
+        expiry: Expiry,
         slots: Range<u16>,
         cache_bytes: usize,
     ) -> Tables {
@@ -40,6 +43,7 @@ impl Tables {
             slots,
             database,
             folder,
+            expiry,
             fetched_keys: AtomicU64::new(0),
             missed_keys: AtomicU64::new(0),
             rebalancing: Mutex::new(()),
@@ -92,7 +96,7 @@ impl Tables {
         Ok(())
     }
 
-    /// Gives the rows of some slots to `each` in key order, until it returns false.
+    /// Gives the live rows of some slots to `each` in key order, until it returns false.
     fn scan(
         &self,
         table: TableId,
@@ -100,14 +104,18 @@ impl Tables {
         mut each: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
         let mut cursor = self.database.scan(table, slots);
-        while cursor.item().is_some_and(|(key, value)| each(key, value)) {
+        while cursor
+            .item()
+            .is_some_and(|(key, row)| self.expiry.may_drop(table, row) || each(key, row))
+        {
             cursor.next();
         }
         cursor.status().map_err(|error| self.folder.tables_error("scan a table", error))
     }
 
-    pub fn warm(&self, table: TableId, slot: u16) -> Result<()> {
-        self.cache.warm(table, slot, |each| self.scan(table, &(slot..slot + 1), each))
+    /// With `sweeps`, the slot is rebuilt even if it is warm, to be rid of its expired rows.
+    pub fn warm(&self, table: TableId, slot: u16, sweeps: bool) -> Result<()> {
+        self.cache.warm(table, slot, sweeps, |each| self.scan(table, &(slot..slot + 1), each))
     }
 
     /// Shares the cache's memory anew. Returns the tables worth warming, in order.

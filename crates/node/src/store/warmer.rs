@@ -98,8 +98,13 @@ fn warm(tables: &Tables, threads: usize, signal: &Signal) -> Result<()> {
         // Events run during a long scan, and need their share of the disk.
         let threads = if is_long { threads.div_ceil(2) } else { threads };
         let slots = tables.slots.clone().take_while(|_| !signal.state.lock().stopped);
-        background::share(threads, slots, |slot| tables.warm(table, slot))?;
+        background::share(threads, slots, |slot| tables.warm(table, slot, false))?;
         done.push(table);
+    }
+    for table in tables.database.tables().filter(|&table| tables.expiry.begins_sweep(table)) {
+        signal.update(|state| state.is_long = true);
+        let mut slots = tables.slots.clone().take_while(|_| !signal.state.lock().stopped);
+        slots.try_for_each(|slot| tables.warm(table, slot, true))?;
     }
     Ok(())
 }

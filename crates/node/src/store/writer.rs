@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledgerline_api::erased::TableId;
+use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_engine::Epoch;
 use parking_lot::RwLockReadGuard;
 use rocksdb::{DBRawIterator, SstFileWriter};
@@ -91,6 +91,14 @@ impl Writer {
         Ok(Load { writer: self, files: Files::new(tables, table), slots, replaced })
     }
 
+    /// Lets rows be dropped that have expired by the time of a complete checkpoint. No replica may
+    /// run an earlier epoch on this store afterwards.
+    pub fn expire(&self, time: LedgerTime) -> Result<()> {
+        let _turn = self.turn()?;
+        self.store.tables.expiry.set_time(time);
+        Ok(())
+    }
+
     /// Records, durably, that every table is now as of this checkpoint, and warms the cache.
     pub fn commit(&self, epoch: Epoch) -> Result<()> {
         let sequence = self.store.tables.database.sequence();
@@ -102,6 +110,7 @@ impl Writer {
 
     /// Records, durably, that the tables are as of no checkpoint. Every slot must then be replaced.
     pub fn disown(&self) -> Result<()> {
+        self.expire(LedgerTime::START)?;
         self.set_mark(None)
     }
 

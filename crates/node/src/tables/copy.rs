@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
-use ledgerline_api::erased::{SLOTS, TableSchema};
+use ledgerline_api::erased::SLOTS;
 use ledgerline_engine::{Epoch, Layout};
 
 use super::{cut_slots, progress_bar, workers};
@@ -43,8 +43,7 @@ pub fn copy_checkpoint(
     );
     let plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
     let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
-    let mut tables =
-        StartingTables::empty(application.tables().iter().map(TableSchema::name), layout);
+    let mut tables = StartingTables::of(application, layout, manifest.checkpoint.time());
     for table in application.tables() {
         let pieces: Vec<_> = plan.pieces.iter().filter(|it| it.table == table.id()).collect();
         let is_small = pieces.iter().map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;

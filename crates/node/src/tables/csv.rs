@@ -10,7 +10,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
-use ledgerline_api::erased::{Cell, Column, RowError, TableSchema};
+use ledgerline_api::erased::{Cell, Column, LedgerTime, RowError, TableSchema};
 use memchr::{memchr_iter, memrchr_iter};
 
 use super::{ReadRow, workers};
@@ -170,6 +170,7 @@ impl Chunk {
                 field => Cell::Text(field.as_deref().unwrap_or_default()),
             });
             table.encode(cells, &mut key, &mut value).map_err(|e| mistake(e.column, &e.problem))?;
+            table.add_deadline(&mut value, LedgerTime::START);
             visit(ReadRow { number, key: &key, value: &value })?;
         }
         Ok(())

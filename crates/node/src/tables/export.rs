@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{SLOTS, TableSchema};
+use ledgerline_api::erased::{LedgerTime, SLOTS, TableSchema};
 use ledgerline_engine::Epoch;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -228,7 +228,8 @@ impl Source<'_> {
         workers::run(threads, self.pieces.iter(), |state, piece| {
             let (mut rows, mut count) = (self.archive.read(piece), 0);
             while let Some((key, value)) = rows.next_row()? {
-                visit(state, key, value.expect("a plan from nothing has no deletions"))?;
+                let row = value.and_then(|stored| self.table.live_row(stored, LedgerTime::START));
+                visit(state, key, row.expect("a plan from nothing has only live rows"))?;
                 count += 1;
             }
             self.rows.fetch_add(count, Ordering::Relaxed);

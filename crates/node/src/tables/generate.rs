@@ -9,7 +9,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{GeneratedRows, SLOTS, TableSchema, slot_of};
+use ledgerline_api::erased::{GeneratedRows, LedgerTime, SLOTS, TableSchema, slot_of};
 use ledgerline_engine::Layout;
 
 use super::{cut_slots, progress_bar, workers};
@@ -144,6 +144,7 @@ impl<'a> Recipe<'a> {
             let encoded = self.rows.encode(number, self.table, key, value);
             encoded.with_context(|| format!("cannot generate row {number} of `{name}`"))?;
             ensure!(slot_of(key) == slot, "the generator of `{name}` misplaces row {number}");
+            self.table.add_deadline(value, LedgerTime::START);
             put_row(rows, key, Some(value));
         }
         ensure!(sorter.sort(rows).is_none(), "the generator of `{name}` repeats a key");

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{SLOTS, TableSchema, slot_of};
+use ledgerline_api::erased::{LedgerTime, SLOTS, TableSchema, slot_of};
 use ledgerline_engine::Layout;
 use parking_lot::Mutex;
 
@@ -43,8 +43,7 @@ pub fn import(
     if block_on(archive.identity())?.is_some() {
         return Err(archive.already_holds_a_ledger().into());
     }
-    let mut tables =
-        StartingTables::empty(application.tables().iter().map(TableSchema::name), layout);
+    let mut tables = StartingTables::of(application, layout, LedgerTime::START);
     let Some(folder) = folder else { return Ok(tables) };
     let files = find_files(application, folder)?;
     let progress = progress_bar(files.iter().map(|file| 2 * file.bytes).sum());

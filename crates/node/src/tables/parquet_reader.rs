@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
-use ledgerline_api::erased::{Cell, TableSchema};
+use ledgerline_api::erased::{Cell, LedgerTime, TableSchema};
 use parquet::basic::ConvertedType;
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{BoolType, ByteArrayType, DataType, Int32Type, Int64Type};
@@ -112,6 +112,7 @@ fn scan_group(
         for (index, number) in (0..rows).zip(start..) {
             let cells = columns.iter().map(|cells| cells[index]);
             let encoded = table.encode(cells, &mut key, &mut value);
+            table.add_deadline(&mut value, LedgerTime::START);
             encoded.map_err(|error| mistake(number, error.column, &error.problem))?;
             visit(ReadRow { number, key: &key, value: &value })?;
         }

@@ -128,7 +128,13 @@ impl Ledger {
             let owned = changes.iter().rev().filter(|(key, _)| self.layout.owner_of(key) == shard);
             let delta = Delta::new(owned.map(|(key, value)| (&key[..], value.as_deref())));
             let log_offset = epoch.0 as i64;
-            let state = |lane| LaneState { lane, log_offset, digest: 7, sources: vec![source] };
+            let state = |lane| LaneState {
+                lane,
+                log_offset,
+                digest: 7,
+                time: Default::default(),
+                sources: vec![source],
+            };
             let lanes: Vec<_> = self.layout.lanes_of(shard).map(state).collect();
             let results = lanes.iter().map(|_| results.clone()).collect();
             let (ends_era, delta) = (self.ends_era, Arc::new(delta));

@@ -27,6 +27,9 @@ struct Arguments {
     /// Changes the layout and the version a few times during the storm.
     #[arg(long, conflicts_with = "failover")]
     changes: bool,
+    /// Lets two of the three tables expire, and makes clocks leap.
+    #[arg(long, conflicts_with = "failover")]
+    expiry: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -74,6 +77,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
         if arguments.failover { Scenario::failover(seed, 4, 2) } else { Scenario::from_seed(seed) };
     if arguments.changes {
         scenario = scenario.with_changes();
+    }
+    if arguments.expiry {
+        scenario = scenario.with_expiry();
     }
     if arguments.without_faults {
         scenario = scenario.without_faults();

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
 use ledgerline_engine::{Checkpoint, Epoch, Input, LaneState, Part, Partition, Results};
 use ledgerline_engine::{ShardId, publisher};
 
@@ -38,6 +39,7 @@ struct Saved {
 #[derive(PartialEq)]
 struct Content {
     previous: Epoch,
+    time: LedgerTime,
     ends_era: bool,
     lanes: Vec<LaneState>,
     results: Vec<Results>,
@@ -107,6 +109,7 @@ impl World<'_> {
         let copy = Bytes::copy_from_slice;
         let content = Content {
             previous: part.previous,
+            time: part.time,
             ends_era: part.ends_era,
             lanes: part.lanes.clone(),
             results: part.results.clone(),
@@ -189,6 +192,9 @@ impl World<'_> {
         check!(is_whole, Conduct, "checkpoint {epoch} does not hold each lane once");
         self.check_archived_results(&lanes)?;
         let mut checkpoint = Checkpoint { epoch, lanes };
+        let mut parts = self.layout.all_shards().map(|shard| &self.archive.parts[&(epoch, shard)]);
+        let agree = parts.all(|part| part.content.time == checkpoint.time());
+        check!(agree, Agreement, "shards differ on the time of checkpoint {epoch}");
         if ends_era {
             self.begin_era(&mut checkpoint);
         }

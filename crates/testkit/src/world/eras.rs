@@ -29,7 +29,8 @@ pub fn all_eras(scenario: &Scenario) -> Vec<Era> {
     let eras = [first].into_iter().chain(later).map(|(shards, replicas, upgrades)| {
         version += u32::from(upgrades);
         partitions.extend(upgrades.then_some(ADDED_PARTITIONS));
-        let application = Arc::new(application::build(version, &partitions, None));
+        let application =
+            Arc::new(application::build(version, &partitions, scenario.lifetime, None));
         let layout = Layout {
             events_per_executor: scenario.events_per_executor,
             relay_above_shards: scenario.relay_above_shards,

@@ -33,7 +33,7 @@ impl Tally {
         let epoch = match message {
             Message::Data(data) => data.name.epoch,
             Message::Bundle(bundle) => bundle.epoch,
-            Message::Offer(name, _) => name.epoch,
+            Message::Offer(name, ..) => name.epoch,
             Message::Begun(epoch) | Message::Appending(_, epoch) => *epoch,
             _ => working_on,
         };

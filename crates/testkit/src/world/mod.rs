@@ -7,6 +7,7 @@ mod agenda;
 mod archive;
 mod clients;
 mod eras;
+mod expiry;
 mod fan_out;
 mod faults;
 mod forgery;

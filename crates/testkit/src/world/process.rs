@@ -64,6 +64,8 @@ pub struct Process {
     publisher: Option<Publisher>,
     /// How far its clock is ahead of the world's.
     pub clock_lead: Duration,
+    /// How much further its replica's clock has leapt.
+    pub clock_leap: Duration,
     wakes_at: Duration,
     spins: u32,
     /// What came due while it was paused.
@@ -174,7 +176,7 @@ impl World<'_> {
         }
         let era = self.era_after(checkpoint.epoch);
         let application = match scenario.flaw.filter(|_| node.replica + 1 == scenario.replicas) {
-            Some(flaw) => Arc::new(application::build(1, &scenario.partitions, Some(flaw))),
+            Some(flaw) => Arc::new(application::build(1, &scenario.partitions, None, Some(flaw))),
             None => self.eras[era].application.clone(),
         };
         let layout = self.eras[era].layout.clone();
@@ -190,6 +192,7 @@ impl World<'_> {
             replica: Replica::new(setup, checkpoint, self.now + clock_lead),
             publisher,
             clock_lead,
+            clock_leap: Duration::ZERO,
             wakes_at: Duration::MAX,
             spins: 0,
             overdue: Vec::new(),
@@ -229,7 +232,7 @@ impl World<'_> {
     fn handle(&mut self, id: ProcessId, input: Input) {
         let process = self.processes[id].as_mut().expect("only a live process has tasks");
         self.trace.input(self.now, process.machine, &input);
-        process.replica.handle(input, self.now + process.clock_lead);
+        process.replica.handle(input, self.now + process.clock_lead + process.clock_leap);
     }
 
     pub(super) fn give_later(&mut self, id: ProcessId, delay: Duration, input: Input) {
@@ -260,10 +263,10 @@ impl World<'_> {
         });
     }
 
-    fn poll(&mut self, id: ProcessId) -> Verdict {
+    pub(super) fn poll(&mut self, id: ProcessId) -> Verdict {
         let (machine, lead) = (self.process(id).machine, self.process(id).clock_lead);
-        let clock = self.now + lead;
-        while let Some(output) = self.process(id).replica.poll(clock) {
+        let (clock, leap) = (self.now + lead, self.process(id).clock_leap);
+        while let Some(output) = self.process(id).replica.poll(clock + leap) {
             self.trace.output(self.now, machine, &output);
             self.carry_out(id, output)?;
             if self.processes[id].is_none() {
@@ -278,8 +281,10 @@ impl World<'_> {
         if process.wakes_at == clock - lead {
             return Ok(());
         }
-        let deadlines =
-            (process.replica.deadline(), process.publisher.as_ref().map(Publisher::deadline));
+        let deadlines = (
+            process.replica.deadline().saturating_sub(leap),
+            process.publisher.as_ref().map(Publisher::deadline),
+        );
         let deadline = deadlines.0.min(deadlines.1.unwrap_or(Duration::MAX));
         process.spins = if deadline <= clock { process.spins + 1 } else { 0 };
         check!(
@@ -309,6 +314,7 @@ impl World<'_> {
                 self.later(id, delay, move |world| world.fetch(id, &fetch));
             }
             Output::Done(trace) => {
+                self.history.times.note(trace.epoch, trace.time, self.now)?;
                 let last = std::mem::replace(&mut self.process(id).done, trace.epoch);
                 let era = self.era_after(last);
                 check!(era == self.process(id).era, Conduct, "{node} did an epoch of era {era}");
@@ -358,12 +364,12 @@ impl World<'_> {
     /// Reads whichever checkpoint the disk holds by now; the answer may be overtaken by the next.
     fn fetch(&mut self, id: ProcessId, fetch: &Fetch) -> Verdict {
         let machine = self.machine_of(id).expect("only a live process has tasks");
-        let tables = self.archive.tables(machine.disk.expect("a process starts on a full disk"));
+        let (node, disk) = (machine.node, machine.disk.expect("a process starts on a full disk"));
         let mut fetched = fetch.answer();
         for key in fetch.keys() {
-            let owns = self.layout_of(id).owner_of(key) == machine.node.shard;
-            check!(owns, Conduct, "{} fetched another shard's row", machine.node);
-            fetched.push(tables.get(key).map(|row| &row[..]));
+            let owns = self.layout_of(id).owner_of(key) == node.shard;
+            check!(owns, Conduct, "{node} fetched another shard's row");
+            fetched.push(self.row_on_disk(disk, key).as_deref());
         }
         let delay = self.delay(self.scenario.latencies.fetch);
         self.give_later(id, delay, Input::Fetched(fetched));

@@ -66,7 +66,8 @@ impl World<'_> {
         }
         let starts = self.sources.iter().map(|(&partition, source)| (partition, source.start));
         let starts = starts.filter(|(_, start)| *start != Position::START);
-        self.archive.begin(Checkpoint::genesis(&self.layout, starts), self.starting_model().stored);
+        self.archive
+            .begin(Checkpoint::genesis(&self.layout, starts), self.starting_model().checkpoint());
         (0..self.machines.len()).for_each(|machine| self.start_process(machine));
     }
 
@@ -75,6 +76,7 @@ impl World<'_> {
         self.plan_traffic(events, storm);
         self.plan_faults();
         self.plan_changes();
+        self.plan_leaps();
         self.pass(storm)?;
 
         self.trace.fault(self.now, "the storm is over");
@@ -121,13 +123,14 @@ impl World<'_> {
         self.want_snapshot();
         self.reach("a snapshot", |world| world.work_left() + world.catching_up_left())?;
         self.expect_rest()?;
+        self.expect_time_to_pass()?;
 
         if self.publishes() {
             self.history.check_all_published()?;
         }
         let (model, checkpoints) = (self.starting_model(), self.archive.all_tables());
         let version_of =
-            |epoch: Epoch| self.eras[self.era_after(epoch.minus(1))].application.version();
+            |epoch: Epoch| self.eras[self.era_after(epoch.minus(1))].application.clone();
         let mut outcomes = Coverage::default();
         self.history.check_serial(model, checkpoints, version_of, &mut outcomes)?;
         self.coverage.add(&outcomes);

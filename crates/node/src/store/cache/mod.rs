@@ -242,19 +242,20 @@ impl Cache {
         worth_scanning
     }
 
-    /// Rebuilds a slot from its stored rows, if that would answer more lookups. `read` must give
-    /// every row of the slot to its argument, until that returns false.
+    /// Rebuilds a slot from its stored rows, if that would answer more lookups or `always`. `read`
+    /// must give every row of the slot to its argument, until that returns false.
     pub fn warm<E>(
         &self,
         table: TableId,
         slot: u16,
+        always: bool,
         read: impl Fn(&mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<(), E>,
     ) -> Result<(), E> {
         let (lock, table) = (self.slot(table, slot), self.table(table));
         loop {
             let slot = lock.read();
             let (version, limit) = (slot.version(), table.limit(&slot));
-            if !slot.gains_from_scan(limit, *table.stored.lock()) {
+            if !always && !slot.gains_from_scan(limit, *table.stored.lock()) {
                 return Ok(());
             }
             drop(slot);

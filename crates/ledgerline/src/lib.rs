@@ -6,6 +6,8 @@
 
 pub mod change;
 mod commands;
+#[cfg(feature = "mimalloc")]
+mod memory;
 mod process;
 pub mod snapshot;
 

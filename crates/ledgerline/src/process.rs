@@ -7,16 +7,6 @@ use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// Batches are allocated on one thread and freed on another, which is slow with the system's.
-#[cfg(feature = "mimalloc")]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// What one checkpoint frees, the next one needs. Getting it back from the system, zeroed, would
-/// take a quarter of a node's CPU time.
-#[cfg(feature = "mimalloc")]
-const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 30_000;
-
 /// Runs `command` as the whole work of this process, and prints its error if it fails.
 ///
 /// Logs go to standard error, filtered by the `LEDGERLINE_LOG` environment variable (`info` by
@@ -25,7 +15,7 @@ const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 30_000;
 pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     start_logging();
     #[cfg(feature = "mimalloc")]
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, KEEP_FREED_MEMORY_MS);
+    crate::memory::keep_freed();
     // A store and a mesh both need more than the 1,024 descriptors that many systems start with.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "could not raise the limit on open files");

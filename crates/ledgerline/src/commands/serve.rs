@@ -10,5 +10,7 @@ pub(super) async fn run(options: Options, application: Arc<Application>) -> anyh
     let ledger = EmbeddedLedger::open(application, &options).await?;
     let url = ledger.config().security.url(ledger.address());
     tracing::info!("serving {name} from {} at {url}", options.dir.display());
+    #[cfg(feature = "mimalloc")]
+    crate::memory::stay_within(ledger.config().memory_bytes());
     ledger.run(shutdown_signal()).await
 }

@@ -1,6 +1,8 @@
 //! `demo`: a throwaway embedded ledger under Tallyway's standard load, audited while it runs.
 
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +38,9 @@ pub struct Demo {
     /// Lets --listen name an address beyond loopback, where anyone may then use the ledger
     #[arg(long)]
     allow_insecure_network: bool,
+    /// Does not open the console in a browser
+    #[arg(long)]
+    no_browser: bool,
 }
 
 impl Demo {
@@ -54,6 +59,9 @@ impl Demo {
         let url = format!("http://{}", ledger.address());
         let auditor = Auditor::new(application, ledger.config(), &tables, folder.path())?;
         introduce(accounts, &url);
+        if !self.no_browser && std::io::stdout().is_terminal() {
+            open_in_browser(&url);
+        }
 
         let (finished, shutdown) = oneshot::channel();
         let show = async {
@@ -161,13 +169,31 @@ fn free_address() -> String {
     if usual_is_free { DEFAULT_ADDRESS } else { "127.0.0.1:0" }.into()
 }
 
+/// Without a desktop, `xdg-open` would start a text browser. If it fails, the address is printed.
+fn open_in_browser(url: &str) {
+    let has_desktop =
+        ["DISPLAY", "WAYLAND_DISPLAY"].map(std::env::var_os).iter().any(Option::is_some);
+    let opener =
+        if cfg!(target_os = "macos") { Some("open") } else { has_desktop.then_some("xdg-open") };
+    if let Some(mut command) = opener.map(tokio::process::Command::new) {
+        let _ = command
+            .arg(url)
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn();
+    }
+}
+
 fn introduce(accounts: Accounts, url: &str) {
     let same_currency = CURRENCIES.len() as u64;
     let (from, to, currency) =
         (Accounts::id(0), Accounts::id(same_currency), Accounts::currency(0));
     println!(
         r#"
-Tallyway, a payments network with {} wallets and {} merchants, is running. In another terminal, try:
+Tallyway, a payments network with {} wallets and {} merchants, is running.
+Its console is at {url}/ and, in another terminal, you can try:
 
   curl {url}/v1/streams/transfers/events \
     -d '{{"id":"my-first","time":0,"from":{from},"to":{to},"amount":1200,"currency":"{currency}"}}'

@@ -18,6 +18,8 @@ pub struct Finished {
 
 pub(crate) enum Product {
     Declared(LaneId, Declared),
+    /// Every shard's part, and a sample of the transactions.
+    Plan(Vec<Data>, Vec<Vec<Vec<u8>>>),
     /// Data to send.
     Data(Vec<Data>),
     Answers(LaneId, Answers),

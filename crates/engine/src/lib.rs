@@ -47,7 +47,7 @@ pub use job::{Finished, Job};
 pub use layout::Layout;
 pub use message::{Bundle, Data, Hop, Message, Name, Progress, Read, ReadAnswer, Reply, Step};
 pub use replica::{Replica, Setup};
-pub use report::{Report, Trace};
+pub use report::{Report, Trace, Wait};
 pub use results::Results;
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};

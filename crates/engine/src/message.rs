@@ -6,13 +6,14 @@
 use std::fmt;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{Malformed, Put, Reader};
 use crate::{Epoch, LaneId, Layout, Partition, ShardId, Ticket};
 
 /// One of the hops of an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Step {
     /// Lane to planner: the batch's declared keys.
     Declare,

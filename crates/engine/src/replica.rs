@@ -18,7 +18,7 @@ use crate::shard::Shard;
 use crate::transaction::is_stored_key;
 use crate::{
     Checkpoint, Epoch, Finished, Input, LaneId, Layout, LogCommand, MeshCommand, Message, NodeId,
-    Output, Progress, Read, Report, Settings, Stop, Trace,
+    Output, Progress, Read, Report, Settings, Stop, Trace, Wait,
 };
 
 /// What a replica is told once, at its start.
@@ -242,6 +242,10 @@ impl Replica {
                 shard.home.handle_declared(epoch, lane, declared.clone());
                 self.groups.handle_declared(epoch, lane, declared, shard)
             }
+            Product::Plan(parts, sample) => {
+                shard.context.trace(epoch).sample = sample;
+                shard.exchange.spread(epoch, parts, &mut shard.context)
+            }
             Product::Data(all) => shard.exchange.spread(epoch, all, &mut shard.context),
             Product::Answers(lane, answers) => {
                 shard.home.handle_answers(epoch, lane, answers, &mut shard.context);
@@ -317,12 +321,13 @@ impl Replica {
         if oldest.get().running_jobs > 0 || !home.is_done_with(epoch) || !self.groups.close(epoch) {
             return false;
         }
-        let trace = oldest.remove().trace;
+        let mut trace = oldest.remove().trace;
         let time = trace.time;
+        let (lanes, results) = home.close(epoch);
+        trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         context.done = epoch;
         context.output(Output::Done(trace));
         exchange.settle(context);
-        let (lanes, results) = home.close(epoch);
         self.saving.handle_done(time, lanes, results, &mut self.shard);
         true
     }
@@ -385,6 +390,7 @@ impl Replica {
         let Shard { context, exchange, .. } = &self.shard;
         let mut others = context.layout().all_shards().filter(|&shard| shard != context.shard());
         let leading = self.lanes.iter().filter(|lane| lane.sequencer.is_leading(context));
+        let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
         Report {
             done: context.done,
             begun: context.begun,
@@ -398,20 +404,19 @@ impl Replica {
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
             queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),
             waiting_for: self.waiting_for(),
+            waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
         }
     }
 
-    fn waiting_for(&self) -> Vec<String> {
+    fn waiting_for(&self) -> Vec<Wait> {
         let Shard { context, exchange, rows, .. } = &self.shard;
         let Some(&epoch) = context.open.keys().next() else { return Vec::new() };
         let unlogged = self.lanes.iter().filter(|lane| lane.logged() < epoch);
-        let batches =
-            unlogged.map(|lane| format!("batch {epoch} of lane {} in the order log", lane.id()));
+        let batches = unlogged.map(|lane| Wait::Batch(lane.id()));
         let data = exchange.wanted(epoch);
-        let data = data.map(|name| format!("{name} from shard {}", name.sender(context.layout())));
-        let store =
-            rows.await_store(context).then(|| "the local store to take in a checkpoint".into());
-        let fetch = (!rows.are_fetched(epoch)).then(|| "rows from the local store".into());
+        let data = data.map(|name| Wait::Data(name.step, name.sender(context.layout())));
+        let store = rows.await_store(context).then_some(Wait::Ingestion);
+        let fetch = (!rows.are_fetched(epoch)).then_some(Wait::Rows);
         batches.chain(data).chain(store).chain(fetch).take(8).collect()
     }
 }

@@ -1,11 +1,13 @@
 //! What a replica tells about itself, for `status`, metrics and logs.
 
+use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
-use crate::Epoch;
+use crate::{Epoch, LaneId, ShardId, SourceState, Step};
 
 /// A replica's state at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +31,34 @@ pub struct Report {
     /// Events that it has read from sources and that are not yet in the order log.
     pub queued_events: u64,
     /// What the oldest unfinished epoch waits for; empty if there is none.
-    pub waiting_for: Vec<String>,
+    pub waiting_for: Vec<Wait>,
+    /// How long that epoch has been open here.
+    pub waiting_ms: u64,
+}
+
+/// Something that an epoch lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    /// This lane's batch, from the order log.
+    Batch(LaneId),
+    /// This step's data, from this shard.
+    Data(Step, ShardId),
+    /// The local store, which must take in a checkpoint first.
+    Ingestion,
+    /// Rows from the local store.
+    Rows,
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Wait::Batch(lane) => write!(f, "the batch of lane {lane} in the order log"),
+            Wait::Data(step, shard) => write!(f, "{step:?} data from shard {shard}"),
+            Wait::Ingestion => f.write_str("the local store to take in a checkpoint"),
+            Wait::Rows => f.write_str("rows from the local store"),
+        }
+    }
 }
 
 /// One epoch's passage through one replica. Times are on the clock given to the replica, and
@@ -42,8 +71,12 @@ pub struct Trace {
     pub time: LedgerTime,
     /// Events of this shard's lanes.
     pub events: u32,
-    /// How many of them were rejected.
-    pub rejected: u32,
+    /// How many of them were rejected, by reason.
+    pub rejections: BTreeMap<Vec<u8>, u32>,
+    /// How far the partitions of this shard's lanes have results.
+    pub sources: Vec<SourceState>,
+    /// If this shard planned the epoch, a few of its transactions: the keys that each writes.
+    pub sample: Vec<Vec<Vec<u8>>>,
     /// Events of all lanes.
     pub all_events: u32,
     /// Events in the largest group.

@@ -43,6 +43,7 @@ mod consumer;
 mod ends;
 mod error;
 mod fetch;
+mod group;
 mod guarded;
 mod metadata;
 mod offsets;

@@ -1,27 +1,38 @@
 //! What every command needs from its process: logging, file descriptors, a runtime, an exit code.
 
+use std::any::Any;
 use std::io::IsTerminal;
+use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;
 
 use anyhow::Context;
+use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+
+/// What a shell reports for a process that a broken pipe has ended.
+const BROKEN_PIPE_EXIT_CODE: u8 = 128 + libc::SIGPIPE as u8;
 
 /// Runs `command` as the whole work of this process, and prints its error if it fails.
 ///
 /// Logs go to standard error, filtered by the `LEDGERLINE_LOG` environment variable (`info` by
-/// default). Call this instead of [`main`](crate::main) to offer commands of your own beside
-/// [`Command`](crate::Command).
+/// default), as JSON lines if `LEDGERLINE_LOG_FORMAT` is `json`. Call this instead of
+/// [`main`](crate::main) to offer commands of your own beside [`Command`](crate::Command).
 pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
-    start_logging();
+    let logs_json = std::env::var_os("LEDGERLINE_LOG_FORMAT").is_some_and(|it| it == "json");
+    start_logging(logs_json);
     #[cfg(feature = "mimalloc")]
     crate::memory::keep_freed();
     // A store and a mesh both need more than the 1,024 descriptors that many systems start with.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "could not raise the limit on open files");
     }
-    match block_on(command) {
-        Ok(()) => ExitCode::SUCCESS,
+    match block_on(until_pipe_breaks(command)) {
+        Ok(code) => code,
+        Err(error) if logs_json => {
+            tracing::error!("{error:#}");
+            ExitCode::FAILURE
+        }
         Err(error) => {
             eprintln!("error: {error}");
             for cause in error.chain().skip(1) {
@@ -45,21 +56,43 @@ pub async fn shutdown_signal() {
     }
 }
 
-fn start_logging() {
+/// Printing panics once the reader has gone, as `head` does. Letting SIGPIPE end the process would
+/// skip a command's cleaning up, and would let a broken socket end a node.
+async fn until_pipe_breaks(
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<ExitCode> {
+    fn is_broken_pipe(payload: &(dyn Any + Send)) -> bool {
+        let text = payload.downcast_ref::<String>().map_or("", String::as_str);
+        text.starts_with("failed printing to std") && text.contains("Broken pipe")
+    }
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        if !is_broken_pipe(info.payload()) {
+            report(info);
+        }
+    }));
+    match AssertUnwindSafe(command).catch_unwind().await {
+        Ok(outcome) => outcome.map(|()| ExitCode::SUCCESS),
+        Err(payload) if is_broken_pipe(&*payload) => Ok(BROKEN_PIPE_EXIT_CODE.into()),
+        Err(payload) => panic::resume_unwind(payload),
+    }
+}
+
+fn start_logging(as_json: bool) {
     let filter = EnvFilter::try_from_env("LEDGERLINE_LOG")
         .unwrap_or_else(|_| EnvFilter::new("info,object_store=warn"));
-    // This fails only if the application has installed a subscriber of its own, which then stays.
-    let _ = tracing_subscriber::fmt()
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
         // Logs may share a full disk with the ledger, and failing to report that would panic.
-        .log_internal_errors(false)
-        .try_init();
+        .log_internal_errors(false);
+    // This fails only if the application has installed a subscriber of its own, which then stays.
+    let _ = if as_json { logger.json().flatten_event(true).try_init() } else { logger.try_init() };
 }
 
-fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .thread_name("io")
         .enable_all()

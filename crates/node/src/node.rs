@@ -295,7 +295,18 @@ impl Node {
         };
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
         let (application, store, own_inputs) = (application.clone(), store.clone(), inputs.clone());
-        self.desk.open(Running { era, node, application, inputs, questions, log, mesh, store });
+        let members = identity.configure(&self.config).nodes;
+        self.desk.open(Running {
+            era,
+            node,
+            members,
+            application,
+            inputs,
+            questions,
+            log,
+            mesh,
+            store,
+        });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
         Ok(Some((Driver::new(setup, &checkpoint, input_queue, question_queue, shell), own_inputs)))
     }

@@ -117,16 +117,25 @@ impl TableSchema {
         mut visit: impl FnMut(usize, Cell),
     ) -> Result<(), RowError> {
         let mut index = 0;
-        self.typed.decode(self, key, row, &mut |cell| {
+        let mut visit = |cell: Cell| {
             visit(index, cell);
             index += 1;
-        })
+        };
+        self.typed.decode_key(self, key, &mut visit)?;
+        self.typed.decode_row(self, row, &mut visit)
     }
 
     /// The stored key for text from a URL. The columns of a composite key are separated by commas,
     /// of which only the last column may hold more.
     pub fn key_from_text(&self, text: &str) -> Result<Vec<u8>, RowError> {
         self.key_from_cells(text.splitn(self.key_column_count, ',').map(Cell::Text))
+    }
+
+    /// The text that [`key_from_text`](Self::key_from_text) turns into this stored key.
+    pub fn key_to_text(&self, key: &[u8]) -> Result<String, RowError> {
+        let mut cells = Vec::new();
+        self.typed.decode_key(self, key, &mut |cell| cells.push(cell.to_string()))?;
+        Ok(cells.join(","))
     }
 
     /// The stored key for a JSON scalar, an array of the key's columns, or an object naming them.
@@ -245,6 +254,11 @@ fn unregistered(name: &str) -> Rejection {
         .with_detail(format!("the application has no table {name} with this key and row type"))
 }
 
+#[cold]
+fn misfit(what: &str, schema: &TableSchema) -> RowError {
+    RowError::new(format!("a stored {what} does not fit table {}", schema.name))
+}
+
 fn expect_end(mut cells: impl Iterator, columns: &[Column]) -> Result<(), RowError> {
     match cells.next() {
         None => Ok(()),
@@ -266,13 +280,8 @@ trait TypedTable: Any + Send + Sync {
         cells: Cells,
         out: &mut Vec<u8>,
     ) -> Result<(), RowError>;
-    fn decode(
-        &self,
-        schema: &TableSchema,
-        key: &[u8],
-        row: &[u8],
-        visit: Visit,
-    ) -> Result<(), RowError>;
+    fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError>;
+    fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError>;
     fn lacks_defaults(&self, stored_fields: usize) -> bool;
 }
 
@@ -307,22 +316,16 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
         }
     }
 
-    fn decode(
-        &self,
-        schema: &TableSchema,
-        key: &[u8],
-        row: &[u8],
-        visit: Visit,
-    ) -> Result<(), RowError> {
-        let misfit =
-            |what| RowError::new(format!("a stored {what} does not fit table {}", self.name));
+    fn decode_key(&self, schema: &TableSchema, key: &[u8], visit: Visit) -> Result<(), RowError> {
         let key: Option<K> = match key {
             [table, _, _, key @ ..] if *table == schema.id.0 => stored::read(key),
             _ => None,
         };
-        let key = key.ok_or_else(|| misfit("key"))?;
-        let row: R = columns::read_row(row).ok_or_else(|| misfit("row"))?;
-        columns::write(&key, schema.key_columns(), visit)?;
+        columns::write(&key.ok_or_else(|| misfit("key", schema))?, schema.key_columns(), visit)
+    }
+
+    fn decode_row(&self, schema: &TableSchema, row: &[u8], visit: Visit) -> Result<(), RowError> {
+        let row: R = columns::read_row(row).ok_or_else(|| misfit("row", schema))?;
         columns::write(&row, schema.row_columns(), visit)
     }
 

@@ -7,9 +7,15 @@ use hashbrown::HashTable;
 use ledgerline_api::erased::LedgerTime;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Epoch;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Reader};
 use crate::transaction::Key;
+
+/// A sample has one transaction in so many at most, so many of them, and so many keys of each.
+const SAMPLE_ONE_IN: usize = 32;
+const SAMPLED_TRANSACTIONS: usize = 16;
+const SAMPLED_KEYS: usize = 16;
 
 /// Which transaction declares which row. Both are numbered in order of appearance.
 #[derive(Default)]
@@ -91,6 +97,17 @@ impl<'a> Conflicts<'a> {
     #[inline]
     pub fn keys_of(&self, transaction: usize) -> &[(u32, bool)] {
         &self.declared[self.starts[transaction] as usize..self.starts[transaction + 1] as usize]
+    }
+
+    /// The written keys of a few evenly spaced transactions, from which a shell finds hot keys.
+    pub fn sample(&self, epoch: Epoch) -> Vec<Vec<Vec<u8>>> {
+        let step = self.transactions().div_ceil(SAMPLED_TRANSACTIONS).max(SAMPLE_ONE_IN);
+        let first = xxh3_64_with_seed(&[], epoch.0) as usize % step;
+        let written_keys = |transaction| {
+            let written = self.keys_of(transaction).iter().filter(|(_, writes)| *writes);
+            written.take(SAMPLED_KEYS).map(|&(row, _)| self.rows[row as usize].key.into()).collect()
+        };
+        (first..self.transactions()).step_by(step).map(written_keys).collect()
     }
 
     /// Each transaction's group, named by the group's first transaction.

@@ -103,7 +103,7 @@ impl Groups {
         if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
             shard.context.trace(epoch).gathered = Some(shard.context.now);
             shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                planner::plan(setup, epoch, &declarations).map(Product::Data)
+                planner::plan(setup, epoch, &declarations)
             });
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {

@@ -5,13 +5,14 @@ use bytes::Bytes;
 use super::conflicts::{Conflicts, Packing};
 use super::plan::{Loan, Plan, Route, Row, Use, Work};
 use crate::codec::{Malformed, Put};
+use crate::job::Product;
 use crate::{Data, Epoch, LaneId, Layout, Name, Setup, ShardId, Step};
 
 pub(super) fn plan(
     setup: &Setup,
     epoch: Epoch,
     declarations: &[Bytes],
-) -> Result<Vec<Data>, Malformed> {
+) -> Result<Product, Malformed> {
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let packing = conflicts.pack(layout.shards.into(), layout.events_per_executor as usize);
@@ -35,7 +36,8 @@ pub(super) fn plan(
 
     let from = setup.node.shard.0;
     let name = |to| Name { epoch, step: Step::Plan, from, to };
-    Ok((0..).zip(&planner.plans).map(|(to, plan)| Data::new(name(to), plan.encode())).collect())
+    let parts = (0..).zip(&planner.plans).map(|(to, plan)| Data::new(name(to), plan.encode()));
+    Ok(Product::Plan(parts.collect(), conflicts.sample(epoch)))
 }
 
 /// Executors are evenly spaced, and move on by one shard each epoch, as the planner does.

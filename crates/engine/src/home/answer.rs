@@ -9,7 +9,7 @@ use crate::batch::POSITIONS_PER_LANE;
 use crate::codec::{Malformed, Put, Reader};
 use crate::{Epoch, LaneId, NodeId, Reply, Results, Ticket};
 
-const REJECTED: &[u8] = br#""status":"rejected""#;
+const REJECTED: &[u8] = br#""status":"rejected","reason":""#;
 
 /// The outcomes of a batch's transactions, as they came back from the shards that ran them.
 pub(crate) struct Outcomes {
@@ -24,7 +24,7 @@ pub(crate) struct Outcomes {
 pub(crate) struct Answers {
     pub(super) results: Vec<Results>,
     pub(super) replies: BTreeMap<NodeId, Vec<Reply>>,
-    pub(super) rejected: u32,
+    pub(super) rejections: BTreeMap<Vec<u8>, u32>,
 }
 
 pub(super) fn answer(
@@ -50,7 +50,9 @@ pub(super) fn answer(
         for _ in 0..count {
             let envelope = Envelope::read(&mut envelopes)?;
             let outcome = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
-            answers.rejected += u32::from(outcome.starts_with(REJECTED));
+            if let Some(rest) = outcome.strip_prefix(REJECTED) {
+                answers.count_rejection(rest.split(|&byte| byte == b'"').next().unwrap_or(rest));
+            }
             write_result(&mut json, &envelope, epoch, position, outcome);
             position += 1;
             records.put_optional(envelope.id);
@@ -77,6 +79,13 @@ pub(super) fn answer(
 }
 
 impl Answers {
+    fn count_rejection(&mut self, reason: &[u8]) {
+        match self.rejections.get_mut(reason) {
+            Some(count) => *count += 1,
+            None => _ = self.rejections.insert(reason.to_vec(), 1),
+        }
+    }
+
     fn reply(&mut self, Ticket { node, number }: Ticket, body: Bytes) {
         self.replies.entry(node).or_default().push(Reply { number, body });
     }

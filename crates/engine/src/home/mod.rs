@@ -84,10 +84,12 @@ impl Home {
         &mut self,
         epoch: Epoch,
         lane: LaneId,
-        answers: Answers,
+        mut answers: Answers,
         context: &mut Context,
     ) {
-        context.trace(epoch).rejected += answers.rejected;
+        for (reason, count) in std::mem::take(&mut answers.rejections) {
+            *context.trace(epoch).rejections.entry(reason).or_default() += count;
+        }
         self.stay(epoch, lane).stage = Stage::Answered(answers);
         let released = self.released.get_mut(&lane).expect("the lane is this home's");
         while let Some(stay) = self.batches.get_mut(&(released.next(), lane))

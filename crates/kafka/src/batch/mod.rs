@@ -28,6 +28,7 @@ mod at {
     /// Also where the bytes that `CRC` covers start.
     pub const ATTRIBUTES: usize = 21;
     pub const LAST_OFFSET_DELTA: usize = 23;
+    pub const MAX_TIMESTAMP: usize = 35;
     pub const PRODUCER_ID: usize = 43;
     pub const BASE_SEQUENCE: usize = 53;
     pub const RECORD_COUNT: usize = 57;

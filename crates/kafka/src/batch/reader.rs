@@ -71,6 +71,11 @@ impl<'a> Batch<'a> {
         self.i32(at::LEADER_EPOCH)
     }
 
+    /// The newest timestamp of its records, by which brokers judge its age; or -1.
+    pub fn timestamp_ms(&self) -> i64 {
+        i64::from_be_bytes(self.field(at::MAX_TIMESTAMP))
+    }
+
     /// The producer's id, or -1.
     pub fn producer_id(&self) -> i64 {
         i64::from_be_bytes(self.field(at::PRODUCER_ID))

@@ -23,10 +23,11 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::allowance::Allowance;
 use self::tickets::Tickets;
 use crate::Inputs;
+use crate::config::NodeConfig;
 use crate::log::{Log, Submission, SubmitError};
 use crate::mesh::Mesh;
 use crate::metrics::Metrics;
-use crate::status::{Phase, Preparation, Status};
+use crate::status::{Phase, Preparation, Status, stall};
 use crate::store::Store;
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
@@ -55,6 +56,8 @@ pub(crate) enum Failure {
 pub(crate) struct Running {
     pub era: u32,
     pub node: NodeId,
+    /// The era's nodes, which the configuration file may not have caught up with.
+    pub members: Vec<NodeConfig>,
     /// The version that it runs.
     pub application: Arc<Application>,
     pub inputs: Inputs,
@@ -143,8 +146,18 @@ impl Desk {
         self.with_replica(|running| running.application.clone()).await
     }
 
+    pub fn members(&self) -> Option<Vec<NodeConfig>> {
+        match &*self.state.borrow() {
+            State::Running(running) | State::Draining(running) => Some(running.members.clone()),
+            State::Waiting(_) => None,
+        }
+    }
+
     pub fn note_complete(&self, epoch: Epoch) {
-        self.newest_complete.send_modify(|newest| *newest = epoch.max(*newest));
+        let raise = |newest: &mut Epoch| std::mem::replace(newest, epoch.max(*newest)) < epoch;
+        if self.newest_complete.send_if_modified(raise) {
+            self.metrics.record_checkpoint();
+        }
     }
 
     /// Runs the events at `ranges` of `body`, in order, and returns their durable results.
@@ -224,6 +237,7 @@ impl Desk {
         status.preparation = self.preparation.lock().clone();
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         (status.events, status.rejected_events) = self.metrics.events();
+        status.activity = self.metrics.activity(&self.application);
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
             State::Waiting(phase) => {
@@ -236,11 +250,13 @@ impl Desk {
                 (status.era, status.version) = (Some(*era), Some(application.version()));
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
+                status.sources = log.lag();
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 status.store = Some(store.report());
             }
         }
         status.engine = timeout(REPORT_PATIENCE, report).await.ok().and_then(Result::ok);
+        status.problems.extend(status.engine.as_ref().and_then(stall));
         status.phase = match &status.engine {
             Some(report) if report.caught_up => Phase::Serving,
             Some(_) => Phase::CatchingUp,

@@ -157,7 +157,10 @@ impl Shell {
                 self.log.completed(epoch);
                 self.desk.note_complete(epoch);
             }
-            Output::Done(trace) => {
+            Output::Done(mut trace) => {
+                self.log.answered(std::mem::take(&mut trace.sources));
+                // Keys are clients' data, and stay out of the log.
+                self.desk.metrics.record_sample(std::mem::take(&mut trace.sample));
                 tracing::trace!(?trace);
                 self.desk.metrics.record_epoch(&trace);
             }

@@ -1,6 +1,7 @@
 //! Every way in which a request can fail, grouped by what the client should do.
 
 use axum::Json;
+use axum::extract::rejection::PathRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
@@ -24,6 +25,7 @@ pub(super) enum Kind {
     Unauthenticated,
     Forbidden,
     NotFound,
+    WrongMethod,
     TooLarge,
     Overloaded,
     Unavailable,
@@ -50,6 +52,12 @@ impl From<Failure> for Error {
     }
 }
 
+impl From<PathRejection> for Error {
+    fn from(rejection: PathRejection) -> Error {
+        Kind::BadRequest.because(rejection.body_text())
+    }
+}
+
 impl IntoResponse for Error {
     fn into_response(self) -> Response {
         let status = match self.error {
@@ -57,6 +65,7 @@ impl IntoResponse for Error {
             Kind::Unauthenticated => StatusCode::UNAUTHORIZED,
             Kind::Forbidden => StatusCode::FORBIDDEN,
             Kind::NotFound => StatusCode::NOT_FOUND,
+            Kind::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Kind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Kind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Kind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,

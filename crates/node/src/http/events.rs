@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use axum::body::Body;
+use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::response::Response;
 use ledgerline_api::erased::StreamId;
@@ -52,9 +53,10 @@ struct EventResult {
 )]
 pub(super) async fn send_event(
     State(api): Shared,
-    Path(stream): Path<String>,
+    path: Result<Path<String>, PathRejection>,
     body: Body,
 ) -> Result<Response, Error> {
+    let Path(stream) = path?;
     let (body, mut room) = api.admission.receive(body).await?;
     let stream = find_stream(&api, &stream).await?;
     let whole = 0..body.len();
@@ -80,9 +82,10 @@ pub(super) async fn send_event(
 )]
 pub(super) async fn send_batch(
     State(api): Shared,
-    Path(stream): Path<String>,
+    path: Result<Path<String>, PathRejection>,
     body: Body,
 ) -> Result<Response, Error> {
+    let Path(stream) = path?;
     let (body, mut room) = api.admission.receive(body).await?;
     let stream = find_stream(&api, &stream).await?;
     let events = split_lines(&body)?;

@@ -6,6 +6,7 @@
 mod access;
 mod admission;
 mod connections;
+mod console;
 mod error;
 mod events;
 mod operations;
@@ -30,6 +31,7 @@ use utoipa_axum::routes;
 
 use self::admission::{Admission, Room};
 use self::error::Kind;
+use self::operations::Survey;
 use crate::config::Config;
 use crate::desk::Desk;
 use crate::security::Tokens;
@@ -46,6 +48,7 @@ struct Document;
 struct Api {
     desk: Arc<Desk>,
     admission: Admission,
+    survey: Survey,
 }
 
 type Shared = State<Arc<Api>>;
@@ -62,7 +65,8 @@ pub(crate) fn serve(
     let acceptor = security.http.as_ref().map(TlsFiles::acceptor).transpose();
     let acceptor = acceptor.context("in [security.http]")?.unwrap_or_default();
     let keys = security.tokens.as_ref().map(Tokens::read_all).transpose()?.map(Arc::from);
-    let api = Arc::new(Api { desk, admission: Admission::for_memory(config.memory_bytes()) });
+    let admission = Admission::for_memory(config.memory_bytes());
+    let api = Arc::new(Api { desk, admission, survey: Survey::new(config) });
     Ok(connections::serve(listener, acceptor, router(api, keys), closing))
 }
 
@@ -75,6 +79,7 @@ fn router(api: Arc<Api>, keys: Option<access::Keys>) -> Router {
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::look_for_change))
         .routes(routes!(operations::status))
+        .routes(routes!(operations::overview))
         .routes(routes!(operations::health))
         .routes(routes!(operations::readiness))
         .routes(routes!(operations::metrics))
@@ -85,6 +90,10 @@ fn router(api: Arc<Api>, keys: Option<access::Keys>) -> Router {
     }
     router
         .route_layer(middleware::from_fn_with_state(api.clone(), measure))
+        .merge(console::router())
+        .method_not_allowed_fallback(async || {
+            Kind::WrongMethod.because("this route needs another method; see /openapi.json")
+        })
         .fallback(async || Kind::NotFound.because("there is no such route; see /openapi.json"))
         .with_state(api)
 }

@@ -1,17 +1,48 @@
 //! The routes for operators and their tools.
 
+use std::time::{Duration, Instant};
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Serialize;
+use tokio::sync::{Mutex, OnceCell};
 use utoipa::ToSchema;
 
 use super::Shared;
 use super::error::{Error, Kind};
-use crate::status::Status;
+use crate::config::{Config, NodeConfig};
+use crate::status::{Overview, Status, Surveyor};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// However many consoles are open, the other nodes are asked no more often than this.
+const OVERVIEW_LIFETIME: Duration = Duration::from_millis(500);
+
+/// Asks the other nodes on behalf of clients.
+pub(super) struct Survey {
+    config: Config,
+    /// Made at the first use, as it may need files that nothing else on this machine does.
+    surveyor: OnceCell<Surveyor>,
+    last: Mutex<Option<(Instant, Overview)>>,
+}
+
+impl Survey {
+    pub fn new(config: &Config) -> Survey {
+        Survey { config: config.clone(), surveyor: OnceCell::new(), last: Mutex::default() }
+    }
+
+    async fn overview(&self, nodes: &[NodeConfig]) -> anyhow::Result<Overview> {
+        let surveyor = self.surveyor.get_or_try_init(async || Surveyor::new(&self.config)).await?;
+        Ok(match &mut *self.last.lock().await {
+            Some((at, overview)) if at.elapsed() < OVERVIEW_LIFETIME => overview.clone(),
+            last => {
+                let overview = surveyor.survey(nodes).await;
+                last.insert((Instant::now(), overview)).1.clone()
+            }
+        })
+    }
+}
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct CompleteCheckpoint {
@@ -57,6 +88,27 @@ pub(super) async fn look_for_change(State(api): Shared) -> Json<Status> {
 )]
 pub(super) async fn status(State(api): Shared) -> Json<Status> {
     Json(api.desk.status().await)
+}
+
+/// Describe every node
+///
+/// The same as `status --json` prints. This node asks the others.
+#[utoipa::path(
+    get,
+    path = "/v1/overview",
+    responses(
+        (status = 200, body = Overview, description = "What they say, and what to do about it"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn overview(State(api): Shared) -> Result<Json<Overview>, Error> {
+    let config = &api.survey.config;
+    if config.kafka.is_none() {
+        return Ok(Json(Overview::of_embedded(&config.nodes[0], api.desk.status().await)));
+    }
+    let failed = |error| Kind::Internal.because(format!("cannot ask the other nodes: {error:#}"));
+    let nodes = api.desk.members().unwrap_or_else(|| config.nodes.clone());
+    api.survey.overview(&nodes).await.map(Json).map_err(failed)
 }
 
 /// Check that the process is alive

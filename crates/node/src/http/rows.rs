@@ -2,6 +2,7 @@
 //! never older than a result that anyone had seen when it was sent.
 
 use axum::body::Body;
+use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::response::Response;
 use ledgerline_api::Application;
@@ -62,8 +63,9 @@ struct RowsFound {
 )]
 pub(super) async fn read_row(
     State(api): Shared,
-    Path((table, key)): Path<(String, String)>,
+    path: Result<Path<(String, String)>, PathRejection>,
 ) -> Result<Response, Error> {
+    let Path((table, key)) = path?;
     let mut room = api.admission.enter()?;
     let application = &api.desk.application().await?;
     let absent = format!("{table} has no row `{key}`");

@@ -11,7 +11,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Checkpoint, Epoch, LogCommand, Ticket};
+use ledgerline_engine::{Checkpoint, Epoch, LogCommand, SourceState, Ticket};
+
+use crate::status::SourceLag;
 
 /// One replica's sources, order log and publisher. It answers through [`Inputs`](crate::Inputs),
 /// and stops when it is dropped. None of its methods may block.
@@ -31,6 +33,14 @@ pub trait Log: Send + Sync {
     /// Deletes, in the background, what the order log holds before `oldest_kept`. No node will
     /// ever start from an older checkpoint. Failing to delete is not an error.
     fn retire(&self, oldest_kept: &Checkpoint);
+
+    /// Says how far the source partitions have results.
+    fn answered(&self, _sources: Vec<SourceState>) {}
+
+    /// How far the replica is behind each source, if those are kept elsewhere.
+    fn lag(&self) -> Vec<SourceLag> {
+        Vec::new()
+    }
 
     /// What keeps it from making progress at the moment, with the cure, for `status`.
     fn problem(&self) -> Option<String> {

@@ -9,6 +9,7 @@
 //! [`prepare`] creates the topics of a new ledger, and [`KafkaLog::start`] checks them before a
 //! replica may use them. Broker faults are waited out. Only what no retry can cure stops the node.
 
+mod lag;
 mod order;
 pub mod results;
 mod sources;
@@ -22,12 +23,13 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::{BoxFuture, join_all};
 use ledgerline_api::Application;
-use ledgerline_engine::{Checkpoint, Epoch, LaneId, Layout, LogCommand, ShardId};
+use ledgerline_engine::{Checkpoint, Epoch, LaneId, Layout, LogCommand, ShardId, SourceState};
 use ledgerline_kafka::Client;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::lag::{Lag, Monitor};
 use self::order::{Appender, Reader};
 use self::results::{Destinations, Publishing};
 use self::sources::{Sources, Wishes};
@@ -39,6 +41,7 @@ use crate::Inputs;
 use crate::archive::Archive;
 use crate::config::KafkaConfig;
 use crate::identity::{Identity, KafkaIdentity};
+use crate::status::SourceLag;
 
 /// The record header in which an event posted over HTTP carries its ticket.
 pub const TICKET_HEADER: &str = "ledgerline-ticket";
@@ -55,6 +58,7 @@ pub struct KafkaLog {
     appenders: BTreeMap<LaneId, Arc<Appender>>,
     submitter: Submitter,
     publishing: Publishing,
+    lag: Arc<Lag>,
     /// For each of this shard's lanes, the offset before which nothing is needed.
     retired: watch::Sender<Vec<(LaneId, i64)>>,
     _tasks: AbortOnDropHandle<()>,
@@ -95,6 +99,9 @@ impl KafkaLog {
             Sources::new(&client, topics.clone(), inputs.clone(), config.skip_deleted_input);
         let wishes = start_sources(sources, reader.clone(), identity.layout.clone(), &mut tasks);
         let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
+        let monitor = Monitor::new(&client, &topics, &reader, &identity.layout, shard);
+        let lag = Arc::new(Lag::at(checkpoint));
+        tasks.spawn(monitor.run(lag.clone()));
         let retired = watch::Sender::default();
         tasks.spawn(delete_retired(client.clone(), names, retired.subscribe()));
 
@@ -109,6 +116,7 @@ impl KafkaLog {
             appenders,
             submitter,
             publishing,
+            lag,
             retired,
             _tasks,
         })
@@ -138,6 +146,14 @@ impl Log for KafkaLog {
     fn retire(&self, oldest_kept: &Checkpoint) {
         let ours = oldest_kept.lanes.iter().filter(|it| self.appenders.contains_key(&it.lane));
         self.retired.send_replace(ours.map(|it| (it.lane, it.log_offset)).collect());
+    }
+
+    fn answered(&self, sources: Vec<SourceState>) {
+        self.lag.advance(sources);
+    }
+
+    fn lag(&self) -> Vec<SourceLag> {
+        self.lag.report()
     }
 
     fn problem(&self) -> Option<String> {

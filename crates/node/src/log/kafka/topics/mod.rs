@@ -35,6 +35,7 @@ pub struct TopicNames {
     sources: Vec<String>,
     results: Vec<String>,
     order: String,
+    group: String,
 }
 
 impl TopicNames {
@@ -46,6 +47,7 @@ impl TopicNames {
             results: sources.clone().map(|source| format!("{source}.results")).collect(),
             sources: sources.collect(),
             order: format!("{prefix}{}.order-log", application.name()),
+            group: format!("{prefix}{}.ledgerline", application.name()),
         }
     }
 
@@ -62,6 +64,11 @@ impl TopicNames {
     /// The order log.
     pub fn order(&self) -> &str {
         &self.order
+    }
+
+    /// The consumer group in which lag monitors find the sources' positions.
+    pub fn group(&self) -> &str {
+        &self.group
     }
 
     /// Every stream.

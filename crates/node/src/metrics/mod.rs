@@ -1,23 +1,36 @@
 //! A node's Prometheus metrics. They are recorded per epoch or per request, never per event.
 
-use std::time::Duration;
+mod hot_keys;
+mod readings;
+mod recent;
 
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ledgerline_api::Application;
 use ledgerline_engine::Trace;
+use parking_lot::Mutex;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::status::Status;
+use self::hot_keys::HotKeys;
+use self::readings::readings;
+use self::recent::{Passage, Recent};
+use crate::status::{Activity, Status};
 
 const PREFIX: &str = "ledgerline";
+/// Each reason is a time series, so those beyond this many are counted together.
+const MAX_REASONS: usize = 64;
+const OTHER_REASONS: &str = "other";
 
 type Durations<Labels> = Family<Labels, Histogram, fn() -> Histogram>;
 
 pub(crate) struct Metrics {
     registry: Registry,
+    tallies: Mutex<Tallies>,
     events: Counter,
     rejected_events: Counter,
     jumps: Counter,
@@ -26,6 +39,14 @@ pub(crate) struct Metrics {
     epoch_seconds: Histogram,
     stage_seconds: Durations<[(&'static str, &'static str); 1]>,
     request_seconds: Durations<[(&'static str, String); 2]>,
+}
+
+/// What `status` shows too.
+struct Tallies {
+    rejections: BTreeMap<String, u64>,
+    hot_keys: HotKeys,
+    recent: Recent,
+    checkpoint_at: Instant,
 }
 
 /// From 0.1 ms to 13 s.
@@ -40,11 +61,17 @@ fn sizes() -> Histogram {
 impl Metrics {
     pub fn new() -> Metrics {
         let mut registry = Registry::with_prefix(PREFIX);
+        let tallies = Mutex::new(Tallies {
+            rejections: BTreeMap::new(),
+            hot_keys: HotKeys::new(),
+            recent: Recent::default(),
+            checkpoint_at: Instant::now(),
+        });
         macro_rules! register {
             ($($name:ident: $metric:expr, $help:literal;)*) => {{
                 $(let $name = $metric;
                 registry.register(stringify!($name), $help, $name.clone());)*
-                Metrics { registry, $($name),* }
+                Metrics { registry, tallies, $($name),* }
             }};
         }
         register! {
@@ -63,29 +90,28 @@ impl Metrics {
 
     pub fn record_epoch(&self, trace: &Trace) {
         self.events.inc_by(trace.events.into());
-        self.rejected_events.inc_by(trace.rejected.into());
         self.epoch_events.observe(trace.all_events.into());
         self.largest_group_events.observe(trace.largest_group.into());
-        let stages = [
-            ("begun", trace.begun),
-            ("logged", trace.logged),
-            ("declared", trace.declared),
-            ("planned", trace.planned),
-            ("fetched", trace.fetched),
-            ("lent", trace.lent),
-            ("returned", trace.returned),
-            ("answered", trace.answered),
-        ];
-        let mut reached = stages.into_iter().filter_map(|(stage, time)| Some((stage, time?)));
-        let Some((_, first)) = reached.next() else { return };
-        // Stages may overlap. Counting only time beyond the earlier ones makes them add up.
-        let mut latest = first;
-        for (stage, time) in reached {
-            let took = time.saturating_sub(latest);
+        let passage = Passage::of(trace);
+        for (stage, took) in passage.stages() {
             self.stage_seconds.get_or_create(&[("stage", stage)]).observe(took.as_secs_f64());
-            latest += took;
         }
-        self.epoch_seconds.observe((latest - first).as_secs_f64());
+        self.epoch_seconds.observe(passage.took().as_secs_f64());
+
+        let Tallies { rejections, recent, .. } = &mut *self.tallies.lock();
+        recent.add(passage);
+        for (reason, &count) in &trace.rejections {
+            let mut reason = label(&String::from_utf8_lossy(reason));
+            if rejections.len() >= MAX_REASONS && !rejections.contains_key(&reason) {
+                reason = OTHER_REASONS.into();
+            }
+            *rejections.entry(reason).or_default() += u64::from(count);
+            self.rejected_events.inc_by(count.into());
+        }
+    }
+
+    pub fn record_sample(&self, sample: Vec<Vec<Vec<u8>>>) {
+        self.tallies.lock().hot_keys.add(sample);
     }
 
     pub fn record_request(&self, route: &str, status: u16, took: Duration) {
@@ -97,6 +123,22 @@ impl Metrics {
         self.jumps.inc();
     }
 
+    pub fn record_checkpoint(&self) {
+        self.tallies.lock().checkpoint_at = Instant::now();
+    }
+
+    pub fn activity(&self, application: &Application) -> Activity {
+        let mut tallies = self.tallies.lock();
+        let (sampled_events, hot_keys) = tallies.hot_keys.report(application);
+        Activity {
+            rejections: tallies.rejections.clone(),
+            recent_epochs: tallies.recent.report(),
+            hot_keys,
+            sampled_events,
+            checkpoint_age_ms: tallies.checkpoint_at.elapsed().as_millis() as u64,
+        }
+    }
+
     /// All events, and the rejected ones.
     pub fn events(&self) -> (u64, u64) {
         (self.events.get(), self.rejected_events.get())
@@ -106,39 +148,14 @@ impl Metrics {
     pub fn encode(&self, status: &Status) -> String {
         let mut out = String::new();
         text::encode_registry(&mut out, &self.registry)
-            .and_then(|()| text::encode(&mut out, &gauges(status)))
+            .and_then(|()| text::encode(&mut out, &readings(status)))
             .expect("a string can be written to");
         out
     }
 }
 
-fn gauges(status: &Status) -> Registry {
-    let mut registry = Registry::with_prefix(PREFIX);
-    let mut gauge = |name: &str, help: &str, value: u64| {
-        registry.register(name, help, ConstGauge::new(value as i64));
-    };
-    gauge("ready", "Whether the node keeps up and has no problem", status.is_ready().into());
-    if let Some(engine) = &status.engine {
-        gauge("done_epoch", "All duties up to this epoch are done", engine.done.0);
-        gauge("begun_epoch", "The newest epoch known to have begun", engine.begun.0);
-        gauge("complete_epoch", "The newest complete checkpoint", engine.complete.0);
-        gauge("stored_epoch", "The checkpoint that the local store holds", engine.stored.0);
-        gauge("holding", "Whether new events are held back", engine.holding.into());
-        gauge("unsaved_bytes", "What is kept for want of a checkpoint", engine.unsaved_bytes);
-        gauge("queued_events", "Events read but not yet ordered", engine.queued_events);
-    }
-    if let Some(store) = &status.store {
-        let tables = || store.tables.iter();
-        gauge("store_disk_bytes", "The tables on disk", tables().map(|it| it.disk_bytes).sum());
-        gauge("store_cache_bytes", "The read cache", tables().map(|it| it.cache_bytes).sum());
-        gauge("store_fetched_keys", "Keys fetched since the start", store.fetched_keys);
-        gauge("store_missed_keys", "Those of them that the cache lacked", store.missed_keys);
-    }
-    if let Some(mesh) = &status.mesh {
-        gauge("unreachable_peers", "Peers with no connection", mesh.unreachable.len() as u64);
-        gauge("mesh_queued_bytes", "What waits to be sent to peers", mesh.queued_bytes);
-        gauge("mesh_kept_bytes", "Data kept in memory for peers", mesh.kept_bytes);
-        gauge("mesh_spilled_bytes", "Data kept on disk for peers", mesh.spilled_bytes);
-    }
-    registry
+/// Any text as a label's value: short, and with nothing that the format would need escaped.
+fn label(text: &str) -> String {
+    let plain = |c: char| if c.is_control() || c == '"' || c == '\\' { '_' } else { c };
+    text.chars().take(80).map(plain).collect()
 }

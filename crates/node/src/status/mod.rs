@@ -1,4 +1,8 @@
-//! What a node says about itself at `GET /v1/status`.
+//! What a node says about itself at `GET /v1/status`, and all nodes together at `/v1/overview`.
+
+mod activity;
+mod diagnosis;
+mod overview;
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,6 +12,9 @@ use ledgerline_engine::{Epoch, NodeId, Report};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::activity::{Activity, HotKey, RecentEpochs, SourceLag};
+pub(crate) use self::diagnosis::stall;
+pub use self::overview::{NodeOverview, Overview, Surveyor};
 use crate::mesh::MeshReport;
 use crate::store::StoreReport;
 
@@ -39,6 +46,10 @@ pub struct Status {
     pub events: u64,
     /// How many of them were rejected.
     pub rejected_events: u64,
+    /// What the traffic has been like.
+    pub activity: Activity,
+    /// How far it is behind each source that its shard reads, on a cluster.
+    pub sources: Vec<SourceLag>,
     /// What needs a person's attention, each with its cure.
     pub problems: Vec<String>,
     /// The replica's progress, while there is one.
@@ -67,6 +78,8 @@ impl Status {
             uptime_ms: 0,
             events: 0,
             rejected_events: 0,
+            activity: Activity::default(),
+            sources: Vec::new(),
             problems: Vec::new(),
             engine: None,
             store: None,

@@ -1,0 +1,155 @@
+// The console: asks this node for the whole ledger's overview every second, and shows it.
+//
+// Keys, rows and reasons come from the ledger's clients, so they only ever become text nodes.
+
+import { figuresOf, sum } from "./figures.js";
+import { livePlot } from "./plot.js";
+
+const POLL_MS = 1000;
+const PATIENCE_MS = 20_000;
+const MOST_BARS = 7;
+
+const byId = (id) => document.getElementById(id);
+const say = (id, text) => (byId(id).textContent = text);
+const make = (tag, textContent = "", className = "") =>
+  Object.assign(document.createElement(tag), { textContent, className });
+
+const orDash = (format) => (value) => (value == null ? "–" : format(value));
+const count = orDash((value) => Math.round(value).toLocaleString("en"));
+const precise = orDash((value) => value.toLocaleString("en", { maximumFractionDigits: value < 100 ? 1 : 0 }));
+const percent = (share) => `${(share * 100).toFixed(1)}%`;
+const mebibytes = orDash((bytes) => `${precise(bytes / 2 ** 20)} MiB`);
+const span = orDash((ms) => {
+  const units = [[86_400_000, "d"], [3_600_000, "h"], [60_000, "min"]];
+  const [unitMs, unit] = units.find(([unitMs]) => ms >= 2 * unitMs) ?? [1000, "s"];
+  return `${Math.floor(ms / unitMs)} ${unit}`;
+});
+
+const plotRate = livePlot(byId("rate-plot"), [["all", "blue"], ["rejected", "warn"]], count);
+const plotLatency = livePlot(byId("latency-plot"), [["p99", "violet"], ["p50", "good"]], precise);
+
+function get(path) {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  return fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+}
+
+function showVerdict(text, mood) {
+  Object.assign(byId("verdict"), { textContent: text, className: `badge ${mood}` });
+}
+
+function showHeadlines({ anyReport, rate, rejectedRate, slowest, ...figures }) {
+  say("rate", count(rate));
+  say("rate-note", rate ? `${percent(rejectedRate / rate)} rejected` : "no traffic");
+  say("latency", slowest ? `${precise(slowest.p99_ms)} ms` : "–");
+  say("latency-note", slowest ? `${count(slowest.events)} events an epoch, largest group ${count(slowest.largest_group)}` : "no recent epoch");
+  say("lag", count(figures.waiting));
+  say("lag-note", figures.waitingMs ? `the oldest for ${span(figures.waitingMs)}` : "in the sources, without a result yet");
+  say("checkpoint", anyReport ? `${span(figures.checkpointAgeMs)} ago` : "–");
+  say("checkpoint-note", `at epoch ${count(figures.checkpoint)}`);
+  if (rate == null) return;
+  plotRate(rate, rejectedRate);
+  plotLatency(slowest?.p99_ms, slowest?.p50_ms);
+}
+
+function nodeRow({ name, shard, ready, status, rates, lag_epochs }, index, nodes) {
+  const isFirst = nodes[index - 1]?.shard !== shard;
+  const phase = status?.problems.length ? "stalled" : status?.phase.replace("_", " ");
+  const health = make("td", phase ?? "unreachable", `badge ${ready ? "good" : status ? "warn" : "bad"}`);
+  const engine = status?.engine;
+  const numbers = [rates?.events, engine?.done, lag_epochs, engine?.stored].map(count);
+  const rest = [...numbers, mebibytes(engine?.unsaved_bytes), span(status?.uptime_ms)];
+  const row = make("tr", "", isFirst ? "first" : "");
+  row.append(make("td", isFirst ? shard : ""), make("td", name), health, ...rest.map((text) => make("td", text)));
+  return row;
+}
+
+/** Each bar is [label, value], where a label is text or an element. */
+function showBars(id, bars, format, whenEmpty) {
+  const longest = Math.max(...bars.map(([, value]) => value));
+  const cells = bars.slice(0, MOST_BARS).flatMap(([label, value]) => {
+    const bar = make("div", "", "bar");
+    bar.style.width = percent(value / longest || 0);
+    return [label instanceof Element ? label : make("span", label), bar, make("span", format(value))];
+  });
+  byId(id).replaceChildren(...(cells.length ? cells : [make("span", whenEmpty, "quiet")]));
+}
+
+function hotKeyBar({ table, key, share }) {
+  const button = make("button", `${table} ${key}`);
+  button.onclick = () => {
+    [byId("table").value, byId("key").value] = [table, key];
+    lookUp();
+  };
+  return [button, share];
+}
+
+function show(overview, figures) {
+  const { nodes, anyReport } = figures;
+  const ready = sum(nodes.map((node) => Number(node.ready)));
+  const [verdict, mood] = overview.healthy ? ["Healthy", "good"] : overview.serving ? ["Degraded", "warn"] : ["Not serving", "bad"];
+  showVerdict(`${verdict} · ${ready} of ${nodes.length} ready`, mood);
+  if (anyReport) say("subject", `${anyReport.application} · epoch ${count(overview.epoch)}`);
+  byId("findings").replaceChildren(...overview.findings.map((finding) => make("li", finding)));
+  byId("findings").hidden = overview.findings.length === 0;
+
+  showHeadlines(figures);
+  byId("nodes").replaceChildren(...nodes.map(nodeRow));
+  showBars("hot-keys", figures.hotKeys.map(hotKeyBar), percent, "No key stands out.");
+  showBars("stages", figures.slowest?.stages_ms ?? [], (ms) => ms.toFixed(1), "No recent epoch.");
+  showBars("rejections", figures.rejections, count, "None.");
+  const tables = anyReport?.store.tables ?? [];
+  byId("table").append(...tables.slice(byId("table").length).map((table) => make("option", table.name)));
+}
+
+async function lookUp() {
+  const [table, key] = [byId("table").value, byId("key").value].map(encodeURIComponent);
+  try {
+    const response = await get(`v1/tables/${table}/rows/${key}`);
+    if (!response.ok) throw new Error((await response.json()).message);
+    // A row is a flat object. JSON.parse would round its 64-bit integers.
+    const members = (await response.text()).matchAll(/"([^"]+)":("(?:[^"\\]|\\.)*"|[^,}]+)/g);
+    const plain = (value) => (value.startsWith('"') ? JSON.parse(value) : value);
+    byId("row").replaceChildren(...[...members].flatMap(([, name, value]) => [make("dt", name), make("dd", plain(value))]));
+    say("row-note", "");
+  } catch (error) {
+    byId("row").replaceChildren();
+    say("row-note", error.message);
+  }
+}
+
+function askForToken() {
+  if (sessionStorage.getItem("token")) say("login-note", "That token was refused.");
+  showVerdict("Locked", "warn");
+  [byId("login").hidden, byId("ledger").hidden] = [false, true];
+}
+
+async function poll(earlier) {
+  let overview;
+  try {
+    const response = await get("v1/overview");
+    if (response.status === 401) return askForToken();
+    if (!response.ok) throw new Error((await response.json()).message);
+    overview = await response.json();
+  } catch (error) {
+    showVerdict(`This node does not answer: ${error.message}`, "bad");
+  }
+  setTimeout(poll, POLL_MS, overview);
+  byId("ledger").classList.toggle("stale", !overview);
+  if (!overview) return;
+  byId("ledger").hidden = false;
+  show(overview, figuresOf(overview, earlier));
+}
+
+byId("lookup").onsubmit = (event) => {
+  event.preventDefault();
+  lookUp();
+};
+byId("login").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", byId("token").value.trim());
+  byId("token").value = "";
+  byId("login").hidden = true;
+  poll();
+};
+poll();

@@ -1,0 +1,28 @@
+# Creates the topics and an empty ledger, or checks those that exist. Nodes restart until it has run.
+# For starting tables, mount them and add `--from`.
+apiVersion: batch/v1
+kind: Job
+metadata: { name: ledgerline-init }
+spec:
+  ttlSecondsAfterFinished: 600
+  template:
+    spec:
+      restartPolicy: OnFailure
+      securityContext:
+        runAsNonRoot: true
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: init
+          image: ledgerline
+          args: [init, --config, /etc/ledgerline/ledgerline.toml]
+          envFrom:
+            - secretRef: { name: ledgerline-store, optional: true }
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: config, mountPath: /etc/ledgerline }
+            - { name: secrets, mountPath: /etc/ledgerline-secrets }
+      volumes:
+        - { name: config, configMap: { name: ledgerline } }
+        - { name: secrets, secret: { secretName: ledgerline } }

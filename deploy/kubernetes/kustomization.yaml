@@ -1,0 +1,10 @@
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+resources: [init.yaml, nodes.yaml, services.yaml]
+configMapGenerator:
+  - name: ledgerline
+    files: [ledgerline.toml]
+    # A new layout needs no restart of the nodes that stay, so the name must not change with it.
+    options: { disableNameSuffixHash: true }
+images:
+  - { name: ledgerline, newName: registry.example/ledgerline, newTag: 0.1.0 }

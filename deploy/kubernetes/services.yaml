@@ -1,0 +1,20 @@
+# Gives each pod its name. A node becomes ready only after reaching its peers by theirs.
+apiVersion: v1
+kind: Service
+metadata: { name: nodes }
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app.kubernetes.io/name: ledgerline }
+  ports:
+    - { name: http, port: 7070 }
+    - { name: mesh, port: 7071 }
+---
+# For clients: any ready node takes any event.
+apiVersion: v1
+kind: Service
+metadata: { name: ledgerline }
+spec:
+  selector: { app.kubernetes.io/name: ledgerline }
+  ports:
+    - { name: http, port: 7070 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs every check: format, licences, clippy, docs and tests. One profile serves them all, so that
-# RocksDB is compiled once.
+# Runs every check: format, licences, clippy, docs, tests, and what surrounds the binary. One profile
+# serves them all, so that RocksDB is compiled once.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 scripts/setup.sh
@@ -14,3 +14,4 @@ cargo build --release --locked --workspace --all-targets
 cargo clippy --release --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --release --locked --workspace --no-deps
 cargo test --release --locked --workspace --no-fail-fast
+checks/operations/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"

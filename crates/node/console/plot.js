@@ -2,8 +2,10 @@
 
 const KEPT_SECONDS = 120;
 const LEAST_SECONDS = 20;
+const LEAST_TOP = 5;
 const HEIGHT = 190;
 
+const now = () => Date.now() / 1000;
 const colour = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`).trim();
 
 /** Draws `lines`, each [label, colour], into `element`. Returns a function that adds their next values. */
@@ -28,8 +30,8 @@ export function livePlot(element, lines, format) {
     height: HEIGHT,
     cursor: { y: false, drag: { x: false } },
     scales: {
-      x: { range: (_, first, last) => [Math.min(first, last - LEAST_SECONDS), last] },
-      y: { range: (_, __, highest) => [0, (highest || 1) * 1.2] },
+      x: { range: (_, first) => [Math.min(first ?? now(), now() - LEAST_SECONDS), now()] },
+      y: { range: (_, __, highest) => [0, Math.max(highest * 1.2, LEAST_TOP)] },
     },
     axes: [
       { ...axis, size: 26, space: 100, values: (_, ticks) => ticks.map(clock) },
@@ -41,9 +43,8 @@ export function livePlot(element, lines, format) {
   new ResizeObserver(() => plot.setSize({ width: element.clientWidth, height: HEIGHT })).observe(element);
 
   return (...values) => {
-    const now = Date.now() / 1000;
-    [now, ...values].forEach((value, index) => data[index].push(value ?? null));
-    while (data[0][0] < now - KEPT_SECONDS) data.forEach((column) => column.shift());
+    [now(), ...values].forEach((value, index) => data[index].push(value ?? null));
+    while (data[0][0] < now() - KEPT_SECONDS) data.forEach((column) => column.shift());
     plot.setData(data);
   };
 }

@@ -36,7 +36,7 @@ impl Stream {
     }
 
     /// How many partitions the stream's topic starts with.
-    pub fn partitions(self) -> u32 {
+    pub const fn partitions(self) -> u32 {
         [24, 36, 4][self as usize]
     }
 

@@ -2,6 +2,7 @@
 
 mod chaos;
 mod contract;
+mod operations;
 mod restarts;
 mod stock;
 

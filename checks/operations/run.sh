@@ -1,0 +1,96 @@
+#!/usr/bin/env bash
+# Checks what surrounds the binary: alert rules, deployment files, example clients and the console.
+# On Debian it installs the tools that it lacks.
+#
+#   checks/operations/run.sh LEDGERLINE [SCREENSHOT.png]
+set -euo pipefail
+ledgerline=$(realpath "$1")
+screenshot=${2:+$(realpath "$2")}
+cd "$(dirname "$0")/../.."
+# Debian's Python packages are for its own interpreter.
+python=${PYTHON:-/usr/bin/python3}
+
+scratch=$(mktemp -d)
+clean_up() {
+  [ ! -e "$scratch/cluster" ] || "$ledgerline" local down --dir "$scratch/cluster" >/dev/null
+  rm -rf "$scratch"
+}
+trap clean_up EXIT
+
+install_tools() {
+  local missing=() as_root=()
+  [ "$(id -u)" = 0 ] || as_root=(sudo)
+  command -v chromedriver >/dev/null || missing+=(chromium chromium-driver)
+  command -v javac >/dev/null || missing+=(default-jdk-headless)
+  "$python" -c 'import selenium' 2>/dev/null || missing+=(python3-selenium)
+  "$python" -c 'import confluent_kafka' 2>/dev/null || missing+=(python3-confluent-kafka)
+  if [ ${#missing[@]} -eq 0 ] && command -v promtool >/dev/null; then return; fi
+  if ! command -v apt-get >/dev/null; then
+    echo "Install promtool and what Debian calls: ${missing[*]}" >&2
+    exit 1
+  fi
+  "${as_root[@]}" apt-get update -qq
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}" >&2
+  if ! command -v promtool >/dev/null; then
+    # Before Debian 13 it is part of the server's package, and installing that would start the server.
+    (cd "$scratch" && { apt-get download -qq promtool || apt-get download -qq prometheus; } 2>/dev/null && dpkg -x prom*.deb tools)
+    PATH=$scratch/tools/usr/bin:$PATH
+  fi
+}
+
+check_alerts() {
+  promtool check config --syntax-only deploy/prometheus/prometheus.yaml
+  promtool check rules deploy/prometheus/alerts.yaml
+  promtool test rules deploy/prometheus/alerts.test.yaml
+}
+
+# Each tool only reads its files, and is used if it is installed.
+check_deployment() {
+  if command -v kubectl >/dev/null; then kubectl kustomize deploy/kubernetes >/dev/null; else echo "skipped: Kubernetes"; fi
+  if docker compose version >/dev/null 2>&1; then
+    docker compose -f deploy/compose/compose.yaml config --quiet
+  else
+    echo "skipped: Compose"
+  fi
+  if command -v systemd-analyze >/dev/null; then
+    sed "s|/usr/local/bin/ledgerline|$ledgerline|" deploy/systemd/ledgerline@.service >"$scratch/ledgerline@a.service"
+    systemd-analyze verify "$scratch/ledgerline@a.service"
+  else
+    echo "skipped: systemd"
+  fi
+}
+
+up() {
+  "$ledgerline" local up --dir "$scratch/cluster" --brokers 1 --tune memory_mib=512 --tune cores=2 "$@" >/dev/null
+}
+
+down() {
+  "$ledgerline" local down --dir "$scratch/cluster" >/dev/null
+  rm -rf "$scratch/cluster"
+}
+
+check_clients() {
+  up --shards 1 --replicas 1 --from crates/tallyway/vectors/genesis
+  local brokers jars
+  brokers=$("$python" -c 'import json, sys; print(json.load(sys.stdin)["kafka"])' <"$scratch/cluster/cluster.json")
+  jars=("$("$ledgerline" local fetch)"/kafka-*/)
+  "$python" examples/clients/transfer.py "$brokers" first 1 2 1200 |
+    grep -F '"id":"first","status":"applied","balance":8800'
+  java -cp "${jars[-1]}*" examples/clients/Transfer.java "$brokers" second 1 2 300 |
+    grep -F '"id":"second","status":"applied","balance":8500'
+  down
+}
+
+check_console() {
+  local wallets=100000
+  "$ledgerline" generate --wallets $wallets --out "$scratch/tables" >/dev/null
+  up --shards 2 --replicas 2 --secure --from "$scratch/tables"
+  "$python" checks/operations/console.py "$ledgerline" "$scratch/cluster" $wallets ${screenshot:+"$screenshot"}
+  down
+}
+
+install_tools
+check_alerts
+check_deployment
+check_clients
+check_console

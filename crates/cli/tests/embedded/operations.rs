@@ -1,0 +1,65 @@
+//! What operators and their tools see.
+
+use std::process::Stdio;
+
+use reqwest::StatusCode;
+
+use crate::support::{Site, TRANSFERS, eventually, json, ledgerline, transfer};
+
+#[test]
+fn metrics_count_rejections_by_reason_and_name_the_hot_key() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let to_nobody = |index: u64| transfer(&format!("t{index}"), 4, 1000 + index, 1);
+    let events: Vec<_> = (0..2000).map(to_nobody).chain(["{".into(), "[".into()]).collect();
+    let results = server.client.post(TRANSFERS, events.join("\n"));
+    let reason = &json(results.lines().next().unwrap())["reason"];
+
+    let metrics = eventually("the events are counted", || {
+        Some(server.client.get("/metrics")).filter(|it| it.contains("events_total 2002\n"))
+    });
+    let lines = |name: &str| metrics.lines().filter(|it| it.starts_with(name)).collect::<Vec<_>>();
+    let mut rejections = lines("ledgerline_rejections_total");
+    rejections.sort();
+    let expected = format!("ledgerline_rejections_total{{reason={reason}}} 2000");
+    assert_eq!(rejections, [r#"ledgerline_rejections_total{reason="malformed"} 2"#, &expected]);
+    let hot = lines(r#"ledgerline_hot_key_share{table="wallets""#);
+    assert!(matches!(hot[..], [only] if only.contains(r#"key="4""#)), "{hot:?}");
+}
+
+#[test]
+fn a_bad_path_or_method_gets_the_documented_error_body() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let client = &server.client;
+    for (answer, status, error) in [
+        (client.try_get("/v1/tables/wallets/rows/%ff"), StatusCode::BAD_REQUEST, "bad_request"),
+        (client.try_post("/v1/streams/%ff/events", ""), StatusCode::BAD_REQUEST, "bad_request"),
+        (client.try_post("/v1/streams/%ff/batch", ""), StatusCode::BAD_REQUEST, "bad_request"),
+        (client.try_get(TRANSFERS), StatusCode::METHOD_NOT_ALLOWED, "wrong_method"),
+    ] {
+        let (actual, body) = answer.unwrap();
+        assert_eq!((actual, &json(&body)["error"]), (status, &error.into()));
+    }
+}
+
+#[test]
+fn a_command_whose_reader_has_gone_ends_quietly() {
+    let site = Site::with_vectors();
+    let _server = site.serve();
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut status = ledgerline();
+    status.args(["status", "--json", "--config"]).arg(site.config());
+    let output = status.stdout(writer).stderr(Stdio::piped()).output().unwrap();
+    assert_eq!((output.status.code(), &*String::from_utf8_lossy(&output.stderr)), (Some(141), ""));
+}
+
+#[test]
+fn json_logs_include_the_error_that_ends_the_process() {
+    let mut status = ledgerline();
+    status.env("LEDGERLINE_LOG_FORMAT", "json").args(["status", "--config", "absent.toml"]);
+    let line = json(&String::from_utf8(status.output().unwrap().stderr).unwrap());
+    assert_eq!(line["level"], "ERROR");
+    assert!(line["message"].as_str().unwrap().contains("absent.toml"), "{line}");
+}

@@ -1,0 +1,134 @@
+# For `promtool test rules`: each alert is silent on a sound ledger, and fires once its fault has lasted.
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - series: up{job="ledgerline",instance="a"}
+        values: 1x5 0+0x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineNodeDown"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_ready{job="ledgerline",instance="a"}
+        values: 1x5 0+0x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineNodeNotReady"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_node{shard="0",job="ledgerline",instance="a"}
+        values: 1x36
+      - series: ledgerline_ready{job="ledgerline",instance="a"}
+        values: 1x36
+      - series: ledgerline_node{shard="0",job="ledgerline",instance="b"}
+        values: 1x5 stale
+      - series: ledgerline_ready{job="ledgerline",instance="b"}
+        values: 1x5 stale
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineShardAtRisk"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_waiting_seconds{job="ledgerline",instance="a"}
+        values: 0+0x5 60+60x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineStalled"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_replica_lag_epochs{job="ledgerline",instance="a"}
+        values: 3x5 900x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineReplicaLagging"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_source_lag_seconds{topic="transfers",job="ledgerline",instance="a"}
+        values: 0+0x5 60+60x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineSourceLagging"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_source_lag_seconds{topic="transfers",job="ledgerline",instance="a"}
+        values: 0+0x5 1000x30
+      - series: ledgerline_source_retention_headroom_seconds{topic="transfers",job="ledgerline",instance="a"}
+        values: 3600x5 2600x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineInputAboutToExpire"}', value: 1 }
+          - { labels: '{alertname="LedgerlineSourceLagging"}', value: 1 }
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_checkpoint_age_seconds{job="ledgerline",instance="a"}
+        values: 1000+60x36
+      - series: ledgerline_complete_epoch{job="ledgerline",instance="a"}
+        values: 7x36
+      - series: ledgerline_done_epoch{job="ledgerline",instance="a"}
+        values: 7x5 900x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineCheckpointsLate"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_holding{job="ledgerline",instance="a"}
+        values: 0+0x5 1x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineHoldingEvents"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_epoch_seconds_bucket{le="0.4096",job="ledgerline",instance="a"}
+        values: 0+100x5 500x30
+      - series: ledgerline_epoch_seconds_bucket{le="0.8192",job="ledgerline",instance="a"}
+        values: 0+100x36
+      - series: ledgerline_epoch_seconds_bucket{le="+Inf",job="ledgerline",instance="a"}
+        values: 0+100x36
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineSlowEpochs"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_rejections_total{reason="panicked",job="ledgerline",instance="a"}
+        values: _x19 1x16
+      - series: ledgerline_rejections_total{reason="encoding_failed",job="ledgerline",instance="a"}
+        values: _x6 2x30
+      - series: ledgerline_rejections_total{reason="insufficient_funds",job="ledgerline",instance="a"}
+        values: 0+9x36
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineApplicationFaults"}', value: 1 }]

@@ -1,0 +1,11 @@
+# Scrapes a secured cluster. For an open one, remove `scheme`, `tls_config` and `authorization`.
+global:
+  scrape_interval: 15s
+rule_files: [alerts.yaml]
+scrape_configs:
+  - job_name: ledgerline
+    scheme: https
+    tls_config: { ca_file: /etc/prometheus/ledgerline-ca.pem }
+    authorization: { credentials_file: /etc/prometheus/ledgerline-read.token }
+    static_configs:
+      - targets: ["node-0-0.example:7070", "node-0-1.example:7070", "node-1-0.example:7070", "node-1-1.example:7070"]

@@ -81,7 +81,11 @@ pub fn bring_up(
 pub fn shut_down(services: &[impl Service], patience: Duration) {
     thread::scope(|scope| {
         for service in services {
-            scope.spawn(move || find(service).inspect(|process| process.stop(patience)));
+            scope.spawn(move || {
+                let Some(process) = find(service) else { return };
+                process.stop(patience);
+                let _taken_by_another_program = busy_port(service);
+            });
         }
     });
 }
@@ -124,12 +128,22 @@ fn attend(
     Ok(())
 }
 
+/// Waits for the service's ports to be free, and returns one that stays taken.
+fn busy_port(service: &impl Service) -> Option<u16> {
+    let deadline = Instant::now() + PORT_PATIENCE;
+    loop {
+        let port = service.ports().into_iter().find(|&port| !port_is_free(port))?;
+        if Instant::now() >= deadline {
+            return Some(port);
+        }
+        sleep(POLL_INTERVAL);
+    }
+}
+
 /// Returns a thread that reaps the process and says how it ended.
 fn start(service: &impl Service, lifetime: Lifetime<'_>) -> Result<JoinHandle<String>> {
-    let deadline = Instant::now() + PORT_PATIENCE;
-    while let Some(port) = service.ports().into_iter().find(|&port| !port_is_free(port)) {
-        ensure!(Instant::now() < deadline, "another program listens on port {port}; stop it");
-        sleep(POLL_INTERVAL);
+    if let Some(port) = busy_port(service) {
+        bail!("another program listens on port {port}; stop it");
     }
     let dir = service.dir();
     fs::create_dir_all(dir).with_context(|| format!("can't create {}", dir.display()))?;

@@ -27,6 +27,19 @@ its rows. Making readers wait for such an ingestion (`80715ad`) still left 2 fai
 for a reason that was not found. So a restore now walks the old rows and deletes them one by one.
 That passed 547 runs, which is too few to prove that the rarer failure is gone.
 
+A later review of the cache's versions, loads, warming and jumps found no way to a wrong row. Its one
+suspect was that a compaction drops overwritten rows before the new ones' sequence number is published.
+About 40 runs of 1,500 ingestions, some with the threads' wake-ups delayed on purpose, did not show
+that. Nor could it reach a result: the engine fetches no row that a checkpoint under way changes, and
+the cache takes that checkpoint's rows afterwards.
+
+The review did find that a disk from an abandoned history, after the archive was put back from a
+backup, passed for a merely old one. Comparing with the manifest of the disk's epoch would not do, as
+only three are kept, and a node that was down for a minute would restore everything. So each manifest
+carries chained digests of its last 2,048 ancestors (about 60 KB), and the label names the newest
+checkpoint before any of its rows go in. That costs a second label and one more read of the manifest
+for each checkpoint (reasoned, not measured).
+
 Bases were first meant to come from a RocksDB snapshot. The archive merges its own layers instead
 (see `archive-layers.md`), so a damaged disk cannot reach it and no snapshot holds old files.
 

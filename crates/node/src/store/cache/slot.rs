@@ -191,6 +191,8 @@ impl Slot {
         };
         let mut rows = Rows::with_bytes(bytes, needed);
         self.rows.copy_to(&mut rows, evict_bytes);
+        let is_complete = rows.live().rows == self.rows.live().rows;
+        assert!(is_complete || !self.is_whole(), "a whole slot lost rows in a rebuild");
         self.rows = rows;
     }
 

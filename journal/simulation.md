@@ -13,7 +13,7 @@ orders a minute, and cannot repeat one.
 **Choice.** The last, beside tests on real processes; this was reasoned. [docs/testing.md](../docs/testing.md)
 describes it. At f18d78b, seeds 0 to 99,999 all pass: 20 days of simulated time, 96 million events and
 1.9 million crashes, in 4 min 20 s and 92 CPU-minutes on a 32-core Xeon (Emerald Rapids) VM shared
-with builds. At f4645a6 the first 2,000 seeds catch all 16 planted bugs, 13 of them by seed 11.
+with builds. At 4343ada, with the patches brought up to date, the first 2,000 seeds catch all 16 planted bugs, 12 of them by seed 11.
 
 ## Bugs in the engine
 

@@ -357,6 +357,7 @@ impl Replica {
         let enough = context.settings().checkpoint_bytes.min(most / 4);
         let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
         Pace {
+            round_trip: self.groups.round_trip(),
             holding: self.backlog || unsaved_bytes > most,
             checkpoint_wanted: self.checkpoint_wanted.max(early),
             ends_era: self.ends_era,

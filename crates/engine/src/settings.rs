@@ -48,7 +48,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             epoch_interval: Duration::from_millis(10),
-            epochs_in_flight: 5,
+            epochs_in_flight: 8,
             window_epochs: 32,
             batch_events: 4096,
             batch_bytes: 3 << 20,

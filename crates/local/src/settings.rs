@@ -56,11 +56,18 @@ log.cleaner.dedupe.buffer.size=8388608
 const FULL_SIZE_BROKER: &str = "\
 # A follower's fsync of the order log holds up every partition on the same fetcher.
 num.replica.fetchers=4
-num.io.threads=16
-num.network.threads=4
+num.io.threads=8
+num.network.threads=3
 num.recovery.threads.per.data.dir=8
 replica.fetch.max.bytes=8388608
 replica.fetch.response.max.bytes=33554432
+
+# Left to the kernel, gigabytes of sources and results go to the disk at once, and the order log's
+# fsyncs wait behind them for seconds. A broker writes them out one partition at a time.
+log.flush.interval.ms=4000
+log.flush.scheduler.interval.ms=100
+# Retired segments are deleted in turn too, so that fsyncs get in between.
+background.threads=2
 ";
 
 const SMALL_SERVER: &str = "\
@@ -184,6 +191,7 @@ pub(crate) fn java_options(server: &Server) -> Vec<&'static str> {
         (Role::Broker { .. }, Size::Full) => {
             options.extend(short_pauses);
             options.extend(["-Xms1g", "-Xmx1g", "-XX:G1HeapRegionSize=16m"]);
+            options.extend(cfg!(target_os = "linux").then_some("-XX:+UseTransparentHugePages"));
         }
         (Role::S3, Size::Full) => {
             options.extend(short_pauses);

@@ -28,6 +28,10 @@ const FIRST_POLL: Duration = Duration::from_millis(500);
 const SLOWEST_POLL: Duration = Duration::from_secs(5);
 /// The engine lets go of a part soon after it is stored. Holding it for longer makes the freeing ours.
 const HOLD_STORED_PART: Duration = Duration::from_millis(500);
+/// A small checkpoint is no burden to the disk, and is stored at once.
+const LONGEST_TIME_PER_ROW: Duration = Duration::from_micros(5);
+/// Bounds the wait for a large checkpoint that follows a quiet time.
+const LONGEST_INGEST: Duration = Duration::from_secs(5);
 /// A node that must stop does not wait out an outage first.
 const HALT_WITHIN: Duration = Duration::from_secs(10);
 
@@ -184,8 +188,11 @@ async fn ingest_all(
     stored: watch::Sender<Stored>,
     inputs: Inputs,
 ) -> Result<(), Failure> {
-    let mut last_stored_at = Instant::now();
+    let (mut last_begun_at, mut last_stored_at) = (Instant::now(), Instant::now());
     while let Some((part, sorted, stamp)) = parts.recv().await {
+        let gap = std::mem::replace(&mut last_begun_at, Instant::now()).elapsed();
+        let gap = if parts.is_empty() { gap } else { Duration::ZERO };
+        let writer = writer.paced(time_per_row(gap, sorted.delta.len()));
         let left = Arc::new(Mutex::new(sorted.delta.tables().collect()));
         let time = part.time;
         let attempt = || {
@@ -204,6 +211,12 @@ async fn ingest_all(
         });
     }
     Ok(())
+}
+
+/// Spreads a checkpoint's writes over half of the gap since the one before. Written at once, they
+/// hold up the order log's fsyncs on a shared disk.
+fn time_per_row(gap: Duration, rows: usize) -> Duration {
+    (gap / 2).min(LONGEST_INGEST).div_f64(rows.max(1) as f64).min(LONGEST_TIME_PER_ROW)
 }
 
 /// Puts a complete checkpoint's rows into the store, and returns their size. `left` names the

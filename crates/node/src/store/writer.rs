@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_engine::Epoch;
@@ -26,6 +27,9 @@ use super::folder::Mark;
 use super::tables::Tables;
 use crate::archive::Stamp;
 
+/// A paced writer looks at the clock after this many rows.
+const PACE_ROWS: u32 = 4096;
+
 /// The right to change a store. Only the newest has it, so work that outlives a jump does no harm.
 ///
 /// Every method blocks. Different tables and slots may be changed from several threads at once.
@@ -33,6 +37,7 @@ use crate::archive::Stamp;
 pub struct Writer {
     store: Arc<Store>,
     number: u64,
+    time_per_row: Duration,
 }
 
 impl Store {
@@ -40,11 +45,16 @@ impl Store {
     pub fn writer(self: &Arc<Store>) -> Writer {
         let mut newest = self.newest_writer.write();
         *newest += 1;
-        Writer { store: self.clone(), number: *newest }
+        Writer { store: self.clone(), number: *newest, time_per_row: Duration::ZERO }
     }
 }
 
 impl Writer {
+    /// This writer, slowed so that [`Writer::change`] takes about this long for each row.
+    pub fn paced(&self, time_per_row: Duration) -> Writer {
+        Writer { time_per_row, ..self.clone() }
+    }
+
     /// The store that this writes to.
     pub fn store(&self) -> &Arc<Store> {
         &self.store
@@ -74,7 +84,14 @@ impl Writer {
     {
         let tables = &self.store.tables;
         let mut files = Files::new(tables, table);
-        rows().try_for_each(|(key, value)| files.push(key, value))?;
+        let mut due = Instant::now();
+        for (count, (key, value)) in (1u64..).zip(rows()) {
+            files.push(key, value)?;
+            if count.is_multiple_of(PACE_ROWS.into()) {
+                due += self.time_per_row * PACE_ROWS;
+                std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            }
+        }
         files.finish()?;
         let _turn = self.turn()?;
         files.ingest()?;

@@ -73,8 +73,10 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
             rule("retention.ms", &-1, OnlyThat, "Kafka can delete what recovery needs"),
             rule("retention.bytes", &-1, OnlyThat, "Kafka can delete what recovery needs"),
             rule(MAX_BATCH_BYTES, &(8 * MIB), AtLeast(8 * MIB), "large batches do not fit"),
-            // Disk is freed a whole segment at a time.
-            rule("segment.bytes", &(64 * MIB), Anything, ""),
+            // Disk is freed a whole segment at a time, and freeing a large one delays fsyncs.
+            rule("segment.bytes", &(16 * MIB), Anything, ""),
+            // Each entry of the index dirties two more files, which the fsync then has to write.
+            rule("index.interval.bytes", &(MIB / 4), Anything, ""),
             rule("segment.ms", &HOUR_MS, Anything, ""),
             rule("compression.type", &"producer", Anything, ""),
             // Brokers refuse a record whose own timestamp is far from their clock.

@@ -60,9 +60,8 @@ of cores that the host kept from the VM. Times are ms.
 - Brokers have 8 I/O and 3 network threads, and huge pages.
 
 Settings changed together, so the share of each is unknown, and K's gain over A at the p99 is within
-what the host's noise could explain. Lanes stay at 8, because they are fixed for good and bound how
-far a ledger can grow. Every run with 4 lanes and these settings beat K, so use `--lanes 4` with
-4 shards on one disk. Longer epochs save CPU, but add to the median. Pauses for garbage collection
+what the host's noise could explain. Every run with 4 lanes and these settings beat K, so `local up`, whose
+brokers share one disk, has 4. Elsewhere the default stays 8, since lanes are fixed for good. Longer epochs save CPU, but add to the median. Pauses for garbage collection
 were 20 ms at most at 250,000 events/s outside the stall, so the collector is unchanged.
 
 ## What failed, and what is left

@@ -21,7 +21,7 @@ pub struct ShapeFlags {
     /// How many Kafka brokers to run [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=32))]
     brokers: Option<u16>,
-    /// How many partitions the order log has [default: 8]
+    /// How many partitions the order log has [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     lanes: Option<u16>,
     /// Makes brokers fsync the sources too, at a cost in latency
@@ -94,7 +94,7 @@ impl ShapeFlags {
             shards: self.shards.unwrap_or(2),
             replicas: self.replicas.unwrap_or(2),
             brokers: self.brokers.unwrap_or(3),
-            lanes: self.lanes.unwrap_or(8),
+            lanes: self.lanes.unwrap_or(4),
             sync_inputs: self.sync_inputs,
             secure: self.secure,
             port_base: 0,

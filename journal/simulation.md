@@ -65,6 +65,11 @@ The tighter rule for replies asked too much. Seed 17814 showed a node that jumpe
 that other homes sent while it restored. Replies are not kept, and the HTTP API promises only "outcome unknown" there. So
 a node is again excused the tickets from before its start. Their events must still get their results in the topic.
 
+A third reader found the narrowed excuse of seed 7621 to ask for more than is promised. Another shard sends a reply
+once, so one that comes while its node jumps is lost, whatever its epoch, and the client's outcome is unknown. That
+failed seeds 17814 and 22467 of about 22,500, at d11e451. Now exactly those replies are excused too: sent by another
+shard, and finding no process. A node still owes all those of its own shard after its checkpoint.
+
 ## Losing a replica
 
 With 4 shards of 2 replicas, the usual timeouts, up to 8 ms for each trip to Kafka and 1 ms for each

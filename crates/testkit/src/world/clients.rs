@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_engine::{
-    Epoch, Input, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket,
+    Epoch, Input, Message, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket,
 };
 
 use super::World;
@@ -44,6 +44,18 @@ impl World<'_> {
     pub(super) fn excuse_replies(&mut self, node: NodeId) {
         let Clients { tickets, unreplied, .. } = &mut self.clients;
         unreplied.retain(|&number| tickets[number].0 != node);
+    }
+
+    /// Replies are sent once, so those that find a node between two processes are lost, and its
+    /// clients' outcomes are unknown. Those of its own shard it must still make again by replay.
+    pub(super) fn excuse_missed_replies(&mut self, from: NodeId, message: &Message) {
+        let Message::Replies(replies) = message else { return };
+        let Clients { tickets, unreplied, .. } = &mut self.clients;
+        for number in replies.iter().map(|reply| reply.number as usize) {
+            if tickets.get(number).is_some_and(|(asker, _)| asker.shard != from.shard) {
+                unreplied.remove(&number);
+            }
+        }
     }
 
     /// Plans about this many events over this time, in bursts and one by one, and reads among them.

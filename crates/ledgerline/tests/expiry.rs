@@ -7,8 +7,11 @@ use std::time::{Duration, Instant};
 use ledgerline::embedded::{EmbeddedLedger, Options};
 use ledgerline::snapshot::{self, Format};
 use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
-use ledgerline_node::config::Config;
+use ledgerline_engine::Checkpoint;
+use ledgerline_node::archive::Archive;
+use ledgerline_node::config::{Config, StoreConfig};
 use ledgerline_node::store::StoreReport;
+use ledgerline_node::tables;
 use rand::distr::{Alphanumeric, SampleString};
 use reqwest::{Client, StatusCode};
 use serde::{Deserialize, Serialize};
@@ -174,6 +177,26 @@ async fn an_expired_row_is_gone_for_events_reads_and_snapshots_also_after_a_rest
         assert_eq!(lines, ["1,start", "2,renewed", "id,text"]);
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_made_from_a_checkpoint_goes_on_from_its_time() {
+    let folder = folder_with_starting_rows();
+    Ledger::run(folder.path(), async |ledger| {
+        ledger.await_expiry(1).await;
+        ledger.post("/v1/checkpoints", Value::Null).await;
+    })
+    .await;
+    let [old, new] = ["ledger/checkpoints", "copy"].map(|name| {
+        let url = folder.path().join(name).display().to_string();
+        Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap()
+    });
+    let identity = old.identity().await.unwrap().unwrap();
+    let copy = || tables::copy_checkpoint(&application(), &identity.layout, &old, None, &new);
+    let (rows, _) = tokio::task::block_in_place(copy).unwrap();
+    new.create_ledger(&identity, &Checkpoint::genesis(&identity.layout, []), &rows).await.unwrap();
+    let time = async |archive: &Archive| archive.newest_manifest().await.unwrap().checkpoint.time();
+    assert!(time(&old).await.0 >= 20 && time(&new).await == time(&old).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -12,6 +12,7 @@
 
 mod batch;
 mod boundary;
+mod cadence;
 mod checkpoint;
 mod codec;
 mod context;

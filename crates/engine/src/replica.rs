@@ -6,6 +6,7 @@ use std::time::Duration;
 use ledgerline_api::Application;
 use ledgerline_api::erased::table_of;
 
+use crate::cadence::Cadence;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
 use crate::groups::Groups;
@@ -48,6 +49,7 @@ pub struct Replica {
     lanes: Vec<Lane>,
     groups: Groups,
     saving: Saving,
+    cadence: Cadence,
     /// A client wants a checkpoint at or after this epoch.
     checkpoint_wanted: Epoch,
     /// Whether the next checkpoint is to be the era's last.
@@ -81,6 +83,7 @@ impl Replica {
         Replica {
             lanes: lanes.map(|lane| Lane::new(state_of(lane), &context)).collect(),
             groups: Groups::new(done),
+            cadence: Cadence::default(),
             saving: Saving::new(done),
             checkpoint_wanted: done,
             ends_era: false,
@@ -325,6 +328,7 @@ impl Replica {
         let time = trace.time;
         let (lanes, results) = home.close(epoch);
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
+        self.cadence.handle_done(&trace);
         context.done = epoch;
         context.output(Output::Done(trace));
         exchange.settle(context);
@@ -357,7 +361,7 @@ impl Replica {
         let enough = context.settings().checkpoint_bytes.min(most / 4);
         let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
         Pace {
-            round_trip: self.groups.round_trip(),
+            interval: self.cadence.interval(context.settings().epoch_interval),
             holding: self.backlog || unsaved_bytes > most,
             checkpoint_wanted: self.checkpoint_wanted.max(early),
             ends_era: self.ends_era,

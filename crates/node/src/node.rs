@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_api::Application;
-use ledgerline_engine::{Checkpoint, NodeId, Setup, Stop};
+use ledgerline_engine::{Checkpoint, Epoch, NodeId, Setup, Stop};
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -44,6 +44,8 @@ const KEPT_DATA_FOLDER: &str = "kept";
 /// How long each step of a shutdown may take. Cutting one short loses nothing that had a result.
 const SHUTDOWN_STEP: Duration = Duration::from_secs(3);
 const WARMING_PATIENCE: Duration = Duration::from_secs(8);
+/// A new ledger has no clients to keep waiting, and its first ones should find it at full speed.
+const FIRST_WARMING_PATIENCE: Duration = Duration::from_secs(40);
 const STORE_POLL: Duration = Duration::from_millis(10);
 const ARCHIVE_RETRY: Duration = Duration::from_secs(1);
 /// How many requests for a report may wait for the engine's thread.
@@ -367,7 +369,8 @@ async fn warm_up(store: &Arc<Store>, identity: &Identity, archive: &Archive) -> 
             sleep(STORE_POLL).await;
         }
     };
-    let _ = timeout(WARMING_PATIENCE, warm).await;
+    let is_new = store.epoch() == Some(Epoch(0));
+    let _ = timeout(if is_new { FIRST_WARMING_PATIENCE } else { WARMING_PATIENCE }, warm).await;
     Ok(())
 }
 

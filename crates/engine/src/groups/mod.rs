@@ -17,7 +17,6 @@ mod planner;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use self::owner::Owner;
 use self::plan::{Plan, Route, Work};
@@ -132,11 +131,6 @@ impl Groups {
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         Ok(self.owner.circulate(shard)? || self.owner.reserve(shard)?)
-    }
-
-    /// How long lent rows have lately taken to come back.
-    pub fn round_trip(&self) -> Duration {
-        self.owner.round_trip
     }
 
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.

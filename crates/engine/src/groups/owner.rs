@@ -4,7 +4,6 @@
 //! has had its rows returned, and that round trip bounds how short epochs can be.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
@@ -20,14 +19,9 @@ use crate::{Data, Epoch, Name, ShardId, Step, Stop};
 /// Reserving goes in steps of this many keys, so that rows that come back don't wait for it.
 const KEYS_PER_STEP: usize = 2048;
 
-/// A longer round trip is a stall, and says nothing about the next one.
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(30);
-
 pub(super) struct Owner {
     /// The last epoch whose rows have all come back.
     pub returned: Epoch,
-    /// A moving average of the time from lending to that.
-    pub round_trip: Duration,
     /// Loans that have no cells yet, with their epoch's time and whether it ends in a checkpoint.
     planned: BTreeMap<Epoch, (Vec<Loan>, LedgerTime, bool)>,
     /// The epochs right after `returned`.
@@ -39,7 +33,7 @@ struct Reserved {
     time: LedgerTime,
     checkpoint: bool,
     loans: Vec<ReservedLoan>,
-    lent_at: Option<Duration>,
+    lent: bool,
     returns: Option<Gather>,
 }
 
@@ -53,12 +47,7 @@ struct ReservedLoan {
 
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
-        Owner {
-            returned,
-            round_trip: Duration::ZERO,
-            planned: BTreeMap::new(),
-            reserved: VecDeque::new(),
-        }
+        Owner { returned, planned: BTreeMap::new(), reserved: VecDeque::new() }
     }
 
     /// Takes a plan's loans.
@@ -71,13 +60,13 @@ impl Owner {
     pub fn circulate(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let Some(oldest) = self.reserved.front_mut() else { return Ok(false) };
         let epoch = oldest.epoch;
-        let Some(lent_at) = oldest.lent_at else {
+        if !oldest.lent {
             let fetched = oldest.next_unreserved().is_none() && shard.rows.are_fetched(epoch);
             if fetched {
                 oldest.lend(shard)?;
             }
             return Ok(fetched);
-        };
+        }
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
         for (loan, body) in oldest.loans.iter().filter(|loan| loan.returns).zip(&bodies) {
             let (mut reader, mut cells) = (Reader(body), loan.cells.iter());
@@ -91,8 +80,6 @@ impl Owner {
             shard.rows.seal(epoch);
         }
         shard.context.trace(epoch).returned = Some(shard.context.now);
-        let round_trip = LONGEST_ROUND_TRIP.min(shard.context.now - lent_at);
-        self.round_trip = (self.round_trip * 7 + round_trip) / 8;
         self.returned = epoch;
         self.reserved.pop_front();
         Ok(true)
@@ -127,14 +114,7 @@ impl Owner {
         let returning = loans.iter().filter(|loan| loan.returns);
         let names = returning.map(|loan| return_name(epoch, loan.executor, &shard.context));
         let returns = Some(shard.exchange.gather(names, &shard.context));
-        self.reserved.push_back(Reserved {
-            epoch,
-            time,
-            checkpoint,
-            loans,
-            lent_at: None,
-            returns,
-        });
+        self.reserved.push_back(Reserved { epoch, time, checkpoint, loans, lent: false, returns });
         Ok(true)
     }
 }
@@ -173,7 +153,7 @@ impl Reserved {
         });
         shard.exchange.lend(epoch, loans.collect(), &mut shard.context)?;
         shard.context.trace(epoch).lent = Some(shard.context.now);
-        self.lent_at = Some(shard.context.now);
+        self.lent = true;
         Ok(())
     }
 }

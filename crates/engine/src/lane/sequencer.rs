@@ -35,8 +35,8 @@ const PATIENCE_WITH_A_SOURCE: u32 = 40;
 pub(crate) struct Pace {
     /// No new events, only reads and checkpoints.
     pub holding: bool,
-    /// How long lent rows have lately taken to come back.
-    pub round_trip: Duration,
+    /// The time to leave between two epochs.
+    pub interval: Duration,
     /// A checkpoint at or after this epoch is wanted without waiting for its time.
     pub checkpoint_wanted: Epoch,
     /// A checkpoint is wanted at once, as the last of this era.
@@ -242,11 +242,10 @@ impl Sequencer {
             false if !self.under_way.is_empty() => return None,
             false => self.checkpoint_due_at(epoch, pace, context)?,
         };
-        // Epochs lend one after another. Begun any faster, they would only queue for that, whereas
-        // a longer one pays for the round trip once. Full batches cannot grow, so they don't wait.
+        // Waiting makes batches larger, unless they are full.
         let least = context.settings().epoch_interval;
         let is_full = self.queued_events() >= self.batch_events;
-        let interval = if is_full { least } else { least.max(pace.round_trip + least / 3) };
+        let interval = if is_full { least } else { pace.interval };
         // Lanes take their turns a little apart, so that usually one begins and the others follow.
         let stagger = least * u32::from(self.lane.0) / (4 * u32::from(context.layout().lanes));
         Some(wanted_at.max(context.begun_at + interval + stagger))

@@ -1,0 +1,41 @@
+//! How often epochs should begin, judged from how the last few fared.
+
+use std::time::Duration;
+
+use crate::Trace;
+
+/// Slower stages than this are stalls, and say nothing about the next epoch.
+const LONGEST_INTERVAL: Duration = Duration::from_millis(30);
+
+/// Epochs begin so that about this many are on their way through the order log.
+const EPOCHS_BEING_ORDERED: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct Cadence {
+    /// From lending rows to having them back.
+    round_trip: Duration,
+    /// From an epoch's beginning to its plan, divided by [`EPOCHS_BEING_ORDERED`].
+    ordering: Duration,
+}
+
+impl Cadence {
+    pub fn handle_done(&mut self, trace: &Trace) {
+        let between =
+            |from: Option<Duration>, to: Option<Duration>| Some(to?.saturating_sub(from?));
+        blend(&mut self.round_trip, between(trace.lent, trace.returned));
+        let ordering = between(trace.begun, trace.planned);
+        blend(&mut self.ordering, ordering.map(|time| time / EPOCHS_BEING_ORDERED));
+    }
+
+    /// Epochs lend one after another, so begun any faster than rows come back they would only queue.
+    /// And brokers pay per request, so when they are slow, fewer and larger epochs relieve them.
+    pub fn interval(&self, least: Duration) -> Duration {
+        least.max(self.round_trip + least / 3).max(self.ordering)
+    }
+}
+
+fn blend(average: &mut Duration, sample: Option<Duration>) {
+    if let Some(sample) = sample {
+        *average = (*average * 7 + sample.min(LONGEST_INTERVAL)) / 8;
+    }
+}

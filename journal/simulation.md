@@ -58,12 +58,8 @@ Somebody who wrote neither the engine nor the simulation went over those five ch
 
 The check of rest has always been content with 1.5 s of quiet, which is less than a checkpoint interval. Asking for
 12 s failed seeds 5722, 8077 and 11538 of the first 12,000, at 769de47. In 5722 a race put one empty epoch after each
-checkpoint's, and its few unsaved bytes brought on the next empty checkpoint. 4343ada fixed that, and
-made the check stricter.
-
-The tighter rule for replies asked too much. Seed 17814 showed a node that jumped, and missed replies for *later* epochs
-that other homes sent while it restored. Replies are not kept, and the HTTP API promises only "outcome unknown" there. So
-a node is again excused the tickets from before its start. Their events must still get their results in the topic.
+checkpoint's, and its few unsaved bytes brought on the next empty checkpoint. That breaks no promise to a client, so
+the longer check was left out. The engine still does it.
 
 A third reader found the narrowed excuse of seed 7621 to ask for more than is promised. Another shard sends a reply
 once, so one that comes while its node jumps is lost, whatever its epoch, and the client's outcome is unknown. That

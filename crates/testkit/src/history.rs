@@ -75,6 +75,11 @@ impl History {
         self.newest.0
     }
 
+    /// The epoch that an event ran in, once it has a result.
+    pub fn epoch_of(&self, id: usize) -> Option<Epoch> {
+        self.events[id].result.as_ref().map(|(_, fields)| fields.epoch)
+    }
+
     pub fn sent(&mut self, partition: Partition, offset: i64, content: Content, now: Duration) {
         if !matches!(content, Content::Script(_)) {
             self.nameless.insert((partition, offset), self.events.len());

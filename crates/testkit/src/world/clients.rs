@@ -39,11 +39,16 @@ enum Purpose {
 }
 
 impl World<'_> {
-    /// Replies that are sent to a node while it restores after a jump are lost, and its clients are
-    /// told that their outcomes are unknown. It owes a reply to every ticket after its start.
-    pub(super) fn excuse_replies(&mut self, node: NodeId) {
+    /// A node that starts from a checkpoint skips the epochs in it, and never learns their replies.
+    /// It still owes those of every later epoch.
+    pub(super) fn excuse_replies(&mut self, node: NodeId, checkpoint: Epoch) {
         let Clients { tickets, unreplied, .. } = &mut self.clients;
-        unreplied.retain(|&number| tickets[number].0 != node);
+        unreplied.retain(|&number| match tickets[number] {
+            (asker, Purpose::Event(id)) if asker == node => {
+                self.history.epoch_of(id).is_none_or(|epoch| epoch > checkpoint)
+            }
+            _ => true,
+        });
     }
 
     /// Replies are sent once, so those that find a node between two processes are lost, and its

@@ -166,7 +166,7 @@ impl World<'_> {
         let (scenario, node, id) =
             (self.scenario, self.machines[machine].node, self.processes.len());
         self.trace.note(self.now, machine, format_args!("starts from epoch {}", checkpoint.epoch));
-        self.excuse_replies(node);
+        self.excuse_replies(node, checkpoint.epoch);
         let (mut settings, publishing) =
             scenario.settings[self.dice.index(scenario.settings.len())].clone();
         settings.publishes = self.publishes();

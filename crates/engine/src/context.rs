@@ -65,6 +65,11 @@ impl Context {
         self.last.is_some_and(|last| epoch > last)
     }
 
+    /// Guesses go straight to their receivers, so they are not for ledgers that need relays.
+    pub fn overlaps_log(&self) -> bool {
+        self.settings().overlaps_log && self.layout().shards <= self.layout().relay_above_shards
+    }
+
     pub fn learn_begun(&mut self, epoch: Epoch) {
         if epoch > self.begun {
             self.begun = epoch;

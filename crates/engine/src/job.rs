@@ -18,6 +18,10 @@ pub struct Finished {
 
 pub(crate) enum Product {
     Declared(LaneId, Declared),
+    /// The batch with this digest, declared before it was in the order log.
+    DeclaredEarly(LaneId, u64, Declared),
+    /// Plans made from early declarations.
+    PlannedEarly(Vec<Data>),
     /// Data to send.
     Data(Vec<Data>),
     Answers(LaneId, Answers),

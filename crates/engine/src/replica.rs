@@ -9,7 +9,7 @@ use ledgerline_api::erased::table_of;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
 use crate::groups::Groups;
-use crate::home::Home;
+use crate::home::{Declared, Home};
 use crate::job::Product;
 use crate::lane::{Lane, Pace};
 use crate::rows::Rows;
@@ -18,7 +18,7 @@ use crate::shard::Shard;
 use crate::transaction::is_stored_key;
 use crate::{
     Checkpoint, Epoch, Finished, Input, LaneId, Layout, LogCommand, MeshCommand, Message, NodeId,
-    Output, Progress, Read, Report, Settings, Stop, Trace,
+    Output, Progress, Read, Report, Settings, ShardId, Stop, Trace,
 };
 
 /// What a replica is told once, at its start.
@@ -194,6 +194,7 @@ impl Replica {
             Message::Data(data) => {
                 exchange.receive(from, (data.name, data.digest), Some(data.body), context)?;
             }
+            Message::Early(data) => exchange.receive_early(data, context)?,
             Message::Bundle(bundle) => exchange.handle_bundle(from, bundle, context)?,
             Message::Digests(digests) => {
                 digests
@@ -232,22 +233,43 @@ impl Replica {
         let shard = &mut self.shard;
         shard.context.open_epoch(epoch).running_jobs -= 1;
         match product? {
-            Product::Declared(lane, declared) => {
-                shard.context.trace(epoch).declared = Some(shard.context.now);
-                if let Some(lane) = find(&mut self.lanes, lane) {
-                    let (events, keys) = (declared.events(), declared.event_keys);
-                    lane.sequencer.handle_declared(events, keys, &shard.context);
+            Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
+            Product::DeclaredEarly(lane, digest, declared) => {
+                let data = declared.for_planner(epoch, lane, shard.context.layout());
+                if let Some(declared) =
+                    shard.home.handle_declared_early((epoch, lane, digest), declared)
+                {
+                    return self.handle_declared(epoch, lane, declared);
                 }
-                let declared = Arc::new(declared);
-                shard.home.handle_declared(epoch, lane, declared.clone());
-                self.groups.handle_declared(epoch, lane, declared, shard)
+                let mut planners = shard.context.layout().nodes_of(ShardId(data.name.to));
+                planners.try_for_each(|to| {
+                    shard.exchange.send_early(data.clone(), to, &mut shard.context)
+                })
             }
+            Product::PlannedEarly(plans) => self.groups.handle_planned_early(epoch, plans, shard),
             Product::Data(all) => shard.exchange.spread(epoch, all, &mut shard.context),
             Product::Answers(lane, answers) => {
                 shard.home.handle_answers(epoch, lane, answers, &mut shard.context);
                 Ok(())
             }
         }
+    }
+
+    fn handle_declared(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        declared: Declared,
+    ) -> Result<(), Stop> {
+        let shard = &mut self.shard;
+        shard.context.trace(epoch).declared = Some(shard.context.now);
+        if let Some(lane) = find(&mut self.lanes, lane) {
+            let (events, keys) = (declared.events(), declared.event_keys);
+            lane.sequencer.handle_declared(events, keys, &shard.context);
+        }
+        let declared = Arc::new(declared);
+        shard.home.handle_declared(epoch, lane, declared.clone());
+        self.groups.handle_declared(epoch, lane, declared, shard)
     }
 
     fn handle_complete(&mut self, epoch: Epoch) {
@@ -271,7 +293,7 @@ impl Replica {
 
     /// Takes the most pressing step, and says whether there was one.
     fn step(&mut self) -> Result<bool, Stop> {
-        self.open_epochs();
+        self.open_epochs()?;
         if let Some(epoch) = self.shard.exchange.next_news() {
             self.groups.handle_data(epoch, &mut self.shard)?;
             return Ok(true);
@@ -291,7 +313,7 @@ impl Replica {
         Ok(false)
     }
 
-    fn open_epochs(&mut self) {
+    fn open_epochs(&mut self) -> Result<(), Stop> {
         let shard = &mut self.shard;
         loop {
             let context = &mut shard.context;
@@ -303,11 +325,20 @@ impl Replica {
             context.open.insert(epoch, OpenEpoch { trace, running_jobs: 0 });
             self.groups.open(epoch, shard);
         }
+        let mut ready = Vec::new();
         for lane in &mut self.lanes {
+            while let Some(cut) = lane.sequencer.cut.pop_front() {
+                shard.home.handle_cut(lane.id(), cut, &mut shard.context);
+            }
             while let Some(ordered) = lane.next_ordered(&shard.context) {
-                shard.home.handle_ordered(ordered, &mut shard.context);
+                let epoch = ordered.batch.header.epoch;
+                let early = shard.home.handle_ordered(ordered, &mut shard.context);
+                ready.extend(early.map(|declared| (epoch, lane.id(), declared)));
             }
         }
+        ready
+            .into_iter()
+            .try_for_each(|(epoch, lane, declared)| self.handle_declared(epoch, lane, declared))
     }
 
     fn close_epoch(&mut self) -> bool {

@@ -40,6 +40,8 @@ pub struct Settings {
     /// A checkpoint is begun early once any node must keep this much, or a quarter of
     /// `unsaved_bytes`. So a node's memory, and its replay, don't grow with the rate.
     pub checkpoint_bytes: u64,
+    /// Whether to declare, plan and fetch while a batch is on its way into the order log.
+    pub overlaps_log: bool,
     /// Whether results go to results partitions, and not only to tickets.
     pub publishes: bool,
 }
@@ -64,6 +66,7 @@ impl Default for Settings {
             checkpoint_interval: Duration::from_secs(10),
             unsaved_bytes: 4 << 30,
             checkpoint_bytes: 256 << 20,
+            overlaps_log: false,
             publishes: true,
         }
     }

@@ -163,6 +163,8 @@ pub struct Tuning {
     pub offer_from_bytes: Option<usize>,
     /// A checkpoint is begun early once a node has this much to save.
     pub checkpoint_mib: Option<u64>,
+    /// Whether to declare, plan and fetch while a batch is on its way into the order log.
+    pub overlap_log: Option<bool>,
     /// The time between checkpoints while events arrive.
     pub checkpoint_interval_ms: Option<u64>,
     /// An epoch gets one executor for about this many events. It is part of the layout.
@@ -281,6 +283,7 @@ impl Config {
         if let Some(mib) = self.tuning.checkpoint_mib {
             settings.checkpoint_bytes = mib.saturating_mul(1 << 20);
         }
+        settings.overlaps_log = self.tuning.overlap_log.unwrap_or(settings.overlaps_log);
         settings.epochs_in_flight =
             self.tuning.epochs_in_flight.unwrap_or(settings.epochs_in_flight);
         settings

@@ -292,6 +292,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         jump_after: dice.pick(&[millis(50), millis(400), usual.jump_after]),
         checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),
         unsaved_bytes: usual_or(dice, usual.unsaved_bytes, &[4_000, 40_000]),
+        overlaps_log: !dice.one_in(4),
         ..usual
     }
 }

@@ -7,6 +7,7 @@
 //! Nothing is acknowledged: senders keep what they
 //! sent, and a receiver asks by name for whatever it still lacks.
 
+mod early;
 mod peers;
 mod relay;
 
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::early::Early;
 use self::peers::Peers;
 use self::relay::{Grid, RELAYED_EPOCHS, Relay, by_shard};
 use crate::context::Context;
@@ -36,6 +38,7 @@ pub(crate) struct Exchange {
     /// `None` if there are too few shards to be worth a hop.
     relay: Option<Relay>,
     seen: BTreeMap<Name, Seen>,
+    early: Early,
     /// Data that this replica waits for from other shards.
     wanted: BTreeMap<Name, Wanted>,
     /// Nothing is to be asked for before this.
@@ -82,6 +85,7 @@ impl Exchange {
             peers: Peers::new(context.layout(), context.settings().progress_interval),
             relay: (shards > relay_above_shards).then(|| Relay::new(Grid::new(shards))),
             seen: BTreeMap::new(),
+            early: Early::default(),
             wanted: BTreeMap::new(),
             ask_at: Duration::MAX,
             news: BTreeSet::new(),
@@ -159,8 +163,9 @@ impl Exchange {
         for node in context.layout().nodes_of(data.name.receiver(context.layout())) {
             if self.peers.is_done_with(node, data.name.epoch) {
                 self.digests.entry(node).or_default().push((data.name, data.digest));
-            } else if node.replica != context.setup.node.replica
-                && data.body.len() >= context.settings().offer_from_bytes
+            } else if self.early.was_sent(&data, node)
+                || node.replica != context.setup.node.replica
+                    && data.body.len() >= context.settings().offer_from_bytes
             {
                 context.mesh(MeshCommand::Send(
                     node,
@@ -261,6 +266,7 @@ impl Exchange {
         digest: u64,
         body: Option<Bytes>,
     ) -> Result<(), Stop> {
+        let body = body.or_else(|| self.early.confirmed(name, digest));
         let first = Seen { digest, witness: from, content: Content::Missing };
         let seen = self.seen.entry(name).or_insert(first);
         if seen.digest != digest {
@@ -363,6 +369,7 @@ impl Exchange {
         for (node, digests) in std::mem::take(&mut self.digests) {
             context.mesh(MeshCommand::Send(node, Message::Digests(digests)));
         }
+        self.early.forget_through(context.done);
         let oldest = context.done.minus(COMPARED_EPOCHS);
         while let Some(entry) = self.seen.first_entry().filter(|entry| entry.key().epoch < oldest) {
             entry.remove();

@@ -9,6 +9,7 @@
 //! one executor. So a hot row crosses the network twice an epoch, and not once per transaction.
 //! This file follows one epoch through a shard's four roles.
 
+mod ahead;
 mod conflicts;
 mod executor;
 mod owner;
@@ -18,10 +19,11 @@ mod planner;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::ahead::Ahead;
 use self::owner::Owner;
 use self::plan::{Plan, Route, Work};
 use crate::boundary::Boundary;
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Reader};
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::home::{Declared, Outcomes};
@@ -40,7 +42,9 @@ pub(crate) struct Groups {
 struct Duties {
     /// As the planner, it waits for these.
     declarations: Option<Gather>,
+    ahead: Ahead,
     plan: Option<Gather>,
+    has_early_plan: bool,
     /// As a home.
     lanes: BTreeMap<LaneId, Errand>,
     /// As an executor, it waits for `borrowed`: the events, and then the rows.
@@ -86,11 +90,7 @@ impl Groups {
         declared: Arc<Declared>,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        let to = shard.context.layout().planner_of(epoch).0;
-        let mut body = vec![declared.boundary as u8];
-        body.put_number(declared.time.0);
-        body.extend_from_slice(&declared.keys);
-        shard.send(Data::new(Name { epoch, step: Step::Declare, from: lane.0, to }, body))?;
+        shard.send(declared.for_planner(epoch, lane, shard.context.layout()))?;
         let errand = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
         errand.expect("only this home's batches of open epochs are declared").declared =
             Some(declared);
@@ -102,9 +102,13 @@ impl Groups {
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
         if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
             shard.context.trace(epoch).gathered = Some(shard.context.now);
-            shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                planner::plan(setup, epoch, &declarations).map(Product::Data)
-            });
+            if !duties.ahead.confirm(epoch, &declarations, shard)? {
+                shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+                    planner::plan(setup, epoch, &declarations).map(Product::Data)
+                });
+            }
+        } else if duties.declarations.is_some() {
+            duties.ahead.guess(epoch, shard);
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
             let mut plan = Plan::decode(&bodies[0], shard.context.layout())?;
@@ -113,6 +117,14 @@ impl Groups {
             }
             self.owner.handle_plan(epoch, &mut plan);
             duties.take_on(epoch, plan, shard)?;
+        } else if duties.plan.is_some() && !duties.has_early_plan {
+            let (layout, to) = (shard.context.layout(), shard.context.shard().0);
+            let name = Name { epoch, step: Step::Plan, from: layout.planner_of(epoch).0, to };
+            if let Some(body) = shard.exchange.early(name) {
+                duties.has_early_plan = true;
+                let plan = Plan::decode(&body, layout)?;
+                self.owner.handle_early_plan(epoch, plan);
+            }
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.borrowed) {
             shard.context.trace(epoch).borrowed = Some(shard.context.now);
@@ -128,9 +140,21 @@ impl Groups {
         Ok(())
     }
 
+    pub fn handle_planned_early(
+        &mut self,
+        epoch: Epoch,
+        plans: Vec<Data>,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
+        duties.ahead.handle_planned(epoch, plans, shard)
+    }
+
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        Ok(self.owner.circulate(shard)? || self.owner.reserve(shard)?)
+        Ok(self.owner.circulate(shard)?
+            || self.owner.reserve(shard)?
+            || self.owner.reserve_early(shard)?)
     }
 
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.

@@ -26,12 +26,19 @@ pub(super) struct Owner {
     planned: BTreeMap<Epoch, (Vec<Loan>, LedgerTime, bool)>,
     /// The epochs right after `returned`.
     reserved: VecDeque<Reserved>,
+    planned_early: BTreeMap<Epoch, Plan>,
+    /// The loans of early plans, and the cells reserved for them.
+    guesses: BTreeMap<Epoch, (Vec<Loan>, Reserved)>,
+    /// The last epoch that was reserved early.
+    guessed: Epoch,
 }
 
 struct Reserved {
     epoch: Epoch,
     time: LedgerTime,
     checkpoint: bool,
+    /// It lends when the fetches up to this epoch are answered.
+    fetches: Epoch,
     loans: Vec<ReservedLoan>,
     lent: bool,
     returns: Option<Gather>,
@@ -47,7 +54,8 @@ struct ReservedLoan {
 
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
-        Owner { returned, planned: BTreeMap::new(), reserved: VecDeque::new() }
+        let (planned, reserved, planned_early, guesses) = Default::default();
+        Owner { returned, planned, reserved, planned_early, guesses, guessed: returned }
     }
 
     /// Takes a plan's loans.
@@ -56,12 +64,17 @@ impl Owner {
         self.planned.insert(epoch, (loans, plan.time, plan.boundary.is_checkpoint()));
     }
 
+    pub fn handle_early_plan(&mut self, epoch: Epoch, plan: Plan) {
+        self.planned_early.insert(epoch, plan);
+    }
+
     /// Lends the oldest epoch's rows or takes them back. Says whether it could.
     pub fn circulate(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let Some(oldest) = self.reserved.front_mut() else { return Ok(false) };
         let epoch = oldest.epoch;
         if !oldest.lent {
-            let fetched = oldest.next_unreserved().is_none() && shard.rows.are_fetched(epoch);
+            let fetched =
+                oldest.next_unreserved().is_none() && shard.rows.are_fetched(oldest.fetches);
             if fetched {
                 oldest.lend(shard)?;
             }
@@ -78,6 +91,7 @@ impl Owner {
         }
         if oldest.checkpoint {
             shard.rows.seal(epoch);
+            self.guesses.clear();
         }
         shard.context.trace(epoch).returned = Some(shard.context.now);
         self.returned = epoch;
@@ -104,17 +118,45 @@ impl Owner {
         let Some((planned, time, checkpoint)) = self.planned.remove(&epoch) else {
             return Ok(false);
         };
-        let unreserved = |Loan { executor, returns, keys }| ReservedLoan {
-            executor,
-            returns,
-            cells: Vec::new(),
-            keys_left: keys,
-        };
-        let loans: Vec<_> = planned.into_iter().map(unreserved).collect();
-        let returning = loans.iter().filter(|loan| loan.returns);
+        self.planned_early.remove(&epoch);
+        let guess = self.guesses.remove(&epoch).filter(|(guessed, _)| *guessed == planned);
+        // Without its guess, an epoch may find cells that later guesses are still fetching. A
+        // checkpoint must wait for all of those too.
+        let fetches = if guess.is_some() && !checkpoint { epoch } else { epoch.max(self.guessed) };
+        let reserved =
+            guess.map_or_else(|| Reserved::new(epoch, planned, time, checkpoint), |(_, it)| it);
+        let returning = reserved.loans.iter().filter(|loan| loan.returns);
         let names = returning.map(|loan| return_name(epoch, loan.executor, &shard.context));
         let returns = Some(shard.exchange.gather(names, &shard.context));
-        self.reserved.push_back(Reserved { epoch, time, checkpoint, loans, lent: false, returns });
+        self.reserved.push_back(Reserved { time, checkpoint, fetches, returns, ..reserved });
+        Ok(true)
+    }
+
+    /// Does the same by early plans. A wrong one only leaves cells that nobody writes.
+    pub fn reserve_early(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        let behind_checkpoint = self.reserved.back().is_some_and(|last| last.checkpoint);
+        if behind_checkpoint || shard.rows.await_store(&shard.context) {
+            return Ok(false);
+        }
+        if let Some((_, last)) = self.guesses.values_mut().next_back() {
+            if last.reserve_more(shard)? {
+                // The next step may be another epoch's.
+                shard.rows.fetch_reserved(last.epoch, &mut shard.context);
+                return Ok(true);
+            } else if last.checkpoint {
+                return Ok(false);
+            }
+        }
+        let epoch = self.returned.plus(self.reserved.len() as u64).max(self.guessed).next();
+        if shard.context.is_beyond_era(epoch) {
+            return Ok(false);
+        }
+        let Some(Plan { loans, time, boundary, .. }) = self.planned_early.remove(&epoch) else {
+            return Ok(false);
+        };
+        let reserved = Reserved::new(epoch, loans.clone(), time, boundary.is_checkpoint());
+        self.guesses.insert(epoch, (loans, reserved));
+        self.guessed = epoch;
         Ok(true)
     }
 }
@@ -124,6 +166,17 @@ fn return_name(epoch: Epoch, executor: ShardId, context: &Context) -> Name {
 }
 
 impl Reserved {
+    fn new(epoch: Epoch, planned: Vec<Loan>, time: LedgerTime, checkpoint: bool) -> Reserved {
+        let unreserved = |Loan { executor, returns, keys }| ReservedLoan {
+            executor,
+            returns,
+            cells: Vec::new(),
+            keys_left: keys,
+        };
+        let loans = planned.into_iter().map(unreserved).collect();
+        Reserved { epoch, time, checkpoint, fetches: epoch, loans, lent: false, returns: None }
+    }
+
     fn next_unreserved(&mut self) -> Option<&mut ReservedLoan> {
         self.loans.iter_mut().find(|loan| !loan.keys_left.is_empty())
     }

@@ -23,6 +23,7 @@ pub(super) struct Plan {
 }
 
 /// The rows that one owner lends to one executor.
+#[derive(Clone, PartialEq)]
 pub(super) struct Loan {
     pub executor: ShardId,
     /// Whether any of them may be written, so that a return follows.

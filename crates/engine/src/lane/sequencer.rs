@@ -59,6 +59,8 @@ pub(crate) struct Sequencer {
     /// The last checkpoint that this lane named, and when that was read.
     checkpoint: (Epoch, Duration),
     deadline: Duration,
+    /// Batches just appended, with their digests, for the home to declare early.
+    pub cut: VecDeque<(Epoch, u64, Bytes)>,
 }
 
 struct UnderWay {
@@ -86,6 +88,7 @@ impl Sequencer {
             batch_events: FIRST_BATCH_EVENTS.min(context.settings().batch_events),
             checkpoint: (context.done, context.now),
             deadline: Duration::MAX,
+            cut: VecDeque::new(),
         }
     }
 
@@ -290,6 +293,9 @@ impl Sequencer {
         let runs = if pace.holding { Vec::new() } else { self.take_runs(room) };
         let (record, digest) = Batch::encode(context.setup.ledger, header, &runs, &reads);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
+        if context.overlaps_log() {
+            self.cut.push_back((epoch, digest, record.clone()));
+        }
         if self.under_way.is_empty() {
             self.appended_at = context.now;
         }

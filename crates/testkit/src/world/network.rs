@@ -143,7 +143,7 @@ impl World<'_> {
 fn on_wire(message: &Message) -> Verdict<Message> {
     let mut bytes = Vec::new();
     let body = message.encode(&mut bytes);
-    let is_checked = body.is_empty() || matches!(message, Message::Data(_));
+    let is_checked = body.is_empty() || matches!(message, Message::Data(_) | Message::Early(_));
     check!(is_checked, Conduct, "{message:?} has a body that no digest covers");
     bytes.extend_from_slice(&body);
     Message::decode(&Bytes::from(bytes)).or_else(|error| broken!(Conduct, "{message:?}: {error}"))

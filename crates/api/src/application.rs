@@ -163,6 +163,15 @@ impl ApplicationBuilder {
         self
     }
 
+    /// Adds a table whose rows can also be [credited](crate::Transaction::credit).
+    pub fn credited_table<K: Record, R: crate::Credited>(mut self, table: Table<K, R>) -> Self {
+        self = self.table(table);
+        if let Some(schema) = self.application.tables.last_mut() {
+            schema.add_credit = Some(crate::credit::add::<R>);
+        }
+        self
+    }
+
     /// Adds a stream of JSON events. On a cluster it is a Kafka topic with that many partitions.
     pub fn stream<E: Event + DeserializeOwned>(self, name: &str, partitions: u32) -> Self {
         self.stream_with::<E>(name, partitions, Json)

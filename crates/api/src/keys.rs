@@ -5,8 +5,8 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{KEY_PREFIX_BYTES, MAX_KEYS, Slots, TableSchema};
-use crate::{Record, Rejection, Table};
+use crate::erased::{KEY_PREFIX_BYTES, MAX_KEYS, Right, Slots, TableSchema};
+use crate::{Credited, Record, Rejection, Table};
 
 /// Up to this many keys are found by scanning, which beats hashing them.
 const SCANNED_KEYS: usize = 16;
@@ -34,17 +34,23 @@ impl<'a> Keys<'a> {
 
     /// The transaction may read this row. Events that only read a row don't wait for each other.
     pub fn read<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> &mut Self {
-        self.add(table, key, Access { reads: true, writes: false })
+        self.add(table, key, Access { reads: true, writes: false, credits: false })
     }
 
     /// The transaction may put or delete this row, and read back only what it wrote.
     pub fn write<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> &mut Self {
-        self.add(table, key, Access { reads: false, writes: true })
+        self.add(table, key, Access { reads: false, writes: true, credits: false })
     }
 
     /// The transaction may read, put and delete this row.
     pub fn read_write<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> &mut Self {
-        self.add(table, key, Access { reads: true, writes: true })
+        self.add(table, key, Access { reads: true, writes: true, credits: false })
+    }
+
+    /// The transaction may see this row's terms and credit it. Such events need not wait for each
+    /// other, unless a later one in their epoch reads the row, or any may put or delete it.
+    pub fn credit<K: Record, R: Credited>(&mut self, table: Table<K, R>, key: &K) -> &mut Self {
+        self.add(table, key, Access { reads: false, writes: false, credits: true })
     }
 
     #[inline]
@@ -76,6 +82,19 @@ impl<'a> Keys<'a> {
 pub(crate) struct Access {
     pub reads: bool,
     pub writes: bool,
+    pub credits: bool,
+}
+
+impl Access {
+    #[inline]
+    pub fn right(self) -> Right {
+        match self {
+            Access { writes: true, .. } => Right::Write,
+            Access { credits: false, .. } => Right::Read,
+            Access { reads: false, .. } => Right::Credit,
+            Access { .. } => Right::ReadAndCredit,
+        }
+    }
 }
 
 /// Stored keys, end to end in one reusable buffer.
@@ -129,6 +148,7 @@ impl KeySet {
             let known = &mut self.keys[index].1;
             known.reads |= access.reads;
             known.writes |= access.writes;
+            known.credits |= access.credits;
             self.bytes.truncate(start);
             return Ok(());
         }

@@ -45,6 +45,7 @@
 
 mod application;
 mod columns;
+mod credit;
 pub mod erased;
 mod event;
 mod harness;
@@ -57,6 +58,7 @@ mod table;
 mod transaction;
 
 pub use application::{Application, ApplicationBuilder, BuildError};
+pub use credit::Credited;
 pub use event::{Codec, Event};
 pub use harness::Harness;
 pub use keys::Keys;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use crate::erased::{MAX_ROW_BYTES, Slots, TableSchema};
 use crate::keys::KeySet;
-use crate::{Record, Rejection, Table, stored};
+use crate::{Credited, Record, Rejection, Table, stored};
 
 /// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
 ///
@@ -66,6 +66,24 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// What a crediting event may know of the row, if there is one.
+    pub fn terms<K: Record, R: Credited>(
+        &mut self,
+        table: Table<K, R>,
+        key: &K,
+    ) -> Option<R::Terms> {
+        let row =
+            self.find_creditable(table, key).and_then(|index| self.current::<R>(index, table.name));
+        row.map_err(|fault| self.doom(fault)).ok()?.map(|row| row.terms())
+    }
+
+    /// Adds to the row's amount, if there is a row. The credit may be negative.
+    pub fn credit<K: Record, R: Credited>(&mut self, table: Table<K, R>, key: &K, amount: i64) {
+        if let Err(fault) = self.try_credit(table, key, amount) {
+            self.doom(fault);
+        }
+    }
+
     #[cold]
     fn doom(&mut self, fault: Rejection) {
         self.fault.get_or_insert(fault);
@@ -78,19 +96,65 @@ impl<'a> Transaction<'a> {
         key: &K,
     ) -> Result<Option<R>, Rejection> {
         let index = self.find(table, key)?.ok_or_else(|| undeclared("read", table.name, key))?;
+        let access = self.declared.access(index);
+        let is_visible = match self.writes.changes[index] {
+            Change::Untouched => access.reads,
+            _ => access.reads || access.writes,
+        };
+        if !is_visible {
+            return Err(undeclared("read", table.name, key));
+        }
+        self.current(index, table.name)
+    }
+
+    #[inline]
+    fn current<R: Record>(&self, index: usize, table: &str) -> Result<Option<R>, Rejection> {
         let bytes = match &self.writes.changes[index] {
-            Change::Put(range) => Some(&self.writes.bytes[range.clone()]),
+            Change::Put(range) | Change::Credited(range, _) => {
+                Some(&self.writes.bytes[range.clone()])
+            }
             Change::Deleted => None,
-            Change::Untouched if self.declared.access(index).reads => (self.row)(index),
-            Change::Untouched => return Err(undeclared("read", table.name, key)),
+            Change::Untouched => (self.row)(index),
         };
-        let unreadable = || {
-            let name = table.name;
-            Rejection::encoding_failed(format!(
-                "a stored row of {name} does not fit the row's type"
-            ))
+        bytes
+            .map(|bytes| crate::columns::read_row(bytes).ok_or_else(|| unreadable(table)))
+            .transpose()
+    }
+
+    #[inline]
+    fn try_credit<K: Record, R: Credited>(
+        &mut self,
+        table: Table<K, R>,
+        key: &K,
+        amount: i64,
+    ) -> Result<(), Rejection> {
+        let index = self.find_creditable(table, key)?;
+        let Some(mut row) = self.current::<R>(index, table.name)? else { return Ok(()) };
+        *row.amount() = row.amount().wrapping_add(amount);
+        let start = self.writes.bytes.len();
+        stored::append(&row, &mut self.writes.bytes).map_err(|_| unreadable(table.name))?;
+        let range = start..self.writes.bytes.len();
+        let change = &mut self.writes.changes[index];
+        *change = match *change {
+            Change::Untouched => Change::Credited(range, amount),
+            Change::Credited(_, earlier) => Change::Credited(range, earlier.wrapping_add(amount)),
+            _ => Change::Put(range),
         };
-        bytes.map(|bytes| crate::columns::read_row(bytes).ok_or_else(unreadable)).transpose()
+        Ok(())
+    }
+
+    #[inline]
+    fn find_creditable<K: Record, R: Record>(
+        &mut self,
+        table: Table<K, R>,
+        key: &K,
+    ) -> Result<usize, Rejection> {
+        let found = self.find(table, key)?;
+        let takes_credits =
+            self.tables[usize::from(self.writes.sought_key[0])].add_credit.is_some();
+        found
+            .filter(|&index| takes_credits && self.declared.access(index).credits)
+            .ok_or_else(|| undeclared("credit", table.name, key))
     }
 
     #[inline]
@@ -143,6 +207,11 @@ impl<'a> Transaction<'a> {
 }
 
 #[cold]
+fn unreadable(table: &str) -> Rejection {
+    Rejection::encoding_failed(format!("a stored row of {table} does not fit the row's type"))
+}
+
+#[cold]
 fn undeclared(verb: &str, table: &str, key: &impl Record) -> Rejection {
     let key = serde_json::to_string(key).unwrap_or_default();
     Rejection::new(Rejection::UNDECLARED_ACCESS)
@@ -162,6 +231,8 @@ enum Change {
     Untouched,
     Deleted,
     Put(Range<usize>),
+    /// The new row, and what was added to make it.
+    Credited(Range<usize>, i64),
 }
 
 impl Writes {
@@ -170,11 +241,21 @@ impl Writes {
         self.bytes.clear();
     }
 
+    #[inline]
+    pub fn credit(&self, index: usize) -> Option<i64> {
+        match self.changes[index] {
+            Change::Credited(_, amount) => Some(amount),
+            _ => None,
+        }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.changes.iter().enumerate().filter_map(|(index, change)| match change {
             Change::Untouched => None,
             Change::Deleted => Some((index, None)),
-            Change::Put(range) => Some((index, Some(&self.bytes[range.clone()]))),
+            Change::Put(range) | Change::Credited(range, _) => {
+                Some((index, Some(&self.bytes[range.clone()])))
+            }
         })
     }
 }

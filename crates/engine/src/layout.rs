@@ -23,6 +23,9 @@ pub struct Layout {
     pub events_per_executor: u32,
     /// With more shards than this, data for or from most of them goes through relays.
     pub relay_above_shards: u16,
+    /// Whether transactions that only credit a row may run apart, or are grouped like writers.
+    #[serde(default)]
+    pub credits_commute: bool,
 }
 
 impl Default for Layout {
@@ -35,6 +38,7 @@ impl Default for Layout {
             first_lanes: vec![0],
             events_per_executor: 1500,
             relay_above_shards: 48,
+            credits_commute: false,
         }
     }
 }

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
 use crate::generation::{CellId, Generation};
-use crate::{Epoch, Fetch, Fetched, Output, Setup};
+use crate::{Epoch, Fetch, Fetched, Malformed, Output, Setup};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
 const KEYS_PER_FETCH: usize = 1024;
@@ -142,6 +142,25 @@ impl Rows {
         row.clone_into(&mut self.stamped);
         table.add_deadline(&mut self.stamped, now);
         self.open.set(cell, Some(&self.stamped));
+    }
+
+    pub fn add_credits(
+        &mut self,
+        credits: &[(CellId, i64)],
+        now: LedgerTime,
+        application: &Application,
+    ) -> Result<(), Malformed> {
+        let mut raised = Vec::new();
+        for &(cell, credit) in credits {
+            raised.clear();
+            let table = schema_of(application, self.open.key_of(cell));
+            let added = table
+                .zip(self.get(cell, now))
+                .and_then(|(table, row)| table.add_credit(row, credit, &mut raised));
+            added.ok_or(Malformed("a credit was returned for a row that takes none"))?;
+            self.set(cell, Some(&raised), now);
+        }
+        Ok(())
     }
 
     /// Ends the open generation at a checkpoint. No later epoch may have reserved anything.

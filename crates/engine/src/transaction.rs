@@ -1,6 +1,6 @@
 //! Transactions and their keys, as they travel between shards.
 
-use ledgerline_api::erased::StreamId;
+use ledgerline_api::erased::{Right, StreamId};
 
 use crate::codec::{Malformed, Put, Reader};
 
@@ -8,24 +8,25 @@ use crate::codec::{Malformed, Put, Reader};
 #[derive(Clone, Copy)]
 pub(crate) struct Key<'a> {
     pub bytes: &'a [u8],
-    pub writes: bool,
+    pub right: Right,
 }
 
 impl<'a> Key<'a> {
     #[inline]
     pub fn write(self, out: &mut Vec<u8>) {
-        out.put_count(self.bytes.len() << 1 | usize::from(self.writes));
+        out.put_count(self.bytes.len() << 2 | self.right as usize);
         out.extend_from_slice(self.bytes);
     }
 
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Key<'a>, Malformed> {
-        let head: u16 = reader.number()?;
-        let bytes = reader.take(usize::from(head >> 1))?;
+        let head: usize = reader.number()?;
+        let bytes = reader.take(head >> 2)?;
         if !is_stored_key(bytes) {
             return Err(Malformed("a key has no table and slot"));
         }
-        Ok(Key { bytes, writes: head & 1 == 1 })
+        let right = [Right::Read, Right::Write, Right::Credit, Right::ReadAndCredit][head & 3];
+        Ok(Key { bytes, right })
     }
 }
 

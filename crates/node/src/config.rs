@@ -169,6 +169,8 @@ pub struct Tuning {
     pub events_per_executor: Option<u32>,
     /// With more shards than this, data goes through relays. It is part of the layout.
     pub relay_above_shards: Option<u16>,
+    /// Whether transactions that only credit a row may run apart. It is part of the layout.
+    pub credits_commute: Option<bool>,
 }
 
 /// One node.
@@ -218,6 +220,7 @@ impl Config {
         Layout {
             events_per_executor: events_per_executor.unwrap_or(usual.events_per_executor),
             relay_above_shards: relay_above_shards.unwrap_or(usual.relay_above_shards),
+            credits_commute: self.tuning.credits_commute.unwrap_or(usual.credits_commute),
             ..usual
         }
     }

@@ -32,7 +32,7 @@ pub use values::{AccountId, Currency, EventId};
 pub fn application() -> Application {
     Application::builder("tallyway", 1)
         .table(WALLETS)
-        .table(MERCHANTS)
+        .credited_table(MERCHANTS)
         .table(LIMITS)
         .table(FX_POSITIONS)
         .table(ENTRIES)

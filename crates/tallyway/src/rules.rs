@@ -61,8 +61,16 @@ impl Event for Movement {
         if self.is_to_same_account() {
             return;
         }
-        let (payers, payees) = self.account_tables();
-        keys.read_write(payers, &self.payer).read_write(payees, &self.payee);
+        match self.kind {
+            Kind::Transfer => {
+                keys.read_write(WALLETS, &self.payer).read_write(WALLETS, &self.payee)
+            }
+            Kind::Payment => keys.read_write(WALLETS, &self.payer).credit(MERCHANTS, &self.payee),
+            Kind::Refund => keys
+                .read(MERCHANTS, &self.payer)
+                .credit(MERCHANTS, &self.payer)
+                .read_write(WALLETS, &self.payee),
+        };
         match &self.payment {
             Some(payment) => keys.read_write(ENTRIES, payment),
             None => keys.read_write(LIMITS, &self.payer),
@@ -99,8 +107,14 @@ impl Movement {
         let (payers, payees) = self.account_tables();
         let credit = self.credit();
         let mut payer = transaction.get(payers, &self.payer).ok_or(Status::UnknownAccount)?;
-        let mut payee = transaction.get(payees, &self.payee).ok_or(Status::UnknownAccount)?;
-        let currencies_match = payer.currency == self.currency && payee.currency == credit.currency;
+        let (payee, payee_currency) = if self.kind == Kind::Payment {
+            (None, transaction.terms(payees, &self.payee))
+        } else {
+            let wallet = transaction.get(payees, &self.payee);
+            (wallet, wallet.map(|wallet| wallet.currency))
+        };
+        let payee_currency = payee_currency.ok_or(Status::UnknownAccount)?;
+        let currencies_match = payer.currency == self.currency && payee_currency == credit.currency;
         require(currencies_match, Status::CurrencyMismatch)?;
         let payment = self.refunded_payment(transaction)?;
         require(payer.balance >= self.amount, Status::InsufficientFunds)?;
@@ -108,9 +122,17 @@ impl Movement {
         let positions = self.exchanged_positions(transaction)?;
 
         payer.balance -= self.amount;
-        payee.balance += credit.amount;
-        transaction.put(payers, &self.payer, &payer);
-        transaction.put(payees, &self.payee, &payee);
+        match self.kind {
+            Kind::Refund => transaction.credit(payers, &self.payer, -self.amount),
+            _ => transaction.put(payers, &self.payer, &payer),
+        }
+        match payee {
+            Some(mut payee) => {
+                payee.balance += credit.amount;
+                transaction.put(payees, &self.payee, &payee);
+            }
+            None => transaction.credit(payees, &self.payee, credit.amount),
+        }
         if let Some((id, payment)) = payment {
             transaction.put(ENTRIES, id, &payment);
         }

@@ -2,7 +2,7 @@
 //!
 //! A wallet and its limit have the same key, so they are always on the same shard.
 
-use ledgerline_api::Table;
+use ledgerline_api::{Credited, Table};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -27,6 +27,18 @@ pub struct Account {
     /// Negative only if it started so.
     #[serde(deserialize_with = "bounded")]
     pub balance: i64,
+}
+
+impl Credited for Account {
+    type Terms = Currency;
+
+    fn terms(&self) -> Currency {
+        self.currency
+    }
+
+    fn amount(&mut self) -> &mut i64 {
+        &mut self.balance
+    }
 }
 
 /// A wallet's daily limit.

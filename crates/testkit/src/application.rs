@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use ledgerline_api::erased::MAX_RESULT_BYTES;
-use ledgerline_api::{Application, Codec, Event, Keys, Placement, Record};
+use ledgerline_api::{Application, Codec, Credited, Event, Keys, Placement, Record};
 use ledgerline_api::{Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,6 +14,16 @@ use crate::script::{Access, Key, Script, Step, first_seen, letter, stir};
 #[derive(Serialize, Deserialize)]
 struct Account {
     balance: i64,
+}
+
+impl Credited for Account {
+    type Terms = ();
+
+    fn terms(&self) {}
+
+    fn amount(&mut self) -> &mut i64 {
+        &mut self.balance
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +69,8 @@ pub fn build(
         Some(lifetime) => (CELLS.expires_after(lifetime), NOTES.expires_after(lifetime * 3)),
         None => (CELLS, NOTES),
     };
-    let tables = Application::builder("scripts", version).table(ACCOUNTS).table(cells).table(notes);
+    let tables =
+        Application::builder("scripts", version).credited_table(ACCOUNTS).table(cells).table(notes);
     let streams = partitions.iter().enumerate().fold(tables, |builder, (stream, &partitions)| {
         let codec = Scripts { packs: stream % 2 == 1, version, flaw };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)
@@ -124,6 +135,7 @@ impl Event for Run {
     fn declare(&self, keys: &mut Keys) {
         for &(key, access) in &self.script.declared {
             match key {
+                Key::Account(id) if access == Access::Credit => _ = keys.credit(ACCOUNTS, &id),
                 Key::Account(id) => declare(keys, ACCOUNTS, &id, access),
                 Key::Cell(number) => declare(keys, CELLS, &cell_name(number), access),
                 Key::Note(account, number) => declare(keys, NOTES, &(account, number), access),
@@ -170,6 +182,16 @@ impl Run {
                 add(rows, to, amount)?;
                 out.seen = stir(out.seen, Some(left as u64));
             }
+            Step::Pay { from, to, amount } => {
+                let left = rows.get(ACCOUNTS, &from).ok_or("unknown_account")?.balance - amount;
+                if left < 0 {
+                    return Err("insufficient_funds".into());
+                }
+                rows.terms(ACCOUNTS, &to).ok_or("unknown_account")?;
+                rows.credit(ACCOUNTS, &from, -amount);
+                rows.credit(ACCOUNTS, &to, amount);
+                out.seen = stir(out.seen, Some(left as u64));
+            }
             Step::MaybeAbort if is_even => return Err("aborted".into()),
             Step::MaybeRefuse if is_even => return Err(Rejection::new("refused").keeping_writes()),
             // Unlike `panic!`, this prints nothing.
@@ -185,7 +207,7 @@ fn declare<K: Record, R: Record>(keys: &mut Keys, table: Table<K, R>, key: &K, a
     match access {
         Access::Read => keys.read(table, key),
         Access::Write => keys.write(table, key),
-        Access::Both => keys.read_write(table, key),
+        Access::Both | Access::Credit => keys.read_write(table, key),
     };
 }
 

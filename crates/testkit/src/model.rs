@@ -165,6 +165,9 @@ impl Draft<'_> {
                 Step::Transfer { from, to, amount } => {
                     seen = stir(seen, Some(self.transfer(from, to, amount as u64)?));
                 }
+                Step::Pay { from, to, amount } => {
+                    seen = stir(seen, Some(self.pay(from, to, amount as u64)?));
+                }
                 Step::Boast => boasted = true,
                 _ if seen % 2 == 1 => {}
                 Step::MaybeAbort => return Err("aborted"),
@@ -195,6 +198,27 @@ impl Draft<'_> {
         Ok(left)
     }
 
+    fn pay(&mut self, from: u64, to: u64, amount: u64) -> Outcome {
+        let left = self.balance(from)?.checked_sub(amount).ok_or("insufficient_funds")?;
+        self.balance_to_credit(to)?;
+        self.balance_to_credit(from)?;
+        self.changes.insert(Key::Account(from), Some(Row::Number(left)));
+        let raised = self.balance_to_credit(to)? + amount;
+        self.changes.insert(Key::Account(to), Some(Row::Number(raised)));
+        Ok(left)
+    }
+
+    fn balance_to_credit(&self, id: u64) -> Outcome {
+        let key = Key::Account(id);
+        if !self.script.declared.contains(&(key, Access::Credit)) {
+            return Err("undeclared_access");
+        }
+        match self.changes.get(&key).map_or(self.before.get(&key), Option::as_ref) {
+            Some(Row::Number(balance)) => Ok(*balance),
+            _ => Err("unknown_account"),
+        }
+    }
+
     fn balance(&self, id: u64) -> Outcome {
         match self.look(Key::Account(id))? {
             Some(Row::Number(balance)) => Ok(balance),
@@ -202,9 +226,10 @@ impl Draft<'_> {
         }
     }
 
-    /// A script may always read back what it wrote.
+    /// A script may always read back what it may write.
     fn look(&self, key: Key) -> Result<Option<Row>, &'static str> {
         if let Some(row) = self.changes.get(&key) {
+            self.require(key, Access::Read).or(self.require(key, Access::Write))?;
             return Ok(row.clone());
         }
         self.require(key, Access::Read).map(|()| self.before.get(&key).cloned())

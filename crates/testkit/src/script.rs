@@ -24,6 +24,8 @@ pub enum Access {
     Read,
     Write,
     Both,
+    /// Only of accounts.
+    Credit,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -38,6 +40,8 @@ pub enum Step {
     Delete(Key),
     /// Takes from one account, aborts if that leaves less than nothing, and gives to another.
     Transfer { from: u64, to: u64, amount: i64 },
+    /// A transfer that only credits its payee.
+    Pay { from: u64, to: u64, amount: i64 },
     /// Aborts if `seen` is even.
     MaybeAbort,
     /// Rejects the event if `seen` is even, but keeps its writes.

@@ -91,7 +91,11 @@ impl Workload {
         match dice.within(0..=19) {
             0..=7 => {
                 let amount = dice.within(0..=120) as i64;
-                Step::Transfer { from: number, to: self.number(dice), amount }
+                let (from, to) = (number, self.number(dice));
+                match amount % 3 {
+                    0 => Step::Transfer { from, to, amount },
+                    _ => Step::Pay { from, to, amount },
+                }
             }
             8..=11 => Step::Set(number),
             12..=14 => Step::Grow((number, dice.within(0..=1) as u32), dice.pick(&[1, 7, 130])),
@@ -124,6 +128,11 @@ fn needs(step: Step) -> Vec<(Key, Access)> {
             (Key::Account(from), Access::Read),
             (Key::Account(to), Access::Both),
             (Key::Account(from), Access::Write),
+        ],
+        Step::Pay { from, to, .. } => vec![
+            (Key::Account(from), Access::Read),
+            (Key::Account(from), Access::Credit),
+            (Key::Account(to), Access::Credit),
         ],
         Step::MaybeAbort | Step::MaybeRefuse | Step::MaybePanic | Step::Boast => Vec::new(),
     }

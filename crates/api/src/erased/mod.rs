@@ -45,6 +45,19 @@ pub struct TableId(pub u8);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u16);
 
+/// What an event may do to a row, as far as other events are concerned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Right {
+    /// It leaves the row as it is.
+    Read,
+    /// It may do anything.
+    Write,
+    /// It may add to the row, and sees only what no credit changes.
+    Credit,
+    /// It may add to the row, and sees all of it.
+    ReadAndCredit,
+}
+
 /// The value of a source record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Payload<'a> {

@@ -5,7 +5,7 @@
 use std::fmt::Write;
 use std::marker::PhantomData;
 
-use super::{MAX_EVENT_BYTES, MAX_ID_BYTES, Payload, Slots, TableSchema};
+use super::{MAX_EVENT_BYTES, MAX_ID_BYTES, Payload, Right, Slots, TableSchema};
 use crate::keys::KeySet;
 use crate::transaction::Writes;
 use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, panics};
@@ -24,6 +24,11 @@ impl Declaration {
     /// The distinct stored keys in the order first declared, each with whether it may be written.
     pub fn keys(&self) -> impl ExactSizeIterator<Item = (&[u8], bool)> {
         self.keys.iter().map(|(key, access)| (key, access.writes))
+    }
+
+    /// The same keys, each with what may be done to it.
+    pub fn rights(&self) -> impl ExactSizeIterator<Item = (&[u8], Right)> {
+        self.keys.iter().map(|(key, access)| (key, access.right()))
     }
 
     /// The event as its executor needs it.
@@ -54,6 +59,12 @@ impl Effects {
     /// The index of each declared key that changed, rising, with its new row or `None` if deleted.
     pub fn writes(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.writes.iter()
+    }
+
+    /// What was added to a key's row, if credits are all that changed it.
+    #[inline]
+    pub fn credit(&self, key: usize) -> Option<i64> {
+        self.writes.credit(key)
     }
 
     /// The event's outcome.

@@ -25,6 +25,7 @@ pub struct TableSchema {
     lifetime: Option<Duration>,
     typed: Box<dyn TypedTable>,
     pub(crate) generator: Option<Generator>,
+    pub(crate) add_credit: Option<crate::credit::AddCredit>,
 }
 
 impl TableSchema {
@@ -44,6 +45,7 @@ impl TableSchema {
             lifetime: table.lifetime,
             typed: Box::new(table),
             generator: None,
+            add_credit: None,
         })
     }
 
@@ -76,6 +78,13 @@ impl TableSchema {
     /// What makes this table's starting rows from a recipe, if anything does.
     pub fn generator(&self) -> Option<Generator> {
         self.generator
+    }
+
+    /// Appends a stored row with a credit added. `None` if this table's rows take no credits, or
+    /// the row is not one of them.
+    #[inline]
+    pub fn add_credit(&self, row: &[u8], credit: i64, out: &mut Vec<u8>) -> Option<()> {
+        self.add_credit?(row, credit, out)
     }
 
     /// Replaces `key` and `row` with the stored form of `cells`, one for each column.

@@ -1,10 +1,14 @@
 //! Finding an epoch's groups, and packing them onto executors.
+//!
+//! A row that is credited and never written joins its users only up to its last reader. Later
+//! credits see nothing that an earlier transaction can change, and nobody sees them, so they can
+//! run anywhere and be added up by the row's owner.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{LedgerTime, Right};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::boundary::Boundary;
@@ -19,8 +23,8 @@ pub(super) struct Conflicts<'a> {
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
-    /// Every declared key, as its row's number and whether it is written.
-    declared: Vec<(u32, bool)>,
+    /// Every declared key, as its row's number and what may be done to it.
+    declared: Vec<(u32, Right)>,
     /// Where in `declared` each transaction's keys start, and where the last one's end.
     starts: Vec<u32>,
 }
@@ -29,7 +33,10 @@ pub(super) struct Row<'a> {
     pub key: &'a [u8],
     /// Whether any transaction declares that it writes it.
     pub written: bool,
-    first_user: u32,
+    pub credited: bool,
+    pub first_user: u32,
+    /// Its last reader, or else its first user.
+    last_reader: u32,
 }
 
 /// Where each transaction runs.
@@ -41,7 +48,11 @@ pub(super) struct Packing {
 
 impl<'a> Conflicts<'a> {
     /// Reads each lane's declaration: a boundary, a time, and then its transactions' keys.
-    pub fn read(declarations: &'a [Bytes], seed: u64) -> Result<Conflicts<'a>, Malformed> {
+    pub fn read(
+        declarations: &'a [Bytes],
+        seed: u64,
+        credits_commute: bool,
+    ) -> Result<Conflicts<'a>, Malformed> {
         let expected_keys = declarations.iter().map(Bytes::len).sum::<usize>() / 12;
         let mut this = Conflicts {
             rows: Vec::with_capacity(expected_keys),
@@ -57,7 +68,11 @@ impl<'a> Conflicts<'a> {
             let first = this.transactions();
             while !reader.is_empty() {
                 for _ in 0..reader.count()? {
-                    this.declare(Key::read(&mut reader)?, &mut index, seed);
+                    let mut key = Key::read(&mut reader)?;
+                    if !credits_commute && key.right != Right::Read {
+                        key.right = Right::Write;
+                    }
+                    this.declare(key, &mut index, seed);
                 }
                 this.starts.push(this.declared.len() as u32);
             }
@@ -68,7 +83,7 @@ impl<'a> Conflicts<'a> {
 
     #[inline]
     fn declare(&mut self, key: Key<'a>, index: &mut HashTable<u32>, seed: u64) {
-        let first_user = self.transactions() as u32;
+        let user = self.transactions() as u32;
         let rows = &mut self.rows;
         let hash = |bytes| xxh3_64_with_seed(bytes, seed);
         let entry = index.entry(
@@ -77,11 +92,22 @@ impl<'a> Conflicts<'a> {
             |&row| hash(rows[row as usize].key),
         );
         let row = *entry.or_insert(rows.len() as u32).get();
-        match rows.get_mut(row as usize) {
-            Some(known) => known.written |= key.writes,
-            None => rows.push(Row { key: key.bytes, written: key.writes, first_user }),
+        if row as usize == rows.len() {
+            rows.push(Row {
+                key: key.bytes,
+                written: false,
+                credited: false,
+                first_user: user,
+                last_reader: user,
+            });
         }
-        self.declared.push((row, key.writes));
+        let known = &mut rows[row as usize];
+        known.written |= key.right == Right::Write;
+        known.credited |= matches!(key.right, Right::Credit | Right::ReadAndCredit);
+        if key.right != Right::Credit {
+            known.last_reader = user;
+        }
+        self.declared.push((row, key.right));
     }
 
     pub fn transactions(&self) -> usize {
@@ -89,7 +115,7 @@ impl<'a> Conflicts<'a> {
     }
 
     #[inline]
-    pub fn keys_of(&self, transaction: usize) -> &[(u32, bool)] {
+    pub fn keys_of(&self, transaction: usize) -> &[(u32, Right)] {
         &self.declared[self.starts[transaction] as usize..self.starts[transaction + 1] as usize]
     }
 
@@ -99,8 +125,10 @@ impl<'a> Conflicts<'a> {
         let mut parent: Vec<u32> = (0..self.transactions() as u32).collect();
         for transaction in 0..self.transactions() {
             for &(row, _) in self.keys_of(transaction) {
-                let Row { written, first_user, .. } = self.rows[row as usize];
-                if written && first_user as usize != transaction {
+                let Row { written, credited, first_user, last_reader, .. } =
+                    self.rows[row as usize];
+                let joins = written || credited && transaction <= last_reader as usize;
+                if joins && first_user as usize != transaction {
                     let ours = root(&mut parent, transaction as u32);
                     let theirs = root(&mut parent, first_user);
                     parent[ours.max(theirs) as usize] = ours.min(theirs);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::Effects;
 
-use super::plan::{Row, Use, Work};
+use super::plan::{Change, Row, Use, Work};
 use crate::codec::{Malformed, Put, Reader};
 use crate::transaction::{Transaction, put_read_outcome};
 use crate::{Data, Epoch, Name, Setup, Step};
@@ -54,8 +54,8 @@ struct Executor<'a> {
     rows: Vec<Borrowed>,
     /// The bytes of all rows.
     values: Vec<u8>,
-    /// For each key of the running transaction, its row's number and whether it may be written.
-    declared: Vec<(usize, bool)>,
+    /// For each key of the running transaction, its row's number and how it may be changed.
+    declared: Vec<(usize, Change)>,
     effects: Effects,
 }
 
@@ -64,6 +64,8 @@ struct Borrowed {
     value: Option<Range<usize>>,
     lender: u16,
     changed: bool,
+    /// The sum of its credits, if that is what goes back.
+    credit: Option<i64>,
 }
 
 impl Executor<'_> {
@@ -80,14 +82,22 @@ impl Executor<'_> {
             return Err(Malformed("an event is of an unknown stream"));
         }
         application.apply(stream, packed, declared.len(), &row, effects);
-        if effects.writes().any(|(key, _)| !declared[key].1) {
+        let is_allowed = |key: usize| match declared[key].1 {
+            Change::None => false,
+            Change::Any => true,
+            Change::Credit | Change::CreditApart => effects.credit(key).is_some(),
+        };
+        if !effects.writes().all(|(key, _)| is_allowed(key)) {
             outcomes.put_bytes(DECLARED_DIFFERENTLY);
             return Ok(());
         }
         for (key, value) in effects.writes() {
             let row = &mut rows[declared[key].0];
             row.changed = true;
-            row.value = value.map(|value| store(values, row.value.take(), value));
+            match effects.credit(key).filter(|_| declared[key].1 == Change::CreditApart) {
+                Some(credit) => row.credit = Some(credit.wrapping_add(row.credit.unwrap_or(0))),
+                None => row.value = value.map(|value| store(values, row.value.take(), value)),
+            }
         }
         outcomes.put_bytes(effects.outcome());
         Ok(())
@@ -99,23 +109,29 @@ impl Executor<'_> {
         const NOT_LENT: Malformed = Malformed("the plan uses a row that was not lent");
         self.declared.clear();
         for _ in 0..self.uses.count()? {
-            let Use { row, writes } = Use::read(&mut self.uses)?;
+            let Use { row, change } = Use::read(&mut self.uses)?;
             let number = match row {
                 Row::Again(number) if number < self.rows.len() => number,
                 Row::Again(_) => return Err(NOT_LENT),
                 Row::NextFrom(lender) => {
                     let value = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.optional()?;
                     let value = value.map(|value| store(&mut self.values, None, value));
-                    self.rows.push(Borrowed { value, lender: lender as u16, changed: false });
+                    self.rows.push(Borrowed {
+                        value,
+                        lender: lender as u16,
+                        changed: false,
+                        credit: None,
+                    });
                     self.rows.len() - 1
                 }
             };
-            self.declared.push((number, writes));
+            self.declared.push((number, change));
         }
         Ok(())
     }
 
-    /// For each lender, its changed rows: how many lent rows to skip, and then the new value.
+    /// For each lender, its changed rows: how many lent rows to skip and whether a credit follows,
+    /// and then that credit or the new value.
     fn changes(&self) -> impl Iterator<Item = Vec<u8>> {
         let share_bytes = self.values.len() / self.lenders.len().max(1);
         let blank = |_| (Vec::with_capacity(share_bytes), 0);
@@ -123,8 +139,11 @@ impl Executor<'_> {
         for row in &self.rows {
             let (body, skipped) = &mut returns[usize::from(row.lender)];
             if row.changed {
-                body.put_count(std::mem::take(skipped));
-                body.put_optional(row.value.clone().map(|place| &self.values[place]));
+                body.put_count(std::mem::take(skipped) << 1 | usize::from(row.credit.is_some()));
+                match row.credit {
+                    Some(credit) => body.put_number(credit.cast_unsigned()),
+                    None => body.put_optional(row.value.clone().map(|place| &self.values[place])),
+                }
             } else {
                 *skipped += 1;
             }

@@ -68,14 +68,21 @@ impl Owner {
             return Ok(fetched);
         }
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
+        let mut credits = Vec::new();
         for (loan, body) in oldest.loans.iter().filter(|loan| loan.returns).zip(&bodies) {
             let (mut reader, mut cells) = (Reader(body), loan.cells.iter());
             while !reader.is_empty() {
-                let cell = cells.nth(reader.number()?);
+                let head: usize = reader.number()?;
+                let cell = cells.nth(head >> 1);
                 let cell = cell.ok_or(Malformed("a row was returned that was not lent"))?;
-                shard.rows.set(*cell, reader.optional()?, oldest.time);
+                match head & 1 {
+                    0 => shard.rows.set(*cell, reader.optional()?, oldest.time),
+                    _ => credits.push((*cell, reader.number::<u64>()?.cast_signed())),
+                }
             }
         }
+        // Credits that ran apart come after everything that made the returned rows.
+        shard.rows.add_credits(&credits, oldest.time, &shard.context.setup.application)?;
         if oldest.checkpoint {
             shard.rows.seal(epoch);
         }

@@ -53,7 +53,17 @@ pub(super) struct Work {
 #[derive(Clone, Copy)]
 pub(super) struct Use {
     pub row: Row,
-    pub writes: bool,
+    pub change: Change,
+}
+
+/// How a transaction may change a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Change {
+    None,
+    Any,
+    Credit,
+    /// A credit to a row that another executor returns. This one returns the sum of its credits.
+    CreditApart,
 }
 
 #[derive(Clone, Copy)]
@@ -71,14 +81,15 @@ impl Use {
             Row::NextFrom(lender) => lender << 1,
             Row::Again(number) => number << 1 | 1,
         };
-        out.put_count(row << 1 | usize::from(self.writes));
+        out.put_count(row << 2 | self.change as usize);
     }
 
     #[inline]
     pub fn read(reader: &mut Reader) -> Result<Use, Malformed> {
         let bits: usize = reader.number()?;
-        let row = if bits & 2 == 0 { Row::NextFrom(bits >> 2) } else { Row::Again(bits >> 2) };
-        Ok(Use { row, writes: bits & 1 == 1 })
+        let row = if bits & 4 == 0 { Row::NextFrom(bits >> 3) } else { Row::Again(bits >> 3) };
+        let change = [Change::None, Change::Any, Change::Credit, Change::CreditApart][bits & 3];
+        Ok(Use { row, change })
     }
 }
 

@@ -1,9 +1,10 @@
 //! Planning an epoch: from every lane's declared keys to every shard's part. It reads no table.
 
 use bytes::Bytes;
+use ledgerline_api::erased::Right;
 
 use super::conflicts::{Conflicts, Packing};
-use super::plan::{Loan, Plan, Route, Row, Use, Work};
+use super::plan::{Change, Loan, Plan, Route, Row, Use, Work};
 use crate::codec::{Malformed, Put};
 use crate::{Data, Epoch, LaneId, Layout, Name, Setup, ShardId, Step};
 
@@ -13,7 +14,7 @@ pub(super) fn plan(
     declarations: &[Bytes],
 ) -> Result<Vec<Data>, Malformed> {
     let layout = &setup.layout;
-    let conflicts = Conflicts::read(declarations, setup.ledger)?;
+    let conflicts = Conflicts::read(declarations, setup.ledger, layout.credits_commute)?;
     let packing = conflicts.pack(layout.shards.into(), layout.events_per_executor as usize);
     let blank = |_| Plan {
         boundary: conflicts.boundary,
@@ -97,14 +98,27 @@ impl Planner<'_> {
         self.plans[usize::from(executor.0)].work = work;
     }
 
+    /// Whoever is joined by a row runs with its first user, whose executor returns it whole.
+    #[inline]
+    fn change(&self, row: u32, right: Right, executor: u16) -> Change {
+        let first_user = || self.conflicts.rows[row as usize].first_user as usize;
+        match right {
+            Right::Read => Change::None,
+            Right::Write => Change::Any,
+            _ if self.packing.executor_of[first_user()] == executor => Change::Credit,
+            _ => Change::CreditApart,
+        }
+    }
+
     #[inline]
     fn borrow_rows(&mut self, transaction: usize, borrowing: &mut Borrowing) {
         let keys = self.conflicts.keys_of(transaction);
         borrowing.uses.put_count(keys.len());
-        for &(row, writes) in keys {
+        for &(row, right) in keys {
+            let change = self.change(row, right, borrowing.executor);
             let (lent_to, number) = &mut self.numbers[row as usize];
             if *lent_to == borrowing.executor {
-                Use { row: Row::Again(*number as usize), writes }.write(&mut borrowing.uses);
+                Use { row: Row::Again(*number as usize), change }.write(&mut borrowing.uses);
                 continue;
             }
             (*lent_to, *number) = (borrowing.executor, borrowing.rows);
@@ -116,8 +130,8 @@ impl Planner<'_> {
             }
             let (loan_keys, returns) = &mut borrowing.loans[lender];
             loan_keys.put_bytes(row.key);
-            *returns |= row.written;
-            Use { row: Row::NextFrom(lender), writes }.write(&mut borrowing.uses);
+            *returns |= row.written || row.credited;
+            Use { row: Row::NextFrom(lender), change }.write(&mut borrowing.uses);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, LedgerTime, StreamId};
+use ledgerline_api::erased::{Declaration, LedgerTime, Right, StreamId};
 
 use crate::batch::Batch;
 use crate::boundary::Boundary;
@@ -88,7 +88,7 @@ pub(super) fn declare(application: &Application, batch: &Batch) -> Result<Declar
     for read in &batch.reads {
         out.count += 1;
         out.keys.put_count(read.keys.len());
-        read.keys.iter().for_each(|bytes| Key { bytes, writes: false }.write(&mut out.keys));
+        read.keys.iter().for_each(|bytes| Key { bytes, right: Right::Read }.write(&mut out.keys));
         Transaction::Read.write(&mut out.transactions);
     }
     Ok(Declared {
@@ -126,8 +126,8 @@ impl Buffers {
             self.count += 1;
             self.event_keys += declaration.keys().len();
             self.keys.put_count(declaration.keys().len());
-            for (bytes, writes) in declaration.keys() {
-                Key { bytes, writes }.write(&mut self.keys);
+            for (bytes, right) in declaration.rights() {
+                Key { bytes, right }.write(&mut self.keys);
             }
             Transaction::Event(stream, declaration.packed()).write(&mut self.transactions);
         }

@@ -223,7 +223,10 @@ impl Exchange {
             return Err(Stop::Corrupt(format!("{from} sent {name}, which is not for this shard")));
         }
         context.learn_begun(name.epoch);
-        self.peers.note_missed(from, false);
+        // A replica that is catching up sends plenty, and is still not worth waiting for.
+        if name.epoch > context.done {
+            self.peers.note_missed(from, false);
+        }
         if name.epoch > context.window_end() {
             self.peers.note_dropped(NodeId { shard: sender, ..from }, name.epoch);
             return Ok(());

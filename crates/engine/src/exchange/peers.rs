@@ -28,7 +28,7 @@ struct Peer {
     heard_at: Option<Duration>,
     /// It has sent its data up to about this epoch, so what is missing will not come unasked.
     sent: Epoch,
-    /// Its data had to be taken from a sibling, and it has sent none since.
+    /// Its data had to be taken from a sibling, and it has sent nothing of use since.
     missed: bool,
 }
 

@@ -61,7 +61,8 @@ impl Limits {
             queue_bytes: share,
             intake_bytes: share,
             kept_memory_bytes: memory_bytes / 8,
-            retire_after: Duration::from_secs(3),
+            // Longer than a checkpoint interval, which is how far behind a restored node may start.
+            retire_after: Duration::from_secs(12),
             heartbeat_interval: Duration::from_secs(1),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::Trace;
 
-/// Slower stages than this are stalls, and say nothing about the next epoch.
+/// A slower stage is a stall, and counts as only this long.
 const LONGEST_INTERVAL: Duration = Duration::from_millis(30);
 
 /// Epochs begin so that about this many are on their way through the order log.

@@ -1,4 +1,5 @@
-//! A map from keys to rows that only grows, in small steps, and is freed all at once.
+//! A *generation* holds the rows that a shard has touched between two checkpoints. It is a map that
+//! only grows, in small steps, and is freed all at once.
 
 use std::hint::black_box;
 

@@ -7,7 +7,7 @@
 //! 2. `home` has the application declare its keys.
 //! 3. `groups` plans the epoch, lends the `rows` to an executor, and runs it there. Its data moves
 //!    between shards through the `exchange`.
-//! 4. `home` makes its result, and the publisher writes that exactly once.
+//! 4. `home` makes its result, and the [`publisher`] writes that exactly once.
 //! 5. `saving` hands the changed rows to a checkpoint.
 
 mod batch;

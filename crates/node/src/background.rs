@@ -44,7 +44,9 @@ pub(crate) fn share<T: Send, E: Send>(
     thread::scope(|scope| {
         let others: Vec<_> = (1..threads).map(|_| scope.spawn(drain)).collect();
         let own = drain();
-        others.into_iter().try_for_each(|other| other.join().expect("a helper thread panicked"))?;
+        others
+            .into_iter()
+            .try_for_each(|other| other.join().expect("a background thread panicked"))?;
         own
     })
 }

@@ -18,11 +18,15 @@ use super::queue::{Queue, Room};
 use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
 use crate::boundary::Boundary;
 use crate::context::Context;
-use crate::{Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Read};
-use crate::{Stop, Ticket};
+use crate::{
+    Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Read, Stop, Ticket,
+};
 
 /// More reads than this are dropped, and their clients ask again.
 const MOST_QUEUED_READS: usize = 4096;
+
+/// How many reads are remembered that reached the log before they reached this replica.
+const REMEMBERED_READS: usize = 256;
 
 /// Until a batch has shown how many keys events declare, batches stay this small.
 const FIRST_BATCH_EVENTS: usize = 256;
@@ -138,7 +142,7 @@ impl Sequencer {
                 None => self.ordered_reads.push_front(ordered.ticket),
             }
         }
-        self.ordered_reads.truncate(256);
+        self.ordered_reads.truncate(REMEMBERED_READS);
     }
 
     /// Another replica's batch counted, so none of those under way ever will.

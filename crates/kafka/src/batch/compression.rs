@@ -1,4 +1,4 @@
-//! Kafka's four codecs. Ledgerline reads all of them, and writes only the cheapest.
+//! Kafka's four codecs. This client reads all of them, and writes only LZ4, the cheapest.
 
 use std::collections::VecDeque;
 use std::io::{self, Cursor, Read, Write};

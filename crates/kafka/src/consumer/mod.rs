@@ -134,11 +134,6 @@ impl Consumer {
         self.insert(partition, Some(id), position);
     }
 
-    /// Stops following a partition.
-    pub fn unassign(&self, partition: &TopicPartition) {
-        self.shared.state.lock().cursors.remove(partition);
-    }
-
     /// Stops or resumes fetching a partition. What is already on its way is still delivered.
     pub fn set_paused(&self, partition: &TopicPartition, paused: bool) {
         if let Some(cursor) = self.shared.state.lock().cursors.get_mut(partition) {

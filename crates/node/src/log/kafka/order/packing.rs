@@ -1,5 +1,6 @@
-//! Batches are compressed here, and not by Kafka's own means, under which a broker unpacks each one
-//! to look at it. Every byte saved is three that need no fsync.
+//! Compressing the order log's batches with Zstandard. Every byte saved is three that need no fsync.
+//!
+//! Kafka's own compression is not used, since a broker would unpack each batch to look at it.
 
 use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};

@@ -8,34 +8,33 @@
 //! The identity is that of the newest checkpoint's era, so a jump is also how a node takes up its
 //! part in a new layout or version. One that has no part stands by, or retires if it had one.
 
+mod start;
+mod warm_up;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_api::Application;
-use ledgerline_engine::{Checkpoint, Epoch, NodeId, Setup, Stop};
+use ledgerline_engine::{NodeId, Stop};
 use tokio::net::TcpListener;
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::archive::{Archive, ArchiveError, Retention};
+use self::start::Role;
+use self::warm_up::warm_up_or_start_over;
+use crate::archive::{Archive, ArchiveError};
 use crate::changes::Watch;
-use crate::checkpoint::{self, Checkpointer};
 use crate::config::{Config, NodeConfig};
-use crate::desk::{Desk, Running};
-use crate::driver::{Driver, Ending, Shell, Workers};
+use crate::desk::Desk;
+use crate::driver::Ending;
 use crate::identity::Identity;
-use crate::log::Log;
-use crate::log::embedded::EmbeddedLog;
-use crate::log::kafka::KafkaLog;
-use crate::mesh::{self, Mesh};
 use crate::status::Phase;
-use crate::store::{Resources, Store};
+use crate::store::Resources;
 use crate::stores::Stores;
-use crate::{Inputs, http};
+use crate::{Inputs, checkpoint, http, mesh};
 
 /// The folders within a node's own.
 pub(crate) const ORDER_LOG_FOLDER: &str = "order-log";
@@ -43,13 +42,7 @@ const KEPT_DATA_FOLDER: &str = "kept";
 
 /// How long each step of a shutdown may take. Cutting one short loses nothing that had a result.
 const SHUTDOWN_STEP: Duration = Duration::from_secs(3);
-const WARMING_PATIENCE: Duration = Duration::from_secs(8);
-/// A new ledger has no clients to keep waiting, and its first ones should find it at full speed.
-const FIRST_WARMING_PATIENCE: Duration = Duration::from_secs(40);
-const STORE_POLL: Duration = Duration::from_millis(10);
 const ARCHIVE_RETRY: Duration = Duration::from_secs(1);
-/// How many requests for a report may wait for the engine's thread.
-const MAX_QUESTIONS: usize = 256;
 
 /// A node whose HTTP API is up. It answers 503 until it runs.
 pub struct Node {
@@ -67,15 +60,6 @@ pub struct Node {
 struct Ledger {
     archive: Archive,
     stores: Arc<Stores>,
-}
-
-/// This node's part in one era.
-struct Role<'a> {
-    identity: &'a Identity,
-    id: NodeId,
-    /// The era's version.
-    application: &'a Arc<Application>,
-    store: Arc<Store>,
 }
 
 /// Binds the address of an HTTP API.
@@ -263,138 +247,11 @@ impl Node {
         Watch { name: &own.name, config, application, identity, archive, stores, desk, inputs }
     }
 
-    /// Restores the store, and connects a new replica to everything around it. `None` if the era
-    /// has ended meanwhile.
-    async fn start_replica(
-        &self,
-        role: &Role<'_>,
-        archive: &Archive,
-    ) -> Result<Option<(Driver, Inputs)>> {
-        let Role { identity, id: node, application, ref store } = *role;
-        let era = identity.era.number;
-        let Some(checkpoint) = checkpoint::restore(store, archive, era).await? else {
-            return Ok(None);
-        };
-        self.desk.note_complete(checkpoint.epoch);
-
-        let (inputs, input_queue) = Inputs::new();
-        let log = self.start_log(role, archive, &checkpoint, &inputs).await?;
-        let mesh = self.start_mesh(role, &inputs)?;
-        let shell = Shell {
-            desk: self.desk.clone(),
-            log: log.clone(),
-            mesh: mesh.clone(),
-            checkpointer: start_checkpointer(role, archive, &log, &inputs),
-            workers: Workers::start(self.config.cores(), store.clone(), &inputs)?,
-        };
-        let setup = Setup {
-            application: application.clone(),
-            ledger: identity.ledger,
-            era,
-            layout: identity.layout.clone(),
-            node,
-            settings: self.config.settings(),
-        };
-        let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
-        let (application, store, own_inputs) = (application.clone(), store.clone(), inputs.clone());
-        let members = identity.configure(&self.config).nodes;
-        self.desk.open(Running {
-            era,
-            node,
-            members,
-            application,
-            inputs,
-            questions,
-            log,
-            mesh,
-            store,
-        });
-        tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        Ok(Some((Driver::new(setup, &checkpoint, input_queue, question_queue, shell), own_inputs)))
-    }
-
-    async fn start_log(
-        &self,
-        Role { identity, id, application, .. }: &Role<'_>,
-        archive: &Archive,
-        checkpoint: &Checkpoint,
-        inputs: &Inputs,
-    ) -> Result<Arc<dyn Log>> {
-        let application = Arc::clone(application);
-        if let Some(kafka) = &self.config.kafka {
-            let shard = id.shard;
-            let log =
-                KafkaLog::start(kafka, &application, identity, shard, checkpoint, archive, inputs);
-            return Ok(Arc::new(log.await?));
-        }
-        let (folder, ledger, inputs) =
-            (self.own.dir.join(ORDER_LOG_FOLDER), identity.ledger, inputs.clone());
-        let start = move || EmbeddedLog::start(&folder, ledger, &application, &inputs);
-        Ok(Arc::new(spawn_blocking(start).await??))
-    }
-
-    fn start_mesh(&self, role: &Role, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
-        let folder = self.own.dir.join(KEPT_DATA_FOLDER);
-        let config = role.identity.configure(&self.config);
-        let start = |_| Mesh::start(&config, role.identity, role.id, &folder, inputs.clone());
-        Ok(self.config.kafka.as_ref().map(start).transpose()?.map(Arc::new))
-    }
-
     /// Takes no more requests, and gives those in progress time to be answered.
     async fn close_http(&self) {
         self.http_closing.cancel();
         let _ = timeout(SHUTDOWN_STEP, self.http.wait()).await;
     }
-}
-
-/// Most corruption shows only once the tables are read. Opening them again sets them aside.
-async fn warm_up_or_start_over(ledger: &Ledger, identity: &Identity, id: NodeId) -> Result<()> {
-    let Ledger { archive, stores } = ledger;
-    let store = stores.of(identity, id.shard).await?;
-    let warmed = warm_up(&store, identity, archive).await;
-    if !store.is_corrupt() || identity.kafka.is_none() {
-        return warmed;
-    }
-    drop(store);
-    stores.clone().close().await;
-    warm_up(&stores.of(identity, id.shard).await?, identity, archive).await
-}
-
-/// A replay on a cold cache reads rows from RocksDB one by one, and starves the scans that load
-/// them far more cheaply. The smallest tables are loaded first, so a short wait gains most.
-async fn warm_up(store: &Arc<Store>, identity: &Identity, archive: &Archive) -> Result<()> {
-    checkpoint::restore(store, archive, identity.era.number).await?;
-    let warm = async {
-        while store.is_worth_waiting_for() {
-            sleep(STORE_POLL).await;
-        }
-    };
-    let is_new = store.epoch() == Some(Epoch(0));
-    let _ = timeout(if is_new { FIRST_WARMING_PATIENCE } else { WARMING_PATIENCE }, warm).await;
-    Ok(())
-}
-
-fn start_checkpointer(
-    role: &Role,
-    archive: &Archive,
-    log: &Arc<dyn Log>,
-    inputs: &Inputs,
-) -> Checkpointer {
-    // The checkpointer's tasks end a moment after the replica, and the log must not linger.
-    let log = Arc::downgrade(log);
-    Checkpointer::start(checkpoint::Setup {
-        store: role.store.clone(),
-        archive: archive.clone(),
-        layout: role.identity.layout.clone(),
-        node: role.id,
-        retention: Retention::default(),
-        inputs: inputs.clone(),
-        retire: Box::new(move |oldest_kept| {
-            if let Some(log) = log.upgrade() {
-                log.retire(oldest_kept);
-            }
-        }),
-    })
 }
 
 async fn patiently<T, F: Future<Output = Result<T, ArchiveError>>>(

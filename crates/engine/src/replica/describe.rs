@@ -1,0 +1,42 @@
+//! What a replica says of itself when asked: how far it is, and what it waits for.
+
+use super::Replica;
+use crate::shard::Shard;
+use crate::{Report, Wait};
+
+impl Replica {
+    /// Describes the replica's state.
+    pub fn report(&self) -> Report {
+        let Shard { context, exchange, .. } = &self.shard;
+        let mut others = context.layout().all_shards().filter(|&shard| shard != context.shard());
+        let leading = self.lanes.iter().filter(|lane| lane.sequencer.is_leading(context));
+        let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
+        Report {
+            done: context.done,
+            begun: context.begun,
+            complete: context.complete,
+            stored: self.saving.stored,
+            caught_up: context.begun <= context.done.plus(2 * context.settings().epochs_in_flight)
+                && self.lanes.iter().all(|lane| lane.reached_end)
+                && others.all(|shard| exchange.peers.heard_from(shard)),
+            holding: self.pace().holding,
+            unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
+            leading_lanes: leading.map(|lane| lane.id().0).collect(),
+            queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),
+            waiting_for: self.waiting_for(),
+            waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
+        }
+    }
+
+    fn waiting_for(&self) -> Vec<Wait> {
+        let Shard { context, exchange, rows, .. } = &self.shard;
+        let Some(&epoch) = context.open.keys().next() else { return Vec::new() };
+        let unlogged = self.lanes.iter().filter(|lane| lane.logged() < epoch);
+        let batches = unlogged.map(|lane| Wait::Batch(lane.id()));
+        let data = exchange.wanted(epoch);
+        let data = data.map(|name| Wait::Data(name.step, name.sender(context.layout())));
+        let store = rows.await_store(context).then_some(Wait::Ingestion);
+        let fetch = (!rows.are_fetched(epoch)).then_some(Wait::Rows);
+        batches.chain(data).chain(store).chain(fetch).take(8).collect()
+    }
+}

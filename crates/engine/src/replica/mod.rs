@@ -1,0 +1,249 @@
+//! One replica of one shard, which opens epochs, steps them on, and closes them in order.
+//!
+//! `route` hands each input to the part that it concerns, and `describe` makes the report.
+
+mod describe;
+mod route;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::Application;
+
+use crate::cadence::Cadence;
+use crate::context::{Context, OpenEpoch};
+use crate::exchange::Exchange;
+use crate::groups::Groups;
+use crate::home::Home;
+use crate::lane::{Lane, Pace};
+use crate::rows::Rows;
+use crate::saving::Saving;
+use crate::shard::Shard;
+use crate::{
+    Checkpoint, Epoch, Input, LaneId, Layout, Message, NodeId, Output, Progress, Settings, Stop,
+    Trace,
+};
+
+/// What a replica is told once, at its start.
+#[derive(Clone)]
+pub struct Setup {
+    /// The application.
+    pub application: Arc<Application>,
+    /// The ledger's id, which every batch carries.
+    pub ledger: u64,
+    /// The number of the era, whose application and layout these are. A replica must hear only
+    /// from peers of its own era.
+    pub era: u32,
+    /// The ledger's shape.
+    pub layout: Layout,
+    /// This node.
+    pub node: NodeId,
+    /// Pacing and bounds.
+    pub settings: Settings,
+}
+
+/// One replica of one shard. Times are measured from any fixed moment, and never step back.
+///
+/// Give it inputs with [`Replica::handle`], then call [`Replica::poll`] until it returns `None`.
+/// Poll again at [`Replica::deadline`] at the latest.
+pub struct Replica {
+    shard: Shard,
+    lanes: Vec<Lane>,
+    groups: Groups,
+    saving: Saving,
+    cadence: Cadence,
+    /// A client wants a checkpoint at or after this epoch.
+    checkpoint_wanted: Epoch,
+    /// Whether the next checkpoint is to be the era's last.
+    ends_era: bool,
+    /// Whether the publisher is full.
+    backlog: bool,
+    tell_progress_at: Duration,
+    /// After a stop or a jump, the replica does nothing more.
+    ended: bool,
+}
+
+impl Replica {
+    /// Resumes after `checkpoint`, which the local store must hold.
+    pub fn new(setup: Setup, checkpoint: &Checkpoint, now: Duration) -> Replica {
+        assert!(setup.settings.window_epochs > setup.settings.epochs_in_flight);
+        let done = checkpoint.epoch;
+        let context = Context {
+            setup: Arc::new(setup),
+            now,
+            done,
+            begun: done,
+            begun_at: now,
+            complete: done,
+            last: None,
+            era_is_over: false,
+            open: Default::default(),
+            outputs: Default::default(),
+        };
+        let state_of = |lane: LaneId| checkpoint.lanes[usize::from(lane.0)].clone();
+        let lanes = context.layout().lanes_of(context.shard());
+        Replica {
+            lanes: lanes.map(|lane| Lane::new(state_of(lane), &context)).collect(),
+            groups: Groups::new(done),
+            cadence: Cadence::default(),
+            saving: Saving::new(done),
+            checkpoint_wanted: done,
+            ends_era: false,
+            backlog: false,
+            tell_progress_at: now,
+            ended: false,
+            shard: Shard {
+                exchange: Exchange::new(&context),
+                rows: Rows::new(&context.setup),
+                home: Home::new(&context),
+                context,
+            },
+        }
+    }
+
+    /// Takes in something that happened.
+    pub fn handle(&mut self, input: Input, now: Duration) {
+        self.shard.context.now = now;
+        if !self.ended {
+            self.route(input).unwrap_or_else(|stop| self.stop(stop));
+        }
+    }
+
+    /// Does what can be done, and returns the next thing for the shell to do.
+    pub fn poll(&mut self, now: Duration) -> Option<Output> {
+        self.shard.context.now = now;
+        // Outputs leave between steps, so that lent rows don't wait for the next epoch's lookups.
+        while self.shard.context.outputs.is_empty() && !self.ended {
+            match self.step() {
+                Ok(true) => {}
+                Ok(false) => break,
+                Err(stop) => self.stop(stop),
+            }
+        }
+        self.shard.context.outputs.pop_front()
+    }
+
+    /// When to poll again if no input comes.
+    pub fn deadline(&self) -> Duration {
+        if self.ended {
+            return Duration::MAX;
+        }
+        let lanes = self.lanes.iter().map(|lane| lane.sequencer.deadline());
+        let others = [self.shard.exchange.deadline(), self.saving.jump_at(&self.shard.context)];
+        lanes.chain(others).fold(self.tell_progress_at, Duration::min)
+    }
+
+    /// Takes the most pressing step, and says whether there was one.
+    fn step(&mut self) -> Result<bool, Stop> {
+        self.open_epochs();
+        if let Some(epoch) = self.shard.exchange.next_news() {
+            self.groups.handle_data(epoch, &mut self.shard)?;
+            return Ok(true);
+        }
+        if self.close_epoch() {
+            return Ok(true);
+        }
+        let (pace, begun) = (self.pace(), self.shard.context.begun);
+        self.lanes.iter_mut().for_each(|lane| lane.advance(&pace, &mut self.shard.context));
+        if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
+            return Ok(true);
+        }
+        if self.groups.step(&mut self.shard)? {
+            return Ok(true);
+        }
+        self.keep_time();
+        Ok(false)
+    }
+
+    fn open_epochs(&mut self) {
+        let shard = &mut self.shard;
+        loop {
+            let context = &mut shard.context;
+            let epoch = context.done.plus(context.open.len() as u64).next();
+            if epoch > context.begun.min(context.window_end()) {
+                break;
+            }
+            let trace = Trace { epoch, begun: Some(context.now), ..Trace::default() };
+            context.open.insert(epoch, OpenEpoch { trace, running_jobs: 0 });
+            self.groups.open(epoch, shard);
+        }
+        for lane in &mut self.lanes {
+            while let Some(ordered) = lane.next_ordered(&shard.context) {
+                shard.home.handle_ordered(ordered, &mut shard.context);
+            }
+        }
+    }
+
+    fn close_epoch(&mut self) -> bool {
+        let Shard { context, home, exchange, .. } = &mut self.shard;
+        let Some(oldest) = context.open.first_entry() else { return false };
+        let epoch = *oldest.key();
+        if oldest.get().running_jobs > 0 || !home.is_done_with(epoch) || !self.groups.close(epoch) {
+            return false;
+        }
+        let mut trace = oldest.remove().trace;
+        let time = trace.time;
+        let (lanes, results) = home.close(epoch);
+        trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
+        self.cadence.handle_done(&trace);
+        context.done = epoch;
+        context.output(Output::Done(trace));
+        exchange.settle(context);
+        self.saving.handle_done(time, lanes, results, &mut self.shard);
+        true
+    }
+
+    fn keep_time(&mut self) {
+        let now = self.shard.context.now;
+        self.shard.exchange.ask_for_overdue(&mut self.shard.context);
+        if self.tell_progress_at <= now {
+            self.tell_progress_at = now + self.shard.context.settings().progress_interval;
+            let progress = self.refresh_progress();
+            self.shard.exchange.tell_progress(progress, &mut self.shard.context);
+            // With stale peers forgotten, a lane that was held may go on.
+            let pace = self.pace();
+            self.lanes.iter_mut().for_each(|lane| lane.advance(&pace, &mut self.shard.context));
+        }
+        if self.saving.jump_at(&self.shard.context) <= now {
+            self.ended = true;
+            self.shard.context.output(Output::Jump);
+        }
+    }
+
+    fn pace(&self) -> Pace {
+        let context = &self.shard.context;
+        let theirs = self.shard.exchange.peers.most_unsaved_bytes();
+        let unsaved_bytes = self.saving.unsaved_bytes(&self.shard).max(theirs);
+        let most = context.settings().unsaved_bytes;
+        let enough = context.settings().checkpoint_bytes.min(most / 4);
+        let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
+        Pace {
+            interval: self.cadence.interval(context.settings().epoch_interval),
+            holding: self.backlog || unsaved_bytes > most,
+            checkpoint_wanted: self.checkpoint_wanted.max(early),
+            ends_era: self.ends_era,
+        }
+    }
+
+    fn progress(&self) -> Progress {
+        let Context { done, begun, complete, .. } = self.shard.context;
+        Progress { done, begun, complete, unsaved_bytes: self.saving.unsaved_bytes(&self.shard) }
+    }
+
+    fn refresh_progress(&mut self) -> Progress {
+        let Shard { context, exchange, .. } = &mut self.shard;
+        exchange.settle(context);
+        exchange.peers.forget_stale(context);
+        self.progress()
+    }
+
+    fn stop(&mut self, stop: Stop) {
+        let context = &mut self.shard.context;
+        self.ended = true;
+        context.outputs.clear();
+        if let Stop::Diverged(reason) = &stop {
+            context.tell_everyone(Message::Diverged(reason.clone()));
+        }
+        context.output(Output::Stop(stop));
+    }
+}

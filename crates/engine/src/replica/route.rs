@@ -1,0 +1,171 @@
+//! Handing each input, message and finished job to the part of the replica that it concerns.
+
+use std::sync::Arc;
+
+use ledgerline_api::erased::table_of;
+
+use super::Replica;
+use crate::job::Product;
+use crate::lane::Lane;
+use crate::shard::Shard;
+use crate::transaction::is_stored_key;
+use crate::{
+    Epoch, Finished, Input, LaneId, Layout, LogCommand, MeshCommand, Message, NodeId, Output, Read,
+    Stop,
+};
+
+impl Replica {
+    pub(super) fn route(&mut self, input: Input) -> Result<(), Stop> {
+        let context = &mut self.shard.context;
+        match input {
+            Input::Partition(partition) => {
+                if let Some(lane) = find(&mut self.lanes, context.layout().lane_of(partition)) {
+                    lane.sequencer.add_partition(partition);
+                }
+            }
+            Input::Source(chunk) => {
+                let lane = find(&mut self.lanes, context.layout().lane_of(chunk.partition));
+                lane.expect("only followed partitions are read")
+                    .sequencer
+                    .handle_chunk(chunk, context)?;
+            }
+            Input::Log { lane, records, at_end } => {
+                let lane = find(&mut self.lanes, lane).expect("only this home's lanes are read");
+                lane.handle_records(records, at_end, context)?;
+            }
+            Input::Peer(from, message) if context.layout().contains(from) => {
+                self.handle_message(from, message)?;
+            }
+            Input::Peer(..) => {}
+            Input::Connected(peer) => {
+                self.shard.exchange.ask_again(peer, context);
+                let progress = self.progress();
+                self.shard.context.tell([peer], Message::Progress(progress));
+            }
+            Input::Finished(finished) => self.handle_finished(finished)?,
+            Input::Fetched(fetched) => {
+                self.shard.rows.fill(&fetched);
+                context.trace(fetched.epoch).fetched = Some(context.now);
+            }
+            Input::Read(read) => {
+                let home = context.layout().home_of(lane_for(&read, context.layout()));
+                context.tell(context.layout().nodes_of(home), Message::Read(read.clone()));
+                self.queue_read(read);
+            }
+            Input::WantCheckpoint(epoch) => {
+                let home = context.layout().home_of(LaneId(0));
+                context.tell(context.layout().nodes_of(home), Message::WantCheckpoint(epoch));
+                self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
+            }
+            Input::EndEra => {
+                let home = context.layout().home_of(LaneId(0));
+                context.tell(context.layout().nodes_of(home), Message::EndEra);
+                self.ends_era = true;
+            }
+            Input::CheckpointComplete(epoch) => self.handle_complete(epoch),
+            Input::CheckpointStored(epoch) => {
+                self.saving.stored = self.saving.stored.max(epoch);
+                self.shard.rows.forget_stored(epoch);
+            }
+            Input::Published(counts) => {
+                context.tell(context.siblings(), Message::Published(counts))
+            }
+            Input::Backlog(backlog) => self.backlog = backlog,
+        }
+        Ok(())
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
+        let Shard { context, exchange, .. } = &mut self.shard;
+        match message {
+            Message::Data(data) => {
+                exchange.receive(from, (data.name, data.digest), Some(data.body), context)?;
+            }
+            Message::Bundle(bundle) => exchange.handle_bundle(from, bundle, context)?,
+            Message::Digests(digests) => {
+                digests
+                    .into_iter()
+                    .try_for_each(|seen| exchange.receive(from, seen, None, context))?;
+            }
+            Message::Offer(name, digest, bytes) => {
+                exchange.handle_offer(from, (name, digest), bytes, context)?;
+            }
+            Message::Want(names) => context.mesh(MeshCommand::Resend(from, names)),
+            Message::Progress(progress) => {
+                context.learn_begun(progress.begun);
+                self.handle_complete(progress.complete);
+                self.shard.exchange.peers.note_progress(from, progress, &self.shard.context);
+            }
+            Message::Begun(epoch) => context.learn_begun(epoch),
+            Message::Appending(lane, epoch) => {
+                context.learn_begun(epoch);
+                if let Some(lane) = find(&mut self.lanes, lane) {
+                    lane.sequencer.handle_announced(epoch, lane.logged(), context);
+                }
+            }
+            Message::Published(counts) => context.log(LogCommand::PublishedElsewhere(counts)),
+            Message::Read(read) => self.queue_read(read),
+            Message::WantCheckpoint(epoch) => {
+                self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
+            }
+            Message::EndEra => self.ends_era = true,
+            Message::Replies(replies) => context.output(Output::Replies(replies)),
+            Message::Diverged(reason) => return Err(Stop::Diverged(reason)),
+        }
+        Ok(())
+    }
+
+    fn handle_finished(&mut self, Finished { epoch, product }: Finished) -> Result<(), Stop> {
+        let shard = &mut self.shard;
+        shard.context.open_epoch(epoch).running_jobs -= 1;
+        match product? {
+            Product::Declared(lane, declared) => {
+                shard.context.trace(epoch).declared = Some(shard.context.now);
+                if let Some(lane) = find(&mut self.lanes, lane) {
+                    let (events, keys) = (declared.events(), declared.event_keys);
+                    lane.sequencer.handle_declared(events, keys, &shard.context);
+                }
+                let declared = Arc::new(declared);
+                shard.home.handle_declared(epoch, lane, declared.clone());
+                self.groups.handle_declared(epoch, lane, declared, shard)
+            }
+            Product::Plan(parts, sample) => {
+                shard.context.trace(epoch).sample = sample;
+                shard.exchange.spread(epoch, parts, &mut shard.context)
+            }
+            Product::Data(all) => shard.exchange.spread(epoch, all, &mut shard.context),
+            Product::Answers(lane, answers) => {
+                shard.home.handle_answers(epoch, lane, answers, &mut shard.context);
+                Ok(())
+            }
+        }
+    }
+
+    fn handle_complete(&mut self, epoch: Epoch) {
+        if self.saving.handle_complete(epoch, &mut self.shard.context) {
+            let progress = self.refresh_progress();
+            self.shard.exchange.spread_progress(progress, &mut self.shard.context);
+        }
+    }
+
+    fn queue_read(&mut self, read: Read) {
+        // Whatever enters the order log is replayed for ever, so it must be sound.
+        let tables = self.shard.context.setup.application.tables().len();
+        let is_sound = |key: &Vec<u8>| is_stored_key(key) && usize::from(table_of(key).0) < tables;
+        if read.keys.len() <= Read::MAX_KEYS
+            && read.keys.iter().all(is_sound)
+            && let Some(lane) = find(&mut self.lanes, lane_for(&read, self.shard.context.layout()))
+        {
+            lane.sequencer.handle_read(read);
+        }
+    }
+}
+
+fn find(lanes: &mut [Lane], id: LaneId) -> Option<&mut Lane> {
+    lanes.iter_mut().find(|lane| lane.id() == id)
+}
+
+/// Tickets count up, so reads take the lanes in turn.
+fn lane_for(read: &Read, layout: &Layout) -> LaneId {
+    LaneId((read.ticket.number % u64::from(layout.lanes)) as u16)
+}

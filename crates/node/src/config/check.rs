@@ -1,0 +1,86 @@
+//! Finding values that parse and still make no sense.
+
+use std::collections::BTreeSet;
+
+use ledgerline_api::erased::SLOTS;
+
+use super::{Config, Mechanism, Tuning};
+use crate::security::OR_ALLOW;
+
+/// What is wrong with one field.
+pub(super) struct Mistake {
+    pub field: &'static str,
+    /// Which of the fields of that name it is, from 0.
+    pub occurrence: usize,
+    pub problem: String,
+}
+
+impl Config {
+    pub(super) fn check(&self) -> Result<(), Mistake> {
+        self.check_nodes()?;
+        let is_flat = self.store.more.iter().all(|location| location.more.is_empty());
+        require(is_flat, "more", 0, || "list every location as [[store.more]]".into())?;
+        let Tuning { memory_mib, cores, epochs_in_flight, .. } = self.tuning;
+        require(
+            memory_mib.is_none_or(|mib| (64..1 << 30).contains(&mib)),
+            "memory_mib",
+            0,
+            || "give at least 64, in MiB".into(),
+        )?;
+        require(cores != Some(0), "cores", 0, || "give at least 1".into())?;
+        require(
+            epochs_in_flight.is_none_or(|n| (1..=16).contains(&n)),
+            "epochs_in_flight",
+            0,
+            || "give 1 to 16".into(),
+        )?;
+        let Some(kafka) = &self.kafka else {
+            return require(self.nodes.len() == 1, "name", 1, || {
+                "an embedded ledger has one node; add a [kafka] section for a cluster".into()
+            });
+        };
+        let reachable = !kafka.brokers.is_empty() && kafka.brokers.iter().all(|at| is_address(at));
+        require(reachable, "brokers", 0, || "list at least one broker, as host:port".into())?;
+        let is_plain = kafka.sasl.as_ref().is_some_and(|sasl| sasl.mechanism == Mechanism::Plain);
+        let guarded = !is_plain || kafka.tls.is_some() || self.security.allow_insecure_network;
+        require(guarded, "mechanism", 0, || {
+            format!("PLAIN would send the password unencrypted; add [kafka.tls], {OR_ALLOW}")
+        })?;
+        require(kafka.replication > 0, "replication", 0, || "give at least 1".into())?;
+        require((1..=1024).contains(&kafka.lanes), "lanes", 0, || "give 1 to 1024".into())
+    }
+
+    fn check_nodes(&self) -> Result<(), Mistake> {
+        require(!self.nodes.is_empty(), "nodes", 0, || "list at least one node".into())?;
+        let replicas_of = |shard| self.nodes.iter().filter(|node| node.shard == shard).count();
+        let mut names = BTreeSet::new();
+        for (index, node) in self.nodes.iter().enumerate() {
+            let name = &node.name;
+            require(names.insert(name), "name", index, || format!("`{name}` is listed twice"))?;
+            require(node.shard < SLOTS, "shard", index, || format!("give less than {SLOTS}"))?;
+            require(is_address(&node.http), "http", index, || "write it as host:port".into())?;
+            let reachable = node.mesh.as_deref().map_or(self.kafka.is_none(), is_address);
+            require(reachable, "mesh", index, || format!("give `{name}` one, as host:port"))?;
+            let replicas = replicas_of(node.shard);
+            let even = replicas == replicas_of(node.shard.saturating_sub(1));
+            require(even && replicas <= 3, "shard", index, || {
+                "number the shards from 0, and give each the same 1, 2 or 3 nodes".into()
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn require(
+    holds: bool,
+    field: &'static str,
+    occurrence: usize,
+    problem: impl FnOnce() -> String,
+) -> Result<(), Mistake> {
+    if holds { Ok(()) } else { Err(Mistake { field, occurrence, problem: problem() }) }
+}
+
+fn is_address(text: &str) -> bool {
+    text.rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}

@@ -1,0 +1,94 @@
+//! The `[tuning]` section, and the memory, cores and pacing that follow from it and the machine.
+
+use std::time::Duration;
+
+use ledgerline_engine::Settings;
+use serde::{Deserialize, Serialize};
+
+use super::Config;
+
+/// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
+const EPOCH_EVENTS: usize = 32_768;
+const MOST_BATCH_EVENTS: usize = 16_384;
+const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Numbers that most users leave alone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tuning {
+    /// The memory of each node. By default, half of the machine's.
+    pub memory_mib: Option<u64>,
+    /// The cores that each node should count on. By default, all that it may use.
+    pub cores: Option<usize>,
+    /// The least time between two epochs. By default 10, or 2 on an embedded ledger.
+    pub epoch_interval_ms: Option<u64>,
+    /// The most events in an epoch. By default 32,768, and never over 16,384 a lane.
+    pub epoch_events: Option<usize>,
+    /// How many epochs may be begun and not yet done. By default 8.
+    pub epochs_in_flight: Option<u64>,
+    /// Data of this size or more goes to one replica of a shard, and is only offered to the rest.
+    /// By default 8,192.
+    pub offer_from_bytes: Option<usize>,
+    /// A checkpoint is begun early once a node has this much to save. By default 256.
+    pub checkpoint_mib: Option<u64>,
+    /// The time between checkpoints while events arrive. By default 10,000.
+    pub checkpoint_interval_ms: Option<u64>,
+    /// An epoch gets one executor for about this many events, by default 1,500. It is part of
+    /// the layout.
+    pub events_per_executor: Option<u32>,
+    /// With more shards than this, by default 48, data goes through relays. It is part of the
+    /// layout.
+    pub relay_above_shards: Option<u16>,
+}
+
+impl Config {
+    /// The memory that one node may use.
+    pub fn memory_bytes(&self) -> u64 {
+        self.tuning.memory_mib.map_or_else(|| machine_memory_bytes() / 2, |mib| mib << 20)
+    }
+
+    /// The share of that memory for the store's caches. The rest holds what no checkpoint has yet.
+    pub fn store_memory_bytes(&self) -> u64 {
+        self.memory_bytes() / 2
+    }
+
+    /// The cores that one node should count on.
+    pub fn cores(&self) -> usize {
+        let available = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.tuning.cores.unwrap_or_else(available)
+    }
+
+    /// The engine's pacing and bounds.
+    pub fn settings(&self) -> Settings {
+        let (tuning, usual) = (&self.tuning, Settings::default());
+        let (lanes, usual_interval) = match &self.kafka {
+            Some(kafka) => (usize::from(kafka.lanes), usual.epoch_interval),
+            None => (1, EMBEDDED_EPOCH_INTERVAL),
+        };
+        let epoch_events = tuning.epoch_events.unwrap_or(EPOCH_EVENTS);
+        let epoch_interval = tuning.epoch_interval_ms.map(Duration::from_millis);
+        let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);
+        let checkpoint_bytes = tuning.checkpoint_mib.map(|mib| mib.saturating_mul(1 << 20));
+        Settings {
+            publishes: self.kafka.is_some(),
+            unsaved_bytes: self.memory_bytes() / 3,
+            batch_events: (epoch_events / lanes).clamp(1, MOST_BATCH_EVENTS),
+            epoch_interval: epoch_interval.unwrap_or(usual_interval),
+            epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
+            offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),
+            checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
+            checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
+            ..usual
+        }
+    }
+}
+
+/// The machine's memory, or its container's if that is less.
+pub fn machine_memory_bytes() -> u64 {
+    let first_number = |path: &str| {
+        let text = std::fs::read_to_string(path).ok()?;
+        text.split_whitespace().find_map(|word| word.parse::<u64>().ok())
+    };
+    let machine = first_number("/proc/meminfo").map_or(8 << 30, |kib| kib << 10);
+    machine.min(first_number("/sys/fs/cgroup/memory.max").unwrap_or(u64::MAX))
+}

@@ -1,0 +1,135 @@
+//! Connecting a new replica to its log, mesh, checkpointer and workers. They last until it jumps.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use ledgerline_api::Application;
+use ledgerline_engine::{Checkpoint, NodeId, Setup};
+use tokio::task::spawn_blocking;
+
+use super::{KEPT_DATA_FOLDER, Node, ORDER_LOG_FOLDER};
+use crate::Inputs;
+use crate::archive::{Archive, Retention};
+use crate::checkpoint::{self, Checkpointer};
+use crate::desk::Running;
+use crate::driver::{Driver, Shell, Workers};
+use crate::identity::Identity;
+use crate::log::Log;
+use crate::log::embedded::EmbeddedLog;
+use crate::log::kafka::KafkaLog;
+use crate::mesh::Mesh;
+use crate::store::Store;
+
+/// How many requests for a report may wait for the engine's thread.
+const MAX_QUESTIONS: usize = 256;
+
+/// This node's part in one era.
+pub(super) struct Role<'a> {
+    pub identity: &'a Identity,
+    pub id: NodeId,
+    /// The era's version.
+    pub application: &'a Arc<Application>,
+    pub store: Arc<Store>,
+}
+
+impl Node {
+    /// Restores the store, and connects a new replica to everything around it. `None` if the era
+    /// has ended meanwhile.
+    pub(super) async fn start_replica(
+        &self,
+        role: &Role<'_>,
+        archive: &Archive,
+    ) -> Result<Option<(Driver, Inputs)>> {
+        let Role { identity, id: node, application, ref store } = *role;
+        let era = identity.era.number;
+        let Some(checkpoint) = checkpoint::restore(store, archive, era).await? else {
+            return Ok(None);
+        };
+        self.desk.note_complete(checkpoint.epoch);
+
+        let (inputs, input_queue) = Inputs::new();
+        let log = self.start_log(role, archive, &checkpoint, &inputs).await?;
+        let mesh = self.start_mesh(role, &inputs)?;
+        let shell = Shell {
+            desk: self.desk.clone(),
+            log: log.clone(),
+            mesh: mesh.clone(),
+            checkpointer: start_checkpointer(role, archive, &log, &inputs),
+            workers: Workers::start(self.config.cores(), store.clone(), &inputs)?,
+        };
+        let setup = Setup {
+            application: application.clone(),
+            ledger: identity.ledger,
+            era,
+            layout: identity.layout.clone(),
+            node,
+            settings: self.config.settings(),
+        };
+        let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
+        let (application, store, own_inputs) = (application.clone(), store.clone(), inputs.clone());
+        let members = identity.configure(&self.config).nodes;
+        self.desk.open(Running {
+            era,
+            node,
+            members,
+            application,
+            inputs,
+            questions,
+            log,
+            mesh,
+            store,
+        });
+        tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
+        Ok(Some((Driver::new(setup, &checkpoint, input_queue, question_queue, shell), own_inputs)))
+    }
+
+    async fn start_log(
+        &self,
+        Role { identity, id, application, .. }: &Role<'_>,
+        archive: &Archive,
+        checkpoint: &Checkpoint,
+        inputs: &Inputs,
+    ) -> Result<Arc<dyn Log>> {
+        let application = Arc::clone(application);
+        if let Some(kafka) = &self.config.kafka {
+            let shard = id.shard;
+            let log =
+                KafkaLog::start(kafka, &application, identity, shard, checkpoint, archive, inputs);
+            return Ok(Arc::new(log.await?));
+        }
+        let (folder, ledger, inputs) =
+            (self.own.dir.join(ORDER_LOG_FOLDER), identity.ledger, inputs.clone());
+        let start = move || EmbeddedLog::start(&folder, ledger, &application, &inputs);
+        Ok(Arc::new(spawn_blocking(start).await??))
+    }
+
+    fn start_mesh(&self, role: &Role, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
+        let folder = self.own.dir.join(KEPT_DATA_FOLDER);
+        let config = role.identity.configure(&self.config);
+        let start = |_| Mesh::start(&config, role.identity, role.id, &folder, inputs.clone());
+        Ok(self.config.kafka.as_ref().map(start).transpose()?.map(Arc::new))
+    }
+}
+
+fn start_checkpointer(
+    role: &Role,
+    archive: &Archive,
+    log: &Arc<dyn Log>,
+    inputs: &Inputs,
+) -> Checkpointer {
+    // The checkpointer's tasks end a moment after the replica, and the log must not linger.
+    let log = Arc::downgrade(log);
+    Checkpointer::start(checkpoint::Setup {
+        store: role.store.clone(),
+        archive: archive.clone(),
+        layout: role.identity.layout.clone(),
+        node: role.id,
+        retention: Retention::default(),
+        inputs: inputs.clone(),
+        retire: Box::new(move |oldest_kept| {
+            if let Some(log) = log.upgrade() {
+                log.retire(oldest_kept);
+            }
+        }),
+    })
+}

@@ -1,6 +1,6 @@
 # Source batches that expand enormously
 
-Brokers limit only a batch's compressed size. A checker sent one zstd record of 300 MB, a few
+Brokers limit only a batch's compressed size. The [independent check](../checks/independent) sent one zstd record of 300 MB, a few
 kilobytes on the wire. It passed our bound of 256 MiB on a decompressed batch, and stopped both
 replicas of its home. The options below were reasoned, not measured.
 

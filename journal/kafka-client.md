@@ -19,8 +19,8 @@ All figures are from `cargo run --release -p ledgerline-kafka --example costs` a
 
 We chose the second. **The guess was wrong in size:** on a backlog in large batches librdkafka costs well under the
 2 µs of the early trial, so whole batches save about 0.7 µs a read, not 1.5. Speed alone would be a thin reason;
-control is the better one. Writing and tiny batches were not measured. The price is about 2,400 lines to keep, and
-no TLS or SASL yet. librdkafka stays in the tests, as the other party.
+control is the better one. Writing and tiny batches were not measured. The price was about 2,400 lines to keep, and
+[TLS and SASL of our own](security.md). librdkafka stays in the tests, as the other party.
 
 ## Giving up on a broker
 

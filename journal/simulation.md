@@ -17,7 +17,8 @@ with builds. At 4343ada, with the patches brought up to date, the first 2,000 se
 
 ## Bugs in the engine
 
-Seeds are those of the simulation's first draft, and stand for other runs now.
+Seeds are those of the simulation's first draft, and stand for other runs now. Calvin was the first
+[scheduler](schedulers.md), and was removed in 14c5d85.
 
 | seed | symptom | cause | fixed in |
 | --- | --- | --- | --- |

@@ -1,7 +1,9 @@
 #!/usr/bin/env bash
 # Installs what building and testing Ledgerline needs, or says exactly how.
 #
-#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka
+#   scripts/setup.sh [--build-only]    # --build-only leaves out Java and Maven, which run Kafka, and curl
+#
+# checks/operations/run.sh installs its own tools, such as Chromium.
 set -euo pipefail
 
 if ! command -v cargo >/dev/null; then
@@ -25,6 +27,7 @@ echo '#include <openssl/ssl.h>' | cc -E - >/dev/null 2>&1 || missing+=(libssl-de
 command -v pkg-config >/dev/null || missing+=(pkg-config)
 if [ "${1:-}" != --build-only ]; then
   command -v java >/dev/null || missing+=(default-jre-headless)
+  command -v curl >/dev/null || missing+=(curl)
   command -v mvn >/dev/null || missing+=(maven)
 fi
 [ ${#missing[@]} -gt 0 ] || exit 0
@@ -41,6 +44,6 @@ cat >&2 <<TEXT
 Some tools are missing. On Debian or Ubuntu, run:
   sudo apt-get install ${missing[*]}
 On Fedora:
-  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven
+  sudo dnf install gcc-c++ make cmake clang-devel zlib-devel openssl-devel pkgconf java-latest-openjdk-headless maven curl
 TEXT
 exit 1

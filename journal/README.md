@@ -1,0 +1,50 @@
+# Journal
+
+Each entry is one decision: the problem, the options with their numbers and commits, the choice, and the wrong
+guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
+
+## The engine
+
+- [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka. Start here.
+- [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
+- [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; tried, and not kept.
+- [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
+- [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.
+- [copies-and-hedges](copies-and-hedges.md): small data goes to every replica, and large data to one, with an offer.
+- [fan-out](fan-out.md): relays, and the busiest node's messages in an epoch, up to 1,000 nodes.
+- [write-back-rows](write-back-rows.md): changed rows wait for a checkpoint in generations.
+- [eras](eras.md): layouts and versions change by the same jump as recovery.
+- [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
+
+## Logs and the network
+
+- [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
+- [exactly-once-results](exactly-once-results.md): the broker's duplicate check as a conditional append.
+- [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
+- [embedded-order-log](embedded-order-log.md): telling a torn write from damage.
+- [mesh](mesh.md): the engine's thread only queues, and a task writes.
+
+## Storage
+
+- [checkpoint-completion](checkpoint-completion.md): the manifest, and not the log, marks a checkpoint complete.
+- [archive-layers](archive-layers.md): layers that refer to nothing, and collection without locks.
+- [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.
+- [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
+- [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.
+- [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
+
+## Applications and operating
+
+- [application-api](application-api.md): serde types outside, and bytes inside.
+- [tallyway-event-cost](tallyway-event-cost.md): what one event costs to declare and to apply.
+- [security](security.md): TLS, SASL and tokens, and what fuzzing found.
+- [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
+- [local-processes](local-processes.md): how `local up` knows its own processes.
+
+## Testing and measuring
+
+- [simulation](simulation.md): the engine in a simulated world, and the bugs that this found.
+- [chaos](chaos.md): real processes under faults, checked from outside.
+- [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.
+- [load-batching](load-batching.md): the load goes to Kafka every 10 ms, compressed.
+- [one-machine-tuning](one-machine-tuning.md): brokers and nodes that share one disk.

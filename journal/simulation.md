@@ -57,10 +57,10 @@ Somebody who wrote neither the engine nor the simulation went over those five ch
 | 8333 | Yes. A broker's memory of a producer is its own, and a wiped one still forgets more than a real one would. | Nothing. |
 | 27901 | Yes. Tickets are finite, so the wait ends. | Nothing, but see below. |
 
-The check of rest has always been content with 1.5 s of quiet, which is less than a checkpoint interval. Asking for
+The check of rest was at first content with 1.5 s of quiet, which is less than a checkpoint interval. Asking for
 12 s failed seeds 5722, 8077 and 11538 of the first 12,000, at 769de47. In 5722 a race put one empty epoch after each
 checkpoint's, and its few unsaved bytes brought on the next empty checkpoint. That breaks no promise to a client, so
-the longer check was left out. The engine still does it.
+the longer check was left out at first. 4343ada made the engine rest, and added the longer check.
 
 A third reader found the narrowed excuse of seed 7621 to ask for more than is promised. Another shard sends a reply
 once, so one that comes while its node jumps is lost, whatever its epoch, and the client's outcome is unknown. That

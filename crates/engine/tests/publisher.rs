@@ -295,7 +295,7 @@ fn batches_are_bounded_and_a_backlog_holds_new_events_until_it_has_halved() {
 }
 
 #[test]
-fn results_count_as_flushed_only_after_standing_for_a_minute_under_one_leader() {
+fn results_count_as_flushed_only_after_standing_long_enough_under_one_leader() {
     let settings = Settings { flushed_after: Duration::from_secs(60), ..Settings::default() };
     let mut story = Story::at(5, settings);
     let is_flushed = |it: &Output| matches!(it, Output::Flushed(counts) if counts == &[(FIRST, 5)]);

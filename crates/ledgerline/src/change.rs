@@ -105,7 +105,9 @@ fn proposal(identity: Identity, version: &Application) -> Proposal {
 }
 
 fn describe(Identity { layout, era, .. }: &Identity) -> String {
-    format!("version {} on {} shards of {} replicas", era.version, layout.shards, layout.replicas)
+    let counted = |count: u16, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
+    let shards = counted(layout.shards, "shard");
+    format!("version {} on {shards} of {}", era.version, counted(layout.replicas.into(), "replica"))
 }
 
 /// Old and new nodes run side by side for a while, so no two of them can share an address.

@@ -67,6 +67,18 @@ once, so one that comes while its node jumps is lost, whatever its epoch, and th
 failed seeds 17814 and 22467 of about 22,500, at d11e451. Now exactly those replies are excused too: sent by another
 shard, and finding no process. A node still owes all those of its own shard after its checkpoint.
 
+### A review of five later changes to tests
+
+By a reader who wrote none of them, from the code alone.
+
+| commit | as strict as the promises? |
+| --- | --- |
+| 4343ada, the check of rest | Yes. It only adds a demand. |
+| 50c15d3, missed replies | Yes. HTTP promises only "outcome unknown" there, and the event must still get its result. It is a little wider than it says: a reply that misses a twin's process, or one of two copies, excuses the ticket too. |
+| b025811, flushed results | Yes, the assertions are the same. But no test holds the default to the documented 12 minutes. |
+| 9cabd88, retired records | Yes, the assertions are the same. The case that it gave up, an offset inside a Kafka batch, has a new test. |
+| 0e9c83a, a refused import | No. It asserts that the archive has no identity, which `import` never writes, so it can hardly fail. The promise is still held by `init_leaves_no_half_made_ledger_and_never_changes_a_made_one`, and now by `mended_tables` in the independent check. |
+
 ## Losing a replica
 
 With 4 shards of 2 replicas, the usual timeouts, up to 8 ms for each trip to Kafka and 1 ms for each

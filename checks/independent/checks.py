@@ -3,7 +3,7 @@
 import json
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict, namedtuple
-from itertools import accumulate, islice, pairwise
+from itertools import accumulate, count, islice, pairwise
 from math import inf
 
 import model
@@ -92,9 +92,10 @@ def one_result_each(history):
         inputs, results = [m.offset for m in history.sources[place]], history.results[place]
         if inputs != [history.parsed[m.value]["offset"] for m in results]:
             yield f"{place}: the {len(results)} results do not name the {len(inputs)} inputs in order"
-        for number, m in enumerate(results):
+        forged = {offset for *where, offset in history.record.forged if where == [f"{place[0]}.results", place[1]]}
+        for number, m in zip((offset for offset in count() if offset not in forged), results):
             if m.offset != number or (m.key and m.key.decode()) != history.parsed[m.value].get("id"):
-                yield f"result number {number} is {m}"
+                yield f"the result due at offset {number} is {m}"
 
 
 def applied_once(history):
@@ -152,6 +153,15 @@ def snapshots(history):
                 yield f"snapshot {snapshot.epoch} has {key} as {snapshot.rows.get(key)}, not {allowed}"
 
 
+def resume_offsets(history):
+    for checkpoint in history.record.checkpoints:
+        lacks = {(source["stream"], source["partition"]): source["offset"] for source in checkpoint["sources"]}
+        for event in history.events:
+            partition, offset = event.place
+            if (event.point[0] <= checkpoint["epoch"]) != (offset < lacks.get((event.topic, partition), 0)):
+                yield f"checkpoint {checkpoint['epoch']} is wrong about {event.topic} {event.place} at {event.point}"
+
+
 def money_conserved(history):
     total = model.money(genesis())
     for view in history.record.snapshots + [read for read in history.record.reads if read.point]:
@@ -164,7 +174,8 @@ def progress(history):
 
 
 CHECKS = (
-    durable, one_result_each, applied_once, input_order, serial, real_time, reads, snapshots, money_conserved, progress
+    durable, one_result_each, applied_once, input_order, serial, real_time, reads, snapshots, resume_offsets,
+    money_conserved, progress,
 )  # fmt: skip
 
 

@@ -15,6 +15,8 @@ import model
 from workload import Workload, genesis
 
 CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
+STRANGER = b"a stranger"  # The key of a forged result. No id has a space.
+LARGEST_BYTES = 400_000_000
 ACCOUNT_KEYS = [key for key in genesis() if key[0] != "entries"]
 
 # `fate` is "accepted", "refused" or "unknown". A Kafka send has a `place`: (partition, offset).
@@ -35,6 +37,8 @@ class Record:
     snapshots: list = field(default_factory=list)
     sources: list = field(default_factory=list)  # The topics as they are in the end.
     results: list = field(default_factory=list)
+    checkpoints: list = field(default_factory=list)  # As `checkpoints --json` lists them.
+    forged: list = field(default_factory=list)  # The topic, partition and offset of each foreign result.
     incidents: list = field(default_factory=list)  # Stalls, crashes and undocumented answers.
 
 
@@ -70,10 +74,10 @@ def read_rows(address, keys):
     return Read(start, now(), (answer["epoch"], answer["position"]), rows)
 
 
-def export(binary, config, folder):
+def export(binary, config, folder, *flags):
     """Returns a Snapshot, or the command's complaint."""
     start = now()
-    command = [binary, "snapshot", "export", "--config", config, "--out", folder]
+    command = [binary, "snapshot", "export", "--config", config, "--out", folder, *flags]
     done = subprocess.run(command, capture_output=True, text=True, timeout=300)
     if done.returncode:
         return done.stderr
@@ -89,6 +93,7 @@ class Tail:
     def __init__(self, brokers, topics, messages):
         settings = {"group.id": "unused", "enable.auto.commit": False, "enable.partition.eof": True}
         settings |= {"isolation.level": "read_committed", "auto.offset.reset": "earliest", "fetch.wait.max.ms": 20}
+        settings |= {"receive.message.max.bytes": 2 * LARGEST_BYTES}
         self.consumer = Consumer({"bootstrap.servers": brokers, "log_level": 0, **settings})
         self.topics, self.messages = topics, messages
         self.at_end, self.last = {}, {}
@@ -110,6 +115,8 @@ class Tail:
             self.discover()
         for message in self.consumer.consume(5000, 0.02):
             place = (message.topic(), message.partition())
+            if message.key() == STRANGER:
+                continue
             if not message.error():
                 self.last[place] = Message(now(), *place, message.offset(), message.key(), message.value())
                 self.messages.append(self.last[place])
@@ -119,7 +126,7 @@ class Tail:
 
 
 class Clients:
-    """Each public method is one client, which runs until `stop` is set."""
+    """`send_together` and `forge` act once. Each other public method is a client, which runs until `stop` is set."""
 
     def __init__(self, cluster, seed, stop):
         self.cluster, self.seed, self.stop = cluster, seed, stop
@@ -147,6 +154,27 @@ class Clients:
         self.record.sent.append(sent)
         if sent.place and sent.fate == "accepted":
             self.acknowledged[sent.topic, sent.place[0]] = sent.place[1]
+
+    def send_together(self, topic, partition, values):
+        settings = {"message.max.bytes": LARGEST_BYTES, "batch.size": LARGEST_BYTES, "linger.ms": 2000}
+        producer, start = self._producer("zstd", settings), now()
+        for value in values:
+
+            def delivered(error, message, value=value):
+                if error:
+                    self.record.incidents.append(f"Kafka refused {len(value)} bytes: {error}")
+                self._settle(Sent(start, topic, value, "accepted", (partition, message.offset())))
+
+            producer.produce(topic, value, partition=partition, on_delivery=delivered)
+        producer.flush()
+
+    def forge(self, topic, partition, value):
+        def delivered(_error, message):
+            self.record.forged.append((topic, partition, message.offset()))
+
+        producer = self._producer("none", {})
+        producer.produce(topic, value, STRANGER, partition, on_delivery=delivered)
+        producer.flush()
 
     def produce(self, codec, rate):
         workload, producer = Workload(self.seed, codec), self._producer(codec, {})

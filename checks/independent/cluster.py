@@ -15,10 +15,11 @@ import checks
 import model
 from clients import CODECS, Clients, Snapshot, Tail, export
 from faults import MASKED, UNMASKED, Cluster, wait_until
+from operations import OPERATIONS, unsynced_topics
 from workload import genesis
 
 PATIENCE_S = 120
-FAULTS = MASKED | UNMASKED
+FAULTS = MASKED | UNMASKED | OPERATIONS
 
 
 def start(record, client, *arguments):
@@ -37,13 +38,16 @@ def expect_results(clients, when):
     """Events that Kafka acknowledges from now on must get their results, in every partition."""
     before = dict(clients.acknowledged)
 
-    def stalled():
-        last = clients.live.last
-        results = {(topic, number): last.get((f"{topic}.results", number)) for topic, number in before}
+    def stalled(tail):
+        results = {(topic, number): tail.last.get((f"{topic}.results", number)) for topic, number in before}
         return [place for place, m in results.items() if not m or json.loads(m.value)["offset"] <= before[place]]
 
-    if not wait_until(lambda: not stalled(), PATIENCE_S):
-        raise RuntimeError(f"no results for {PATIENCE_S} s {when}, in {stalled()}")
+    if not wait_until(lambda: not stalled(clients.live), PATIENCE_S):
+        # The run fails either way. A second opinion tells a stuck consumer from a stuck ledger.
+        places, fresh = stalled(clients.live), Tail(clients.cluster.brokers, clients.live.topics, [])
+        wait_until(lambda: fresh.poll() or not stalled(fresh), 60)
+        fresh.consumer.close()
+        raise RuntimeError(f"no results for {PATIENCE_S} s {when}, in {places}; for a new consumer, in {stalled(fresh)}")
 
 
 def break_things(cluster, clients, names):
@@ -55,15 +59,16 @@ def break_things(cluster, clients, names):
         if "broker" in name and not wait_until(cluster.fully_replicated, PATIENCE_S):
             raise RuntimeError("Kafka did not restore its replicas")
         print(time.strftime("%T"), name, flush=True)
-        FAULTS[name](cluster)
+        if name in OPERATIONS:
+            OPERATIONS[name](cluster, clients)
+        else:
+            FAULTS[name](cluster)
         time.sleep(cluster.random.uniform(0, 3))
         if name in MASKED:
             expect_results(clients, f"during {name}")
-        # A node may find a corrupt block long after it started, and is documented to stop then.
         for process in cluster.died_unasked():
             log = (cluster.folder / process / "output.log").read_text(errors="replace")[-1500:]
-            if "corrupt-disk" not in names or "corrupt" not in log.lower():
-                clients.record.incidents.append(f"{process} stopped by itself, by the end of {name}: {log}")
+            clients.record.incidents.append(f"{process} stopped by itself, by the end of {name}: {log}")
         cluster.up()
         expect_results(clients, f"after {name}")
 
@@ -94,6 +99,7 @@ def run(cluster, options):
     work += [(client, number) for client in (clients.post, clients.read) for number in range(4)]
     work += [(clients.transact,), (clients.consume,), (clients.export,)]
     threads = [start(record, *client) for client in work]
+    record.incidents += [f"{topic} is not fsynced" for topic in unsynced_topics(cluster)]
     names = options.faults or cluster.random.sample(list(FAULTS), len(FAULTS))
     try:
         break_things(cluster, clients, names)
@@ -117,6 +123,7 @@ def main():
     parser.add_argument("--rate", type=int, default=2500, help="events a second through Kafka")
     parser.add_argument("--shards", type=int, default=2)
     parser.add_argument("--replicas", type=int, default=2, choices=(2, 3))
+    parser.add_argument("--sync-inputs", action="store_true")
     parser.add_argument("--port-base", type=int, default=27000)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, help="default: each once, in the seed's order")
     options = parser.parse_args()
@@ -125,7 +132,7 @@ def main():
     cluster = Cluster(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
     layout = ("--shards", options.shards, "--replicas", options.replicas, "--port-base", options.port_base)
     tuning = ("--tune", "memory_mib=1024", "--tune", "cores=2", "--tune", "checkpoint_interval_ms=2000")
-    cluster.up("--from", folder / "tables", *layout, *tuning)
+    cluster.up("--from", folder / "tables", *layout, *tuning, *["--sync-inputs"] * options.sync_inputs)
     try:
         record = run(cluster, options)
     finally:

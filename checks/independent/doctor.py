@@ -48,11 +48,12 @@ def forgeries(record):
         ("serial", "a balance is wrong", "results", applied, edited(balance=-1)),
         ("real_time", "an event ran too early", "sent", fate("accepted"), lambda s: [s._replace(start=late)]),
         ("real_time", "a read is stale", "reads", lambda r: r.point, lambda r: [r._replace(start=late)]),
-        ("real_time", "a snapshot is stale", "snapshots", anything, lambda s: [s._replace(epoch=0)]),
+        ("real_time", "a snapshot is stale", "snapshots", lambda s: s.start, lambda s: [s._replace(epoch=0)]),
         ("reads", "a read is torn", "reads", lambda r: r.point, minted),
         ("reads", "a GET is stale", "reads", hot_get, lambda r: [r._replace(rows=oldest_get.rows)]),
         ("snapshots", "a snapshot lacks a row", "snapshots", anything, with_row(("entries", "old"), None)),
         ("snapshots", "a snapshot has an extra row", "snapshots", anything, with_row(("entries", "?"), ("?",))),
+        ("resume_offsets", "a checkpoint lacks an event", "checkpoints", anything, lambda c: [c | {"epoch": 0}]),
         ("money_conserved", "money vanished", "snapshots", anything, minted),
     ]  # fmt: skip
     for check, story, *how in cases:

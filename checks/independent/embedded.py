@@ -133,6 +133,23 @@ def bad_folders(server):
         shutil.rmtree(bad)
 
 
+def mended_tables(binary, folder):
+    """A load that was refused may keep what it had uploaded. None of that may show once the files are mended."""
+    tables, rows = folder / "tables", genesis()
+    model.write_tables(rows | {("wallets", 0): (0, "USD", 1), ("merchants", 404): (404, "USD", 1)}, tables)
+    with open(tables / "entries.csv", "a") as file:
+        file.write("bad\n")
+    server = Server(binary, folder)
+    server.refuses("a bad last row", server.ledger, tables, "entries.csv")
+    shutil.rmtree(tables)
+    model.write_tables(rows, tables)
+    try:
+        server.start()
+        expect(server.tables() == rows, "a refused load left rows behind")
+    finally:
+        server.process.kill()
+
+
 def damaged_logs(server, ledger, workload):
     """Damage to answered events must be refused, or do no harm. It must never lose them quietly."""
     threading.Timer(1, server.process.kill).start()
@@ -170,6 +187,7 @@ def main():
         bad_requests(server, workload.random)
         bad_folders(server)
         expect(server.tables() == ledger.rows, "bad input changed the tables")
+        mended_tables(server.binary, server.folder / "mended")
         damaged_logs(server, ledger, workload)
     finally:
         server.process.kill()

@@ -55,24 +55,23 @@ class Cluster:
         self.config = folder / "ledgerline.toml"
         self.killed, self.twin_process = set(), None
 
-    def local(self, verb, *flags):
-        command = [self.binary, "local", verb, "--dir", self.folder, *map(str, flags)]
-        done = subprocess.run(command, capture_output=True, text=True, timeout=400)
+    def command(self, *words):
+        done = subprocess.run([self.binary, *map(str, words)], capture_output=True, text=True, timeout=400)
         if done.returncode:
-            raise RuntimeError(f"local {verb} failed: {done.stderr}")
+            raise RuntimeError(f"{words[0]} {words[1]} failed: {done.stderr}")
+        return done.stdout
+
+    def local(self, verb, *flags):
+        self.command("local", verb, "--dir", self.folder, *flags)
 
     def up(self, *flags):
         if self.twin_process:
             self.twin_process.kill()
             self.twin_process.wait()
-        try:
-            self.local("up", *flags)
-        except RuntimeError as error:
-            # A node that meets a corrupt block after opening its tables stops, and heals at its next start.
-            if "are corrupt" not in str(error):
-                raise
-            print("    a node stopped on its corrupt tables; starting it again", flush=True)
-            self.local("up", *flags)
+        self.local("up", *flags)
+        self.read_processes()
+
+    def read_processes(self):
         layout = json.loads((self.folder / "cluster.json").read_text())
         self.brokers, self.s3, self.processes = layout["kafka"], layout["s3"], layout["processes"]
         self.addresses = [node["http"] for node in self.every("node")]
@@ -118,12 +117,14 @@ class Cluster:
     def restore_old_disks(self, nodes):
         self.strike(nodes, wipe=True)
         for node in nodes:
-            shutil.copytree(self.folder.parent / "old" / node["name"], node["dir"])
+            # A node that a resize added has none.
+            if (old := self.folder.parent / "old" / node["name"]).exists():
+                shutil.copytree(old, node["dir"])
 
     def corrupt_disk(self):
         node = self.any("node")
         self.strike([node])
-        files = [path for path in Path(node["dir"], "store").rglob("*") if path.is_file() and path.stat().st_size > 4096]
+        files = [path for path in Path(node["dir"]).glob("store*/**/*") if path.is_file() and path.stat().st_size > 4096]
         for path in self.random.sample(files, min(3, len(files))):
             with open(path, "r+b") as file:
                 file.seek(self.random.randrange(path.stat().st_size))
@@ -161,7 +162,8 @@ class Cluster:
                     if action in (SIGKILL, "wipe"):
                         running.pop(node["name"]).wait()
                 if action == "wipe":
-                    shutil.rmtree(Path(node["dir"], "store"), ignore_errors=True)
+                    for store in Path(node["dir"]).glob("store*"):
+                        shutil.rmtree(store)
                 if node["name"] not in running:
                     running[node["name"]] = self.start_node(self.config, node["name"], "crash-loop.log")
                 time.sleep(self.random.uniform(0, 0.4))

@@ -1,0 +1,104 @@
+"""What operators and careless producers do to a ledger under load. Results must flow after each."""
+
+import json
+import re
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+from confluent_kafka.admin import ConfigResource
+
+from clients import export
+from faults import wait_until
+from model import TOPICS
+
+
+def another_layout(cluster):
+    now = len({node["shard"] for node in cluster.every("node")})
+    shards, replicas = cluster.random.choice([n for n in range(1, 6) if n != now]), cluster.random.choice((2, 3))
+    print(f"    to {shards} shards of {replicas}", flush=True)
+    return shards, replicas
+
+
+def expect_layout(cluster, shards, replicas):
+    found = sorted(node["shard"] for node in cluster.every("node"))
+    if found != sorted([*range(shards)] * replicas):
+        raise RuntimeError(f"the nodes hold the shards {found}, not {shards} of {replicas} replicas")
+
+
+def resize(cluster, _clients):
+    shards, replicas = another_layout(cluster)
+    cluster.local("resize", "--shards", shards, "--replicas", replicas)
+    cluster.read_processes()
+    expect_layout(cluster, shards, replicas)
+
+
+def interrupt_resize(cluster, _clients):
+    """Kills the command and every old node, at some point of the change. `local up` must finish it."""
+    shards, replicas = another_layout(cluster)
+    flags = ["--dir", cluster.folder, "--shards", str(shards), "--replicas", str(replicas)]
+    with subprocess.Popen([cluster.binary, "local", "resize", *flags], stdout=subprocess.DEVNULL) as command:
+        time.sleep(cluster.random.uniform(1, 6))
+        command.kill()
+    cluster.strike(cluster.every("node"))
+    cluster.up()
+    expect_layout(cluster, shards, replicas)
+
+
+def send_huge_record(cluster, clients):
+    """300 MB that are a few KB on the wire, between two ordinary events of the same batch."""
+    event = b'{"id":"huge-%d-%d","time":0,"from":0,"to":1,"amount":1,"currency":"USD","x":"%s"}'
+    number = cluster.random.randrange(10**9)
+    values = [event % (number, n, b"x" * size) for n, size in enumerate((1, 300_000_000, 1))]
+    clients.send_together("transfers", cluster.random.randrange(24), values)
+
+
+def forge_result(cluster, clients):
+    """A node must stop and name the cure, and the cure must lose and repeat nothing."""
+    topic, partition = cluster.random.choice(list(TOPICS)) + ".results", cluster.random.randrange(4)
+    clients.forge(topic, partition, b'{"offset":0,"epoch":1,"position":0,"id":"x","status":"applied","balance":1}')
+    if not wait_until(cluster.died_unasked, 120):
+        raise RuntimeError(f"no node stopped for a foreign record in {topic}-{partition}")
+    log = Path(cluster.folder, cluster.died_unasked()[0], "output.log").read_text(errors="replace")[-3000:]
+    if not (cure := re.search(rf'"{topic}-{partition}" = \d+', log)):
+        raise RuntimeError(f"a node stopped without naming the cure for a foreign record: {log}")
+    cluster.strike(cluster.every("node"))
+    text, heading = cluster.config.read_text(), "[kafka.foreign_records]\n"
+    text = re.sub(rf'"{topic}-{partition}" = \d+\n', "", text if heading in text else f"{text}\n{heading}")
+    cluster.config.write_text(text.replace(heading, f"{heading}{cure[0]}\n"))
+
+
+def copy_ledger(cluster, clients):
+    """A ledger made from this one's store must start as the serial run at the epoch that `init` names."""
+    name = f"copy{cluster.random.randrange(10**9)}"
+    config = cluster.folder.parent / f"{name}.toml"
+    config.write_text(
+        f"[store]\nurl = '{name}'\n[kafka]\nbrokers = {cluster.brokers.split(',')}\ntopic_prefix = '{name}.'\n"
+        f"[[nodes]]\nname = 'only'\nshard = 0\ndir = '{name}-node'\nmesh = 'localhost:1'\nhttp = 'localhost:2'\n"
+    )
+    listed = cluster.command("checkpoints", "--store", cluster.config, "--json")
+    clients.record.checkpoints += map(json.loads, listed.splitlines())
+    said = cluster.command("init", "--config", config, "--from-store", cluster.config)
+    copy = export(cluster.binary, config, cluster.folder.parent / "copied", "--last-checkpoint")
+    if isinstance(copy, str):
+        raise RuntimeError(f"the copy cannot be exported: {copy}")
+    # It is as old as its checkpoint, so nothing counts as seen before it began.
+    clients.record.snapshots.append(copy._replace(start=0, epoch=int(re.search(r"epoch (\d+)", said)[1])))
+
+
+def unsynced_topics(cluster):
+    """The topics that brokers are promised to fsync, and are not told to."""
+    sync_inputs = tomllib.loads(cluster.config.read_text())["kafka"]["sync_inputs"]
+    topics = ["tallyway.order-log", *(TOPICS if sync_inputs else ())]
+    answers = cluster.admin.describe_configs([ConfigResource("topic", topic) for topic in topics])
+    return [topic.name for topic, answer in answers.items() if answer.result()["flush.messages"].value != "1"]
+
+
+OPERATIONS = {
+    "resize": resize,
+    "interrupted-resize": interrupt_resize,
+    "huge-record": send_huge_record,
+    "foreign-result": forge_result,
+    "copy-ledger": copy_ledger,
+}

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from collections import namedtuple
+from contextlib import suppress
 from dataclasses import dataclass, field
 from time import monotonic as now
 
@@ -202,7 +203,9 @@ class Clients:
                 (producer.commit_transaction if commit else producer.abort_transaction)(30)
                 fate = "accepted" if commit else "refused"
             except (KafkaException, SystemError):
-                producer.flush()
+                # A fenced producer raises here too. Whatever it had not delivered cannot have been committed.
+                with suppress(KafkaException):
+                    producer.flush()
                 producer = None
             for sent in batch:
                 self._settle(sent._replace(fate=fate))

@@ -45,6 +45,9 @@ Against the feedback:
   off from Kafka speaks too, and results waited 540 ms.
 - Twice, such an author's announcements kept its sibling from stepping in *for ever*: first those for an epoch that had
   long been logged (seed 757), then those beyond the sibling's window (seed 1411, fixed in `e73fba8`).
+- A node that was catching up sent digests for old epochs, so its peers took it for alive, and waited for its copies at
+  every hop. And it jumped again and again, as peers dropped data 3 s after a checkpoint while it started up to 6 s behind.
+  `0ce8e4b` ignores old digests, and keeps data for 12 s.
 
 ## Wrong guesses
 

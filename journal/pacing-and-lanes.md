@@ -31,7 +31,8 @@ with 5, one machine topped out at 706,000/s with 13 cores idle, and with 10 it k
 | **the recent round trip plus 3 ms, 8 in flight** | `d11e451` | 600k | 1.8 and 1.1 ms | 80 / 270, 79 / 112 |
 
 A fixed longer interval gained nothing that we could see through the noise. Following the round trip removes the queue,
-and lets the limit be generous.
+and lets the limit be generous. `2655c48` also keeps the interval at a third of the time that ordering takes, up to 30 ms,
+so that slow brokers get fewer requests. That rule is reasoned; we have no clean comparison for it.
 
 ## Which brokers hold what
 

@@ -1,0 +1,66 @@
+# Overlapping planning with the order log's fsync
+
+**Problem.** Nothing happens to a batch while Kafka syncs it. On separate machines at 600,000 events/s, the median
+epoch's slowest lane was logged 23.5 ms after the cut, and the epoch was planned at 29.7, fetched at 35, lent at 36.8
+and returned at 41.5. Declaring, planning and fetching change nothing, so up to 11 ms could move into the wait.
+
+## What was built
+
+Commit 3628af3, on with `overlap_log = true`.
+
+1. A lane's author declares its batch at the cut, and sends that *early* to every replica of the planner.
+2. With an early declaration from every lane, the planner plans, and sends the plans early.
+3. Owners find cells for an early plan and fetch its rows. They lend nothing.
+4. Once a batch is read back from the log, its home reuses the declaration if the batch's digest is the same. Whoever
+   has the right guess is only offered the real data, and takes the guess in its place by its digest.
+5. The planner reuses its plans if the real declarations are the same bytes, and an owner its cells if the loans are.
+
+So two small messages still follow the log, in place of two large ones, two jobs and the fetch. A wrong guess, after a
+sibling stepped in, costs the work twice and leaves cells that nobody writes. Guesses are never kept, asked for or
+compared between replicas, so recovery is as before.
+
+| other options, reasoned and not built | why not |
+| --- | --- |
+| Every owner hears from every home that its batch is logged | Saves one small hop, for lanes × shards messages an epoch. |
+| Lend and run early too | Needs undo at owners, and a wrong guess spreads to later epochs. |
+
+**Costs.** A declaration crosses the network three times and not twice, because the author's sibling doesn't know that
+it was sent. That sibling still declares after the log. Owners get a second way to reserve. Above
+`relay_above_shards` it is off, as guesses don't go through relays.
+
+## Measured
+
+32-core Xeon (Emerald Rapids) VM, shared with builds at a load average over 100. 3 shards × 2 replicas, 1M wallets,
+100,000 events/s for 15 s, before the commit's last rebase. Medians over epochs, at the slowest node, in ms:
+
+| run | overlap | logged | then until planned | until lent | until answered |
+| --- | --- | --- | --- | --- | --- |
+| 1 | off | 187.9 | 48.1 | 176.5 | 241.8 |
+| 2 | on | 61.9 | 4.9 | 17.1 | 33.5 |
+| 3 | off | 25.5 | 4.5 | 7.6 | 12.2 |
+| 4 | on | 41.2 | 2.2 | 5.3 | 14.1 |
+
+The machine's noise is far larger than the effect, so these decide nothing. `verify` passes with it on, and so do 5,000
+seeds of the simulation, in which three in four draws of settings turn it on, so that nodes differ.
+
+## On separate machines, and the choice
+
+4-core AMD EPYC VMs with shared hosts, 8 shards × 2, 11 brokers, 40M wallets, the standard load at 400,000 events/s.
+The nodes were restarted on one ledger between runs of 12 s, in this order. They were not verified.
+
+| overlap | p50 ms | p99 ms |
+| --- | --- | --- |
+| off | 54 | 86 |
+| on | 52 | 154 |
+| off | 72 | 176 |
+| on | 58 | 159 |
+
+The median gains 2 to 14 ms, about as predicted. The p99 is set by stalls of the order log, which overlapping does not
+shorten, and it is the p99 that decides a held rate. That does not pay for a second path through planning and reserving,
+so **it is not kept**. It is the first thing to bring back once the tail is under control.
+
+## Wrong guesses
+
+- That any digest could confirm a guess. A planner then took its own early plan on its sibling's word, and finished
+  the epoch without having made the plans that it owed to others. The simulation failed one seed in ten. Data that a
+  shard owes itself is now always made.

@@ -78,6 +78,8 @@ By a reader who wrote none of them, from the code alone.
 | b025811, flushed results | Yes, the assertions are the same. But no test holds the default to the documented 12 minutes. |
 | 9cabd88, retired records | Yes, the assertions are the same. The case that it gave up, an offset inside a Kafka batch, has a new test. |
 | 0e9c83a, a refused import | No. It asserts that the archive has no identity, which `import` never writes, so it can hardly fail. The promise is still held by `init_leaves_no_half_made_ledger_and_never_changes_a_made_one`, and now by `mended_tables` in the independent check. |
+Seed 25050, in the round's last 100,000, found that reads could choke. With tiny batches they were served more slowly than
+their clients asked again, so the queue filled with repeats, and every answer came too late. The newest are now served first.
 
 ## Losing a replica
 

@@ -50,6 +50,7 @@ pub(crate) struct Pace {
 pub(crate) struct Sequencer {
     lane: LaneId,
     queues: BTreeMap<Partition, Queue>,
+    /// Newest first. Clients ask again when they wait, so under overload the oldest are dead weight.
     reads: VecDeque<Read>,
     /// A read can reach the log through a sibling before it reaches this replica.
     ordered_reads: VecDeque<Ticket>,
@@ -104,8 +105,9 @@ impl Sequencer {
     }
 
     pub fn handle_read(&mut self, read: Read) {
-        if self.reads.len() < MOST_QUEUED_READS && !self.ordered_reads.contains(&read.ticket) {
-            self.reads.push_back(read);
+        if !self.ordered_reads.contains(&read.ticket) {
+            self.reads.push_front(read);
+            self.reads.truncate(MOST_QUEUED_READS);
         }
     }
 

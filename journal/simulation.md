@@ -80,6 +80,8 @@ By a reader who wrote none of them, from the code alone.
 | 0e9c83a, a refused import | No. It asserts that the archive has no identity, which `import` never writes, so it can hardly fail. The promise is still held by `init_leaves_no_half_made_ledger_and_never_changes_a_made_one`, and now by `mended_tables` in the independent check. |
 Seed 25050, in the round's last 100,000, found that reads could choke. With tiny batches they were served more slowly than
 their clients asked again, so the queue filled with repeats, and every answer came too late. The newest are now served first.
+Seeds 34665 and 51699 found that two shards replaying together crawled if relays were in use: a relay passes on only the first
+copy of any data, so each hop waited for a timer. Data that was asked for before it was made is now sent straight to the asker.
 
 ## Losing a replica
 

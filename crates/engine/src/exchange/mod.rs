@@ -43,6 +43,8 @@ pub(crate) struct Exchange {
     /// The bytes kept for each epoch after the complete checkpoint.
     kept: BTreeMap<Epoch, u64>,
     kept_bytes: u64,
+    /// Who has asked for data that may not be made yet.
+    promised: BTreeMap<Name, BTreeSet<NodeId>>,
 }
 
 struct Seen {
@@ -73,6 +75,7 @@ impl Exchange {
             digests: BTreeMap::new(),
             kept: BTreeMap::new(),
             kept_bytes: 0,
+            promised: BTreeMap::new(),
         }
     }
 
@@ -147,6 +150,11 @@ impl Exchange {
     pub fn settle(&mut self, context: &mut Context) {
         for (node, digests) in std::mem::take(&mut self.digests) {
             context.mesh(MeshCommand::Send(node, Message::Digests(digests)));
+        }
+        while let Some(entry) =
+            self.promised.first_entry().filter(|e| e.key().epoch <= context.done)
+        {
+            entry.remove();
         }
         let oldest = context.done.minus(COMPARED_EPOCHS);
         while let Some(entry) = self.seen.first_entry().filter(|entry| entry.key().epoch < oldest) {

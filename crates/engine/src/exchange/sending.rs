@@ -3,7 +3,7 @@
 use super::Exchange;
 use super::relay::{RELAYED_EPOCHS, by_shard};
 use crate::context::Context;
-use crate::{Bundle, Data, Epoch, Hop, MeshCommand, Message, ShardId, Stop};
+use crate::{Bundle, Data, Epoch, Hop, MeshCommand, Message, Name, NodeId, ShardId, Stop};
 
 impl Exchange {
     /// Sends data straight to its receiver.
@@ -64,10 +64,24 @@ impl Exchange {
                 *self.kept.entry(data.name.epoch).or_default() += data.body.len() as u64;
                 self.kept_bytes += data.body.len() as u64;
                 context.mesh(MeshCommand::Keep(data.clone()));
+                let askers = self.promised.remove(&data.name).unwrap_or_default();
+                context.tell(askers, Message::Data(data.clone()));
                 remote.push(data);
             }
         }
         Ok(remote)
+    }
+
+    /// Sends data again. A relay passes on only its first copy, which a peer that has restarted since
+    /// never saw. So with relays, what is asked for before it is made is then sent directly.
+    pub fn handle_want(&mut self, from: NodeId, names: Vec<Name>, context: &mut Context) {
+        let unmade = context.done.next()..=context.window_end().plus(RELAYED_EPOCHS);
+        if self.relay.is_some() {
+            for name in names.iter().filter(|name| unmade.contains(&name.epoch)) {
+                self.promised.entry(*name).or_default().insert(from);
+            }
+        }
+        context.mesh(MeshCommand::Resend(from, names));
     }
 
     fn push(&mut self, data: Data, context: &mut Context) {

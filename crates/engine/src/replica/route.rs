@@ -10,8 +10,7 @@ use crate::lane::Lane;
 use crate::shard::Shard;
 use crate::transaction::is_stored_key;
 use crate::{
-    Epoch, Finished, Input, LaneId, Layout, LogCommand, MeshCommand, Message, NodeId, Output, Read,
-    Stop,
+    Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Read, Stop,
 };
 
 impl Replica {
@@ -90,7 +89,7 @@ impl Replica {
             Message::Offer(name, digest, bytes) => {
                 exchange.handle_offer(from, (name, digest), bytes, context)?;
             }
-            Message::Want(names) => context.mesh(MeshCommand::Resend(from, names)),
+            Message::Want(names) => exchange.handle_want(from, names, context),
             Message::Progress(progress) => {
                 context.learn_begun(progress.begun);
                 self.handle_complete(progress.complete);

@@ -82,6 +82,7 @@ Seed 25050, in the round's last 100,000, found that reads could choke. With tiny
 their clients asked again, so the queue filled with repeats, and every answer came too late. The newest are now served first.
 Seeds 34665 and 51699 found that two shards replaying together crawled if relays were in use: a relay passes on only the first
 copy of any data, so each hop waited for a timer. Data that was asked for before it was made is now sent straight to the asker.
+In seed 68354 a node caught up slowly for a like reason: it guessed which replica had sent relayed data, and asked a dead one.
 
 ## Losing a replica
 

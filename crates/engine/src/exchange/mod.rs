@@ -43,6 +43,8 @@ pub(crate) struct Exchange {
     /// The bytes kept for each epoch after the complete checkpoint.
     kept: BTreeMap<Epoch, u64>,
     kept_bytes: u64,
+    /// Relayed data up to this epoch came too early. Which of its senders is alive is not known.
+    dropped_from_relays: Epoch,
     /// Who has asked for data that may not be made yet.
     promised: BTreeMap<Name, BTreeSet<NodeId>>,
 }
@@ -75,6 +77,7 @@ impl Exchange {
             digests: BTreeMap::new(),
             kept: BTreeMap::new(),
             kept_bytes: 0,
+            dropped_from_relays: Epoch(0),
             promised: BTreeMap::new(),
         }
     }
@@ -115,7 +118,10 @@ impl Exchange {
             self.peers.note_missed(from, false);
         }
         if name.epoch > context.window_end() {
-            self.peers.note_dropped(NodeId { shard: sender, ..from }, name.epoch);
+            match from.shard == sender {
+                true => self.peers.note_dropped(from, name.epoch),
+                false => self.dropped_from_relays = self.dropped_from_relays.max(name.epoch),
+            }
             return Ok(());
         }
         self.record(from, name, digest, body.filter(|_| name.epoch > context.done))

@@ -39,6 +39,7 @@ impl Exchange {
             let ask_at = match (content, self.peers.that_sent(sender, name.epoch)) {
                 (Some(Content::Offered(_, ask_at)), _) => *ask_at,
                 (_, Some(_)) => context.now,
+                _ if name.epoch <= self.dropped_from_relays => context.now,
                 (_, None) => context.now + context.settings().ask_after,
             };
             self.wanted.insert(name, Wanted { ask_at, times_asked: 0 });

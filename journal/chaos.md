@@ -49,3 +49,8 @@ not have found this, as its order log has no replicas.
 ## Seen, and left
 On the overloaded machine a home's replicas often raced to publish. That is safe, but a broker logs every lost race as
 an `OutOfOrderSequenceException`: 600 to 1,100 each in the seven minutes of seed 303.
+
+## Seed 201: one failed compaction stopped the store for good
+RocksDB kept a compaction's "File too large" and failed every later ingestion with it. The binding has no `Resume`, so the
+store now checks its files at the start with paranoid checks, runs without them, and learns of corruption in a compaction
+from RocksDB's log. Left: by RocksDB's source, a failed write to its manifest (other than ENOSPC) still needs a restart.

@@ -1,18 +1,20 @@
 //! RocksDB, set up for one way of use: sorted files go in, and single rows and whole slots come out.
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ColumnFamily, CompactionDecision, DB,
     DBCompactionStyle, DBCompressionType, DBPinnableSlice, DBRawIterator,
-    DEFAULT_COLUMN_FAMILY_NAME, Env, Error, IngestExternalFileOptions, LogLevel, Options,
-    ReadOptions, UniversalCompactOptions, properties,
+    DEFAULT_COLUMN_FAMILY_NAME, Env, Error, InfoLogger, IngestExternalFileOptions, LogLevel,
+    Options, ReadOptions, UniversalCompactOptions, properties,
 };
 
 use super::cache::Size;
 use super::expiry::Expiry;
+use super::folder::{Damage, Folder};
 
 /// The cache answers most lookups, so a table may have many sorted runs, and is rewritten seldom.
 const SORTED_RUNS: i32 = 10;
@@ -45,13 +47,14 @@ impl Database {
     /// Opens the tables with these names, or with `create` makes them. Those that a later version
     /// of the application adds are made if missing, and left alone by a binary that lacks it.
     pub fn open(
-        path: &Path,
+        folder: &Folder,
         tables: &[&str],
         expiry: &Expiry,
         create: bool,
         cache_bytes: usize,
         cores: usize,
     ) -> Result<Database, Error> {
+        let path = &folder.tables();
         let mut environment = Env::new()?;
         environment.lower_thread_pool_cpu_priority();
         environment.lower_thread_pool_io_priority();
@@ -64,9 +67,7 @@ impl Database {
         options.set_bytes_per_sync(WRITE_BACK_BYTES);
         // Otherwise the last reader of a compacted file is the one that deletes it.
         options.set_avoid_unnecessary_blocking_io(true);
-        options.set_log_level(LogLevel::Warn);
-        options.set_max_log_file_size(8 << 20);
-        options.set_keep_log_file_num(4);
+        options.set_info_logger(logger(folder.damage()));
         options.set_max_manifest_file_size(16 << 20);
         options.set_stats_dump_period_sec(0);
         options.set_stats_persist_period_sec(0);
@@ -77,11 +78,20 @@ impl Database {
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
-        let described = (0..=u8::MAX).map(TableId).zip(&families);
-        let described = described
-            .map(|(table, name)| (name, with_expiry(table_options(&file_options), table, expiry)))
-            .chain(found.iter().map(|name| (name, table_options(&file_options))));
-        let database = DB::open_cf_with_opts(&options, path, described)?;
+        let described = || {
+            (0..=u8::MAX)
+                .map(TableId)
+                .zip(&families)
+                .map(|(table, name)| {
+                    (name, with_expiry(table_options(&file_options), table, expiry))
+                })
+                .chain(found.iter().map(|name| (name, table_options(&file_options))))
+        };
+        // Only with paranoid checks does RocksDB refuse missing and truncated files. But with them
+        // one failed compaction fails every later ingestion; without, it is just tried again.
+        drop(DB::open_cf_with_opts(&options, path, described())?);
+        options.set_paranoid_checks(false);
+        let database = DB::open_cf_with_opts(&options, path, described())?;
         Ok(Database { database, families, file_options })
     }
 
@@ -151,6 +161,18 @@ impl Database {
         let name = &self.families[usize::from(table.0)];
         self.database.cf_handle(name).expect("every table's column family was opened")
     }
+}
+
+/// Passes RocksDB's errors on. Its log is the only place where a compaction reports corruption.
+fn logger(damage: Arc<Damage>) -> InfoLogger {
+    InfoLogger::new_callback_logger(LogLevel::Error, move |level, line| {
+        if let Some((_, problem)) = line.split_once("compaction error: Corruption: ") {
+            damage.remember(problem);
+        }
+        if matches!(level, LogLevel::Error | LogLevel::Fatal) {
+            tracing::warn!("RocksDB says: {line}");
+        }
+    })
 }
 
 /// Indexes and filters are cut into blocks and compete with rows for one cache, so that RocksDB's

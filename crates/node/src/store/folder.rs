@@ -13,7 +13,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use ledgerline_engine::Epoch;
 use serde::{Deserialize, Serialize};
@@ -82,8 +82,27 @@ struct Label {
 pub(super) struct Folder {
     path: PathBuf,
     owner: Owner,
-    damage: OnceLock<StoreError>,
+    damage: Arc<Damage>,
     _lock: File,
+}
+
+/// The first corruption that any thread finds in the open tables.
+pub(super) struct Damage {
+    folder: PathBuf,
+    found: OnceLock<StoreError>,
+}
+
+impl Damage {
+    /// Remembers a problem, also across a restart.
+    pub fn remember(&self, problem: &str) -> StoreError {
+        let remember = || {
+            if let Err(unwritten) = fs::write(self.folder.join(DAMAGE), problem) {
+                tracing::warn!(error = %unwritten, "cannot mark the store as corrupt");
+            }
+            StoreError::Corrupt { folder: self.folder.clone(), problem: problem.into() }
+        };
+        self.found.get_or_init(remember).clone()
+    }
 }
 
 impl Folder {
@@ -102,7 +121,8 @@ impl Folder {
             TryLockError::WouldBlock => StoreError::Locked(path.into()),
             TryLockError::Error(error) => failed(error),
         })?;
-        Ok(Folder { path: path.into(), owner, damage: OnceLock::new(), _lock: lock })
+        let damage = Arc::new(Damage { folder: path.into(), found: OnceLock::new() });
+        Ok(Folder { path: path.into(), owner, damage, _lock: lock })
     }
 
     /// Deletes a folder if its label says that it is this ledger's. What a crash leaves of it is
@@ -198,18 +218,16 @@ impl Folder {
         if error.kind() != rocksdb::ErrorKind::Corruption {
             return self.disk_error(action, error);
         }
-        let remember = || {
-            if let Err(unwritten) = fs::write(self.path.join(DAMAGE), error.as_ref()) {
-                tracing::warn!(error = %unwritten, "cannot mark the store as corrupt");
-            }
-            self.corrupt(&error)
-        };
-        self.damage.get_or_init(remember).clone()
+        self.damage.remember(error.as_ref())
+    }
+
+    pub fn damage(&self) -> Arc<Damage> {
+        self.damage.clone()
     }
 
     /// Fails once any thread has found the tables corrupt.
     pub fn check_undamaged(&self) -> Result<()> {
-        self.damage.get().map_or(Ok(()), |damage| Err(damage.clone()))
+        self.damage.found.get().map_or(Ok(()), |damage| Err(damage.clone()))
     }
 
     pub fn corrupt(&self, problem: impl Display) -> StoreError {

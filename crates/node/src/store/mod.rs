@@ -183,8 +183,7 @@ fn open_database(
     cores: usize,
 ) -> Result<(Database, Option<Mark>)> {
     let mark = folder.recover()?;
-    let opened =
-        Database::open(&folder.tables(), names, expiry, mark.is_none(), cache_bytes, cores);
+    let opened = Database::open(folder, names, expiry, mark.is_none(), cache_bytes, cores);
     let database = opened.map_err(|error| match error.kind() {
         // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.
         rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {

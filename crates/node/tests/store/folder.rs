@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use ledgerline_api::erased::TableId;
 use ledgerline_engine::{Epoch, Fetch, ShardId};
@@ -100,6 +101,25 @@ fn a_flipped_bit_in_a_row_fails_fetches_and_is_remembered_at_the_next_start() {
     drop(store);
     assert!(refusal(folder.path(), &narrow_identity()).contains("checksum"));
     assert_eq!(open(folder.path(), &in_cluster(narrow_identity()), 0).unwrap().epoch(), None);
+}
+
+#[test]
+fn a_flipped_bit_that_only_a_compaction_reads_is_found() {
+    let folder = filled();
+    edit(file_named(folder.path(), ".sst"), |bytes| bytes[5000] ^= 1);
+    // Without a commit or a fetch, nothing else reads the rows.
+    let writer = open(folder.path(), &narrow_identity(), 0).unwrap().writer();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    let failure = (4..).find_map(|seed| {
+        assert!(Instant::now() < deadline, "the corruption went unnoticed");
+        let changes = random_changes(seed, NUMBERS, 5000);
+        (0..TABLES).find_map(|table| {
+            writer.change(TableId(table), || rows(&changes).filter(|row| row.0[0] == table)).err()
+        })
+    });
+    assert!(matches!(failure, Some(StoreError::Corrupt { .. })), "{failure:?}");
+    drop(writer);
+    assert!(refusal(folder.path(), &narrow_identity()).contains("checksum"));
 }
 
 #[test]

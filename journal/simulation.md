@@ -77,8 +77,11 @@ By a reader who wrote none of them, from the code alone.
 | 50c15d3, missed replies | Yes. HTTP promises only "outcome unknown" there, and the event must still get its result. It is a little wider than it says: a reply that misses a twin's process, or one of two copies, excuses the ticket too. |
 | b025811, flushed results | Yes, the assertions are the same. But no test holds the default to the documented 12 minutes. |
 | 9cabd88, retired records | Yes, the assertions are the same. The case that it gave up, an offset inside a Kafka batch, has a new test. |
-| 0e9c83a, a refused import | No. It asserts that the archive has no identity, which `import` never writes, so it can hardly fail. The promise is still held by `init_leaves_no_half_made_ledger_and_never_changes_a_made_one`, and now by `mended_tables` in the independent check. |
-Seed 25050, in the round's last 100,000, found that reads could choke. With tiny batches they were served more slowly than
+| 0e9c83a, a refused import | No. It asserts that the archive has no identity, which `import` never writes, so it could hardly fail, and has been removed. The promise is held by `init_leaves_no_half_made_ledger_and_never_changes_a_made_one`, and now by `mended_tables` in the independent check. |
+
+### The last 100,000 seeds
+
+Seed 25050 found that reads could choke. With tiny batches they were served more slowly than
 their clients asked again, so the queue filled with repeats, and every answer came too late. The newest are now served first.
 Seeds 34665 and 51699 found that two shards replaying together crawled if relays were in use: a relay passes on only the first
 copy of any data, so each hop waited for a timer. Data that was asked for before it was made is now sent straight to the asker.

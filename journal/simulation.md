@@ -86,6 +86,8 @@ their clients asked again, so the queue filled with repeats, and every answer ca
 Seeds 34665 and 51699 found that two shards replaying together crawled if relays were in use: a relay passes on only the first
 copy of any data, so each hop waited for a timer. Data that was asked for before it was made is now sent straight to the asker.
 In seed 68354 a node caught up slowly for a like reason: it guessed which replica had sent relayed data, and asked a dead one.
+Seed 91129, the only failure of the next 100,000, did so without relays: the dead replica had been furthest ahead, so it was
+always asked first. A replica that does not answer now goes to the back.
 
 ## Losing a replica
 

@@ -28,7 +28,7 @@ struct Peer {
     heard_at: Option<Duration>,
     /// It has sent its data up to about this epoch, so what is missing will not come unasked.
     sent: Epoch,
-    /// Its data had to be taken from a sibling, and it has sent nothing of use since.
+    /// Its data did not come in time, and it has sent nothing of use since.
     missed: bool,
 }
 
@@ -89,11 +89,12 @@ impl Peers {
         self.peers[self.index(node)].progress.done >= epoch
     }
 
-    /// The replica of `shard` that is furthest past sending its data for `epoch`, if any is.
+    /// The best replica of `shard` to ask, if any is past sending its data for `epoch`.
     pub fn that_sent(&self, shard: ShardId, epoch: Epoch) -> Option<NodeId> {
-        let sent = |node: &NodeId| self.peers[self.index(*node)].sent;
+        let peer = |node: &NodeId| self.peers[self.index(*node)];
         let nodes = (0..self.replicas as u8).map(|replica| NodeId { shard, replica });
-        nodes.max_by_key(sent).filter(|node| sent(node) >= epoch)
+        let past = nodes.filter(|node| peer(node).sent >= epoch);
+        past.max_by_key(|node| (!peer(node).missed, peer(node).sent))
     }
 
     pub fn heard_from(&self, shard: ShardId) -> bool {

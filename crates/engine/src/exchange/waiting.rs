@@ -18,6 +18,8 @@ const MOST_BACKOFF: u32 = 8;
 pub(super) struct Wanted {
     ask_at: Duration,
     times_asked: u32,
+    /// The one replica that was asked last time, if it was only one.
+    asked_only: Option<NodeId>,
 }
 
 /// Waits for several pieces of data, to be used together.
@@ -42,7 +44,7 @@ impl Exchange {
                 _ if name.epoch <= self.dropped_from_relays => context.now,
                 (_, None) => context.now + context.settings().ask_after,
             };
-            self.wanted.insert(name, Wanted { ask_at, times_asked: 0 });
+            self.wanted.insert(name, Wanted { ask_at, times_asked: 0, asked_only: None });
             self.ask_at = self.ask_at.min(ask_at);
         }
         Gather { bodies: Vec::with_capacity(names.len()), names }
@@ -77,7 +79,7 @@ impl Exchange {
         let ask_at = if is_missed { context.now } else { context.now + patience };
         *content = Content::Offered(from, ask_at);
         if let Some(wanted) = self.wanted.get_mut(&name) {
-            *wanted = Wanted { ask_at, times_asked: 0 };
+            *wanted = Wanted { ask_at, times_asked: 0, asked_only: None };
             self.ask_at = self.ask_at.min(ask_at);
         }
         Ok(())
@@ -87,7 +89,7 @@ impl Exchange {
     pub fn ask_again(&mut self, peer: NodeId, context: &Context) {
         for (name, wanted) in &mut self.wanted {
             if name.sender(context.layout()) == peer.shard {
-                *wanted = Wanted { ask_at: context.now, times_asked: 0 };
+                *wanted = Wanted { ask_at: context.now, times_asked: 0, asked_only: None };
                 self.ask_at = context.now;
             }
         }
@@ -110,6 +112,9 @@ impl Exchange {
                 }
                 _ => self.peers.that_sent(sender, name.epoch),
             };
+            if let Some(silent) = std::mem::replace(&mut wanted.asked_only, only) {
+                self.peers.note_missed(silent, true);
+            }
             for node in context.layout().nodes_of(sender) {
                 if only.is_none_or(|only| only == node) {
                     asks.entry(node).or_default().push(name);

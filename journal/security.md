@@ -3,7 +3,8 @@
 **Problem.** The mesh, HTTP and Kafka were open to anyone who could reach them, and a node would listen
 anywhere without a word. Checksums stopped damage, but nothing had tried the decoders behind them.
 
-The choices below were reasoned, not measured. `scripts/benchmark.sh --up --secure` measures their cost.
+The choices below were reasoned, not measured. `scripts/benchmark.sh --up --secure` measures their cost. At 250,000 events/s on a
+32-core EPYC VM (`fb9ebb9`, one verified run), nodes took 5% more CPU and brokers 30% more, and the p99 was 121 ms against 102 to 118.
 
 | question | options | choice |
 | --- | --- | --- |

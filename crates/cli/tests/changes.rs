@@ -151,7 +151,7 @@ fn a_machine_that_sleeps_through_its_replacement_retires_when_it_wakes() {
     let site = Site::start(1, 2);
     let [old_http, old_mesh, http, mesh] =
         [4, 6, 10, 11].map(|it| format!(":{}", site.ports.port(it)));
-    site.edit_config("lanes.toml", &[("lanes = 8", "lanes = 4")]);
+    site.edit_config("lanes.toml", &[("lanes = 4", "lanes = 8")]);
     site.fails("layout apply --config cluster/lanes.toml", "Lanes cannot be changed");
     site.edit_config("clash.toml", &[("node-0-1", "spare")]);
     site.fails("layout apply --config cluster/clash.toml", "has an address of `node-0-1`");

@@ -269,7 +269,8 @@ fn the_setting_that_the_error_names_passes_strangers_records_and_loses_no_result
     for (strangers, total, epochs) in [(2, 2, 3..3), (1, 3, 5..7)] {
         (0..strangers).for_each(|_| _ = append(&ledger, None).unwrap());
         running.publish(epochs.clone(), true);
-        running.await_stop();
+        let error = running.await_stop();
+        assert!(error.contains(&format!(r#""events.results-0" = {total}"#)), "{error}");
         for wrong in [total - 1, total + 1] {
             ledger.foreign_records = wrong;
             let error = ledger.replica().await_stop();

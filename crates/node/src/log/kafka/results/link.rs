@@ -173,14 +173,31 @@ impl Link {
                 Err(error) if error.code() == Some(ErrorCode::OutOfOrderSequenceNumber) => {
                     Some(Outcome::OutOfSequence)
                 }
-                other => unless_passing(other)?.map(|at| {
-                    let foreign = self.topics.foreign_records(batch.partition);
-                    Outcome::Committed { offset: (at as u64).wrapping_sub(foreign) }
-                }),
+                other => match unless_passing(other)? {
+                    Some(at) => Some(self.landed(batch, at as u64).await?),
+                    None => None,
+                },
             };
             outcomes.extend(outcome.map(|outcome| (batch.partition, outcome)));
         }
         Ok(Some(Input::Produced(self.broker(), outcomes)))
+    }
+
+    /// A batch that is out of place stops the node in any case. If strangers explain that, the
+    /// error here says how to go on, which the publisher's cannot.
+    async fn landed(&self, batch: &Batch, at: u64) -> Result<Outcome> {
+        let known = self.topics.foreign_records(batch.partition);
+        let offset = at.wrapping_sub(known);
+        if offset != batch.first {
+            let any_epoch = Leader { broker: self.broker(), epoch: -1 };
+            let end = at + batch.count as u64;
+            if let Ok(Some(found)) = self.count_strangers(batch.partition, any_epoch, end).await
+                && found != known
+            {
+                return Err(self.topics.shifted(batch.partition, found));
+            }
+        }
+        Ok(Outcome::Committed { offset })
     }
 
     fn encode(&mut self, batch: &Batch) -> bytes::Bytes {

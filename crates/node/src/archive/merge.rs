@@ -6,7 +6,8 @@
 //! is rewritten a logarithmic number of times.
 
 use std::ops::ControlFlow;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use ledgerline_api::erased::TableId;
 use ledgerline_engine::NodeId;
@@ -40,6 +41,11 @@ pub struct Merged {
 }
 
 impl Archive {
+    /// Has the next [`merge_layers`](Self::merge_layers) write a base of every table, due or not.
+    pub fn ask_for_bases(&self) {
+        self.wants_bases.store(true, Relaxed);
+    }
+
     /// Writes the bases and other layers that are due for a node's shard, up to the checkpoint
     /// `newest`. Any replica may call it after any checkpoint; most calls find nothing due.
     ///
@@ -58,19 +64,27 @@ impl Archive {
         let due = DELTAS_PER_MERGE + DELTAS_PER_REPLICA * usize::from(node.replica);
         let mut merged = Merged::default();
         let catalog = block_on(self.objects.catalog(&slots))?;
-        if !has_unmerged_deltas(&catalog, newest, due) {
+        let mut wants_bases = self.wants_bases.load(Relaxed);
+        if !wants_bases && !has_unmerged_deltas(&catalog, newest, due) {
             return Ok(merged);
         }
         let running = block_on(self.running_merges(&catalog, newest, node))?;
         let (chains, pin) = block_on(self.chains(slots, None, newest))?;
-        let mut merges: Vec<_> =
-            chains.into_iter().filter_map(|it| choose(it, &running, due)).collect();
+        let merges = chains.into_iter().filter_map(|chain| match wants_bases {
+            true => (chain.layers.len() > 1).then_some(chain),
+            false => choose(chain, &running, due),
+        });
+        let mut merges: Vec<_> = merges.collect();
         merges.sort_by_key(|chain| chain.layers.iter().map(|layer| layer.bytes).sum::<u64>());
         for chain in merges {
-            if self.merge(&chain, &mut pace, &mut merged)?.is_break() {
+            let table = &newest.tables[usize::from(chain.table.0)];
+            if self.merge(&chain, table, &mut pace, &mut merged)?.is_break() {
+                wants_bases = false;
                 break;
             }
         }
+        // A request outlasts a merge that failed or was given up.
+        self.wants_bases.fetch_and(!wants_bases, Relaxed);
         block_on(pin.release());
         Ok(merged)
     }
@@ -98,6 +112,7 @@ impl Archive {
     fn merge(
         &self,
         chain: &Chain,
+        table: &str,
         pace: &mut impl FnMut(u64) -> ControlFlow<()>,
         merged: &mut Merged,
     ) -> Result<ControlFlow<()>> {
@@ -109,7 +124,7 @@ impl Archive {
             attempt: rand::random(),
         };
         let mut writer = LayerWriter::new(&self.objects, name.clone());
-        let mut unpaced_bytes = 0;
+        let (started, mut unpaced_bytes) = (Instant::now(), 0);
         for piece in chain.pieces() {
             let mut rows = self.read(&piece);
             while let Some((key, value)) = rows.next_row()? {
@@ -126,9 +141,16 @@ impl Archive {
         let index = block_on(self.objects.create(&name.index_path(), document::encode(&files)))?;
         // An empty index is a collector's: it took this writer for dead, and deleted its files.
         if !index.is_empty() {
+            let bytes = files.iter().map(|file| file.bytes).sum::<u64>();
             merged.layers += 1;
-            merged.bases += usize::from(name.from.is_none());
-            merged.bytes += files.iter().map(|file| file.bytes).sum::<u64>();
+            merged.bytes += bytes;
+            if name.from.is_none() {
+                merged.bases += 1;
+                if bytes > SMALL_BYTES {
+                    let (epoch, took) = (name.to.0, started.elapsed());
+                    tracing::info!(table, epoch, bytes, ?took, "wrote a new base");
+                }
+            }
         }
         Ok(ControlFlow::Continue(()))
     }

@@ -43,6 +43,7 @@ mod staging;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use ledgerline_engine::Partition;
 use parking_lot::Mutex;
@@ -84,12 +85,15 @@ pub struct Archive {
     objects: Objects,
     /// How many of each partition's results may be collected.
     released: Arc<Mutex<BTreeMap<Partition, u64>>>,
+    /// Whether the next merge is to give every table a new base.
+    wants_bases: Arc<AtomicBool>,
 }
 
 impl Archive {
     /// Opens the store, without making a request. A missing folder is created.
     pub fn open(config: &StoreConfig) -> Result<Self> {
-        Ok(Self { objects: Objects::open(config)?, released: Arc::default() })
+        let (released, wants_bases) = Default::default();
+        Ok(Self { objects: Objects::open(config)?, released, wants_bases })
     }
 
     /// Where the store is, for messages.

@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::allowance::Allowance;
 use self::tickets::Tickets;
 use crate::Inputs;
+use crate::archive::Archive;
 use crate::config::NodeConfig;
 use crate::log::{Log, Submission, SubmitError};
 use crate::mesh::Mesh;
@@ -65,6 +66,7 @@ pub(crate) struct Running {
     pub log: Arc<dyn Log>,
     pub mesh: Option<Arc<Mesh>>,
     pub store: Arc<Store>,
+    pub archive: Archive,
 }
 
 enum State {
@@ -230,6 +232,11 @@ impl Desk {
         Err(Failure::Unavailable(format!(
             "no checkpoint was completed within {CHECKPOINT_PATIENCE:?}; check the object store"
         )))
+    }
+
+    /// Has this node write new bases of its shard's tables, after the next checkpoint.
+    pub async fn ask_for_bases(&self) -> Result<(), Failure> {
+        self.with_replica(|running| running.archive.ask_for_bases()).await
     }
 
     pub async fn status(&self) -> Status {

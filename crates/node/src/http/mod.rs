@@ -77,6 +77,7 @@ fn router(api: Arc<Api>, keys: Option<access::Keys>) -> Router {
         .routes(routes!(rows::read_row))
         .routes(routes!(rows::read_rows))
         .routes(routes!(operations::take_checkpoint))
+        .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::look_for_change))
         .routes(routes!(operations::status))
         .routes(routes!(operations::overview))

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use serde::Serialize;
 use tokio::sync::{Mutex, OnceCell};
@@ -64,6 +64,23 @@ pub(super) struct CompleteCheckpoint {
 pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteCheckpoint>, Error> {
     let _room = api.admission.enter()?;
     Ok(Json(CompleteCheckpoint { epoch: api.desk.checkpoint().await?.0 }))
+}
+
+/// Write new bases of this shard's tables
+///
+/// The node begins after the next checkpoint, and logs each large base. This drops deleted and
+/// overwritten rows from the object store, which otherwise waits until a table's changes equal it.
+#[utoipa::path(
+    post,
+    path = "/v1/bases",
+    responses(
+        (status = 202, description = "It will, unless it is restarted first"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn ask_for_bases(State(api): Shared) -> Result<StatusCode, Error> {
+    api.desk.ask_for_bases().await?;
+    Ok(StatusCode::ACCEPTED)
 }
 
 /// Look for a change of the layout or version now

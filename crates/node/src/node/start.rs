@@ -78,6 +78,7 @@ impl Node {
             log,
             mesh,
             store,
+            archive: archive.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
         Ok(Some((Driver::new(setup, &checkpoint, input_queue, question_queue, shell), own_inputs)))

@@ -75,6 +75,20 @@ fn the_number_of_files_stays_bounded() {
 }
 
 #[test]
+fn bases_that_are_asked_for_are_written_once_though_none_is_due() {
+    let mut ledger = Ledger::in_folder(1, 5);
+    ledger.run(2);
+    assert_eq!(ledger.merge(SHARD), Merged::default());
+    ledger.archive.ask_for_bases();
+    let merged = ledger.merge(SHARD);
+    assert!(merged.bases > 0 && merged.bases == merged.layers, "{merged:?}");
+    ledger.run(2);
+    assert_eq!(ledger.merge(SHARD), Merged::default());
+    ledger.tidy(IMPATIENT);
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
 fn results_stay_until_the_publisher_releases_them() {
     let mut ledger = Ledger::in_folder(1, 3);
     let unreleased = 2 * RESULTS_PER_CHECKPOINT - 1;

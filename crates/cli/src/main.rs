@@ -11,13 +11,16 @@ mod verify;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use clap::{Parser, Subcommand};
+use clap::{Parser, Subcommand, value_parser};
 
 /// Serializable multi-key transactions over parallel event streams, with the Tallyway payments
 /// network built in.
 #[derive(Parser)]
 #[command(name = "ledgerline", version)]
 struct Arguments {
+    /// Holds Tallyway as versions 1 to N, all with the same rules, to try `version activate`
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..100))]
+    versions: u32,
     #[command(subcommand)]
     command: Command,
 }
@@ -43,8 +46,8 @@ enum Command {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     ledgerline::run(async {
-        let application =
-            Arc::new(tallyway::application().generating(tallyway::ENTRIES, aged::entries));
+        let application = tallyway::in_versions(arguments.versions);
+        let application = Arc::new(application.generating(tallyway::ENTRIES, aged::entries));
         match arguments.command {
             Command::Demo(command) => command.run(application).await,
             Command::Engine(command) => command.run(application).await,

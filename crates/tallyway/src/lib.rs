@@ -18,7 +18,7 @@ mod rules;
 mod tables;
 mod values;
 
-use ledgerline_api::Application;
+use ledgerline_api::{Application, ApplicationBuilder};
 
 pub use codec::MovementCodec;
 pub use rules::{Credit, Movement, Receipt};
@@ -30,7 +30,21 @@ pub use values::{AccountId, Currency, EventId};
 
 /// Tallyway's tables and streams.
 pub fn application() -> Application {
-    Application::builder("tallyway", 1)
+    in_versions(1)
+}
+
+/// Tallyway as versions 1 to `newest`, all with the same rules. With them a change of version can be
+/// tried under Tallyway's load, and checked against its one contract.
+pub fn in_versions(newest: u32) -> Application {
+    let builder = match newest {
+        0 | 1 => definition(1),
+        _ => definition(newest).upgrades(in_versions(newest - 1)),
+    };
+    builder.build().expect("the definition is fixed, and the tests build it")
+}
+
+fn definition(version: u32) -> ApplicationBuilder {
+    Application::builder("tallyway", version)
         .table(WALLETS)
         .table(MERCHANTS)
         .table(LIMITS)
@@ -39,6 +53,4 @@ pub fn application() -> Application {
         .stream_with("transfers", 24, MovementCodec(Kind::Transfer))
         .stream_with("payments", 36, MovementCodec(Kind::Payment))
         .stream_with("refunds", 4, MovementCodec(Kind::Refund))
-        .build()
-        .expect("the definition is fixed, and the tests build it")
 }

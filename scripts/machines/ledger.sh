@@ -1,0 +1,74 @@
+# shellcheck shell=bash
+# Part of machines.sh: the configuration, the servers and the starting tables.
+
+print_config() {
+  local index
+  for index in "${!stores[@]}"; do
+    if ((index == 0)); then echo '[store]'; else echo '[[store.more]]'; fi
+    printf 'url = "s3://ledgerline/ledger"\nendpoint = "http://%s"\n' "${stores[index]}:$s3_port"
+    echo 'anonymous = true'
+  done
+  printf '[security]\nallow_insecure_network = true\n'
+  printf '[kafka]\nbrokers = [%s]\n' "$(printf '"%s",' "${brokers[@]/%/:$broker_port}")"
+  printf 'lanes = %s\n%s[tuning]\n%s' "$lanes" "$kafka" "$tuning"
+  for index in "${!nodes[@]}"; do
+    printf '[[nodes]]\nname = "node-%s"\nshard = %s\ndir = "node-%s"\n' $index $((index % shards)) $index
+    printf 'mesh = "%s:%s"\n' "${nodes[index]}" $((ports + 200 + index))
+    printf 'http = "%s:%s"\n' "${nodes[index]}" $((ports + 600 + index))
+  done
+}
+
+# Another action may be reading the file, so it is replaced whole.
+write_config() { print_config >"$config.$$" && mv "$config.$$" "$config"; }
+
+start_servers() {
+  local index controllers=("${brokers[@]:0:3}")
+  local where=(--controllers "$(join "${controllers[@]/%/:$controller_port}")" --host "$host")
+  for index in "${!brokers[@]}"; do
+    [[ ${brokers[index]} == "$host" ]] || continue
+    if ((index < 3)); then
+      launch controller "$binary" local controller "${where[@]}" --port "$controller_port" \
+        --dir "$dir/controller"
+    fi
+    launch broker "$binary" local broker "${where[@]}" --port "$broker_port" \
+      --dir "$dir/broker" --id $index --brokers ${#brokers[@]} "${broker_settings[@]}"
+  done
+  if [[ " ${stores[*]} " == *" $host "* ]]; then
+    launch s3 "$binary" local s3 --host "$host" --port "$s3_port" --dir "$dir/s3"
+  fi
+}
+
+await_stores() {
+  local server
+  for server in "${stores[@]}"; do await curl -fs "http://$server:$s3_port/ledgerline"; done
+}
+
+# The machines that make the aged entries, each once.
+generators() {
+  if ((entries > 0)); then printf '%s\n' "${nodes[@]}" | sort -u | head -n 64; fi
+}
+
+generate_entries() {
+  local all index
+  mapfile -t all < <(generators)
+  for index in "${!all[@]}"; do
+    [[ ${all[index]} == "$host" ]] || continue
+    await_stores
+    if curl -fs -o /dev/null "$trial/created"; then return; fi
+    "$binary" generate --wallets "$wallets" --entries "$entries" --into-config "$config" \
+      --part "$index/${#all[@]}"
+    announce "generated-$host"
+  done
+}
+
+create_ledger() {
+  [[ -d $dir/tables ]] || "$binary" \
+    generate --wallets "$wallets" --entries "$entries" --out "$dir/tables" >/dev/null
+  local broker generator
+  for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/$broker_port"; done
+  await_stores
+  if curl -fs -o /dev/null "$trial/created"; then return; fi
+  for generator in $(generators); do await curl -fs "$trial/generated-$generator"; done
+  "$binary" init --config "$config" --from "$dir/tables" >/dev/null
+  announce created
+}

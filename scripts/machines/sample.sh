@@ -1,0 +1,41 @@
+# shellcheck shell=bash
+# Part of machines.sh: what each process holds, as lines of CSV. All of it is read from the system,
+# and none from the process itself. Files come and go meanwhile, so errors are ignored.
+
+# Prints "COUNT,BYTES" for the files that `find` finds with these arguments, by their disk blocks.
+count_files() {
+  { find "$@" -type f -printf '%b\n' 2>/dev/null || true; } |
+    awk '{ blocks += $1 } END { printf "%d,%.0f", NR, blocks * 512 }'
+}
+
+sample_process() {
+  local name=$1 process=/proc/$2 memory open spilled=0,0 order_log=0,0
+  memory=$(awk '/^VmRSS/ { now = $2 } /^VmHWM/ { peak = $2 }
+    END { printf "%.0f,%.0f", now * 1024, peak * 1024 }' "$process/status" 2>/dev/null) || return 0
+  mapfile -t open < <(find "$process/fd" -mindepth 1 -printf '%p %l\n' 2>/dev/null)
+  case $name in
+    node-*)
+      # Spilled messages lie in files that have no name.
+      local nameless
+      mapfile -t nameless < <(printf '%s\n' "${open[@]}" | awk '/\/kept\// { print $1 }')
+      ((${#nameless[@]} == 0)) || spilled=$(count_files -L "${nameless[@]}")
+      ;;
+    broker) order_log=$(count_files "$dir/broker" -path '*.order-log-*') ;;
+  esac
+  echo "$(date +%s),$host,$name,$memory,${#open[@]},$(count_files "$dir/$name"),${spilled#*,},${order_log#*,}"
+}
+
+sample_for_ever() {
+  set +e
+  local file name csv=$logs/samples-$host.csv
+  [[ -s $csv ]] || echo time,host,process,resident_bytes,peak_resident_bytes,open_files,files,\
+disk_bytes,spilled_bytes,order_log_bytes >"$csv"
+  renice -n 19 $BASHPID >/dev/null
+  while true; do
+    for file in "$logs"/{node-*,broker,controller,s3}.pid; do
+      name=$(basename "$file" .pid)
+      if is_running "$name"; then sample_process "$name" "$(<"$file")" >>"$csv"; fi
+    done
+    sleep "$1"
+  done
+}

@@ -1,5 +1,13 @@
-//! The allocator, which keeps freed memory for reuse as long as the process stays within its bound.
+//! The allocator, and a thread that keeps the threads which events wait for off fresh memory.
+//!
+//! The first write to a page makes the system find and zero it. For a huge page on a virtual machine
+//! that takes up to 4 ms, and a pause of any node's is a pause of the whole epoch. So freed memory
+//! is kept for reuse, and some more is touched ahead of need, for as long as the process stays
+//! within its bound.
 
+use std::collections::BTreeSet;
+use std::hint::black_box;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
@@ -8,30 +16,58 @@ use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// What one checkpoint frees, the next one needs. Getting it back from the system, zeroed, would
-/// take a quarter of a node's CPU time.
-const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 30_000;
-const LEAST_PURGE_KIB: std::ffi::c_long = 64;
-const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+static BOUND_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
 
-pub(crate) fn keep_freed() {
+/// When this runs out the allocator gives back all free memory, also what was freed a moment ago.
+const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 20 * 24 * 3_600_000;
+const LEAST_PURGE_KIB: std::ffi::c_long = 64;
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The allocator deals memory out in chunks of 32 MiB, and a block of this size takes a whole one.
+const BLOCK_BYTES: usize = (32 << 20) - (128 << 10);
+const MOST_BLOCKS_AHEAD: u64 = 8;
+const PAGE_BYTES: usize = 4096;
+
+pub(crate) fn start_keeping() {
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MEMORY_MS);
+    if let Err(error) = std::thread::Builder::new().name("memory".into()).spawn(keep) {
+        tracing::warn!(%error, "freed memory may take the process over its bound");
+    }
 }
 
 /// From now on, gives freed memory back to the system whenever the process nears `bound_bytes`.
 pub(crate) fn stay_within(bound_bytes: u64) {
-    let watch = move || {
-        while let Some(bytes) = resident_bytes() {
-            if bytes > bound_bytes / 8 * 7 {
-                // Otherwise only whole huge pages go back, and few of those are wholly free.
-                mimalloc::option_set(mi_option_arena_purge_min_size, LEAST_PURGE_KIB);
-                mimalloc::collect(true);
-            }
-            std::thread::sleep(WATCH_INTERVAL);
+    BOUND_BYTES.store(bound_bytes, Relaxed);
+}
+
+fn keep() {
+    let mut touched = BTreeSet::new();
+    while let Some(bytes) = resident_bytes() {
+        let bound_bytes = BOUND_BYTES.load(Relaxed);
+        if bytes > bound_bytes / 8 * 7 {
+            // Otherwise only whole huge pages go back, and few of those are wholly free.
+            mimalloc::option_set(mi_option_arena_purge_min_size, LEAST_PURGE_KIB);
+            mimalloc::collect(true);
+            touched.clear();
+        } else {
+            let ahead_bytes = (bytes / 4).min((bound_bytes / 4 * 3).saturating_sub(bytes));
+            touch_ahead(MOST_BLOCKS_AHEAD.min(ahead_bytes / BLOCK_BYTES as u64), &mut touched);
         }
-    };
-    if let Err(error) = std::thread::Builder::new().name("memory".into()).spawn(watch) {
-        tracing::warn!(%error, "freed memory may take the process over its bound");
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+}
+
+/// Borrows the next free chunks, and touches those that are new. The others go back at once.
+fn touch_ahead(blocks: u64, touched: &mut BTreeSet<usize>) {
+    let mut blocks: Vec<Vec<u8>> = (0..blocks).map(|_| Vec::with_capacity(BLOCK_BYTES)).collect();
+    blocks.retain(|block| touched.insert(block.as_ptr().addr()));
+    for mut block in blocks {
+        block
+            .spare_capacity_mut()
+            .iter_mut()
+            .step_by(PAGE_BYTES)
+            .for_each(|byte| _ = byte.write(0));
+        black_box(block);
     }
 }
 

@@ -22,7 +22,7 @@ pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     let logs_json = std::env::var_os("LEDGERLINE_LOG_FORMAT").is_some_and(|it| it == "json");
     start_logging(logs_json);
     #[cfg(feature = "mimalloc")]
-    crate::memory::keep_freed();
+    crate::memory::start_keeping();
     // A store and a mesh both need more than the 1,024 descriptors that many systems start with.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "could not raise the limit on open files");

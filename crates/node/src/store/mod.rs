@@ -9,6 +9,7 @@ mod database;
 mod error;
 mod expiry;
 mod folder;
+mod sorted_file;
 mod tables;
 mod warmer;
 mod writer;

@@ -7,8 +7,7 @@
 //! is rolled back and there is no such way.
 
 use std::cmp::Ordering;
-use std::fs::{self, File};
-use std::io::{self, BufReader};
+use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,12 +17,13 @@ use std::time::{Duration, Instant};
 use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_engine::Epoch;
 use parking_lot::RwLockReadGuard;
-use rocksdb::{DBRawIterator, SstFileWriter};
+use rocksdb::DBRawIterator;
 
 use super::Store;
 use super::database::FILE_BYTES;
 use super::error::{Result, StoreError};
 use super::folder::Mark;
+use super::sorted_file::SortedFile;
 use super::tables::Tables;
 use crate::archive::Stamp;
 
@@ -204,53 +204,38 @@ struct Files<'a> {
     table: TableId,
     paths: Vec<PathBuf>,
     /// Writes to the last of the paths.
-    open: Option<SstFileWriter<'a>>,
-    open_bytes: u64,
+    open: Option<SortedFile<'a>>,
 }
 
 impl<'a> Files<'a> {
     fn new(tables: &'a Tables, table: TableId) -> Files<'a> {
-        Files { tables, table, paths: Vec::new(), open: None, open_bytes: 0 }
+        Files { tables, table, paths: Vec::new(), open: None }
     }
 
     #[inline]
     fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        if self.open_bytes >= FILE_BYTES {
-            self.finish()?;
-        }
-        self.open_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
         let file = match &mut self.open {
-            Some(file) => file,
-            None => self.begin_file()?,
+            Some(file) if file.row_bytes() < FILE_BYTES => file,
+            _ => self.begin_file()?,
         };
-        let written = match value {
-            Some(value) => file.put(key, value),
-            None => file.delete(key),
-        };
-        written.map_err(|error| self.failed(error))
+        file.push(key, value).map_err(|error| self.failed(error))
     }
 
     #[cold]
-    fn begin_file(&mut self) -> Result<&mut SstFileWriter<'a>> {
+    fn begin_file(&mut self) -> Result<&mut SortedFile<'a>> {
         static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+        self.finish()?;
         let name = format!("{}.sst", NEXT_NUMBER.fetch_add(1, Relaxed));
         let path = self.tables.folder.staging().join(name);
         self.paths.push(path.clone());
-        let file = SstFileWriter::create(self.tables.database.file_options());
-        file.open(path).map_err(|error| self.failed(error))?;
+        let file = SortedFile::create(&path, self.tables.database.file_options());
+        let file = file.map_err(|error| self.failed(error))?;
         Ok(self.open.insert(file))
     }
 
-    /// Ends and syncs the open file. RocksDB drops what it writes from the page cache, so the file
-    /// is read back here, where no event waits for it.
+    /// Ends and syncs the open file.
     fn finish(&mut self) -> Result<()> {
-        self.open_bytes = 0;
-        let (Some(mut file), Some(path)) = (self.open.take(), self.paths.last()) else {
-            return Ok(());
-        };
-        file.finish().map_err(|error| self.failed(error))?;
-        let read = |file| io::copy(&mut BufReader::with_capacity(1 << 18, file), &mut io::sink());
-        File::open(path).and_then(read).map(drop).map_err(|error| self.failed(error))
+        self.open.take().map_or(Ok(()), SortedFile::finish).map_err(|error| self.failed(error))
     }
 
     fn ingest(&self) -> Result<()> {

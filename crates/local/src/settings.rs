@@ -46,6 +46,10 @@ log.initial.task.delay.ms=1000
 log.retention.check.interval.ms=2000
 log.segment.delete.delay.ms=1000
 
+# An index is mapped into memory, and the first entry makes the kernel read ahead, and so zero, up to
+# all of it. At Kafka's 10 MiB that is gigabytes at the first events, and whenever segments roll.
+log.index.size.max.bytes=262144
+
 # Kafka's own topics see little use here.
 offsets.topic.num.partitions=4
 transaction.state.log.num.partitions=4

@@ -77,6 +77,8 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
             rule("segment.bytes", &(16 * MIB), Anything, ""),
             // Each entry of the index dirties two more files, which the fsync then has to write.
             rule("index.interval.bytes", &(MIB / 4), Anything, ""),
+            // The kernel may zero all of a new segment's indexes while an append waits.
+            rule("segment.index.bytes", &(MIB / 64), Anything, ""),
             rule("segment.ms", &HOUR_MS, Anything, ""),
             rule("compression.type", &"producer", Anything, ""),
             // Brokers refuse a record whose own timestamp is far from their clock.

@@ -12,7 +12,7 @@ const EPOCHS_BEING_ORDERED: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Cadence {
-    /// From lending rows to having them back.
+    /// From lending rows to having them back, divided by how many epochs may be out at once.
     round_trip: Duration,
     /// From an epoch's beginning to its plan, divided by [`EPOCHS_BEING_ORDERED`].
     ordering: Duration,
@@ -22,7 +22,9 @@ impl Cadence {
     pub fn handle_done(&mut self, trace: &Trace) {
         let between =
             |from: Option<Duration>, to: Option<Duration>| Some(to?.saturating_sub(from?));
-        blend(&mut self.round_trip, between(trace.lent, trace.returned));
+        let side_by_side = 1 + u32::from(trace.shortcut);
+        let round_trip = between(trace.lent, trace.returned);
+        blend(&mut self.round_trip, round_trip.map(|time| time / side_by_side));
         let ordering = between(trace.begun, trace.planned);
         blend(&mut self.ordering, ordering.map(|time| time / EPOCHS_BEING_ORDERED));
     }

@@ -1,5 +1,6 @@
 //! Work that needs none of a replica's state, and so can run beside it.
 
+use crate::groups::Worked;
 use crate::home::{Answers, Declared};
 use crate::{Data, Epoch, LaneId, Malformed};
 
@@ -20,8 +21,8 @@ pub(crate) enum Product {
     Declared(LaneId, Declared),
     /// Every shard's part, and a sample of the transactions.
     Plan(Vec<Data>, Vec<Vec<Vec<u8>>>),
-    /// Data to send.
-    Data(Vec<Data>),
+    /// An executor's returns and outcomes, and its rows as they are now.
+    Executed(Vec<Data>, Worked),
     Answers(LaneId, Answers),
 }
 

@@ -23,6 +23,10 @@ pub enum Step {
     Events,
     /// Owner to executor: the rows that they need.
     Lend,
+    /// Owner to an executor of the epoch before: which of its rows to forward, and where.
+    Redirect,
+    /// That executor to one of this epoch: those rows.
+    Forward,
     /// Executor to owner: the rows that changed.
     Return,
     /// Executor to lane: the events' outcomes.
@@ -30,8 +34,10 @@ pub enum Step {
 }
 
 impl Step {
-    const ALL: [Step; 6] =
-        [Step::Declare, Step::Plan, Step::Events, Step::Lend, Step::Return, Step::Outcomes];
+    const ALL: [Step; 8] = {
+        use Step::*;
+        [Declare, Plan, Events, Lend, Redirect, Forward, Return, Outcomes]
+    };
 }
 
 /// Names the data that one shard owes another. Names sort by epoch first.

@@ -81,6 +81,8 @@ pub struct Trace {
     pub all_events: u32,
     /// Events in the largest group.
     pub largest_group: u32,
+    /// Whether the next epoch could lend before this one had returned.
+    pub shortcut: bool,
     /// How many times it asked for data.
     pub asked: u32,
     /// When the replica learned that the epoch had begun.

@@ -48,6 +48,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "result batches repeated",
         "result tails lost",
         "results recalled",
+        "rows forwarded",
         "source records lost",
         "sources paused",
         "twins",

@@ -3,7 +3,7 @@
 use super::Exchange;
 use super::relay::{RELAYED_EPOCHS, by_shard};
 use crate::context::Context;
-use crate::{Bundle, Data, Epoch, Hop, MeshCommand, Message, Name, NodeId, ShardId, Stop};
+use crate::{Bundle, Data, Epoch, Hop, MeshCommand, Message, Name, NodeId, ShardId, Step, Stop};
 
 impl Exchange {
     /// Sends data straight to its receiver.
@@ -89,6 +89,7 @@ impl Exchange {
             if self.peers.is_done_with(node, data.name.epoch) {
                 self.digests.entry(node).or_default().push((data.name, data.digest));
             } else if node.replica != context.setup.node.replica
+                && data.name.step != Step::Forward
                 && data.body.len() >= context.settings().offer_from_bytes
             {
                 context.mesh(MeshCommand::Send(

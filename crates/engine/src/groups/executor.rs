@@ -1,5 +1,6 @@
 //! Running an executor's groups: one transaction after another, in memory, on borrowed rows.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -7,27 +8,54 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::Effects;
 
 use super::plan::{Row, Use, Work};
+use super::shortcut::LoanReader;
 use crate::codec::{Malformed, Put, Reader};
+use crate::job::Product;
 use crate::transaction::{Transaction, put_read_outcome};
-use crate::{Data, Epoch, Name, Setup, Step};
+use crate::{Data, Epoch, Name, Setup, ShardId, Step};
+
+const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
 /// The outcome of an event that writes a key which it did not declare as written at its home.
 const DECLARED_DIFFERENTLY: &[u8] = br#""status":"rejected","reason":"undeclared_access","detail":"the event declares other keys once it has been packed and unpacked""#;
 
-/// `events` holds a body for each of the work's lanes, and `lent` one for each of its lenders.
+/// All that has come for an executor's work.
+pub(super) struct Borrowing {
+    /// A body for each of the work's lanes, and then one for each of its lenders.
+    pub bodies: Vec<Bytes>,
+    /// What executors of the epoch before have forwarded.
+    pub forwards: BTreeMap<ShardId, Bytes>,
+}
+
+/// An executor's rows.
+pub(crate) struct Worked {
+    /// In order of first use.
+    rows: Vec<Borrowed>,
+    /// The bytes of all rows.
+    values: Vec<u8>,
+    /// For each lender, the numbers of its rows.
+    loans: Vec<(ShardId, Vec<u32>)>,
+}
+
 pub(super) fn execute(
     setup: &Setup,
     epoch: Epoch,
     work: &Work,
-    events: &[Bytes],
-    lent: &[Bytes],
-) -> Result<Vec<Data>, Malformed> {
+    Borrowing { bodies, forwards }: &Borrowing,
+) -> Result<Product, Malformed> {
+    let (events, lent) = bodies.split_at(work.lanes.len());
+    let owners = work.lenders.iter().map(|&(owner, _)| owner);
+    let lenders = owners.clone().zip(lent).map(|(owner, it)| LoanReader::new(owner, it, forwards));
+    let rows_each = work.uses.len() / lent.len().max(1);
     let mut executor = Executor {
         application: &setup.application,
         uses: Reader(&work.uses),
-        lenders: lent.iter().map(|body| Reader(body)).collect(),
-        rows: Vec::with_capacity(work.uses.len()),
-        values: Vec::with_capacity(3 * lent.iter().map(Bytes::len).sum::<usize>()),
+        lenders: lenders.collect::<Result<_, _>>()?,
+        worked: Worked {
+            rows: Vec::with_capacity(work.uses.len()),
+            values: Vec::with_capacity(4 * lent.iter().map(Bytes::len).sum::<usize>()),
+            loans: owners.map(|owner| (owner, Vec::with_capacity(rows_each))).collect(),
+        },
         declared: Vec::new(),
         effects: Effects::default(),
     };
@@ -41,19 +69,19 @@ pub(super) fn execute(
         }
         all_outcomes.push(Data::new(name(Step::Outcomes, lane.0), outcomes));
     }
-    // Rows go first, since the next epoch waits for them.
-    let returns = work.lenders.iter().zip(executor.changes()).filter(|((_, returns), _)| *returns);
-    let returns = returns.map(|((owner, _), body)| Data::new(name(Step::Return, owner.0), body));
-    Ok(returns.chain(all_outcomes).collect())
+    // Rows go first, since later epochs wait for them.
+    let worked = executor.worked;
+    let returning = work.lenders.iter().zip(&worked.loans).filter(|((_, returns), _)| *returns);
+    let returns = returning
+        .map(|(_, (owner, loan))| Data::new(name(Step::Return, owner.0), worked.changes(loan)));
+    Ok(Product::Executed(returns.chain(all_outcomes).collect(), worked))
 }
 
 struct Executor<'a> {
     application: &'a Application,
     uses: Reader<'a>,
-    lenders: Vec<Reader<'a>>,
-    rows: Vec<Borrowed>,
-    /// The bytes of all rows.
-    values: Vec<u8>,
+    lenders: Vec<LoanReader<'a>>,
+    worked: Worked,
     /// For each key of the running transaction, its row's number and whether it may be written.
     declared: Vec<(usize, bool)>,
     effects: Effects,
@@ -62,7 +90,6 @@ struct Executor<'a> {
 struct Borrowed {
     /// Where its value is; `None` if it is absent.
     value: Option<Range<usize>>,
-    lender: u16,
     changed: bool,
 }
 
@@ -70,7 +97,9 @@ impl Executor<'_> {
     #[inline]
     fn run(&mut self, transaction: Transaction, outcomes: &mut Vec<u8>) -> Result<(), Malformed> {
         self.find_rows()?;
-        let Executor { application, rows, values, declared, effects, .. } = self;
+        let Executor {
+            application, worked: Worked { rows, values, .. }, declared, effects, ..
+        } = self;
         let row = |key: usize| rows[declared[key].0].value.clone().map(|place| &values[place]);
         let Transaction::Event(stream, packed) = transaction else {
             put_read_outcome(outcomes, (0..declared.len()).map(row));
@@ -96,40 +125,58 @@ impl Executor<'_> {
     /// Works out which rows the next transaction declared.
     #[inline]
     fn find_rows(&mut self) -> Result<(), Malformed> {
-        const NOT_LENT: Malformed = Malformed("the plan uses a row that was not lent");
+        let Worked { rows, values, loans } = &mut self.worked;
         self.declared.clear();
         for _ in 0..self.uses.count()? {
             let Use { row, writes } = Use::read(&mut self.uses)?;
             let number = match row {
-                Row::Again(number) if number < self.rows.len() => number,
+                Row::Again(number) if number < rows.len() => number,
                 Row::Again(_) => return Err(NOT_LENT),
                 Row::NextFrom(lender) => {
-                    let value = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.optional()?;
-                    let value = value.map(|value| store(&mut self.values, None, value));
-                    self.rows.push(Borrowed { value, lender: lender as u16, changed: false });
-                    self.rows.len() - 1
+                    let value = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
+                    let value = value.map(|value| store(values, None, value));
+                    loans[lender].1.push(rows.len() as u32);
+                    rows.push(Borrowed { value, changed: false });
+                    rows.len() - 1
                 }
             };
             self.declared.push((number, writes));
         }
         Ok(())
     }
+}
 
-    /// For each lender, its changed rows: how many lent rows to skip, and then the new value.
-    fn changes(&self) -> impl Iterator<Item = Vec<u8>> {
-        let share_bytes = self.values.len() / self.lenders.len().max(1);
-        let blank = |_| (Vec::with_capacity(share_bytes), 0);
-        let mut returns: Vec<(Vec<u8>, usize)> = self.lenders.iter().map(blank).collect();
-        for row in &self.rows {
-            let (body, skipped) = &mut returns[usize::from(row.lender)];
+impl Worked {
+    /// Looks an owner's rows up by their place in its loan.
+    pub(super) fn loan_of<'a>(
+        &'a self,
+        owner: ShardId,
+    ) -> impl Fn(usize) -> Result<Option<&'a [u8]>, Malformed> {
+        let loan = self.loans.iter().find(|(lender, _)| *lender == owner);
+        move |place| {
+            let number = loan.and_then(|(_, numbers)| numbers.get(place)).ok_or(NOT_LENT)?;
+            Ok(self.value_of(&self.rows[*number as usize]))
+        }
+    }
+
+    /// A loan's changed rows: how many lent rows to skip, and then the new value.
+    fn changes(&self, loan: &[u32]) -> Vec<u8> {
+        let mut body = Vec::with_capacity(3 * self.values.len() / (2 * self.loans.len()));
+        let mut skipped = 0;
+        for row in loan.iter().map(|&number| &self.rows[number as usize]) {
             if row.changed {
-                body.put_count(std::mem::take(skipped));
-                body.put_optional(row.value.clone().map(|place| &self.values[place]));
+                body.put_count(std::mem::take(&mut skipped));
+                body.put_optional(self.value_of(row));
             } else {
-                *skipped += 1;
+                skipped += 1;
             }
         }
-        returns.into_iter().map(|(body, _)| body)
+        body
+    }
+
+    #[inline]
+    fn value_of(&self, row: &Borrowed) -> Option<&[u8]> {
+        row.value.clone().map(|place| &self.values[place])
     }
 }
 

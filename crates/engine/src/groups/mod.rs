@@ -9,23 +9,27 @@
 //! one executor. So a hot row crosses the network twice an epoch, and not once per transaction.
 //! This file follows one epoch through a shard's four roles.
 
+mod borrower;
 mod conflicts;
 mod executor;
+
 mod owner;
 mod plan;
 mod planner;
+mod shortcut;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::borrower::{Borrower, Holder};
+pub(crate) use self::executor::Worked;
 use self::owner::Owner;
-use self::plan::{Plan, Route, Work};
+use self::plan::{Plan, Route};
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::home::{Declared, Outcomes};
-use crate::job::Product;
 use crate::shard::Shard;
 use crate::transaction::Transaction;
 use crate::{Data, Epoch, LaneId, Name, Step, Stop};
@@ -33,6 +37,8 @@ use crate::{Data, Epoch, LaneId, Name, Step, Stop};
 pub(crate) struct Groups {
     epochs: BTreeMap<Epoch, Duties>,
     owner: Owner,
+    /// As an executor of the epoch before each of these, which may not have begun yet.
+    holders: BTreeMap<Epoch, Holder>,
 }
 
 /// What a shard still has to do for one epoch, other than as an owner.
@@ -43,9 +49,8 @@ struct Duties {
     plan: Option<Gather>,
     /// As a home.
     lanes: BTreeMap<LaneId, Errand>,
-    /// As an executor, it waits for `borrowed`: the events, and then the rows.
-    work: Work,
-    borrowed: Option<Gather>,
+    /// As an executor, until all that it needs is here.
+    borrower: Option<Borrower>,
 }
 
 /// One batch's trip to its executors and back. Its route can come before it is declared here, if a
@@ -60,7 +65,7 @@ struct Errand {
 
 impl Groups {
     pub fn new(done: Epoch) -> Groups {
-        Groups { epochs: BTreeMap::new(), owner: Owner::new(done) }
+        Groups { epochs: BTreeMap::new(), owner: Owner::new(done), holders: BTreeMap::new() }
     }
 
     /// An epoch has begun and fits into the window. Epochs open and close in order.
@@ -76,6 +81,7 @@ impl Groups {
             ..Duties::default()
         };
         self.epochs.insert(epoch, duties);
+        self.holders.entry(epoch).and_modify(|holder| holder.await_requests(epoch, shard));
     }
 
     /// One of this home's batches is declared.
@@ -112,30 +118,55 @@ impl Groups {
                 shard.context.last = Some(epoch);
             }
             self.owner.handle_plan(epoch, &mut plan);
+            let holder = Holder::after(&plan);
             duties.take_on(epoch, plan, shard)?;
+            if let Some(mut holder) = holder {
+                if shard.context.open.contains_key(&epoch.next()) {
+                    holder.await_requests(epoch.next(), shard);
+                }
+                self.holders.insert(epoch.next(), holder);
+            }
         }
-        if let Some(bodies) = shard.exchange.collect(&mut duties.borrowed) {
-            shard.context.trace(epoch).borrowed = Some(shard.context.now);
-            let work = std::mem::take(&mut duties.work);
-            shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
-                let (events, lent) = bodies.split_at(work.lanes.len());
-                executor::execute(setup, epoch, &work, events, lent).map(Product::Data)
-            });
+        if let Some(borrower) = duties.borrower.take() {
+            duties.borrower = borrower.advance(epoch, shard)?;
         }
         for (&lane, errand) in &mut duties.lanes {
             errand.advance(epoch, lane, shard)?;
+        }
+        self.forward(epoch, shard)
+    }
+
+    /// This shard has run its groups of an epoch.
+    pub fn handle_worked(
+        &mut self,
+        epoch: Epoch,
+        worked: Worked,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.holders.entry(epoch.next()).and_modify(|holder| holder.hold(worked));
+        self.forward(epoch.next(), shard)
+    }
+
+    fn forward(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+        if let Some(holder) = self.holders.get_mut(&epoch)
+            && holder.forward(epoch, shard)?
+        {
+            self.holders.remove(&epoch);
         }
         Ok(())
     }
 
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        Ok(self.owner.circulate(shard)? || self.owner.reserve(shard)?)
+        let owner = &mut self.owner;
+        Ok(owner.lend(shard)? || owner.take_back(shard)? || owner.reserve(shard)?)
     }
 
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.
     pub fn close(&mut self, epoch: Epoch) -> bool {
-        let done = self.owner.returned >= epoch && self.epochs[&epoch].borrowed.is_none();
+        let done = self.owner.returned >= epoch
+            && self.epochs[&epoch].borrower.is_none()
+            && !self.holders.contains_key(&epoch);
         done && self.epochs.remove(&epoch).is_some()
     }
 }
@@ -145,19 +176,13 @@ impl Duties {
         let now = shard.context.now;
         let trace = shard.context.trace(epoch);
         (trace.planned, trace.time) = (Some(now), plan.time);
+        trace.shortcut = plan.shortcut;
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
         for route in plan.routes {
             let errand = self.lanes.get_mut(&route.lane);
             errand.ok_or(Malformed("the plan routes another home's lane"))?.route = Some(route);
         }
-        self.work = plan.work;
-        if !self.work.lanes.is_empty() {
-            let to = shard.context.shard().0;
-            let name = |step, from| Name { epoch, step, from, to };
-            let events = self.work.lanes.iter().map(|(lane, _)| name(Step::Events, lane.0));
-            let rows = self.work.lenders.iter().map(|(owner, _)| name(Step::Lend, owner.0));
-            self.borrowed = Some(shard.gather(events.chain(rows)));
-        }
+        self.borrower = Borrower::new(epoch, plan.work, shard);
         Ok(())
     }
 }

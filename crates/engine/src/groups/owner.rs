@@ -1,7 +1,7 @@
 //! An owner's part in each epoch: fetch rows ahead, lend them, and take them back.
 //!
-//! This is the one place where epochs wait for each other. An epoch lends only when the one before
-//! has had its rows returned, and that round trip bounds how short epochs can be.
+//! This is where epochs wait for each other. An epoch lends only when the one before has had its
+//! rows returned, or with the [short cut](super::shortcut), the one before that.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -9,8 +9,8 @@ use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 
 use super::plan::{Loan, Plan};
-use crate::codec::{Malformed, Put, Reader};
-use crate::context::Context;
+use super::shortcut::{Away, Redirected};
+use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
 use crate::generation::CellId;
 use crate::shard::Shard;
@@ -22,19 +22,30 @@ const KEYS_PER_STEP: usize = 2048;
 pub(super) struct Owner {
     /// The last epoch whose rows have all come back.
     pub returned: Epoch,
-    /// Loans that have no cells yet, with their epoch's time and whether it ends in a checkpoint.
-    planned: BTreeMap<Epoch, (Vec<Loan>, LedgerTime, bool)>,
+    /// Epochs whose loans have no cells yet.
+    planned: BTreeMap<Epoch, Lending>,
     /// The epochs right after `returned`.
-    reserved: VecDeque<Reserved>,
+    reserved: VecDeque<Lending>,
+    /// What the last epoch to find its cells lends, if the short cut follows it.
+    away: Option<Away>,
 }
 
-struct Reserved {
+struct Lending {
     epoch: Epoch,
     time: LedgerTime,
     checkpoint: bool,
+    /// Whether the next epoch takes the short cut from this one.
+    shortcut: bool,
     loans: Vec<ReservedLoan>,
-    lent: bool,
+    stage: Stage,
     returns: Option<Gather>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Reserving,
+    Fetching,
+    Lent,
 }
 
 struct ReservedLoan {
@@ -43,30 +54,52 @@ struct ReservedLoan {
     cells: Vec<CellId>,
     /// The keys that have no cell yet.
     keys_left: Bytes,
+    redirected: Redirected,
 }
 
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
-        Owner { returned, planned: BTreeMap::new(), reserved: VecDeque::new() }
+        Owner { returned, planned: BTreeMap::new(), reserved: VecDeque::new(), away: None }
     }
 
     /// Takes a plan's loans.
     pub fn handle_plan(&mut self, epoch: Epoch, plan: &mut Plan) {
-        let loans = std::mem::take(&mut plan.loans);
-        self.planned.insert(epoch, (loans, plan.time, plan.boundary.is_checkpoint()));
+        let unreserved = |Loan { executor, returns, keys }| ReservedLoan {
+            executor,
+            returns,
+            cells: Vec::new(),
+            keys_left: keys,
+            redirected: Redirected::default(),
+        };
+        let lending = Lending {
+            epoch,
+            time: plan.time,
+            checkpoint: plan.boundary.is_checkpoint(),
+            shortcut: plan.shortcut,
+            loans: plan.loans.drain(..).map(unreserved).collect(),
+            stage: Stage::Reserving,
+            returns: None,
+        };
+        self.planned.insert(epoch, lending);
     }
 
-    /// Lends the oldest epoch's rows or takes them back. Says whether it could.
-    pub fn circulate(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        let Some(oldest) = self.reserved.front_mut() else { return Ok(false) };
-        let epoch = oldest.epoch;
-        if !oldest.lent {
-            let fetched = oldest.next_unreserved().is_none() && shard.rows.are_fetched(epoch);
-            if fetched {
-                oldest.lend(shard)?;
-            }
-            return Ok(fetched);
+    /// Lends the next epoch's rows, and says whether it could.
+    pub fn lend(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        let is_ahead =
+            self.reserved.front().is_some_and(|it| it.shortcut && it.stage == Stage::Lent);
+        let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
+        let ready = next.stage == Stage::Fetching && shard.rows.are_fetched(next.epoch);
+        if ready {
+            next.lend(shard)?;
         }
+        Ok(ready)
+    }
+
+    /// Takes the oldest epoch's rows back, and says whether it could.
+    pub fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
+        let Some(oldest) = oldest else { return Ok(false) };
+        let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
         for (loan, body) in oldest.loans.iter().filter(|loan| loan.returns).zip(&bodies) {
             let (mut reader, mut cells) = (Reader(body), loan.cells.iter());
@@ -87,9 +120,12 @@ impl Owner {
 
     /// Finds cells for the next planned epoch, and starts fetching. Says whether it could.
     pub fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        if let Some(newest) = self.reserved.back_mut()
-            && newest.reserve_more(shard)?
-        {
+        if let Some(newest) = self.reserved.back_mut().filter(|it| it.stage == Stage::Reserving) {
+            if !newest.reserve_more(shard)? {
+                newest.fetch_and_redirect(self.away.take(), shard)?;
+                let returning = newest.loans.iter().filter(|loan| loan.returns);
+                self.away = newest.shortcut.then(|| Away::new(returning.map(ReservedLoan::parts)));
+            }
             return Ok(true);
         }
         // Cells don't outlive their generation, so nothing is reserved past a checkpoint.
@@ -101,34 +137,22 @@ impl Owner {
         if behind_checkpoint || shard.rows.await_store(&shard.context) {
             return Ok(false);
         }
-        let Some((planned, time, checkpoint)) = self.planned.remove(&epoch) else {
-            return Ok(false);
-        };
-        let unreserved = |Loan { executor, returns, keys }| ReservedLoan {
-            executor,
-            returns,
-            cells: Vec::new(),
-            keys_left: keys,
-        };
-        let loans: Vec<_> = planned.into_iter().map(unreserved).collect();
-        let returning = loans.iter().filter(|loan| loan.returns);
-        let names = returning.map(|loan| return_name(epoch, loan.executor, &shard.context));
-        let returns = Some(shard.exchange.gather(names, &shard.context));
-        self.reserved.push_back(Reserved { epoch, time, checkpoint, loans, lent: false, returns });
+        let Some(mut lending) = self.planned.remove(&epoch) else { return Ok(false) };
+        let to = shard.context.shard().0;
+        let name = |from: ShardId| Name { epoch, step: Step::Return, from: from.0, to };
+        let returning = lending.loans.iter().filter(|loan| loan.returns);
+        lending.returns = Some(shard.gather(returning.map(|loan| name(loan.executor))));
+        self.reserved.push_back(lending);
         Ok(true)
     }
 }
 
-fn return_name(epoch: Epoch, executor: ShardId, context: &Context) -> Name {
-    Name { epoch, step: Step::Return, from: executor.0, to: context.shard().0 }
-}
-
-impl Reserved {
+impl Lending {
     fn next_unreserved(&mut self) -> Option<&mut ReservedLoan> {
         self.loans.iter_mut().find(|loan| !loan.keys_left.is_empty())
     }
 
-    /// Finds cells for some more keys, and says whether any were left.
+    /// Finds cells for some more keys, and says whether any are left after those.
     fn reserve_more(&mut self, shard: &mut Shard) -> Result<bool, Malformed> {
         let epoch = self.epoch;
         let Some(loan) = self.next_unreserved() else { return Ok(false) };
@@ -138,22 +162,36 @@ impl Reserved {
         }
         shard.rows.reserve(&keys, epoch, &mut loan.cells, &mut shard.context);
         loan.keys_left = loan.keys_left.slice_ref(reader.0);
-        if self.next_unreserved().is_none() {
-            shard.rows.fetch_reserved(epoch, &mut shard.context);
-        }
-        Ok(true)
+        Ok(self.next_unreserved().is_some())
+    }
+
+    /// Sends for the rows that are in the store, and for those that are away.
+    fn fetch_and_redirect(&mut self, away: Option<Away>, shard: &mut Shard) -> Result<(), Stop> {
+        self.stage = Stage::Fetching;
+        shard.rows.fetch_reserved(self.epoch, &mut shard.context);
+        let Some(away) = away else { return Ok(()) };
+        let loans = self.loans.iter().map(ReservedLoan::parts);
+        let (redirected, requests) = away.redirect((self.epoch, shard.context.shard()), loans);
+        self.loans.iter_mut().zip(redirected).for_each(|(loan, rows)| loan.redirected = rows);
+        requests.into_iter().try_for_each(|request| shard.send(request))
     }
 
     fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
         let (epoch, from) = (self.epoch, shard.context.shard().0);
-        let loans = self.loans.iter().map(|ReservedLoan { executor, cells, .. }| {
-            let mut body = Vec::with_capacity(cells.len() * 16);
-            cells.iter().for_each(|&cell| body.put_optional(shard.rows.get(cell, self.time)));
-            Data::new(Name { epoch, step: Step::Lend, from, to: executor.0 }, body)
-        });
+        let loans =
+            self.loans.iter().map(|ReservedLoan { executor, cells, redirected, .. }| {
+                let body = redirected.write_loan(cells, |cell| shard.rows.get(cell, self.time));
+                Data::new(Name { epoch, step: Step::Lend, from, to: executor.0 }, body)
+            });
         shard.exchange.lend(epoch, loans.collect(), &mut shard.context)?;
         shard.context.trace(epoch).lent = Some(shard.context.now);
-        self.lent = true;
+        self.stage = Stage::Lent;
         Ok(())
+    }
+}
+
+impl ReservedLoan {
+    fn parts(&self) -> (ShardId, &[CellId]) {
+        (self.executor, &self.cells)
     }
 }

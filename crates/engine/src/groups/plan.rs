@@ -11,6 +11,8 @@ use crate::{LaneId, Layout, ShardId};
 pub(super) struct Plan {
     pub boundary: Boundary,
     pub time: LedgerTime,
+    /// Whether the next epoch takes the [short cut](super::shortcut) from this one.
+    pub shortcut: bool,
     /// How many transactions the whole epoch has, and its largest group.
     pub transactions: u32,
     pub largest_group: u32,
@@ -89,6 +91,7 @@ impl Plan {
         let mut out = Vec::with_capacity(key_bytes + route_bytes + self.work.uses.len() + 256);
         out.push(self.boundary as u8);
         out.put_number(self.time.0);
+        out.push(self.shortcut.into());
         out.put_number(self.transactions.into());
         out.put_number(self.largest_group.into());
         out.put_list(&self.loans, |out, loan| {
@@ -121,6 +124,7 @@ impl Plan {
         Ok(Plan {
             boundary: Boundary::read(reader)?,
             time: LedgerTime(reader.number()?),
+            shortcut: reader.flag()?,
             transactions: reader.number()?,
             largest_group: reader.number()?,
             loans: reader.list(|item| {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::conflicts::{Conflicts, Packing};
 use super::plan::{Loan, Plan, Route, Row, Use, Work};
+use super::shortcut;
 use crate::codec::{Malformed, Put};
 use crate::job::Product;
 use crate::{Data, Epoch, LaneId, Layout, Name, Setup, ShardId, Step};
@@ -16,7 +17,10 @@ pub(super) fn plan(
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let packing = conflicts.pack(layout.shards.into(), layout.events_per_executor as usize);
+    let shortcut = !conflicts.boundary.is_checkpoint()
+        && shortcut::is_worthwhile(setup, conflicts.transactions());
     let blank = |_| Plan {
+        shortcut,
         boundary: conflicts.boundary,
         time: conflicts.time,
         transactions: conflicts.transactions() as u32,

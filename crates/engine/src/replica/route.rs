@@ -132,7 +132,11 @@ impl Replica {
                 shard.context.trace(epoch).sample = sample;
                 shard.exchange.spread(epoch, parts, &mut shard.context)
             }
-            Product::Data(all) => shard.exchange.spread(epoch, all, &mut shard.context),
+            Product::Executed(all, worked) => {
+                // The next epoch waits for what is forwarded, so that leaves first.
+                self.groups.handle_worked(epoch, worked, shard)?;
+                shard.exchange.spread(epoch, all, &mut shard.context)
+            }
             Product::Answers(lane, answers) => {
                 shard.home.handle_answers(epoch, lane, answers, &mut shard.context);
                 Ok(())

@@ -78,7 +78,12 @@ impl World<'_> {
     pub(super) fn carry_out_for_mesh(&mut self, id: ProcessId, command: MeshCommand) -> Verdict {
         match command {
             MeshCommand::Send(peer, message) => self.send(id, peer, &message)?,
-            MeshCommand::Keep(data) => _ = self.process(id).kept.insert(data.name, data),
+            MeshCommand::Keep(data) => {
+                if data.name.step == ledgerline_engine::Step::Forward {
+                    self.coverage.note("rows forwarded");
+                }
+                self.process(id).kept.insert(data.name, data);
+            }
             MeshCommand::Resend(peer, names) => {
                 for name in names {
                     if let Some(data) = self.process(id).kept.get(&name).cloned() {

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Serialize;
 use tokio::sync::{Mutex, OnceCell};
@@ -74,13 +74,13 @@ pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteC
     post,
     path = "/v1/bases",
     responses(
-        (status = 202, description = "It will, unless it is restarted first"),
+        (status = 200, description = "It will, unless it is restarted first"),
         (status = "default", body = Error),
     ),
 )]
-pub(super) async fn ask_for_bases(State(api): Shared) -> Result<StatusCode, Error> {
+pub(super) async fn ask_for_bases(State(api): Shared) -> Result<&'static str, Error> {
     api.desk.ask_for_bases().await?;
-    Ok(StatusCode::ACCEPTED)
+    Ok("they will be written\n")
 }
 
 /// Look for a change of the layout or version now

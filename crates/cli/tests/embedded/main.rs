@@ -3,6 +3,7 @@
 mod api;
 mod bad_input;
 mod crashes;
+mod hostile;
 mod limits;
 mod operations;
 mod support;

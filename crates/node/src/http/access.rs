@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderMap, HeaderValue, Method, header};
+use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use ledgerline_security::Secret;
 use tokio::time::timeout;
 
-use super::error::Kind;
+use super::error::{Error, Kind};
 use crate::security::Role;
 
 /// How long a refused request's body is read and thrown away, so that its sender sees the answer.
@@ -54,8 +54,22 @@ pub(super) async fn check(
         )),
         _ => return next.run(request).await,
     };
+    ([(header::WWW_AUTHENTICATE, "Bearer")], refuse(request, refusal).await).into_response()
+}
+
+/// Takes the place of [`check`] where there are no tokens. Any web page can have its browser post
+/// to loopback, but the browser then adds an `Origin`. The console itself never posts.
+pub(super) async fn keep_out_web_pages(request: Request, next: Next) -> Response {
+    if request.method().is_safe() || !request.headers().contains_key(header::ORIGIN) {
+        return next.run(request).await;
+    }
+    let advice = "a ledger without tokens takes no posts from web pages; \
+                  leave out the `Origin` header, or add [security.tokens]";
+    refuse(request, Kind::Forbidden.because(advice)).await
+}
+
+async fn refuse(request: Request, refusal: Error) -> Response {
     let mut body = request.into_body().into_data_stream();
     let _ = timeout(DISCARD_PATIENCE, async { while let Some(Ok(_)) = body.next().await {} }).await;
-    let headers = [(header::WWW_AUTHENTICATE, "Bearer"), (header::CONNECTION, "close")];
-    (headers.map(|(name, value)| (name, HeaderValue::from_static(value))), refusal).into_response()
+    ([(header::CONNECTION, "close")], refusal).into_response()
 }

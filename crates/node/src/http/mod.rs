@@ -85,10 +85,11 @@ fn router(api: Arc<Api>, keys: Option<access::Keys>) -> Router {
         .routes(routes!(operations::readiness))
         .routes(routes!(operations::metrics))
         .split_for_parts();
-    let mut router = router.route("/openapi.json", get(async move || Json(document)));
-    if let Some(keys) = keys {
-        router = router.route_layer(middleware::from_fn_with_state(keys, access::check));
-    }
+    let router = router.route("/openapi.json", get(async move || Json(document)));
+    let router = match keys {
+        Some(keys) => router.route_layer(middleware::from_fn_with_state(keys, access::check)),
+        None => router.route_layer(middleware::from_fn(access::keep_out_web_pages)),
+    };
     router
         .route_layer(middleware::from_fn_with_state(api.clone(), measure))
         .merge(console::router())

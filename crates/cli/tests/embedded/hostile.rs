@@ -1,0 +1,94 @@
+//! What strangers may send to the HTTP port.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::support::{PATIENCE, Site, TRANSFER, TRANSFERS, transfer};
+
+const GARBLED_REQUESTS: u64 = 3000;
+
+fn request(method: &str, path: &[u8], header: &str, body: &[u8]) -> Vec<u8> {
+    let length = body.len();
+    let rest =
+        format!(" HTTP/1.1\r\n{header}content-length: {length}\r\nconnection: close\r\n\r\n");
+    [method.as_bytes(), b" ", path, rest.as_bytes(), body].concat()
+}
+
+/// The status of the answer, if there is one. A handler that panics leaves none.
+fn status_of(mut socket: TcpStream) -> Option<u16> {
+    let mut answer = Vec::new();
+    let _ = socket.read_to_end(&mut answer);
+    str::from_utf8(answer.get(9..12)?).ok()?.parse().ok()
+}
+
+fn send(address: &str, bytes: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let _ = socket.write_all(bytes);
+    socket
+}
+
+fn garble(bytes: &[u8], random: &mut StdRng) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    let oddities = ["%", "%00", "%ff", ",", "\"", "\\u", "-", "1e999", "99999999999999999999", "["];
+    for _ in 0..random.random_range(1..4) {
+        let at = random.random_range(0..=bytes.len());
+        let end = bytes.len().min(at + random.random_range(0..4));
+        let put = match random.random_range(0..3) {
+            0 => vec![random.random()],
+            1 => oddities.choose(random).unwrap().as_bytes().to_vec(),
+            _ => oddities.choose(random).unwrap().repeat(200).into_bytes(),
+        };
+        bytes.splice(at..end, put);
+    }
+    bytes
+}
+
+#[test]
+fn a_web_page_cannot_move_money_on_a_ledger_without_tokens() {
+    let site = Site::with_vectors();
+    let client = &site.serve().client;
+    let (origin, event) = ("origin: https://stranger.example\r\n", transfer("a", 1, 2, 10));
+    for path in [TRANSFER, TRANSFERS] {
+        let posted = request("POST", path.as_bytes(), origin, event.as_bytes());
+        assert_eq!(status_of(send(&client.address, &posted)), Some(403));
+    }
+    assert_eq!(client.balance(1), 10_000);
+}
+
+#[test]
+fn a_garbled_path_or_body_gets_an_answer_and_no_bytes_harm_the_ledger() {
+    let site = Site::with_vectors();
+    let client = &site.serve().client;
+    let event = transfer("a", 2, 2, 1);
+    let read = r#"{"rows":[{"table":"wallets","key":{"id":1}},{"table":"entries","key":["a"]}]}"#;
+    let sound = [
+        ("GET", "/v1/tables/wallets/rows/1", ""),
+        ("GET", "/v1/tables/entries/rows/a", ""),
+        ("GET", "/v1/tables/fx_positions/rows/USD", ""),
+        ("POST", "/v1/reads", read),
+        ("POST", TRANSFER, &event),
+        ("POST", TRANSFERS, &event),
+    ];
+    for seed in 0..GARBLED_REQUESTS {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (method, path, body) = *sound.choose(random).unwrap();
+        let (path, body) = (path.as_bytes(), body.as_bytes());
+        let framed = match body {
+            [] => request(method, &garble(path, random), "", body),
+            _ => request(method, path, "", &garble(body, random)),
+        };
+        let status = status_of(send(&client.address, &framed));
+        assert!(matches!(status, Some(200 | 400 | 404 | 413)), "seed {seed}: {status:?}");
+
+        let socket = send(&client.address, &garble(&request(method, path, "", body), random));
+        let _ = socket.shutdown(Shutdown::Write);
+        assert_ne!(status_of(socket), Some(500), "seed {seed}");
+    }
+    client.post(TRANSFER, transfer("last", 1, 2, 10));
+    client.get("/readyz");
+}

@@ -9,7 +9,7 @@ use ledgerline::snapshot::{self, Format};
 use ledgerline_engine::Checkpoint;
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::{Config, NodeConfig, StoreConfig};
-use ledgerline_node::identity::{Era, Identity};
+use ledgerline_node::identity::Identity;
 use ledgerline_node::tables;
 use tempfile::TempDir;
 
@@ -38,14 +38,7 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     let (archive, layout) = (Archive::open(&config.store).unwrap(), config.layout(&application));
     let tables = tables::import(&application, &layout, None, &archive).unwrap();
     let genesis = Checkpoint::genesis(&layout, []);
-    let identity = Identity {
-        ledger: 1,
-        application: application.name().into(),
-        fingerprint: application.fingerprint(),
-        layout,
-        kafka: None,
-        era: Era::first(&application, &config),
-    };
+    let identity = Identity::draw(&application, &config, None);
     futures::executor::block_on(archive.create_ledger(&identity, &genesis, &tables)).unwrap();
     (folder, config)
 }

@@ -54,12 +54,6 @@ pub struct Member {
 }
 
 impl Era {
-    /// The era that a new ledger starts in.
-    pub fn first(application: &Application, config: &Config) -> Era {
-        let version = application.version();
-        Era { version, ..Era::default() }.with_members(config)
-    }
-
     /// This era with a configuration's nodes. One that stays in its shard keeps its id if it can,
     /// since replies to its clients are addressed to that.
     pub fn with_members(&self, config: &Config) -> Era {
@@ -106,12 +100,28 @@ pub struct KafkaIdentity {
 }
 
 impl Identity {
+    /// The identity of a ledger that is about to be created.
+    pub fn draw(
+        application: &Application,
+        config: &Config,
+        kafka: Option<KafkaIdentity>,
+    ) -> Identity {
+        Identity {
+            ledger: rand::random(),
+            application: application.name().into(),
+            fingerprint: application.fingerprint(),
+            layout: config.layout(application),
+            kafka,
+            era: Era { version: application.version(), ..Era::default() }.with_members(config),
+        }
+    }
+
     /// Refuses a binary or a configuration that is not this ledger's in any era.
     pub fn check(&self, application: &Application, config: &Config) -> Result<()> {
         ensure!(
             self.application == application.name(),
             "the ledger at {} belongs to the application `{}`, but this binary holds `{}`; \
-             run that application's binary, or name another store",
+             run that application's binary, or name another [store]",
             config.store.url,
             self.application,
             application.name(),

@@ -10,7 +10,7 @@ use anyhow::Context;
 use ledgerline_engine::{Checkpoint, Epoch};
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::Config;
-use ledgerline_node::identity::{Era, Identity};
+use ledgerline_node::identity::Identity;
 use ledgerline_node::log::kafka::{self, TopicNames};
 use ledgerline_node::tables;
 
@@ -61,14 +61,7 @@ impl Init {
         let source = self.from_store.as_ref().map(|named| open_store(named, &config.store));
         let source = source.transpose()?;
         let prepared = kafka::prepare(brokers, &application).await?;
-        let identity = Identity {
-            ledger: rand::random(),
-            application: application.name().to_owned(),
-            fingerprint: application.fingerprint(),
-            layout: config.layout(&application),
-            kafka: Some(prepared.identity),
-            era: Era::first(&application, &config),
-        };
+        let identity = Identity::draw(&application, &config, Some(prepared.identity));
         let import = {
             let (application, layout, archive) =
                 (application.clone(), identity.layout.clone(), archive.clone());

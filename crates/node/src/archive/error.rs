@@ -9,7 +9,7 @@ pub type Result<T, E = ArchiveError> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 pub enum ArchiveError {
     /// The store is down, slow, full or refuses us. Wait, and try again.
-    #[error("cannot {action} {object}: {reason}; check that the store is reachable and has room")]
+    #[error("cannot {action} {object}: {reason}; check that the archive is reachable and has room")]
     Unavailable {
         /// What was being done.
         action: &'static str,
@@ -26,7 +26,7 @@ pub enum ArchiveError {
         what: String,
     },
     /// An object is not what was written. Trying again does not help.
-    #[error("{object} is corrupt: {problem}; restore it from a backup of the store")]
+    #[error("{object} is corrupt: {problem}; restore it from a backup of the archive")]
     Corrupt {
         /// The object.
         object: String,

@@ -7,21 +7,21 @@
 //! store/            the tables, which are only a copy of the newest checkpoint
 //! ```
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+mod folder;
+
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use ledgerline_api::Application;
 use ledgerline_engine::Checkpoint;
 use tokio::task::spawn_blocking;
 
+use self::folder::{ARCHIVE_FOLDER, Folder, remove};
 use crate::archive::Archive;
 use crate::config::{Config, NodeConfig, StoreConfig, Tuning};
-use crate::identity::{Era, Identity};
-use crate::lock::lock_patiently;
+use crate::identity::Identity;
 use crate::log::embedded::Segments;
 use crate::node::{self, Node, ORDER_LOG_FOLDER};
 use crate::security::SecurityConfig;
@@ -31,9 +31,6 @@ use crate::tables;
 /// Where an embedded ledger listens unless told otherwise.
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7070";
 
-const CONFIG_FILE: &str = "ledgerline.toml";
-const NEXT_CONFIG_FILE: &str = "ledgerline.toml.next";
-const ARCHIVE_FOLDER: &str = "checkpoints";
 const NODE_NAME: &str = "embedded";
 
 /// What to open.
@@ -112,7 +109,7 @@ impl EmbeddedLedger {
             folder.write_config(&wanted)?;
         }
 
-        let config = Config::load(&folder.path.join(CONFIG_FILE))?;
+        let config = Config::load(&folder.config_file())?;
         let node = Node::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
         let archive = Archive::open(&config.store)?;
         if archive.identity().await?.is_none() {
@@ -151,14 +148,7 @@ async fn create(
         folder.display(),
         archive.url(),
     );
-    let identity = Identity {
-        ledger: rand::random(),
-        application: application.name().into(),
-        fingerprint: application.fingerprint(),
-        layout: config.layout(&application),
-        kafka: None,
-        era: Era::first(&application, config),
-    };
+    let identity = Identity::draw(&application, config, None);
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
     let (layout, target) = (identity.layout.clone(), archive.clone());
@@ -166,104 +156,4 @@ async fn create(
     let tables = spawn_blocking(import).await??;
     let genesis = Checkpoint::genesis(&identity.layout, []);
     Ok(archive.create_ledger(&identity, &genesis, &tables).await?)
-}
-
-/// A ledger's folder, locked against other processes.
-struct Folder {
-    path: PathBuf,
-    existed: bool,
-    held_a_config: bool,
-    handle: File,
-}
-
-impl Folder {
-    fn lock(path: &Path) -> Result<Folder> {
-        let shown = path.display();
-        let existed = path.exists();
-        let handle = create_durably(path)
-            .and_then(|()| File::open(path))
-            .with_context(|| format!("cannot open the folder {shown}"))?;
-        match lock_patiently(&handle) {
-            Err(TryLockError::WouldBlock) => {
-                bail!("{shown} is in use by another process; stop that one, or name another folder")
-            }
-            locked => locked.with_context(|| format!("cannot lock {shown}"))?,
-        }
-        let held_a_config = path.join(CONFIG_FILE).exists();
-        if !held_a_config {
-            let entries = fs::read_dir(path).with_context(|| format!("cannot list {shown}"))?;
-            let mut names = entries.flatten().map(|entry| entry.file_name());
-            if let Some(name) = names.find(|name| !is_harmless(&name.to_string_lossy())) {
-                bail!(
-                    "{shown} is not a ledger's folder: it holds {} and no {CONFIG_FILE}. \
-                     Name a new or empty folder",
-                    name.display()
-                );
-            }
-        }
-        Ok(Folder { path: path.into(), existed, held_a_config, handle })
-    }
-
-    /// The configuration as it is written, with its relative paths.
-    fn read_config(&self) -> Result<Option<Config>> {
-        if !self.held_a_config {
-            return Ok(None);
-        }
-        let file = self.path.join(CONFIG_FILE);
-        ensure!(
-            Config::load(&file)?.kafka.is_none(),
-            "{} describes a cluster; run it with `node` or `local up`",
-            file.display()
-        );
-        Ok(Some(toml::from_str(&fs::read_to_string(file)?)?))
-    }
-
-    fn write_config(&self, config: &Config) -> Result<()> {
-        let (text, next) = (toml::to_string(config)?, self.path.join(NEXT_CONFIG_FILE));
-        let write = || {
-            let mut file = File::create(&next)?;
-            file.write_all(text.as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&next, self.path.join(CONFIG_FILE))?;
-            self.handle.sync_all()
-        };
-        write().with_context(|| format!("cannot write {}", next.display()))
-    }
-
-    /// Removes what this process put into a folder that held nothing of a ledger before.
-    fn leave_as_found(&self) {
-        if self.held_a_config {
-            return;
-        }
-        for name in [ARCHIVE_FOLDER, ORDER_LOG_FOLDER] {
-            let _ = remove(&self.path.join(name));
-        }
-        for name in [NEXT_CONFIG_FILE, CONFIG_FILE] {
-            let _ = fs::remove_file(self.path.join(name));
-        }
-        if !self.existed {
-            let _ = fs::remove_dir(&self.path);
-        }
-    }
-}
-
-/// A new volume has `lost+found`, and a shell may have sent this process's output to the folder.
-fn is_harmless(name: &str) -> bool {
-    name == "lost+found" || name == NEXT_CONFIG_FILE || name.ends_with(".log")
-}
-
-/// Syncs each new folder's name, without which a power cut could take the whole ledger.
-fn create_durably(folder: &Path) -> io::Result<()> {
-    let folder = std::path::absolute(folder)?;
-    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
-    fs::create_dir_all(&folder)?;
-    let mut parents = folder.ancestors().skip(1).take(missing);
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
-}
-
-fn remove(folder: &Path) -> Result<()> {
-    match fs::remove_dir_all(folder) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.with_context(|| format!("cannot remove {}", folder.display())),
-    }
 }

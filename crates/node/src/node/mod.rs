@@ -259,7 +259,9 @@ async fn patiently<T, F: Future<Output = Result<T, ArchiveError>>>(
 ) -> Result<T> {
     loop {
         match ask().await {
-            Err(error) if error.is_retryable() => tracing::warn!("waiting for the store: {error}"),
+            Err(error) if error.is_retryable() => {
+                tracing::warn!("waiting for the archive: {error}")
+            }
             answer => return Ok(answer?),
         }
         sleep(ARCHIVE_RETRY).await;

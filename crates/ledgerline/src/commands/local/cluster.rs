@@ -8,8 +8,10 @@ use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use ledgerline_local::{BUCKET, KAFKA_USER, Servers, Service, Size, find, shut_down};
+use anyhow::{Context, Result, anyhow, bail};
+use ledgerline_local::{
+    BUCKET, KAFKA_USER, Lifetime, Servers, Service, Size, bring_up, find, shut_down,
+};
 use ledgerline_node::config::{
     Config, KafkaConfig, Mechanism, SaslConfig, StoreConfig, Tuning, machine_memory_bytes,
 };
@@ -28,6 +30,11 @@ const SECRETS_FOLDER: &str = "secrets";
 /// What a broker takes, with its share of the controllers and the S3 server.
 const MEMORY_PER_BROKER_MIB: u64 = 2048;
 const LEAST_NODE_MEMORY_MIB: u64 = 256;
+
+/// Brokers check their logs after a crash, and a node may have to fetch and replay a whole shard.
+pub const START_PATIENCE: Duration = Duration::from_secs(600);
+/// A broker that is killed instead has to check its logs at the next start.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
 pub struct Cluster {
     pub dir: PathBuf,
@@ -93,6 +100,14 @@ impl Cluster {
             Some(path) => bail!("{} is in the way; move it, or name another --dir", path.display()),
             None => Ok(()),
         }
+    }
+
+    pub fn start_servers(&self) -> Result<()> {
+        bring_up(&self.servers.all(), Lifetime::Detached, START_PATIENCE)
+    }
+
+    pub fn start_nodes(&self) -> Result<()> {
+        bring_up(&self.nodes, Lifetime::Detached, START_PATIENCE)
     }
 
     /// Brokers go before the controllers, which they need in order to stop cleanly.
@@ -174,7 +189,11 @@ impl Cluster {
             .chain(servers.controllers.iter().map(|server| entry(server, "controller", None)))
             .chain([entry(&servers.s3, "s3", None)])
             .collect();
-        let listing = json!({"kafka": servers.bootstrap(), "s3": servers.s3_endpoint(), "processes": processes});
+        let listing = json!({
+            "kafka": servers.bootstrap(),
+            "s3": servers.s3_endpoint(),
+            "processes": processes,
+        });
         self.write(LISTING_FILE, &serde_json::to_string_pretty(&listing)?)
     }
 
@@ -190,6 +209,21 @@ impl Cluster {
         };
         write().with_context(|| format!("can't write {}", path.display()))
     }
+}
+
+/// Waits for any other `local` command on this folder. Also returns the folder's canonical path,
+/// by which its processes are recognised.
+pub fn lock(dir: &Path) -> Result<(PathBuf, File)> {
+    let lock = || -> std::io::Result<_> {
+        let folder = File::open(dir)?;
+        folder.lock()?;
+        Ok((dir.canonicalize()?, folder))
+    };
+    lock().with_context(|| format!("can't open the cluster's folder {}", dir.display()))
+}
+
+pub fn no_cluster_in(dir: &Path) -> anyhow::Error {
+    anyhow!("{} holds no cluster; name the --dir that `local up` was given", dir.display())
 }
 
 fn entry(service: &impl Service, role: &str, node: Option<&Node>) -> Value {

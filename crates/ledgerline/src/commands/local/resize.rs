@@ -12,9 +12,8 @@ use ledgerline_node::archive::{Archive, Verdict};
 use ledgerline_node::config::Config;
 use tokio::runtime::Handle;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, START_PATIENCE, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::Node;
-use super::up::{START_PATIENCE, STOP_PATIENCE, lock, start_servers};
 use crate::commands::change::show_progress;
 use crate::{Application, change};
 
@@ -34,14 +33,9 @@ pub struct Resize {
 impl Resize {
     pub fn run(self, application: &Arc<Application>) -> Result<()> {
         let (dir, _lock) = lock(&self.dir)?;
-        let mut cluster =
-            Cluster::open(&dir)?.filter(|it| it.shape.created).with_context(|| {
-                format!(
-                    "{} holds no cluster; name the --dir that `local up` was given",
-                    dir.display()
-                )
-            })?;
-        start_servers(&cluster)?;
+        let created = Cluster::open(&dir)?.filter(|it| it.shape.created);
+        let mut cluster = created.ok_or_else(|| no_cluster_in(&dir))?;
+        cluster.start_servers()?;
         let aim = cluster.shape.next.as_deref().unwrap_or(&cluster.shape);
         let shape = (self.shards.unwrap_or(aim.shards), self.replicas.unwrap_or(aim.replicas));
         if cluster.shape.next.is_some() && shape != (aim.shards, aim.replicas) {

@@ -2,27 +2,21 @@
 //!
 //! A first start either succeeds or leaves nothing behind. Every later one only repairs.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_local::{Jars, Lifetime, bring_up};
+use ledgerline_local::Jars;
 use ledgerline_node::config::Tuning;
 use ledgerline_security::TestFiles;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::this_executable;
 use super::resize;
 use super::shape::ShapeFlags;
 use crate::Application;
-
-/// Brokers check their logs after a crash, and a node may have to fetch and replay a whole shard.
-pub const START_PATIENCE: Duration = Duration::from_secs(600);
-/// A broker that is killed instead has to check its logs at the next start.
-pub const STOP_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Args)]
 pub struct Up {
@@ -78,11 +72,11 @@ impl Up {
         if !cluster.config_file().exists() {
             cluster.write_config(tuning)?;
         }
-        let cluster = match start_servers(&cluster) {
+        let cluster = match cluster.start_servers() {
             Ok(()) => resize::finish(cluster, application)?,
             Err(error) => return cluster.write_listing().and(Err(error)),
         };
-        let started = start_nodes(&cluster);
+        let started = cluster.start_nodes();
         started.and(cluster.write_listing()).map(|()| cluster)
     }
 
@@ -107,7 +101,7 @@ impl Up {
         }
         cluster.write_config(tuning)?;
         eprintln!("Starting Kafka and the S3 server");
-        start_servers(cluster)?;
+        cluster.start_servers()?;
 
         let mut init = this_executable()?;
         init.arg("init").arg("--config").arg(cluster.config_file()).stdin(Stdio::null());
@@ -120,36 +114,15 @@ impl Up {
         cluster.write_shape()?;
 
         eprintln!("Starting the nodes");
-        start_nodes(cluster)?;
+        cluster.start_nodes()?;
         cluster.write_listing()
     }
 }
 
-pub fn start_servers(cluster: &Cluster) -> Result<()> {
-    bring_up(&cluster.servers.all(), Lifetime::Detached, START_PATIENCE)
-}
-
-fn start_nodes(cluster: &Cluster) -> Result<()> {
-    bring_up(&cluster.nodes, Lifetime::Detached, START_PATIENCE)
-}
-
 pub fn down(dir: &Path) -> Result<()> {
     let (dir, _lock) = lock(dir)?;
-    let cluster = Cluster::open(&dir)?.with_context(|| {
-        format!("{} holds no cluster; name the --dir that `local up` was given", dir.display())
-    })?;
+    let cluster = Cluster::open(&dir)?.ok_or_else(|| no_cluster_in(&dir))?;
     cluster.stop(STOP_PATIENCE);
     println!("The cluster is down. `local up --dir {}` starts it again.", dir.display());
     Ok(())
-}
-
-/// Waits for any other `local` command on this folder. Also returns the folder's canonical path,
-/// by which its processes are recognised.
-pub fn lock(dir: &Path) -> Result<(PathBuf, File)> {
-    let lock = || -> std::io::Result<_> {
-        let folder = File::open(dir)?;
-        folder.lock()?;
-        Ok((dir.canonicalize()?, folder))
-    };
-    lock().with_context(|| format!("can't open the cluster's folder {}", dir.display()))
 }

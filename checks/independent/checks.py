@@ -10,7 +10,7 @@ import model
 from workload import genesis
 
 START = (-1, 0)
-Event = namedtuple("Event", "point topic place value result")
+Event = namedtuple("Event", "point topic place value result stamp")
 
 
 def point(result):
@@ -32,7 +32,7 @@ class History:
         self.sources, self.results = by_partition(record.sources), by_partition(record.results)
         self.parsed = {m.value: json.loads(m.value) for m in record.results}
         self.events = [
-            Event(point(result), topic, (partition, source.offset), source.value, result)
+            Event(point(result), topic, (partition, source.offset), source.value, result, source.stamp)
             for (topic, partition), sources in self.sources.items()
             for source, result in zip(sources, (self.parsed[m.value] for m in self.results[topic, partition]))
         ]
@@ -99,12 +99,42 @@ def one_result_each(history):
 
 
 def applied_once(history):
-    fates = Counter((sent.topic, sent.value or b"", sent.fate) for sent in history.record.sent)
-    ran = Counter((event.topic, event.value or b"") for event in history.events)
+    """A source record runs once, and stands for a send. Only a stock producer may write its own send twice."""
+    for place, results in history.results.items():
+        named = Counter(history.parsed[m.value]["offset"] for m in results)
+        yield from (f"{place}: the record at {offset} ran {times} times" for offset, times in named.items() if times > 1)
+    yield from posted_once(history)
+    yield from produced_once(history)
+
+
+def posted_once(history):
+    """A record without a stamp was written by a node, so each needs an HTTP send of its own."""
+    fates = Counter((sent.topic, sent.value, sent.fate) for sent in history.record.sent if not sent.stamp)
+    ran = Counter((event.topic, event.value or b"") for event in history.events if not event.stamp)
     for key in ran.keys() | {key[:2] for key in fates}:
         accepted, unknown = fates[*key, "accepted"], fates[*key, "unknown"]
         if not accepted <= ran[key] <= accepted + unknown:
             yield f"ran {ran[key]} times, but accepted {accepted} and in doubt {unknown}: {key[0]} {key[1][:150]}"
+
+
+def produced_once(history):
+    """A send may have several copies only if the brokers say that one producer wrote them all, to one partition."""
+    copies = defaultdict(list)
+    for event in history.events:
+        if event.stamp:
+            copies[event.stamp].append(event)
+    for sent in (sent for sent in history.record.sent if sent.stamp):
+        ran = copies.pop(sent.stamp, [])
+        if sent.fate == ("refused" if ran else "accepted"):
+            yield f"ran {len(ran)} times, but was {sent.fate}: {sent.topic} {sent.value and sent.value[:150]}"
+        if any((event.topic, event.value) != (sent.topic, sent.value) for event in ran):
+            yield f"what was sent to {sent.topic} {sent.place} ran as another event"
+        if len(ran) > 1:
+            writers = {(event.place[0], history.record.writers.get((event.topic, *event.place), -1)) for event in ran}
+            if len(writers) > 1 or min(writers)[1] < 0:
+                yield f"{sent.topic} holds one send at {[event.place for event in ran]}, written by {writers}"
+    for event, *_ in copies.values():
+        yield f"{event.topic} {event.place} ran, and was never sent"
 
 
 def input_order(history):

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -17,12 +18,14 @@ from workload import Workload, genesis
 
 CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
 STRANGER = b"a stranger"  # The key of a forged result. No id has a space.
+STAMP = "stamp"  # A header that is unique to one Kafka send. No HTTP client can set it.
 LARGEST_BYTES = 400_000_000
 ACCOUNT_KEYS = [key for key in genesis() if key[0] != "entries"]
 
-# `fate` is "accepted", "refused" or "unknown". A Kafka send has a `place`: (partition, offset).
-Sent = namedtuple("Sent", "start topic value fate place")
-Message = namedtuple("Message", "time topic partition offset key value")
+# `fate` is "accepted", "refused" or "unknown". A Kafka send has a `stamp`, and once delivered a `place`:
+# (partition, offset).
+Sent = namedtuple("Sent", "start topic value fate place stamp", defaults=[None])
+Message = namedtuple("Message", "time topic partition offset key value stamp")
 Answer = namedtuple("Answer", "start end topic value result")
 # `point` is (epoch, position), or None for the GET of one row, which names none.
 Read = namedtuple("Read", "start end point rows")
@@ -38,6 +41,7 @@ class Record:
     snapshots: list = field(default_factory=list)
     sources: list = field(default_factory=list)  # The topics as they are in the end.
     results: list = field(default_factory=list)
+    writers: dict = field(default_factory=dict)  # The producer id at each (topic, partition, offset) of a repeated stamp.
     checkpoints: list = field(default_factory=list)  # As `checkpoints --json` lists them.
     forged: list = field(default_factory=list)  # The topic, partition and offset of each foreign result.
     incidents: list = field(default_factory=list)  # Stalls, crashes and undocumented answers.
@@ -119,7 +123,8 @@ class Tail:
             if message.key() == STRANGER:
                 continue
             if not message.error():
-                self.last[place] = Message(now(), *place, message.offset(), message.key(), message.value())
+                stamp = dict(message.headers() or ()).get(STAMP)
+                self.last[place] = Message(now(), *place, message.offset(), message.key(), message.value(), stamp)
                 self.messages.append(self.last[place])
                 self.at_end[place] = False
             elif message.error().code() == KafkaError._PARTITION_EOF:
@@ -142,14 +147,14 @@ class Clients:
 
     def _send(self, producer, workload, settle):
         topic, value = workload.next()
-        start = now()
+        start, stamp = now(), os.urandom(12)
 
         def delivered(error, message):
             place = None if error or message.offset() is None else (message.partition(), message.offset())
-            settle(Sent(start, topic, value, "unknown" if error else "accepted", place))
+            settle(Sent(start, topic, value, "unknown" if error else "accepted", place, stamp))
 
         key = workload.random.randbytes(4)
-        producer.produce(topic, value, key, headers={"ignored": key}, on_delivery=delivered)
+        producer.produce(topic, value, key, headers={"ignored": key, STAMP: stamp}, on_delivery=delivered)
 
     def _settle(self, sent):
         self.record.sent.append(sent)
@@ -160,13 +165,14 @@ class Clients:
         settings = {"message.max.bytes": LARGEST_BYTES, "batch.size": LARGEST_BYTES, "linger.ms": 2000}
         producer, start = self._producer("zstd", settings), now()
         for value in values:
+            stamp = os.urandom(12)
 
-            def delivered(error, message, value=value):
+            def delivered(error, message, value=value, stamp=stamp):
                 if error:
                     self.record.incidents.append(f"Kafka refused {len(value)} bytes: {error}")
-                self._settle(Sent(start, topic, value, "accepted", (partition, message.offset())))
+                self._settle(Sent(start, topic, value, "accepted", (partition, message.offset()), stamp))
 
-            producer.produce(topic, value, partition=partition, on_delivery=delivered)
+            producer.produce(topic, value, partition=partition, headers={STAMP: stamp}, on_delivery=delivered)
         producer.flush()
 
     def forge(self, topic, partition, value):

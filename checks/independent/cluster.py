@@ -11,6 +11,7 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
+import batches
 import checks
 import model
 from clients import CODECS, Clients, Snapshot, Tail, export
@@ -73,6 +74,15 @@ def break_things(cluster, clients, names):
         expect_results(clients, f"after {name}")
 
 
+def name_writers(admin, record):
+    copies = Counter(m.stamp for m in record.sources if m.stamp)
+    for m in (m for m in record.sources if copies[m.stamp] > 1):
+        try:
+            record.writers[m.topic, m.partition, m.offset] = batches.writer(admin, m)
+        except Exception as error:
+            record.incidents.append(f"no broker said who wrote {m.topic}-{m.partition} at {m.offset}: {error!r}")
+
+
 def read_final_state(cluster, record):
     tails = [
         Tail(cluster.brokers, list(model.TOPICS), record.sources),
@@ -84,6 +94,7 @@ def read_final_state(cluster, record):
             tail.poll()
         if all(t.at_end and all(t.at_end.values()) for t in tails) and len(record.sources) == len(record.results):
             break
+    name_writers(cluster.admin, record)
     snapshot = export(cluster.binary, cluster.config, cluster.folder.parent / "last-snapshot")
     if isinstance(snapshot, Snapshot):
         record.snapshots.append(snapshot)

@@ -1,4 +1,7 @@
-"""Shows that every check can fail: spoils the record of a passed run in one way at a time."""
+"""Shows that every check can fail: spoils the record of a passed run in one way at a time.
+
+It also shows that what is not the ledger's fault passes.
+"""
 
 import json
 import pickle
@@ -7,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import checks
+import model
 
 
 def spoil(record, name, fits, change):
@@ -26,6 +30,24 @@ def with_row(key, row):
     return lambda view: [view._replace(rows=view.rows | {key: row})]
 
 
+def repeat(record, stamped, write=True, writers=(7, 7), **changes):
+    """Runs an applied event again after all others, and rightly rejects it. `write` adds the copy to its source."""
+    history = checks.History(record)
+    event = next(e for e in history.events if bool(e.stamp) == stamped and e.result["status"] == "applied")
+    place, offset = (event.topic, event.place[0]), event.place[1]
+    source, last = next(m for m in history.sources[place] if m.offset == offset), history.results[place][-1]
+    copy = source._replace(offset=history.sources[place][-1].offset + 1, **changes)
+    epoch = max(history.events[-1].point, history.seen_points[-1])[0] + 1
+    result = {"offset": copy.offset if write else offset, "epoch": epoch, "position": 0, "id": event.result["id"]}
+    value = json.dumps(result | {"status": "rejected", "reason": "duplicate"}).encode()
+    return replace(
+        record,
+        sources=record.sources + [copy] * write,
+        results=record.results + [last._replace(offset=last.offset + 1, key=result["id"].encode(), value=value)],
+        writers=record.writers | {(*place, m.offset): writer for m, writer in zip((source, copy), writers)},
+    )
+
+
 def forgeries(record):
     """Yields the check that must object, what was done, and the record."""
     applied = lambda m: b'"applied"' in m.value
@@ -34,6 +56,7 @@ def forgeries(record):
     minted = with_row(("wallets", 0), (0, "USD", 1))
     unique = lambda sent: sent.value and len(sent.value) > 80 and sent.place
     fate = lambda name: lambda sent: unique(sent) and sent.fate == name
+    posted = lambda sent: not sent.stamp and sent.fate == "accepted" and model.parse(sent.topic, sent.value)
     hot_get = lambda read: not read.point and ("wallets", 0) in read.rows
     oldest_get = next(filter(hot_get, record.reads))
     cases = [
@@ -44,6 +67,9 @@ def forgeries(record):
         ("one_result_each", "a result has no key", "results", applied, lambda m: [m._replace(key=None)]),
         ("applied_once", "an accepted event never ran", "sent", fate("refused"), lambda s: [s._replace(fate="accepted")]),
         ("applied_once", "an aborted event ran", "sent", fate("accepted"), lambda s: [s._replace(fate="refused")]),
+        ("applied_once", "an event was never sent", "sent", fate("accepted"), lambda s: []),
+        ("applied_once", "a refused HTTP event ran", "sent", posted, lambda s: [s._replace(fate="refused")]),
+        ("applied_once", "an accepted HTTP event never ran", "sent", posted, lambda s: [s, s]),
         ("input_order", "an event overtook", "results", lambda m: m.offset > 0, edited(epoch=0)),
         ("serial", "a balance is wrong", "results", applied, edited(balance=-1)),
         ("real_time", "an event ran too early", "sent", fate("accepted"), lambda s: [s._replace(start=late)]),
@@ -58,7 +84,18 @@ def forgeries(record):
     ]  # fmt: skip
     for check, story, *how in cases:
         yield check, story, spoil(record, *how)
+    yield "applied_once", "a node wrote an HTTP event twice", repeat(record, stamped=False)
+    yield "applied_once", "a node copied a producer's event", repeat(record, stamped=True, stamp=None)
+    yield "applied_once", "a node copied it with its headers", repeat(record, stamped=True, writers=(7, 8))
+    yield "applied_once", "nobody is known to have written a copy", repeat(record, stamped=True, writers=())
+    yield "applied_once", "a producer's record ran twice", repeat(record, stamped=True, write=False)
+    yield "applied_once", "a node's record ran twice", repeat(record, stamped=False, write=False)
     yield "progress", "results stalled", replace(record, incidents=["a stall"])
+
+
+def innocents(record):
+    """Yields what happened, and a record to which no check may object."""
+    yield "a producer wrote its own record twice", repeat(record, stamped=True)
 
 
 def main():
@@ -70,6 +107,10 @@ def main():
         caught = any(getattr(checks, check)(checks.History(forged)))
         print("caught" if caught else "MISSED", f"{check}: {story}", flush=True)
         missed += not caught
+    for story, changed in innocents(record):
+        broken = checks.judge(changed)
+        print(f"BLAMED {broken}:" if broken else "passed", story, flush=True)
+        missed += bool(broken)
     return missed
 
 

@@ -99,10 +99,16 @@ class Tail:
         settings = {"group.id": "unused", "enable.auto.commit": False, "enable.partition.eof": True}
         settings |= {"isolation.level": "read_committed", "auto.offset.reset": "earliest", "fetch.wait.max.ms": 20}
         settings |= {"receive.message.max.bytes": 2 * LARGEST_BYTES}
+        settings |= {"statistics.interval.ms": 5000, "stats_cb": lambda text: setattr(self, "statistics", text)}
         self.consumer = Consumer({"bootstrap.servers": brokers, "log_level": 0, **settings})
-        self.topics, self.messages = topics, messages
+        self.brokers, self.topics, self.messages, self.statistics = brokers, topics, messages, "{}"
         self.at_end, self.last = {}, {}
         self.next_discovery = 0
+
+    def fetch_state(self, topic, partition):
+        """What the stock consumer itself says that it is doing in a partition."""
+        partitions = json.loads(self.statistics).get("topics", {}).get(topic, {}).get("partitions", {})
+        return {name: partitions.get(str(partition), {}).get(name) for name in ("fetch_state", "broker", "leader")}
 
     def discover(self):
         try:

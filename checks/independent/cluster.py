@@ -14,6 +14,7 @@ from pathlib import Path
 import batches
 import checks
 import model
+import stalls
 from clients import CODECS, Clients, Snapshot, Tail, export
 from faults import MASKED, UNMASKED, Cluster, wait_until
 from operations import OPERATIONS, unsynced_topics
@@ -44,11 +45,9 @@ def expect_results(clients, when):
         return [place for place, m in results.items() if not m or json.loads(m.value)["offset"] <= before[place]]
 
     if not wait_until(lambda: not stalled(clients.live), PATIENCE_S):
-        # The run fails either way. A second opinion tells a stuck consumer from a stuck ledger.
-        places, fresh = stalled(clients.live), Tail(clients.cluster.brokers, clients.live.topics, [])
-        wait_until(lambda: fresh.poll() or not stalled(fresh), 60)
-        fresh.consumer.close()
-        raise RuntimeError(f"no results for {PATIENCE_S} s {when}, in {places}; for a new consumer, in {stalled(fresh)}")
+        places = stalled(clients.live)
+        causes = [stalls.explain(clients.live, (f"{t}.results", n), before[t, n], PATIENCE_S) for t, n in places[:3]]
+        raise RuntimeError("\n    ".join([f"no results for {PATIENCE_S} s {when}, in {places}", *causes]))
 
 
 def break_things(cluster, clients, names):

@@ -6,6 +6,7 @@ from collections import Counter, defaultdict, namedtuple
 from itertools import accumulate, count, islice, pairwise
 from math import inf
 
+import losses
 import model
 from workload import genesis
 
@@ -31,14 +32,22 @@ class History:
         self.record = record
         self.sources, self.results = by_partition(record.sources), by_partition(record.results)
         self.parsed = {m.value: json.loads(m.value) for m in record.results}
+        self.kept, self.lost = self.results.copy(), {}
+        if record.sources_may_lose:
+            self.set_aside_lost_results()
         self.events = [
             Event(point(result), topic, (partition, source.offset), source.value, result, source.stamp)
             for (topic, partition), sources in self.sources.items()
-            for source, result in zip(sources, (self.parsed[m.value] for m in self.results[topic, partition]))
+            for source, result in zip(sources, (self.parsed[m.value] for m in self.kept[topic, partition]))
         ]
+        self.index_sightings()
+        began_in_time = lambda sent, at: self.latest_seen_before(sent.start) < at
+        sure, self.guessed = losses.identify(record, self.lost, began_in_time) if self.lost else ({}, {})
+        for at, (value, stamp) in (sure | self.guessed).items():
+            topic, place, result = self.lost[at]
+            self.events.append(Event(at, topic, place, value, result, stamp))
         self.events.sort(key=lambda event: event.point)
         self.at_point = {event.point: event for event in self.events}
-        self.at_place = {(event.topic, event.place): event for event in self.events}
         ledger = model.Ledger(genesis())
         self.versions = defaultdict(list, {key: [(START, row)] for key, row in ledger.rows.items()})
         self.expected = []
@@ -46,9 +55,15 @@ class History:
             self.expected.append(ledger.run(event.topic, event.value))
             for key in ledger.written:
                 self.versions[key].append((event.point, ledger.rows[key]))
-        self.index_times()
+        self.index_starts()
 
-    def index_times(self):
+    def set_aside_lost_results(self):
+        for (topic, partition), results in self.results.items():
+            self.kept[topic, partition], lost = losses.split(results, self.sources[topic, partition], self.parsed)
+            for result in (self.parsed[m.value] for m in lost):
+                self.lost[point(result)] = (topic, (partition, result["offset"]), result)
+
+    def index_sightings(self):
         record = self.record
         seen = [(m.time, point(self.parsed.get(m.value) or json.loads(m.value))) for m in record.seen_live]
         seen += [(answer.end, point(answer.result)) for answer in record.answers]
@@ -57,8 +72,12 @@ class History:
         seen.sort()
         self.seen_times = [time for time, _ in seen]
         self.seen_points = list(accumulate((at for _, at in seen), max, initial=START))
-        placed = ((sent.start, self.at_place.get((sent.topic, sent.place))) for sent in record.sent)
-        self.starts = [(start, event.point) for start, event in placed if event]
+
+    def index_starts(self):
+        record = self.record
+        sent_at = {sent.stamp: sent.start for sent in record.sent if sent.stamp}
+        known = (event for event in self.events if event.stamp in sent_at and event.point not in self.guessed)
+        self.starts = [(sent_at[event.stamp], event.point) for event in known]
         self.starts += [(answer.start, point(answer.result)) for answer in record.answers]
         self.starts.sort()
         self.later_points = list(accumulate((at for _, at in reversed(self.starts)), min, initial=(inf, 0)))[::-1]
@@ -90,7 +109,7 @@ def durable(history):
 def one_result_each(history):
     for place in history.sources.keys() | history.results.keys():
         inputs, results = [m.offset for m in history.sources[place]], history.results[place]
-        if inputs != [history.parsed[m.value]["offset"] for m in results]:
+        if inputs != [history.parsed[m.value]["offset"] for m in history.kept[place]]:
             yield f"{place}: the {len(results)} results do not name the {len(inputs)} inputs in order"
         forged = {offset for *where, offset in history.record.forged if where == [f"{place[0]}.results", place[1]]}
         for number, m in zip((offset for offset in count() if offset not in forged), results):
@@ -100,7 +119,9 @@ def one_result_each(history):
 
 def applied_once(history):
     """A source record runs once, and stands for a send. Only a stock producer may write its own send twice."""
-    for place, results in history.results.items():
+    for at in history.lost.keys() - history.at_point.keys():
+        yield f"{history.lost[at]} has no source record, and no send that Kafka may have lost"
+    for place, results in history.kept.items():
         named = Counter(history.parsed[m.value]["offset"] for m in results)
         yield from (f"{place}: the record at {offset} ran {times} times" for offset, times in named.items() if times > 1)
     yield from posted_once(history)
@@ -125,11 +146,11 @@ def produced_once(history):
             copies[event.stamp].append(event)
     for sent in (sent for sent in history.record.sent if sent.stamp):
         ran = copies.pop(sent.stamp, [])
-        if sent.fate == ("refused" if ran else "accepted"):
+        if (sent.fate == "refused") if ran else (sent.fate == "accepted" and not history.record.sources_may_lose):
             yield f"ran {len(ran)} times, but was {sent.fate}: {sent.topic} {sent.value and sent.value[:150]}"
         if any((event.topic, event.value) != (sent.topic, sent.value) for event in ran):
             yield f"what was sent to {sent.topic} {sent.place} ran as another event"
-        if len(ran) > 1:
+        if len(ran := [event for event in ran if event.point not in history.lost]) > 1:
             writers = {(event.place[0], history.record.writers.get((event.topic, *event.place), -1)) for event in ran}
             if len(writers) > 1 or min(writers)[1] < 0:
                 yield f"{sent.topic} holds one send at {[event.place for event in ran]}, written by {writers}"
@@ -148,7 +169,7 @@ def input_order(history):
 
 
 def serial(history):
-    if len(history.at_point) != len(history.events):
+    if len({point(result) for result in history.parsed.values()}) != len(history.record.results):
         yield "two results share an epoch and position"
     for event, expected in zip(history.events, history.expected):
         if model.outcome(event.result) != expected:

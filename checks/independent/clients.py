@@ -20,11 +20,12 @@ CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
 STRANGER = b"a stranger"  # The key of a forged result. No id has a space.
 STAMP = "stamp"  # A header that is unique to one Kafka send. No HTTP client can set it.
 LARGEST_BYTES = 400_000_000
+RESULTS_TOPICS = [f"{topic}.results" for topic in model.TOPICS]
 ACCOUNT_KEYS = [key for key in genesis() if key[0] != "entries"]
 
-# `fate` is "accepted", "refused" or "unknown". A Kafka send has a `stamp`, and once delivered a `place`:
-# (partition, offset).
-Sent = namedtuple("Sent", "start topic value fate place stamp", defaults=[None])
+# `fate` is "accepted", "refused" or "unknown". A Kafka send has a `stamp`, and once delivered an `end` and a
+# `place`: (partition, offset).
+Sent = namedtuple("Sent", "start topic value fate place stamp end", defaults=[None, None])
 Message = namedtuple("Message", "time topic partition offset key value stamp")
 Answer = namedtuple("Answer", "start end topic value result")
 # `point` is (epoch, position), or None for the GET of one row, which names none.
@@ -45,6 +46,7 @@ class Record:
     checkpoints: list = field(default_factory=list)  # As `checkpoints --json` lists them.
     forged: list = field(default_factory=list)  # The topic, partition and offset of each foreign result.
     incidents: list = field(default_factory=list)  # Stalls, crashes and undocumented answers.
+    sources_may_lose: bool = False  # All brokers may lose power, and are not told to fsync the sources.
 
 
 def request(address, method, path, body=None, timeout_s=40):
@@ -138,13 +140,16 @@ class Tail:
 
 
 class Clients:
-    """`send_together` and `forge` act once. Each other public method is a client, which runs until `stop` is set."""
+    """`send_together`, `send_to_every_partition` and `forge` act once.
+
+    Each other public method is a client, which runs until `stop` is set.
+    """
 
     def __init__(self, cluster, seed, stop):
         self.cluster, self.seed, self.stop = cluster, seed, stop
         self.record = Record()
         self.acknowledged = {}
-        self.live = Tail(cluster.brokers, [f"{topic}.results" for topic in model.TOPICS], self.record.seen_live)
+        self.live = Tail(cluster.brokers, RESULTS_TOPICS, self.record.seen_live)
 
     def _producer(self, codec, extra):
         settings = {"enable.idempotence": True, "compression.type": codec, "message.max.bytes": 2_000_000}
@@ -152,33 +157,47 @@ class Clients:
         return Producer({"bootstrap.servers": self.cluster.brokers, **settings, **extra})
 
     def _send(self, producer, workload, settle):
+        """Returns the send as it stands until it is delivered."""
         topic, value = workload.next()
         start, stamp = now(), os.urandom(12)
 
         def delivered(error, message):
             place = None if error or message.offset() is None else (message.partition(), message.offset())
-            settle(Sent(start, topic, value, "unknown" if error else "accepted", place, stamp))
+            settle(Sent(start, topic, value, "unknown" if error else "accepted", place, stamp, now()))
 
         key = workload.random.randbytes(4)
         producer.produce(topic, value, key, headers={"ignored": key, STAMP: stamp}, on_delivery=delivered)
+        return Sent(start, topic, value, "unknown", None, stamp)
 
     def _settle(self, sent):
         self.record.sent.append(sent)
         if sent.place and sent.fate == "accepted":
             self.acknowledged[sent.topic, sent.place[0]] = sent.place[1]
 
+    def _send_to(self, producer, topic, partition, value):
+        start, stamp = now(), os.urandom(12)
+
+        def delivered(error, message):
+            if error:
+                self.record.incidents.append(f"Kafka refused {len(value)} bytes: {error}")
+            self._settle(Sent(start, topic, value, "accepted", (partition, message.offset()), stamp, now()))
+
+        producer.produce(topic, value, partition=partition, headers={STAMP: stamp}, on_delivery=delivered)
+
     def send_together(self, topic, partition, values):
         settings = {"message.max.bytes": LARGEST_BYTES, "batch.size": LARGEST_BYTES, "linger.ms": 2000}
-        producer, start = self._producer("zstd", settings), now()
+        producer = self._producer("zstd", settings)
         for value in values:
-            stamp = os.urandom(12)
+            self._send_to(producer, topic, partition, value)
+        producer.flush()
 
-            def delivered(error, message, value=value, stamp=stamp):
-                if error:
-                    self.record.incidents.append(f"Kafka refused {len(value)} bytes: {error}")
-                self._settle(Sent(start, topic, value, "accepted", (partition, message.offset()), stamp))
-
-            producer.produce(topic, value, partition=partition, headers={STAMP: stamp}, on_delivery=delivered)
+    def send_to_every_partition(self, patience_s):
+        producer = self._producer("none", {"message.timeout.ms": patience_s * 1000})
+        event = b'{"id":"last-%s-%d","time":0,"amount":1,"currency":"USD",'
+        event += b'"from":0,"to":1,"wallet":0,"merchant":0,"payment":"old"}'
+        for topic, count in model.TOPICS.items():
+            for partition in range(count):
+                self._send_to(producer, topic, partition, event % (topic.encode(), partition))
         producer.flush()
 
     def forge(self, topic, partition, value):

@@ -15,7 +15,7 @@ import batches
 import checks
 import model
 import stalls
-from clients import CODECS, Clients, Snapshot, Tail, export
+from clients import CODECS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
 from faults import MASKED, UNMASKED, Cluster, wait_until
 from operations import OPERATIONS, unsynced_topics
 from workload import genesis
@@ -85,7 +85,7 @@ def name_writers(admin, record):
 def read_final_state(cluster, record):
     tails = [
         Tail(cluster.brokers, list(model.TOPICS), record.sources),
-        Tail(cluster.brokers, [f"{topic}.results" for topic in model.TOPICS], record.results),
+        Tail(cluster.brokers, RESULTS_TOPICS, record.results),
     ]
     deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:
@@ -94,6 +94,10 @@ def read_final_state(cluster, record):
         if all(t.at_end and all(t.at_end.values()) for t in tails) and len(record.sources) == len(record.results):
             break
     name_writers(cluster.admin, record)
+    take_last_snapshot(cluster, record)
+
+
+def take_last_snapshot(cluster, record):
     snapshot = export(cluster.binary, cluster.config, cluster.folder.parent / "last-snapshot")
     if isinstance(snapshot, Snapshot):
         record.snapshots.append(snapshot)
@@ -109,7 +113,7 @@ def run(cluster, options):
     work += [(client, number) for client in (clients.post, clients.read) for number in range(4)]
     work += [(clients.transact,), (clients.consume,), (clients.export,)]
     threads = [start(record, *client) for client in work]
-    record.incidents += [f"{topic} is not fsynced" for topic in unsynced_topics(cluster)]
+    record.incidents += [f"{topic} is not fsynced" for topic in unsynced_topics(cluster.admin, cluster.config)]
     names = options.faults or cluster.random.sample(list(FAULTS), len(FAULTS))
     try:
         break_things(cluster, clients, names)
@@ -123,6 +127,20 @@ def run(cluster, options):
     read_final_state(cluster, record)
     clients.live.consumer.close()
     return record
+
+
+def report(record, folder, seed):
+    """Keeps the record, judges it, and returns whether a promise was broken."""
+    with open(folder / "record.pickle", "wb") as file:
+        pickle.dump(record, file)
+    print({name: len(items) for name, items in vars(record).items() if name != "sources_may_lose"})
+    print(dict(Counter(sent.fate for sent in record.sent)))
+    print(dict(Counter(json.loads(m.value).get("reason", "applied") for m in record.results)), flush=True)
+    broken = checks.judge(record)
+    for promise, violations in broken.items():
+        print(f"BROKEN {promise}:", *violations, sep="\n  ")
+    print(f"seed {seed}", "FAILED" if broken else "passed")
+    return bool(broken)
 
 
 def main():
@@ -149,14 +167,7 @@ def main():
         if cluster.twin_process:
             cluster.twin_process.kill()
         cluster.down()
-    (folder / "record.pickle").write_bytes(pickle.dumps(record))
-    print({name: len(items) for name, items in vars(record).items()}, dict(Counter(s.fate for s in record.sent)))
-    print(dict(Counter(json.loads(m.value).get("reason", "applied") for m in record.results)), flush=True)
-    broken = checks.judge(record)
-    for promise, violations in broken.items():
-        print(f"BROKEN {promise}:", *violations, sep="\n  ")
-    print(f"seed {options.seed}", "FAILED" if broken else "passed")
-    return bool(broken)
+    return report(record, folder, options.seed)
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import checks
+import losses
 import model
 
 
@@ -33,7 +34,9 @@ def with_row(key, row):
 def repeat(record, stamped, write=True, writers=(7, 7), **changes):
     """Runs an applied event again after all others, and rightly rejects it. `write` adds the copy to its source."""
     history = checks.History(record)
-    event = next(e for e in history.events if bool(e.stamp) == stamped and e.result["status"] == "applied")
+    slow = {sent.stamp for sent in record.sent if losses.may_have_been_retried(sent)}
+    fits = lambda event: bool(event.stamp) == stamped and "balance" in event.result and event.stamp not in slow
+    event = next(filter(fits, reversed(history.events)))
     place, offset = (event.topic, event.place[0]), event.place[1]
     source, last = next(m for m in history.sources[place] if m.offset == offset), history.results[place][-1]
     copy = source._replace(offset=history.sources[place][-1].offset + 1, **changes)
@@ -46,6 +49,29 @@ def repeat(record, stamped, write=True, writers=(7, 7), **changes):
         results=record.results + [last._replace(offset=last.offset + 1, key=result["id"].encode(), value=value)],
         writers=record.writers | {(*place, m.offset): writer for m, writer in zip((source, copy), writers)},
     )
+
+
+def cut(record):
+    """A power cut takes the last 20 records of a source partition, which have their results."""
+    gone = checks.by_partition(record.sources)["refunds", 0][-20:]
+    return replace(record, sources=[m for m in record.sources if m not in gone], sources_may_lose=True), gone
+
+
+def forged_cuts(record):
+    """That sources may lose records must excuse nothing else."""
+    lossy, gone = cut(record)
+    yield "one_result_each", "a synced source lost records", replace(lossy, sources_may_lose=False)
+    newcomer = gone[-1]._replace(offset=gone[-1].offset + 1)
+    yield "one_result_each", "a record after a cut was skipped", replace(lossy, sources=[*lossy.sources, newcomer])
+    lost = next(m for m in gone if m.stamp and model.parse(m.topic, m.value))
+    its_send = lambda sent: sent.stamp == lost.stamp
+    its_result = lambda m: (m.topic, m.partition, json.loads(m.value)["offset"]) == ("refunds.results", 0, lost.offset)
+    yield "applied_once", "a lost event was never sent", spoil(lossy, "sent", its_send, lambda s: [])
+    yield "serial", "a lost event's result is wrong", spoil(lossy, "results", its_result, edited(balance=-1))
+    excused = replace(record, sources_may_lose=True)
+    yield "applied_once", "a producer's record ran again after a cut", repeat(excused, stamped=True, write=False)
+    yield "applied_once", "a node's record ran again after a cut", repeat(excused, stamped=False, write=False)
+    yield "applied_once", "a node wrote an HTTP event again after a cut", repeat(excused, stamped=False)
 
 
 def forgeries(record):
@@ -90,12 +116,14 @@ def forgeries(record):
     yield "applied_once", "nobody is known to have written a copy", repeat(record, stamped=True, writers=())
     yield "applied_once", "a producer's record ran twice", repeat(record, stamped=True, write=False)
     yield "applied_once", "a node's record ran twice", repeat(record, stamped=False, write=False)
+    yield from forged_cuts(record)
     yield "progress", "results stalled", replace(record, incidents=["a stall"])
 
 
 def innocents(record):
     """Yields what happened, and a record to which no check may object."""
     yield "a producer wrote its own record twice", repeat(record, stamped=True)
+    yield "a power cut took records that had results", cut(record)[0]
 
 
 def main():

@@ -87,11 +87,11 @@ def copy_ledger(cluster, clients):
     clients.record.snapshots.append(copy._replace(start=0, epoch=int(re.search(r"epoch (\d+)", said)[1])))
 
 
-def unsynced_topics(cluster):
+def unsynced_topics(admin, config):
     """The topics that brokers are promised to fsync, and are not told to."""
-    sync_inputs = tomllib.loads(cluster.config.read_text())["kafka"]["sync_inputs"]
+    sync_inputs = tomllib.loads(config.read_text())["kafka"].get("sync_inputs")
     topics = ["tallyway.order-log", *(TOPICS if sync_inputs else ())]
-    answers = cluster.admin.describe_configs([ConfigResource("topic", topic) for topic in topics])
+    answers = admin.describe_configs([ConfigResource("topic", topic) for topic in topics])
     return [topic.name for topic, answer in answers.items() if answer.result()["flush.messages"].value != "1"]
 
 

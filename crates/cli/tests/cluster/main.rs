@@ -6,7 +6,19 @@ mod operations;
 mod restarts;
 mod stock;
 
+use std::time::{Duration, Instant};
+
+use self::stock::PATIENCE;
+
 const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
+
+fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
 
 fn json(text: &str) -> serde_json::Value {
     serde_json::from_str(text).unwrap_or_else(|error| panic!("{error} in {text}"))

@@ -1,27 +1,18 @@
 //! What operators and their tools see of a cluster that stalls, and recovers.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
 
 use ledgerline_local::{TestLedger, find};
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
-use crate::BINARY;
 use crate::stock::{PATIENCE, Producer};
+use crate::{BINARY, eventually};
 
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yaml");
 const GUIDE: &str = include_str!("../../../../docs/operations.md");
 const PARTITIONS: u32 = ledgerline_trials::Stream::Transfers.partitions();
 const WEEK_SECONDS: f64 = 7.0 * 86_400.0;
-
-fn eventually(what: &str, holds: impl Fn() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
 
 /// What a lag monitor reads.
 fn committed(ledger: &TestLedger) -> Vec<Offset> {

@@ -84,3 +84,60 @@ fn rows_that_prove_corrupt_while_a_node_starts_are_restored_in_that_same_start()
     assert!(store.join("set-aside/damage").exists());
     assert_eq!(node.request("GET", wallet, "").unwrap(), before);
 }
+
+/// A limit on the size of the node's files fails one write, once the manifest is its largest file.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_mends_itself_after_rocksdb_could_not_write_its_manifest() {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+    use crate::{eventually, json};
+
+    let tables = TempDir::new().unwrap();
+    let wallets = "id,currency,balance\n1,USD,0\n2,USD,100000\n";
+    fs::write(tables.path().join("wallets.csv"), wallets).unwrap();
+    let ledger = TestLedger::create(BINARY, 1, 1, tables.path());
+    let node = &ledger.nodes[0];
+    ledger.start();
+    let process = ledgerline_local::find(node).unwrap();
+    let limit_files = |current| {
+        let limit = Rlimit { current, ..getrlimit(Resource::Fsize) };
+        prlimit(Pid::from_raw(process.pid() as i32), Resource::Fsize, limit).unwrap();
+    };
+    let manifest_bytes = || {
+        let folder = node.dir().join("store/tables");
+        let name = fs::read_to_string(folder.join("CURRENT")).unwrap();
+        fs::metadata(folder.join(name.trim())).unwrap().len()
+    };
+    let mut sent = 0;
+    let mut send = || {
+        sent += 1;
+        let rest = r#""time":0,"from":2,"to":1,"amount":1,"currency":"USD""#;
+        node.post("/v1/streams/transfers/events", &format!(r#"{{"id":"t{sent}",{rest}}}"#));
+    };
+    let checkpoint = || json(&node.post("/v1/checkpoints", ""))["epoch"].as_u64();
+    let get = |path| json(&node.request("GET", path, "").unwrap().1);
+    let await_stored = |epoch| {
+        eventually("the store holds it", || get("/v1/status")["store"]["epoch"].as_u64() >= epoch);
+    };
+
+    while manifest_bytes() < 30_000 {
+        send();
+        checkpoint();
+    }
+    await_stored(checkpoint());
+    // RocksDB gets over a failure of the short record that begins an ingestion, but not of the next.
+    limit_files(Some(manifest_bytes() + 60));
+    send();
+    eventually("the write fails", || ledgerline_local::log_tail(node).contains("MANIFEST"));
+    limit_files(getrlimit(Resource::Fsize).current);
+
+    eventually("the store catches up", || {
+        let status = get("/v1/status");
+        status["phase"] == "serving" && status["store"]["epoch"] == status["engine"]["complete"]
+    });
+    send();
+    await_stored(checkpoint());
+    assert_eq!(get("/v1/tables/wallets/rows/1")["balance"], sent);
+    assert!(process.is_alive());
+}

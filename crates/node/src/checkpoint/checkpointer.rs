@@ -123,7 +123,7 @@ async fn supervise(
     }
     match outcome.ok().context("the checkpointer panicked; this is a bug") {
         Ok(Ok(()) | Err(Failure::Store(StoreError::Superseded))) => {}
-        Ok(Err(failure)) => inputs.fail(failure.into()),
+        Ok(Err(failure)) => inputs.fail(failure.into_cause()),
         Err(panic) => inputs.fail(panic),
     }
 }

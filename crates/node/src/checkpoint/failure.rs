@@ -16,6 +16,16 @@ pub(super) enum Failure {
     Store(#[from] StoreError),
 }
 
+impl Failure {
+    /// The error within, so that a caller can tell its kind.
+    pub fn into_cause(self) -> anyhow::Error {
+        match self {
+            Failure::Archive(error) => error.into(),
+            Failure::Store(error) => error.into(),
+        }
+    }
+}
+
 /// The waits between tries of one step.
 pub(super) struct Backoff {
     step: &'static str,

@@ -42,7 +42,7 @@ pub async fn restore(
     let mut last_round = Duration::MAX;
     loop {
         let (from, start) = (store.epoch(), Instant::now());
-        let reached = reach_newest(&writer, archive, era).await;
+        let reached = reach_newest(&writer, archive, era).await.map_err(Failure::into_cause);
         let Some(reached) = reached.context("cannot restore the tables")? else { return Ok(None) };
         let round = start.elapsed();
         if from != Some(reached.epoch()) {

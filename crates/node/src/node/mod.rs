@@ -32,7 +32,7 @@ use crate::desk::Desk;
 use crate::driver::Ending;
 use crate::identity::Identity;
 use crate::status::Phase;
-use crate::store::Resources;
+use crate::store::{Resources, StoreError};
 use crate::stores::Stores;
 use crate::{Inputs, checkpoint, http, mesh};
 
@@ -42,6 +42,7 @@ const KEPT_DATA_FOLDER: &str = "kept";
 
 /// How long each step of a shutdown may take. Cutting one short loses nothing that had a result.
 const SHUTDOWN_STEP: Duration = Duration::from_secs(3);
+const REOPEN_AFTER: Duration = Duration::from_millis(500);
 const ARCHIVE_RETRY: Duration = Duration::from_secs(1);
 
 /// A node whose HTTP API is up. It answers 503 until it runs.
@@ -137,6 +138,7 @@ impl Node {
     async fn run_replicas(&self, ledger: &Ledger, stopping: &CancellationToken) -> Result<()> {
         // The era and the part that this process had last.
         let mut before: Option<(u32, Option<NodeId>)> = None;
+        let mut is_mending = false;
         loop {
             let find = patiently(|| ledger.archive.current_identity());
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
@@ -147,7 +149,9 @@ impl Node {
             self.note_era(&identity, before);
             match id {
                 Some(id) => {
-                    self.take_part(ledger, &identity, id, before.is_none(), stopping).await?
+                    let is_cold = before.is_none() || is_mending;
+                    let outcome = self.take_part(ledger, &identity, id, is_cold, stopping).await;
+                    is_mending = self.mend(ledger, outcome, is_mending).await?;
                 }
                 None if before.is_some_and(|(_, id)| id.is_some()) => {
                     let folder = self.own.dir.display();
@@ -159,6 +163,23 @@ impl Node {
                 None => _ = stopping.run_until_cancelled(self.stand_by(ledger, &identity)).await,
             }
         }
+    }
+
+    /// Closes a store that has jammed, so that the next replica starts as after a restart, and says
+    /// whether it did. A disk that still fails then is waited out. Other errors are passed on.
+    async fn mend(&self, ledger: &Ledger, outcome: Result<()>, is_mending: bool) -> Result<bool> {
+        let Err(error) = outcome else { return Ok(false) };
+        match error.downcast_ref() {
+            Some(StoreError::Jammed { .. }) => {}
+            Some(StoreError::Disk { .. }) if is_mending => {}
+            _ => return Err(error),
+        }
+        tracing::warn!("opening the store again: {error:#}");
+        self.desk.close(Phase::Restoring);
+        // Events that were queued in an embedded ledger's replica went with it.
+        self.desk.tickets.abandon_all();
+        tokio::join!(ledger.stores.clone().close(), sleep(REOPEN_AFTER));
+        Ok(true)
     }
 
     fn note_era(&self, identity: &Identity, before: Option<(u32, Option<NodeId>)>) {

@@ -42,6 +42,14 @@ pub enum StoreError {
         /// What the system said.
         reason: String,
     },
+    /// RocksDB failed to take a change, and may refuse all others until the store is opened again.
+    #[error("the tables in {} took no more changes: {reason}; check the disk", folder.display())]
+    Jammed {
+        /// The store's folder.
+        folder: PathBuf,
+        /// What RocksDB said.
+        reason: String,
+    },
     /// A newer [`Writer`](super::Writer) has taken over, and this one must do no more.
     #[error("the store has a newer writer")]
     Superseded,

@@ -221,6 +221,17 @@ impl Folder {
         self.damage.remember(error.as_ref())
     }
 
+    /// RocksDB resumes by itself after a full disk, but not after any other failed write to its
+    /// manifest. It does not say which write failed.
+    pub fn ingestion_error(&self, error: rocksdb::Error) -> StoreError {
+        match self.tables_error("take in a checkpoint", error) {
+            StoreError::Disk { folder, reason, .. } if !reason.contains("No space left") => {
+                StoreError::Jammed { folder, reason }
+            }
+            other => other,
+        }
+    }
+
     pub fn damage(&self) -> Arc<Damage> {
         self.damage.clone()
     }

@@ -243,7 +243,7 @@ impl<'a> Files<'a> {
             return Ok(());
         }
         let ingested = self.tables.database.ingest(self.table, &self.paths);
-        ingested.map_err(|error| self.tables.folder.tables_error("take in a checkpoint", error))
+        ingested.map_err(|error| self.tables.folder.ingestion_error(error))
     }
 
     fn failed(&self, reason: impl std::fmt::Display) -> StoreError {

@@ -5,7 +5,7 @@
 //! again resumes a change that was interrupted.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
@@ -21,10 +21,14 @@ use tokio::time::sleep;
 use crate::{Application, snapshot};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
-/// Events wait while the last delta is saved and loaded. Each of these checkpoints holds only what
-/// happened while the one before was, so the deltas shrink.
-const QUICK_CHECKPOINTS: usize = 3;
+/// Events wait while the last delta is saved and loaded. It holds what happened during the last
+/// *round*, in which a checkpoint is taken and every node loads it. Each round has only the events
+/// of the one before to deal with, so they shrink, and are repeated until one is this short.
+const SHORT_ROUND: Duration = Duration::from_millis(500);
+/// On a slow store none is. From the first of these on, any that is about the shortest will do.
+const ROUNDS: std::ops::RangeInclusive<usize> = 4..=12;
 
 /// Gives the ledger the shards, replicas and nodes that `config` lists, and returns once they
 /// serve. `progress` is told what it waits for. Returns whether there was anything to change.
@@ -192,20 +196,23 @@ impl<'a> Change<'a> {
 
     /// Returns once the next era's nodes are ready and close behind, or there is a verdict.
     async fn prepare(&self, next: &Identity, progress: &mut impl FnMut(&str)) -> Result<()> {
-        let (mut checkpoints, mut checkpoint) = (0, Epoch(0));
+        let (mut rounds, mut begun_at) = (Vec::new(), None::<Instant>);
+        let (mut previous, mut newest) = (Epoch(0), Epoch(0));
         while self.archive.verdict(next.era.number).await?.is_none() {
-            let lacks = |status: &Status| lack_of(status, next.era.number, checkpoint);
+            let lacks = |status: &Status| lack_of(status, next.era.number, (previous, newest));
             if let Some(waits) = self.waits(next, lacks).await {
                 progress(&waits);
-                sleep(POLL_INTERVAL).await;
-            } else if checkpoints < QUICK_CHECKPOINTS {
-                checkpoints += 1;
-                progress(&format!("taking checkpoint {checkpoints} of {QUICK_CHECKPOINTS}"));
-                checkpoint =
-                    snapshot::take_checkpoint(&self.running.configure(self.config)).await?;
-            } else {
+                let is_quick = begun_at.is_some_and(|at| at.elapsed() < 2 * SHORT_ROUND);
+                sleep(if is_quick { QUICK_POLL_INTERVAL } else { POLL_INTERVAL }).await;
+                continue;
+            }
+            rounds.extend(begun_at.replace(Instant::now()).map(|at| at.elapsed()));
+            if are_enough(&rounds) {
                 break;
             }
+            progress(&format!("taking checkpoint {}", rounds.len() + 1));
+            let taken = snapshot::take_checkpoint(&self.running.configure(self.config)).await?;
+            previous = std::mem::replace(&mut newest, taken);
         }
         Ok(())
     }
@@ -246,15 +253,29 @@ impl<'a> Change<'a> {
     }
 }
 
-/// What keeps a node from being ready for an era, with its new slots as of `checkpoint`.
-fn lack_of(status: &Status, era: u32, checkpoint: Epoch) -> Option<String> {
+/// The first round is never enough, as a node may still be storing the long checkpoint before it.
+fn are_enough(rounds: &[Duration]) -> bool {
+    let Some((last, earlier)) = rounds.split_last() else { return false };
+    let Some(shortest) = earlier.iter().min() else { return false };
+    let has_settled = rounds.len() >= *ROUNDS.start() && *last <= *shortest + *shortest / 4;
+    *last <= SHORT_ROUND || has_settled || rounds.len() >= *ROUNDS.end()
+}
+
+/// What keeps a node from being ready for an era, with its new slots as of the `newest` checkpoint.
+/// One that keeps its slots needs only the one before, as it hurries only once the next has come.
+fn lack_of(status: &Status, era: u32, (previous, newest): (Epoch, Epoch)) -> Option<String> {
     if !matches!(status.phase, Phase::Serving | Phase::Standby) {
         return Some(status.phase.to_string());
     }
     match status.preparation.as_ref().filter(|it| it.era == era).map(|it| &it.stage) {
         None => Some("has yet to see the change in the object store".into()),
-        Some(Stage::Ready(Some(loaded))) if *loaded < checkpoint => {
+        Some(Stage::Ready(Some(loaded))) if *loaded < newest => {
             Some("loading the newest checkpoint".into())
+        }
+        Some(Stage::Ready(None))
+            if status.engine.as_ref().is_some_and(|it| it.stored < previous) =>
+        {
+            Some("storing a checkpoint".into())
         }
         Some(Stage::Ready(_)) => None,
         Some(stage) => Some(stage.to_string()),

@@ -20,7 +20,8 @@ use crate::{
 /// How long a broker holds a fetch when it has nothing. A partition that is assigned, or whose
 /// leadership moves here, waits this long at most to join in.
 const IDLE_WAIT: Duration = Duration::from_millis(100);
-/// The same, while a partition sits out and may want to come back at any moment.
+/// The same, while a partition sits out and may want to come back at any moment, or has yet to be
+/// seen at its end, which whoever follows it may be waiting to learn.
 const SHORT_WAIT: Duration = Duration::from_millis(10);
 const RETRY_AFTER_ELECTION: Duration = Duration::from_millis(30);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(250);
@@ -78,6 +79,7 @@ struct Plan {
     assignments: BTreeMap<TopicPartition, u64>,
     some_paused: bool,
     some_retrying: bool,
+    some_not_at_end: bool,
 }
 
 impl Fetcher {
@@ -113,6 +115,7 @@ impl Fetcher {
             } else if cursor.retry_at.is_some_and(|retry_at| now < retry_at) {
                 plan.some_retrying = true;
             } else {
+                plan.some_not_at_end |= !cursor.at_end;
                 plan.assignments.insert(partition.clone(), cursor.assignment);
                 plan.partitions.push(FetchPartition {
                     partition: partition.clone(),
@@ -132,8 +135,9 @@ impl Fetcher {
     async fn fetch(&mut self, plan: Plan) -> Result<()> {
         let started = Instant::now();
         let options = self.shared.options;
+        let is_unsettled = plan.some_paused || plan.some_retrying || plan.some_not_at_end;
         let limits = FetchLimits {
-            wait: if plan.some_paused || plan.some_retrying { SHORT_WAIT } else { IDLE_WAIT },
+            wait: if is_unsettled { SHORT_WAIT } else { IDLE_WAIT },
             partition_bytes: options.partition_bytes,
             total_bytes: options.total_bytes,
         };

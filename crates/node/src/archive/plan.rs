@@ -17,6 +17,8 @@ use super::{Archive, ArchiveError, Manifest, Result};
 
 /// A piece is this large in the store, unless a single slot is larger.
 const PIECE_BYTES: u64 = 48 << 20;
+/// Changes come in smaller pieces, which a reader can hold in memory and share among its threads.
+const CHANGES_PIECE_BYTES: u64 = 8 << 20;
 /// What opening one more layer is taken to cost.
 const LAYER_COST_BYTES: u64 = 64 << 10;
 
@@ -206,7 +208,8 @@ impl Chain {
         let replaces = self.layers.first().is_some_and(|layer| layer.name.from.is_none());
         let bytes: u64 = self.layers.iter().map(|layer| layer.bytes).sum();
         let slot_count = self.slots.len() as u64;
-        let count = bytes.div_ceil(PIECE_BYTES).clamp(replaces.into(), slot_count);
+        let piece_bytes = if replaces { PIECE_BYTES } else { CHANGES_PIECE_BYTES };
+        let count = bytes.div_ceil(piece_bytes).clamp(replaces.into(), slot_count);
         let edge = |piece: u64| self.slots.start + (piece * slot_count / count) as u16;
         let pieces = (0..count).map(|piece| {
             let layers = self.layers.iter().map(|layer| layer.files.as_slice());

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::{Failure, persist};
@@ -68,7 +69,7 @@ impl Checkpointer {
         let epoch = store.epoch().expect("the store is restored before checkpoints are saved");
         let (parts, unsaved) = mpsc::unbounded_channel();
         let (complete, completions) = watch::channel(epoch);
-        let (to_ingest, uploaded) = mpsc::channel(1);
+        let (to_ingest, uploaded) = mpsc::unbounded_channel();
         let (stored, stores) = watch::channel(Stored::default());
         let uploader = Uploader {
             archive: archive.clone(),
@@ -128,6 +129,15 @@ async fn supervise(
     }
 }
 
+/// A part of a complete checkpoint, on its way into the store. The engine bounds how many there are.
+struct Uploaded {
+    part: Part,
+    sorted: SortedPart,
+    stamp: Stamp,
+    /// Cancelled once the next part has come, or the replica has ended.
+    hurry: CancellationToken,
+}
+
 struct Uploader {
     archive: Archive,
     node: NodeId,
@@ -140,15 +150,18 @@ impl Uploader {
     async fn run(
         mut self,
         mut parts: mpsc::UnboundedReceiver<Part>,
-        to_ingest: mpsc::Sender<(Part, SortedPart, Stamp)>,
+        to_ingest: mpsc::UnboundedSender<Uploaded>,
     ) -> Result<(), Failure> {
+        let mut hurry_on_drop = None;
         while let Some(part) = parts.recv().await {
+            let hurry = CancellationToken::new();
+            drop(hurry_on_drop.replace(hurry.clone().drop_guard()));
             let (sorted, part) = background::run("sort", || (SortedPart::new(&part), part)).await;
             self.complete(&sorted).await?;
             self.inputs.send(Input::CheckpointComplete(part.epoch));
             let newest = persist("storing a checkpoint", || self.archive.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
-            let _ = to_ingest.send((part, sorted, stamp)).await;
+            let _ = to_ingest.send(Uploaded { part, sorted, stamp, hurry });
         }
         Ok(())
     }
@@ -169,8 +182,12 @@ impl Uploader {
         Ok(())
     }
 
-    /// The replicas take turns at going first, so that most parts are uploaded once.
+    /// The replicas take turns at going first, so that most parts are uploaded once. Events wait
+    /// for an era's last part, so for that they race.
     fn wait_for_turn(&self, part: &SortedPart) -> Duration {
+        if part.ends_era {
+            return Duration::ZERO;
+        }
         let shuffle = xxh3_64(&part.epoch.0.to_le_bytes()) >> 1;
         let place = (shuffle + u64::from(self.node.replica)) % u64::from(self.replicas);
         (TURN + TURN_PER_ROW.mul_f64(part.delta.len() as f64)) * place as u32
@@ -184,15 +201,14 @@ impl Uploader {
 
 async fn ingest_all(
     writer: Writer,
-    mut parts: mpsc::Receiver<(Part, SortedPart, Stamp)>,
+    mut parts: mpsc::UnboundedReceiver<Uploaded>,
     stored: watch::Sender<Stored>,
     inputs: Inputs,
 ) -> Result<(), Failure> {
     let (mut last_begun_at, mut last_stored_at) = (Instant::now(), Instant::now());
-    while let Some((part, sorted, stamp)) = parts.recv().await {
+    while let Some(Uploaded { part, sorted, stamp, hurry }) = parts.recv().await {
         let gap = std::mem::replace(&mut last_begun_at, Instant::now()).elapsed();
-        let gap = if parts.is_empty() { gap } else { Duration::ZERO };
-        let writer = writer.paced(time_per_row(gap, sorted.delta.len()));
+        let writer = writer.paced(time_per_row(gap, sorted.delta.len()), hurry);
         let left = Arc::new(Mutex::new(sorted.delta.tables().collect()));
         let time = part.time;
         let attempt = || {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use anyhow::{Context, anyhow, ensure};
@@ -24,6 +24,9 @@ use super::{MeshReport, Shared};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+/// Nodes that start together miss each other by a moment, and what is dropped then is asked for
+/// only much later. So messages wait this long for a link's first connection.
+const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Link {
     peer: NodeId,
@@ -39,6 +42,7 @@ pub(super) struct Link {
 struct Queue {
     /// Why there is no connection; `None` while there is one.
     problem: Option<String>,
+    awaits_first_connection: bool,
     waiting: Frames,
     /// The data in `waiting`. A slow peer asks again and again, and needs only one copy.
     waiting_names: BTreeSet<Name>,
@@ -52,14 +56,15 @@ impl Queue {
     }
 
     fn has_room(&self, bound_bytes: usize) -> bool {
-        self.problem.is_none() && self.bytes() < bound_bytes
+        (self.problem.is_none() || self.awaits_first_connection) && self.bytes() < bound_bytes
     }
 }
 
 impl Link {
     pub fn new(peer: NodeId, address: String, bound_bytes: usize) -> Link {
         let problem = Some(format!("{address}: not connected yet"));
-        let queue = Mutex::new(Queue { problem, ..Queue::default() });
+        let queue =
+            Mutex::new(Queue { problem, awaits_first_connection: true, ..Queue::default() });
         let (write_now, dial_now) = Default::default();
         Link { peer, address, bound_bytes, queue, write_now, dial_now }
     }
@@ -103,13 +108,13 @@ impl Link {
 
     /// Keeps a connection up for as long as it is polled.
     pub async fn run(&self, shared: &Shared) {
-        let mut backoff = FIRST_BACKOFF;
+        let (started, mut backoff) = (Instant::now(), FIRST_BACKOFF);
         loop {
             let Err(error) = self.connect_and_send(shared).await;
             if self.queue.lock().problem.is_none() {
                 backoff = FIRST_BACKOFF;
             }
-            self.fall(&error);
+            self.fall(&error, started.elapsed() < FIRST_CONNECTION_WITHIN);
             let _ = timeout(backoff, self.dial_now.notified()).await;
             backoff = LONGEST_BACKOFF.min(backoff * 2);
         }
@@ -182,14 +187,16 @@ impl Link {
     }
 
     /// Empties the queue, and reports a lost connection or a refusal once.
-    fn fall(&self, error: &anyhow::Error) {
+    fn fall(&self, error: &anyhow::Error, is_early: bool) {
         let problem = format!("{}: {error:#}", self.address);
         let mut queue = self.queue.lock();
-        let dropped_messages = queue.dropped_messages;
-        let fallen = Queue { problem: Some(problem.clone()), dropped_messages, ..Queue::default() };
-        let before = mem::replace(&mut *queue, fallen);
+        let before = queue.problem.replace(problem.clone());
+        if !(is_early && before.is_some() && queue.awaits_first_connection) {
+            let (problem, dropped_messages) = (queue.problem.take(), queue.dropped_messages);
+            *queue = Queue { problem, dropped_messages, ..Queue::default() };
+        }
         drop(queue);
-        match before.problem {
+        match before {
             None => tracing::warn!("lost {} at {problem}", self.peer),
             Some(known)
                 if known != problem

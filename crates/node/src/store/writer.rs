@@ -18,6 +18,7 @@ use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_engine::Epoch;
 use parking_lot::RwLockReadGuard;
 use rocksdb::DBRawIterator;
+use tokio_util::sync::CancellationToken;
 
 use super::Store;
 use super::database::FILE_BYTES;
@@ -38,6 +39,7 @@ pub struct Writer {
     store: Arc<Store>,
     number: u64,
     time_per_row: Duration,
+    hurry: CancellationToken,
 }
 
 impl Store {
@@ -45,14 +47,16 @@ impl Store {
     pub fn writer(self: &Arc<Store>) -> Writer {
         let mut newest = self.newest_writer.write();
         *newest += 1;
-        Writer { store: self.clone(), number: *newest, time_per_row: Duration::ZERO }
+        let (time_per_row, hurry) = Default::default();
+        Writer { store: self.clone(), number: *newest, time_per_row, hurry }
     }
 }
 
 impl Writer {
-    /// This writer, slowed so that [`Writer::change`] takes about this long for each row.
-    pub fn paced(&self, time_per_row: Duration) -> Writer {
-        Writer { time_per_row, ..self.clone() }
+    /// This writer, slowed so that [`Writer::change`] takes about this long for each row, until
+    /// `hurry` is cancelled.
+    pub fn paced(&self, time_per_row: Duration, hurry: CancellationToken) -> Writer {
+        Writer { time_per_row, hurry, ..self.clone() }
     }
 
     /// The store that this writes to.
@@ -87,7 +91,7 @@ impl Writer {
         let mut due = Instant::now();
         for (count, (key, value)) in (1u64..).zip(rows()) {
             files.push(key, value)?;
-            if count.is_multiple_of(PACE_ROWS.into()) {
+            if count.is_multiple_of(PACE_ROWS.into()) && !self.hurry.is_cancelled() {
                 due += self.time_per_row * PACE_ROWS;
                 std::thread::sleep(due.saturating_duration_since(Instant::now()));
             }

@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub begun: Epoch,
     /// When `begun` last rose.
     pub begun_at: Duration,
+    /// How many transactions epoch `done` had.
+    pub done_events: u32,
     /// The newest checkpoint known to be complete.
     pub complete: Epoch,
     /// The last epoch of this replica's era, once that is known.
@@ -63,6 +65,14 @@ impl Context {
     /// of all epochs before it are here.
     pub fn is_beyond_era(&self, epoch: Epoch) -> bool {
         self.last.is_some_and(|last| epoch > last)
+    }
+
+    /// Whether batches are declared, and planned, while they are on their way into the order log.
+    /// That pays only for large epochs. Guesses don't go through relays, and a replay has none.
+    pub fn is_guessing(&self) -> bool {
+        self.done_events >= self.settings().guess_from_events
+            && self.layout().shards <= self.layout().relay_above_shards
+            && self.begun <= self.done.plus(2 * self.settings().epochs_in_flight)
     }
 
     pub fn learn_begun(&mut self, epoch: Epoch) {

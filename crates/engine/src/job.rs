@@ -1,6 +1,6 @@
 //! Work that needs none of a replica's state, and so can run beside it.
 
-use crate::groups::Worked;
+use crate::groups::{Planned, Worked};
 use crate::home::{Answers, Declared};
 use crate::{Data, Epoch, LaneId, Malformed};
 
@@ -19,8 +19,11 @@ pub struct Finished {
 
 pub(crate) enum Product {
     Declared(LaneId, Declared),
-    /// Every shard's part, and a sample of the transactions.
-    Plan(Vec<Data>, Vec<Vec<Vec<u8>>>),
+    /// The batch with this digest, which may never count.
+    DeclaredEarly(LaneId, u64, Declared),
+    Planned(Planned),
+    /// From guesses at the declarations.
+    PlannedEarly(Planned),
     /// An executor's returns and outcomes, and its rows as they are now.
     Executed(Vec<Data>, Worked),
     Answers(LaneId, Answers),

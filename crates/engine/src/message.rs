@@ -208,6 +208,8 @@ impl ReadAnswer {
 pub enum Message {
     /// A copy of named data. The first to arrive is used.
     Data(Data),
+    /// A guess at named data, from batches that are not yet in the order log.
+    Guess(Data),
     /// Copies of named data, to or from a relay.
     Bundle(Bundle),
     /// Digests of data that the receiver has, or makes itself, so that it can compare.
@@ -241,8 +243,8 @@ impl Message {
     /// body is not copied. The transport adds the length and a checksum.
     pub fn encode(&self, out: &mut Vec<u8>) -> Bytes {
         match self {
-            Message::Data(data) => {
-                out.push(0);
+            Message::Data(data) | Message::Guess(data) => {
+                out.push(if matches!(self, Message::Data(_)) { 0 } else { 14 });
                 data.name.write(out);
                 out.put_fixed(data.digest);
                 return data.body.clone();
@@ -297,9 +299,10 @@ impl Message {
     pub fn decode(bytes: &Bytes) -> Result<Message, Malformed> {
         let reader = &mut Reader(bytes);
         let message = match reader.byte()? {
-            0 => {
+            kind @ (0 | 14) => {
                 let (name, digest) = (Name::read(reader)?, reader.fixed()?);
-                return Ok(Message::Data(Data { name, digest, body: bytes.slice_ref(reader.0) }));
+                let data = Data { name, digest, body: bytes.slice_ref(reader.0) };
+                return Ok(if kind == 0 { Message::Data(data) } else { Message::Guess(data) });
             }
             1 => Message::Digests(reader.list(|item| Ok((Name::read(item)?, item.fixed()?)))?),
             2 => Message::Want(reader.list(Name::read)?),

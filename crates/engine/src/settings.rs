@@ -25,6 +25,8 @@ pub struct Settings {
     pub append_again_after: Duration,
     /// Data of this size or more goes to one replica of its receiver, and is only offered to the rest.
     pub offer_from_bytes: usize,
+    /// After an epoch of this many events, the next are planned while they are being logged.
+    pub guess_from_events: u32,
     /// How long offered data may take to come unasked.
     pub hedge_after: Duration,
     /// How long data may be overdue before it is asked for. Most losses are noticed sooner.
@@ -57,6 +59,7 @@ impl Default for Settings {
             takeover_after: Duration::from_millis(25),
             append_again_after: Duration::from_millis(400),
             offer_from_bytes: 8 << 10,
+            guess_from_events: 4000,
             hedge_after: Duration::from_millis(6),
             ask_after: Duration::from_millis(400),
             progress_interval: Duration::from_secs(1),

@@ -18,6 +18,10 @@ impl Shard {
         self.exchange.send(data, &mut self.context)
     }
 
+    pub fn confirm(&mut self, data: Data) -> Result<(), Stop> {
+        self.exchange.confirm(data, &mut self.context)
+    }
+
     pub fn gather(&mut self, names: impl IntoIterator<Item = Name>) -> Gather {
         self.exchange.gather(names, &self.context)
     }

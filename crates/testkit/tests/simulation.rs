@@ -41,6 +41,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "holds",
         "jumps",
         "late partitions",
+        "plans guessed",
         "reads answered",
         "replicas done without",
         "result backlogs",

@@ -5,8 +5,9 @@
 //! sender's own number and offered to the others, which take the offer if their copy is late.
 //!
 //! Nothing is acknowledged: senders keep what they sent (`sending`), and a receiver asks by name for
-//! whatever it still lacks (`waiting`).
+//! whatever it still lacks (`waiting`). Data may be preceded by a guess at it (`guesses`).
 
+mod guesses;
 mod peers;
 mod relay;
 mod sending;
@@ -32,6 +33,8 @@ pub(crate) struct Exchange {
     /// `None` if there are too few shards to be worth a hop.
     relay: Option<Relay>,
     seen: BTreeMap<Name, Seen>,
+    /// The newest guess for each name, with its digest if it may stand in for the data.
+    guesses: BTreeMap<Name, (Bytes, Option<u64>)>,
     /// Data that this replica waits for from other shards.
     wanted: BTreeMap<Name, Wanted>,
     /// Nothing is to be asked for before this.
@@ -71,6 +74,7 @@ impl Exchange {
             peers: Peers::new(context.layout(), context.settings().progress_interval),
             relay: (shards > relay_above_shards).then(|| Relay::new(Grid::new(shards))),
             seen: BTreeMap::new(),
+            guesses: BTreeMap::new(),
             wanted: BTreeMap::new(),
             ask_at: Duration::MAX,
             news: BTreeSet::new(),
@@ -134,6 +138,7 @@ impl Exchange {
         digest: u64,
         body: Option<Bytes>,
     ) -> Result<(), Stop> {
+        let body = body.or_else(|| self.confirmed_guess(name, digest));
         let first = Seen { digest, witness: from, content: Content::Missing };
         let seen = self.seen.entry(name).or_insert(first);
         if seen.digest != digest {
@@ -162,6 +167,7 @@ impl Exchange {
         {
             entry.remove();
         }
+        self.guesses.retain(|name, _| name.epoch > context.done);
         let oldest = context.done.minus(COMPARED_EPOCHS);
         while let Some(entry) = self.seen.first_entry().filter(|entry| entry.key().epoch < oldest) {
             entry.remove();

@@ -8,7 +8,13 @@ use crate::{Bundle, Data, Epoch, Hop, MeshCommand, Message, Name, NodeId, ShardI
 impl Exchange {
     /// Sends data straight to its receiver.
     pub fn send(&mut self, data: Data, context: &mut Context) -> Result<(), Stop> {
-        self.keep([data], context)?.into_iter().for_each(|data| self.push(data, context));
+        self.keep([data], context)?.into_iter().for_each(|data| self.push(data, false, context));
+        Ok(())
+    }
+
+    /// The same for data whose receivers should have a guess at it, so that an offer will do.
+    pub fn confirm(&mut self, data: Data, context: &mut Context) -> Result<(), Stop> {
+        self.keep([data], context)?.into_iter().for_each(|data| self.push(data, true, context));
         Ok(())
     }
 
@@ -84,11 +90,11 @@ impl Exchange {
         context.mesh(MeshCommand::Resend(from, names));
     }
 
-    fn push(&mut self, data: Data, context: &mut Context) {
+    fn push(&mut self, data: Data, was_guessed: bool, context: &mut Context) {
         for node in context.layout().nodes_of(data.name.receiver(context.layout())) {
             if self.peers.is_done_with(node, data.name.epoch) {
                 self.digests.entry(node).or_default().push((data.name, data.digest));
-            } else if node.replica != context.setup.node.replica
+            } else if (was_guessed || node.replica != context.setup.node.replica)
                 && data.name.step != Step::Forward
                 && data.body.len() >= context.settings().offer_from_bytes
             {

@@ -54,10 +54,11 @@ impl Exchange {
     pub fn collect(&mut self, gather: &mut Option<Gather>) -> Option<Vec<Bytes>> {
         let Gather { names, bodies } = gather.as_mut()?;
         for name in &names[bodies.len()..] {
-            let seen = self.seen.get_mut(name)?;
-            let Content::Arrived(body) = &mut seen.content else { return None };
-            bodies.push(std::mem::take(body));
-            seen.content = Content::Used;
+            let Content::Arrived(body) = &self.seen.get(name)?.content else { return None };
+            bodies.push(body.clone());
+        }
+        for name in names {
+            self.seen.entry(*name).and_modify(|seen| seen.content = Content::Used);
         }
         gather.take().map(|gather| gather.bodies)
     }

@@ -16,6 +16,7 @@ mod executor;
 mod owner;
 mod plan;
 mod planner;
+mod planning;
 mod shortcut;
 
 use std::collections::BTreeMap;
@@ -25,9 +26,11 @@ use self::borrower::{Borrower, Holder};
 pub(crate) use self::executor::Worked;
 use self::owner::Owner;
 use self::plan::{Plan, Route};
+pub(crate) use self::planner::Planned;
+use self::planning::Planning;
+pub(crate) use self::planning::send as send_plan;
 use crate::boundary::Boundary;
-use crate::codec::{Malformed, Put, Reader};
-use crate::context::Urgency;
+use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
 use crate::home::{Declared, Outcomes};
 use crate::shard::Shard;
@@ -44,9 +47,10 @@ pub(crate) struct Groups {
 /// What a shard still has to do for one epoch, other than as an owner.
 #[derive(Default)]
 struct Duties {
-    /// As the planner, it waits for these.
-    declarations: Option<Gather>,
+    /// As the planner.
+    planning: Option<Planning>,
     plan: Option<Gather>,
+    has_guessed_plan: bool,
     /// As a home.
     lanes: BTreeMap<LaneId, Errand>,
     /// As an executor, until all that it needs is here.
@@ -72,12 +76,10 @@ impl Groups {
     pub fn open(&mut self, epoch: Epoch, shard: &mut Shard) {
         let (layout, this) = (shard.context.layout(), shard.context.shard());
         let planner = layout.planner_of(epoch);
-        let name = |step, from| Name { epoch, step, from, to: this.0 };
-        let declarations = layout.all_lanes().map(|lane| name(Step::Declare, lane.0));
         let duties = Duties {
             lanes: layout.lanes_of(this).map(|lane| (lane, Errand::default())).collect(),
-            declarations: (planner == this).then(|| shard.gather(declarations)),
-            plan: Some(shard.gather([name(Step::Plan, planner.0)])),
+            planning: (planner == this).then(|| Planning::new(epoch, shard)),
+            plan: Some(shard.gather([plan_name(epoch, shard)])),
             ..Duties::default()
         };
         self.epochs.insert(epoch, duties);
@@ -92,11 +94,11 @@ impl Groups {
         declared: Arc<Declared>,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        let to = shard.context.layout().planner_of(epoch).0;
-        let mut body = vec![declared.boundary as u8];
-        body.put_number(declared.time.0);
-        body.extend_from_slice(&declared.keys);
-        shard.send(Data::new(Name { epoch, step: Step::Declare, from: lane.0, to }, body))?;
+        let declaration = declared.for_planner(epoch, lane, shard.context.layout());
+        match shard.context.is_guessing() {
+            true => shard.confirm(declaration)?,
+            false => shard.send(declaration)?,
+        }
         let errand = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
         errand.expect("only this home's batches of open epochs are declared").declared =
             Some(declared);
@@ -106,11 +108,8 @@ impl Groups {
     /// Data may have arrived for an epoch.
     pub fn handle_data(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
-        if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
-            shard.context.trace(epoch).gathered = Some(shard.context.now);
-            shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-                planner::plan(setup, epoch, &declarations)
-            });
+        if let Some(planning) = &mut duties.planning {
+            planning.advance(epoch, shard)?;
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
             let mut plan = Plan::decode(&bodies[0], shard.context.layout())?;
@@ -126,6 +125,12 @@ impl Groups {
                 }
                 self.holders.insert(epoch.next(), holder);
             }
+        } else if duties.plan.is_some()
+            && !duties.has_guessed_plan
+            && let Some(body) = shard.exchange.likely(plan_name(epoch, shard))
+        {
+            duties.has_guessed_plan = true;
+            self.owner.handle_guess(epoch, Plan::decode(&body, shard.context.layout())?);
         }
         if let Some(borrower) = duties.borrower.take() {
             duties.borrower = borrower.advance(epoch, shard)?;
@@ -134,6 +139,18 @@ impl Groups {
             errand.advance(epoch, lane, shard)?;
         }
         self.forward(epoch, shard)
+    }
+
+    pub fn handle_planned_early(
+        &mut self,
+        epoch: Epoch,
+        planned: Planned,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        let planning = self.epochs.get_mut(&epoch).and_then(|duties| duties.planning.as_mut());
+        planning
+            .expect("an epoch stays open for its jobs")
+            .handle_planned_early(epoch, planned, shard)
     }
 
     /// This shard has run its groups of an epoch.
@@ -169,6 +186,11 @@ impl Groups {
             && !self.holders.contains_key(&epoch);
         done && self.epochs.remove(&epoch).is_some()
     }
+}
+
+fn plan_name(epoch: Epoch, shard: &Shard) -> Name {
+    let from = shard.context.layout().planner_of(epoch).0;
+    Name { epoch, step: Step::Plan, from, to: shard.context.shard().0 }
 }
 
 impl Duties {

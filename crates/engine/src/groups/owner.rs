@@ -24,6 +24,8 @@ pub(super) struct Owner {
     pub returned: Epoch,
     /// Epochs whose loans have no cells yet.
     planned: BTreeMap<Epoch, Lending>,
+    /// For epochs that have no plan yet, the keys of a guess at it that are still to be fetched.
+    guessed: BTreeMap<Epoch, Vec<Bytes>>,
     /// The epochs right after `returned`.
     reserved: VecDeque<Lending>,
     /// What the last epoch to find its cells lends, if the short cut follows it.
@@ -59,7 +61,8 @@ struct ReservedLoan {
 
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
-        Owner { returned, planned: BTreeMap::new(), reserved: VecDeque::new(), away: None }
+        let (planned, guessed, reserved) = Default::default();
+        Owner { returned, planned, guessed, reserved, away: None }
     }
 
     /// Takes a plan's loans.
@@ -81,6 +84,12 @@ impl Owner {
             returns: None,
         };
         self.planned.insert(epoch, lending);
+        self.guessed.remove(&epoch);
+    }
+
+    /// A wrong guess only leaves some rows in memory that nobody writes.
+    pub fn handle_guess(&mut self, epoch: Epoch, plan: Plan) {
+        self.guessed.insert(epoch, plan.loans.into_iter().map(|loan| loan.keys).collect());
     }
 
     /// Lends the next epoch's rows, and says whether it could.
@@ -137,12 +146,23 @@ impl Owner {
         if behind_checkpoint || shard.rows.await_store(&shard.context) {
             return Ok(false);
         }
-        let Some(mut lending) = self.planned.remove(&epoch) else { return Ok(false) };
+        let Some(mut lending) = self.planned.remove(&epoch) else {
+            return Ok(self.fetch_guessed(epoch, shard)?);
+        };
         let to = shard.context.shard().0;
         let name = |from: ShardId| Name { epoch, step: Step::Return, from: from.0, to };
         let returning = lending.loans.iter().filter(|loan| loan.returns);
         lending.returns = Some(shard.gather(returning.map(|loan| name(loan.executor))));
         self.reserved.push_back(lending);
+        Ok(true)
+    }
+
+    /// Starts fetching some more rows of the next epoch's guess, and says whether there were any.
+    fn fetch_guessed(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Malformed> {
+        let mut loans = self.guessed.get_mut(&epoch).into_iter().flatten();
+        let Some(keys_left) = loans.find(|keys| !keys.is_empty()) else { return Ok(false) };
+        reserve_some(keys_left, epoch, &mut Vec::new(), shard)?;
+        shard.rows.fetch_reserved(epoch, &mut shard.context);
         Ok(true)
     }
 }
@@ -156,12 +176,7 @@ impl Lending {
     fn reserve_more(&mut self, shard: &mut Shard) -> Result<bool, Malformed> {
         let epoch = self.epoch;
         let Some(loan) = self.next_unreserved() else { return Ok(false) };
-        let (mut reader, mut keys) = (Reader(&loan.keys_left), Vec::new());
-        while !reader.is_empty() && keys.len() < KEYS_PER_STEP {
-            keys.push(reader.stored_key()?);
-        }
-        shard.rows.reserve(&keys, epoch, &mut loan.cells, &mut shard.context);
-        loan.keys_left = loan.keys_left.slice_ref(reader.0);
+        reserve_some(&mut loan.keys_left, epoch, &mut loan.cells, shard)?;
         Ok(self.next_unreserved().is_some())
     }
 
@@ -188,6 +203,22 @@ impl Lending {
         self.stage = Stage::Lent;
         Ok(())
     }
+}
+
+/// Takes one step's keys off the front, and finds their cells.
+fn reserve_some(
+    keys_left: &mut Bytes,
+    epoch: Epoch,
+    cells: &mut Vec<CellId>,
+    shard: &mut Shard,
+) -> Result<(), Malformed> {
+    let (mut reader, mut keys) = (Reader(keys_left), Vec::new());
+    while !reader.is_empty() && keys.len() < KEYS_PER_STEP {
+        keys.push(reader.stored_key()?);
+    }
+    shard.rows.reserve(&keys, epoch, cells, &mut shard.context);
+    *keys_left = keys_left.slice_ref(reader.0);
+    Ok(())
 }
 
 impl ReservedLoan {

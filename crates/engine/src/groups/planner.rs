@@ -6,14 +6,20 @@ use super::conflicts::{Conflicts, Packing};
 use super::plan::{Loan, Plan, Route, Row, Use, Work};
 use super::shortcut;
 use crate::codec::{Malformed, Put};
-use crate::job::Product;
 use crate::{Data, Epoch, LaneId, Layout, Name, Setup, ShardId, Step};
+
+pub(crate) struct Planned {
+    /// One for each shard.
+    pub(super) parts: Vec<Data>,
+    /// The written keys of a few transactions.
+    pub(super) sample: Vec<Vec<Vec<u8>>>,
+}
 
 pub(super) fn plan(
     setup: &Setup,
     epoch: Epoch,
     declarations: &[Bytes],
-) -> Result<Product, Malformed> {
+) -> Result<Planned, Malformed> {
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let packing = conflicts.pack(layout.shards.into(), layout.events_per_executor as usize);
@@ -41,7 +47,7 @@ pub(super) fn plan(
     let from = setup.node.shard.0;
     let name = |to| Name { epoch, step: Step::Plan, from, to };
     let parts = (0..).zip(&planner.plans).map(|(to, plan)| Data::new(name(to), plan.encode()));
-    Ok(Product::Plan(parts.collect(), conflicts.sample(epoch)))
+    Ok(Planned { parts: parts.collect(), sample: conflicts.sample(epoch) })
 }
 
 /// Executors are evenly spaced, and move on by one shard each epoch, as the planner does.

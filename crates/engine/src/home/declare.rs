@@ -9,7 +9,7 @@ use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::source::Record;
 use crate::transaction::{Key, Transaction};
-use crate::{Partition, Ticket};
+use crate::{Data, Epoch, LaneId, Layout, Name, Partition, Step, Ticket};
 
 /// A batch, made ready to be planned and run.
 ///
@@ -34,6 +34,15 @@ pub(crate) struct Declared {
 }
 
 impl Declared {
+    /// What the planner needs of it.
+    pub fn for_planner(&self, epoch: Epoch, lane: LaneId, layout: &Layout) -> Data {
+        let mut body = vec![self.boundary as u8];
+        body.put_number(self.time.0);
+        body.extend_from_slice(&self.keys);
+        let to = layout.planner_of(epoch).0;
+        Data::new(Name { epoch, step: Step::Declare, from: lane.0, to }, body)
+    }
+
     pub fn events(&self) -> usize {
         self.runs.iter().map(|(_, count)| *count as usize).sum()
     }

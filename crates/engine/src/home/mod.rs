@@ -4,24 +4,29 @@ mod answer;
 mod declare;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 pub(crate) use self::answer::{Answers, Outcomes};
 pub(crate) use self::declare::Declared;
+use crate::batch::Batch;
 use crate::context::{Context, Urgency};
 use crate::job::Product;
-use crate::lane::Ordered;
+use crate::lane::{Cut, Ordered};
 use crate::{Epoch, LaneId, LaneState, LogCommand, MeshCommand, Message, Output, Results};
 
 pub(crate) struct Home {
     /// For each of this shard's lanes, the last epoch whose answers have left.
     released: BTreeMap<LaneId, Epoch>,
     batches: BTreeMap<(Epoch, LaneId), Stay>,
+    /// This replica's batches by digest, from their cut on. `None` while one is being declared.
+    early: BTreeMap<(Epoch, LaneId, u64), Option<Declared>>,
 }
 
 struct Stay {
     /// Whether this replica appended the batch.
     ours: bool,
+    digest: u64,
     first_results: Vec<u64>,
     state_after: LaneState,
     stage: Stage,
@@ -42,20 +47,53 @@ impl Home {
         Home {
             released: lanes.map(|lane| (lane, context.done)).collect(),
             batches: BTreeMap::new(),
+            early: BTreeMap::new(),
         }
     }
 
-    pub fn handle_ordered(&mut self, ordered: Ordered, context: &mut Context) {
+    /// Declares a batch that may never count.
+    pub fn handle_cut(&mut self, lane: LaneId, cut: Cut, context: &mut Context) {
+        let Cut { epoch, digest, record } = cut;
+        if let Entry::Vacant(entry) = self.early.entry((epoch, lane, digest)) {
+            entry.insert(None);
+            context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+                let batch = Batch::decode(setup.ledger, &record)?.expect("this replica wrote it");
+                let declared = declare::declare(&setup.application, &batch)?;
+                Ok(Product::DeclaredEarly(lane, digest, declared))
+            });
+        }
+    }
+
+    /// Keeps an early declaration, or gives it back if its batch has counted meanwhile.
+    pub fn handle_declared_early(
+        &mut self,
+        (epoch, lane, digest): (Epoch, LaneId, u64),
+        declared: Declared,
+    ) -> Option<Declared> {
+        if self.batches.get(&(epoch, lane)).is_some_and(|stay| stay.digest == digest) {
+            return Some(declared);
+        }
+        self.early.insert((epoch, lane, digest), Some(declared));
+        None
+    }
+
+    /// Returns the batch's declaration if that is already made.
+    pub fn handle_ordered(&mut self, ordered: Ordered, context: &mut Context) -> Option<Declared> {
         let Ordered { batch, first_results, state_after } = ordered;
         let (epoch, lane) = (batch.header.epoch, batch.header.lane);
         let ours = batch.header.author == context.setup.node.replica;
-        let stay = Stay { ours, first_results, state_after, stage: Stage::Declaring };
+        let digest = batch.digest;
+        let stay = Stay { ours, digest, first_results, state_after, stage: Stage::Declaring };
         self.batches.insert((epoch, lane), stay);
         context.trace(epoch).logged = Some(context.now);
         context.trace(epoch).events += batch.events() as u32;
+        if let Some(early) = self.early.remove(&(epoch, lane, digest)) {
+            return early;
+        }
         context.spawn(epoch, Urgency::RunsBeside, move |setup| {
             Ok(Product::Declared(lane, declare::declare(&setup.application, &batch)?))
         });
+        None
     }
 
     pub fn handle_declared(&mut self, epoch: Epoch, lane: LaneId, declared: Arc<Declared>) {
@@ -116,6 +154,7 @@ impl Home {
             states.push(state_after);
             all_results.extend(results);
         }
+        self.early.retain(|(cut, ..), _| *cut > epoch);
         (states, all_results)
     }
 

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-pub(crate) use self::sequencer::{Pace, Sequencer};
+pub(crate) use self::sequencer::{Cut, Pace, Sequencer};
 use crate::batch::Batch;
 use crate::boundary::Boundary;
 use crate::context::Context;

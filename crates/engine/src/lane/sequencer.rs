@@ -47,7 +47,15 @@ pub(crate) struct Pace {
     pub ends_era: bool,
 }
 
+/// A batch that has just been appended, for the home to declare early.
+pub(crate) struct Cut {
+    pub epoch: Epoch,
+    pub digest: u64,
+    pub record: Bytes,
+}
+
 pub(crate) struct Sequencer {
+    pub cuts: Vec<Cut>,
     lane: LaneId,
     queues: BTreeMap<Partition, Queue>,
     /// Newest first. Clients ask again when they wait, so under overload the oldest are dead weight.
@@ -81,6 +89,7 @@ impl Sequencer {
         let queues =
             state.sources.iter().map(|s| (s.partition, Queue::new(s.partition, s.position)));
         Sequencer {
+            cuts: Vec::new(),
             lane: state.lane,
             queues: queues.collect(),
             reads: VecDeque::new(),
@@ -301,6 +310,9 @@ impl Sequencer {
         let runs = if pace.holding { Vec::new() } else { self.take_runs(room) };
         let (record, digest) = Batch::encode(context.setup.ledger, header, &runs, &reads);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
+        if context.is_guessing() {
+            self.cuts.push(Cut { epoch, digest, record: record.clone() });
+        }
         if self.under_way.is_empty() {
             self.appended_at = context.now;
         }

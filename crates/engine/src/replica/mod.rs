@@ -74,6 +74,7 @@ impl Replica {
             done,
             begun: done,
             begun_at: now,
+            done_events: 0,
             complete: done,
             last: None,
             era_is_over: false,
@@ -136,6 +137,7 @@ impl Replica {
     /// Takes the most pressing step, and says whether there was one.
     fn step(&mut self) -> Result<bool, Stop> {
         self.open_epochs();
+        self.take_batches()?;
         if let Some(epoch) = self.shard.exchange.next_news() {
             self.groups.handle_data(epoch, &mut self.shard)?;
             return Ok(true);
@@ -167,11 +169,20 @@ impl Replica {
             context.open.insert(epoch, OpenEpoch { trace, running_jobs: 0 });
             self.groups.open(epoch, shard);
         }
+    }
+
+    /// Hands the home the batches that its lanes have cut, or have read from the log.
+    fn take_batches(&mut self) -> Result<(), Stop> {
+        let (Shard { home, context, .. }, mut declared) = (&mut self.shard, Vec::new());
         for lane in &mut self.lanes {
-            while let Some(ordered) = lane.next_ordered(&shard.context) {
-                shard.home.handle_ordered(ordered, &mut shard.context);
+            let id = lane.id();
+            lane.sequencer.cuts.drain(..).for_each(|cut| home.handle_cut(id, cut, context));
+            while let Some(ordered) = lane.next_ordered(context) {
+                let epoch = ordered.batch.header.epoch;
+                declared.extend(home.handle_ordered(ordered, context).map(|it| (epoch, id, it)));
             }
         }
+        declared.into_iter().try_for_each(|(epoch, lane, it)| self.handle_declared(epoch, lane, it))
     }
 
     fn close_epoch(&mut self) -> bool {
@@ -186,7 +197,7 @@ impl Replica {
         let (lanes, results) = home.close(epoch);
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);
-        context.done = epoch;
+        (context.done, context.done_events) = (epoch, trace.all_events);
         context.output(Output::Done(trace));
         exchange.settle(context);
         self.saving.handle_done(time, lanes, results, &mut self.shard);

@@ -5,12 +5,15 @@ use std::sync::Arc;
 use ledgerline_api::erased::table_of;
 
 use super::Replica;
+use crate::groups;
+use crate::home::Declared;
 use crate::job::Product;
 use crate::lane::Lane;
 use crate::shard::Shard;
 use crate::transaction::is_stored_key;
 use crate::{
-    Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Read, Stop,
+    Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Read, ShardId,
+    Stop,
 };
 
 impl Replica {
@@ -80,6 +83,7 @@ impl Replica {
             Message::Data(data) => {
                 exchange.receive(from, (data.name, data.digest), Some(data.body), context)?;
             }
+            Message::Guess(guess) => exchange.receive_guess(guess, context)?,
             Message::Bundle(bundle) => exchange.handle_bundle(from, bundle, context)?,
             Message::Digests(digests) => {
                 digests
@@ -118,19 +122,18 @@ impl Replica {
         let shard = &mut self.shard;
         shard.context.open_epoch(epoch).running_jobs -= 1;
         match product? {
-            Product::Declared(lane, declared) => {
-                shard.context.trace(epoch).declared = Some(shard.context.now);
-                if let Some(lane) = find(&mut self.lanes, lane) {
-                    let (events, keys) = (declared.events(), declared.event_keys);
-                    lane.sequencer.handle_declared(events, keys, &shard.context);
+            Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
+            Product::DeclaredEarly(lane, digest, declared) => {
+                let guess = declared.for_planner(epoch, lane, shard.context.layout());
+                for planner in shard.context.layout().nodes_of(ShardId(guess.name.to)) {
+                    shard.exchange.send_guess(guess.clone(), planner, &mut shard.context)?;
                 }
-                let declared = Arc::new(declared);
-                shard.home.handle_declared(epoch, lane, declared.clone());
-                self.groups.handle_declared(epoch, lane, declared, shard)
+                let counted = shard.home.handle_declared_early((epoch, lane, digest), declared);
+                counted.map_or(Ok(()), |declared| self.handle_declared(epoch, lane, declared))
             }
-            Product::Plan(parts, sample) => {
-                shard.context.trace(epoch).sample = sample;
-                shard.exchange.spread(epoch, parts, &mut shard.context)
+            Product::Planned(planned) => groups::send_plan(epoch, planned, shard),
+            Product::PlannedEarly(planned) => {
+                self.groups.handle_planned_early(epoch, planned, shard)
             }
             Product::Executed(all, worked) => {
                 // The next epoch waits for what is forwarded, so that leaves first.
@@ -142,6 +145,23 @@ impl Replica {
                 Ok(())
             }
         }
+    }
+
+    pub(super) fn handle_declared(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        declared: Declared,
+    ) -> Result<(), Stop> {
+        let shard = &mut self.shard;
+        shard.context.trace(epoch).declared = Some(shard.context.now);
+        if let Some(lane) = find(&mut self.lanes, lane) {
+            let (events, keys) = (declared.events(), declared.event_keys);
+            lane.sequencer.handle_declared(events, keys, &shard.context);
+        }
+        let declared = Arc::new(declared);
+        shard.home.handle_declared(epoch, lane, declared.clone());
+        self.groups.handle_declared(epoch, lane, declared, shard)
     }
 
     fn handle_complete(&mut self, epoch: Epoch) {

@@ -29,6 +29,9 @@ pub struct Tuning {
     /// Data of this size or more goes to one replica of a shard, and is only offered to the rest.
     /// By default 8,192.
     pub offer_from_bytes: Option<usize>,
+    /// After an epoch of this many events, the next are planned while they are being logged. By
+    /// default 4,000.
+    pub guess_from_events: Option<u32>,
     /// A checkpoint is begun early once a node has this much to save. By default 256.
     pub checkpoint_mib: Option<u64>,
     /// The time between checkpoints while events arrive. By default 10,000.
@@ -76,6 +79,7 @@ impl Config {
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
             offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),
+            guess_from_events: tuning.guess_from_events.unwrap_or(usual.guess_from_events),
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
             ..usual

@@ -130,7 +130,7 @@ pub(super) async fn read(
     ensure!(head_checksum == checksum(&bytes[..head_length]), "a message is damaged");
     let message = Message::decode(&bytes.into()).context("a message makes no sense")?;
     let body_bytes = match &message {
-        Message::Data(data) => {
+        Message::Data(data) | Message::Guess(data) => {
             ensure!(xxh3_64(&data.body) == data.digest, "{} is damaged", data.name);
             data.body.len()
         }

@@ -23,6 +23,7 @@ impl World<'_> {
         garble(&mut self.dice, &mut bytes, 0);
         match Message::decode(&bytes.into()) {
             Ok(Message::Data(data)) => Message::Data(Data::new(data.name, data.body)),
+            Ok(Message::Guess(data)) => Message::Guess(Data::new(data.name, data.body)),
             forged => forged.unwrap_or(message),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Data, Input, MeshCommand, Message, Name, NodeId};
+use ledgerline_engine::{Data, Input, MeshCommand, Message, Name, NodeId, Step};
 
 use super::World;
 use super::process::{MachineId, ProcessId};
@@ -79,7 +79,7 @@ impl World<'_> {
         match command {
             MeshCommand::Send(peer, message) => self.send(id, peer, &message)?,
             MeshCommand::Keep(data) => {
-                if data.name.step == ledgerline_engine::Step::Forward {
+                if data.name.step == Step::Forward {
                     self.coverage.note("rows forwarded");
                 }
                 self.process(id).kept.insert(data.name, data);
@@ -109,6 +109,9 @@ impl World<'_> {
     fn send(&mut self, id: ProcessId, peer: NodeId, message: &Message) -> Verdict {
         let (from, node) = (self.process(id).machine, self.process(id).node);
         check!(peer != node && self.layout_of(id).contains(peer), Conduct, "{node} sent to {peer}");
+        if matches!(message, Message::Guess(guess) if guess.name.step == Step::Plan) {
+            self.coverage.note("plans guessed");
+        }
         let working_on = self.process(id).done.next();
         self.tally.count([node, peer], message, working_on);
         let twins = self.listeners.len()..self.machines.len();
@@ -156,7 +159,7 @@ impl World<'_> {
 fn on_wire(message: &Message) -> Verdict<Message> {
     let mut bytes = Vec::new();
     let body = message.encode(&mut bytes);
-    let is_checked = body.is_empty() || matches!(message, Message::Data(_));
+    let is_checked = body.is_empty() || matches!(message, Message::Data(_) | Message::Guess(_));
     check!(is_checked, Conduct, "{message:?} has a body that no digest covers");
     bytes.extend_from_slice(&body);
     Message::decode(&Bytes::from(bytes)).or_else(|error| broken!(Conduct, "{message:?}: {error}"))

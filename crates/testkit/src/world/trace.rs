@@ -128,6 +128,7 @@ fn describe_output(output: &Output) -> String {
 
 fn describe_message(message: &Message) -> String {
     match message {
+        Message::Guess(data) => format!("a guess at {}, {} bytes", data.name, data.body.len()),
         Message::Data(data) => format!("{}, {} bytes", data.name, data.body.len()),
         other => format!("{other:?}"),
     }

@@ -1,0 +1,93 @@
+//! A planner's duty in one epoch. It plans as soon as it has a guess at every lane's declaration,
+//! and that plan counts if the real declarations are the same bytes.
+
+use bytes::Bytes;
+
+use super::planner::{self, Planned};
+use crate::context::Urgency;
+use crate::exchange::Gather;
+use crate::job::Product;
+use crate::shard::Shard;
+use crate::{Epoch, Name, NodeId, ShardId, Step, Stop};
+
+pub(super) struct Planning {
+    declarations: Option<Gather>,
+    guess: Guess,
+}
+
+enum Guess {
+    None,
+    /// From these declarations.
+    Planning(Vec<Bytes>),
+    Sent(Vec<Bytes>, Planned),
+    /// The real declarations came while it was being planned.
+    Right,
+    Wrong,
+}
+
+impl Planning {
+    pub fn new(epoch: Epoch, shard: &mut Shard) -> Planning {
+        let names = declaration_names(epoch, shard);
+        Planning { declarations: Some(shard.gather(names)), guess: Guess::None }
+    }
+
+    /// Declarations or guesses at them may have arrived.
+    pub fn advance(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+        if let Some(real) = shard.exchange.collect(&mut self.declarations) {
+            shard.context.trace(epoch).gathered = Some(shard.context.now);
+            match std::mem::replace(&mut self.guess, Guess::Wrong) {
+                Guess::Planning(guessed) if guessed == real => self.guess = Guess::Right,
+                Guess::Sent(guessed, planned) if guessed == real => {
+                    shard.context.trace(epoch).sample = planned.sample;
+                    planned.parts.into_iter().try_for_each(|part| shard.confirm(part))?;
+                }
+                _ => start(epoch, real, Product::Planned, shard),
+            }
+        } else if matches!(self.guess, Guess::None) {
+            let likely = declaration_names(epoch, shard).map(|name| shard.exchange.likely(name));
+            if let Some(likely) = likely.collect::<Option<Vec<_>>>() {
+                self.guess = Guess::Planning(likely.clone());
+                start(epoch, likely, Product::PlannedEarly, shard);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_planned_early(
+        &mut self,
+        epoch: Epoch,
+        planned: Planned,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        match std::mem::replace(&mut self.guess, Guess::Wrong) {
+            Guess::Planning(guessed) => {
+                for part in &planned.parts {
+                    let to = NodeId { shard: ShardId(part.name.to), ..shard.context.setup.node };
+                    shard.exchange.send_guess(part.clone(), to, &mut shard.context)?;
+                }
+                self.guess = Guess::Sent(guessed, planned);
+                Ok(())
+            }
+            Guess::Right => send(epoch, planned, shard),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Sends every shard its part of the real plan.
+pub(crate) fn send(epoch: Epoch, planned: Planned, shard: &mut Shard) -> Result<(), Stop> {
+    shard.context.trace(epoch).sample = planned.sample;
+    shard.exchange.spread(epoch, planned.parts, &mut shard.context)
+}
+
+fn start(epoch: Epoch, declarations: Vec<Bytes>, wrap: fn(Planned) -> Product, shard: &mut Shard) {
+    shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+        planner::plan(setup, epoch, &declarations).map(wrap)
+    });
+}
+
+fn declaration_names(epoch: Epoch, shard: &Shard) -> impl Iterator<Item = Name> + use<> {
+    let to = shard.context.shard().0;
+    let lanes = shard.context.layout().all_lanes();
+    lanes.map(move |lane| Name { epoch, step: Step::Declare, from: lane.0, to })
+}

@@ -216,6 +216,8 @@ pub enum Message {
     Digests(Vec<(Name, u64)>),
     /// The sender has this data, with this digest and size, but expects a sibling to send it.
     Offer(Name, u64, u32),
+    /// The receiver's sibling is gone: for a while, send data in place of offers.
+    Cover,
     /// Asks for data again.
     Want(Vec<Name>),
     /// The sender's progress.
@@ -275,6 +277,7 @@ impl Message {
             }
             Message::WantCheckpoint(epoch) => put_numbers(out, 8, [epoch.0]),
             Message::EndEra => out.push(13),
+            Message::Cover => out.push(15),
             Message::Replies(replies) => put_list(out, 9, replies, |out, reply| {
                 out.put_fixed(reply.number);
                 out.put_bytes(&reply.body);
@@ -331,6 +334,7 @@ impl Message {
             }),
             12 => Message::Offer(Name::read(reader)?, reader.fixed()?, reader.number()?),
             13 => Message::EndEra,
+            15 => Message::Cover,
             _ => return Err(Malformed("unknown kind of message")),
         };
         if reader.is_empty() { Ok(message) } else { Err(Malformed("bytes follow its end")) }

@@ -119,7 +119,7 @@ impl Exchange {
         context.learn_begun(name.epoch);
         // A replica that is catching up sends plenty, and is still not worth waiting for.
         if name.epoch > context.done {
-            self.peers.note_missed(from, false);
+            self.peers.note_useful(from);
         }
         if name.epoch > context.window_end() {
             match from.shard == sender {

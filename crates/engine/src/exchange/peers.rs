@@ -11,6 +11,12 @@ const TOLD_AT_ONCE: usize = 32;
 /// A peer that has missed this many turns may be dead, and its last word no longer counts.
 const TURNS_TRUSTED: u32 = 3;
 
+/// A peer that is missed for this long is more than late.
+const GONE_AFTER: Duration = Duration::from_millis(100);
+
+/// For how long one request to stand in for a sibling holds.
+const COVERED_FOR: Duration = Duration::from_millis(500);
+
 pub(crate) struct Peers {
     /// By shard, and then by replica.
     peers: Vec<Peer>,
@@ -28,8 +34,10 @@ struct Peer {
     heard_at: Option<Duration>,
     /// It has sent its data up to about this epoch, so what is missing will not come unasked.
     sent: Epoch,
-    /// Its data did not come in time, and it has sent nothing of use since.
-    missed: bool,
+    /// When its data did not come in time, if it has sent nothing of use since.
+    missed_since: Option<Duration>,
+    /// Until then it gets large data from this node too, and not only offers.
+    covered_until: Duration,
 }
 
 impl Peers {
@@ -76,13 +84,31 @@ impl Peers {
         self.peers[index].sent = self.peers[index].sent.max(epoch);
     }
 
-    pub fn note_missed(&mut self, node: NodeId, missed: bool) {
+    pub fn note_missed(&mut self, node: NodeId, now: Duration) {
         let index = self.index(node);
-        self.peers[index].missed = missed;
+        self.peers[index].missed_since.get_or_insert(now);
+    }
+
+    pub fn note_useful(&mut self, node: NodeId) {
+        let index = self.index(node);
+        self.peers[index].missed_since = None;
     }
 
     pub fn is_missed(&self, node: NodeId) -> bool {
-        self.peers[self.index(node)].missed
+        self.peers[self.index(node)].missed_since.is_some()
+    }
+
+    pub fn is_gone(&self, node: NodeId, now: Duration) -> bool {
+        self.peers[self.index(node)].missed_since.is_some_and(|since| since + GONE_AFTER <= now)
+    }
+
+    pub fn cover(&mut self, node: NodeId, now: Duration) {
+        let index = self.index(node);
+        self.peers[index].covered_until = now + COVERED_FOR;
+    }
+
+    pub fn is_covered(&self, node: NodeId, now: Duration) -> bool {
+        now < self.peers[self.index(node)].covered_until
     }
 
     pub fn is_done_with(&self, node: NodeId, epoch: Epoch) -> bool {
@@ -94,7 +120,7 @@ impl Peers {
         let peer = |node: &NodeId| self.peers[self.index(*node)];
         let nodes = (0..self.replicas as u8).map(|replica| NodeId { shard, replica });
         let past = nodes.filter(|node| peer(node).sent >= epoch);
-        past.max_by_key(|node| (!peer(node).missed, peer(node).sent))
+        past.max_by_key(|node| (peer(node).missed_since.is_none(), peer(node).sent))
     }
 
     pub fn heard_from(&self, shard: ShardId) -> bool {

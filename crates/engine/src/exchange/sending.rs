@@ -91,23 +91,21 @@ impl Exchange {
     }
 
     fn push(&mut self, data: Data, was_guessed: bool, context: &mut Context) {
+        // The next epoch waits for what is forwarded, so that takes the better of two copies.
+        let is_large = data.body.len() >= context.settings().offer_from_bytes
+            && data.name.step != Step::Forward;
         for node in context.layout().nodes_of(data.name.receiver(context.layout())) {
+            let has_another_source = match node.replica == context.setup.node.replica {
+                true => was_guessed,
+                false => !self.peers.is_covered(node, context.now),
+            };
             if self.peers.is_done_with(node, data.name.epoch) {
                 self.digests.entry(node).or_default().push((data.name, data.digest));
-            } else if (was_guessed || node.replica != context.setup.node.replica)
-                && data.name.step != Step::Forward
-                && data.body.len() >= context.settings().offer_from_bytes
-            {
-                context.mesh(MeshCommand::Send(
-                    node,
-                    Message::Offer(
-                        data.name,
-                        data.digest,
-                        u32::try_from(data.body.len()).unwrap_or(u32::MAX),
-                    ),
-                ));
+            } else if is_large && has_another_source {
+                let bytes = u32::try_from(data.body.len()).unwrap_or(u32::MAX);
+                context.tell([node], Message::Offer(data.name, data.digest, bytes));
             } else {
-                context.mesh(MeshCommand::Send(node, Message::Data(data.clone())));
+                context.tell([node], Message::Data(data.clone()));
             }
         }
     }

@@ -75,8 +75,12 @@ impl Exchange {
         else {
             return Ok(());
         };
+        let partner = partner_of(from, context);
+        if partner != from && self.peers.is_gone(partner, context.now) {
+            context.tell([from], Message::Cover);
+        }
         let patience = context.settings().hedge_after + PATIENCE_PER_BYTE * bytes;
-        let is_missed = self.peers.is_missed(partner_of(from, context));
+        let is_missed = self.peers.is_missed(partner);
         let ask_at = if is_missed { context.now } else { context.now + patience };
         *content = Content::Offered(from, ask_at);
         if let Some(wanted) = self.wanted.get_mut(&name) {
@@ -108,13 +112,13 @@ impl Exchange {
             let only = match self.seen.get(&name).map(|seen| &seen.content) {
                 _ if wanted.times_asked > 0 => None,
                 Some(&Content::Offered(by, _)) => {
-                    self.peers.note_missed(partner_of(by, context), true);
+                    self.peers.note_missed(partner_of(by, context), now);
                     Some(by)
                 }
                 _ => self.peers.that_sent(sender, name.epoch),
             };
             if let Some(silent) = std::mem::replace(&mut wanted.asked_only, only) {
-                self.peers.note_missed(silent, true);
+                self.peers.note_missed(silent, now);
             }
             for node in context.layout().nodes_of(sender) {
                 if only.is_none_or(|only| only == node) {

@@ -93,6 +93,7 @@ impl Replica {
             Message::Offer(name, digest, bytes) => {
                 exchange.handle_offer(from, (name, digest), bytes, context)?;
             }
+            Message::Cover => exchange.peers.cover(from, context.now),
             Message::Want(names) => exchange.handle_want(from, names, context),
             Message::Progress(progress) => {
                 context.learn_begun(progress.begun);

@@ -66,6 +66,8 @@ pub struct Summary {
     pub generator_behind: bool,
     /// The 99th percentile from the scheduled time until Kafka acknowledged the event.
     pub input_p99_ms: f64,
+    /// The median of the same.
+    pub input_p50_ms: f64,
 }
 
 /// One second, counted from the end of the warm-up.
@@ -199,6 +201,7 @@ impl Summary {
             rejections: tally.rejections.clone(),
             generator_lag_p99_ms,
             generator_behind: generator_lag_p99_ms > GENERATOR_BEHIND_MS,
+            input_p50_ms: tally.input_latency.quantile_ms(0.5),
             input_p99_ms: tally.input_latency.quantile_ms(0.99),
         }
     }

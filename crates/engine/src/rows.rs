@@ -7,6 +7,9 @@
 //! pinned, copied out or evicted row by row, and a fetched value cannot be stale: no generation
 //! held the key, and nothing can write it before it has been lent.
 //!
+//! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
+//! *closing*: it takes no new cells, and what the open one needs of it is copied at the seal.
+//!
 //! Rows of expiring tables get their deadlines here, and lose them as they are lent. An expired
 //! one is lent as absent, so nobody can tell whether this replica's store has dropped it yet.
 
@@ -33,6 +36,7 @@ pub(crate) struct Rows {
     /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
     seed: u64,
     open: Generation,
+    closing: Option<Closing>,
     /// Oldest first, each with its checkpoint.
     sealed: VecDeque<(Epoch, Arc<Generation>)>,
     /// Keys that have a cell and are not yet asked for.
@@ -45,16 +49,22 @@ pub(crate) struct Rows {
     stamped: Vec<u8>,
 }
 
+struct Closing {
+    checkpoint: Epoch,
+    rows: Generation,
+    /// Its cells that the open generation needs, each with its cell there.
+    carried: Vec<(CellId, CellId)>,
+}
+
 impl Rows {
     pub fn new(Setup { application, ledger, .. }: &Setup) -> Rows {
         let (sealed, fetch, fetching, stamped) = Default::default();
         let expiring = application.expiring_tables().next().map(|_| application.clone());
         let open = Generation::with_room_for(0);
-        Rows { seed: *ledger, open, sealed, fetch, fetching, expiring, stamped }
+        Rows { seed: *ledger, open, closing: None, sealed, fetch, fetching, expiring, stamped }
     }
 
-    /// Finds or makes each key's cell, which is good until the next [`Rows::seal`]. Epochs reserve
-    /// in order, each ending with [`Rows::fetch_reserved`].
+    /// Finds or makes each key's cell, which is good for this epoch. Epochs reserve in order, each ending with [`Rows::fetch_reserved`].
     pub fn reserve(
         &mut self,
         keys: &[&[u8]],
@@ -68,6 +78,7 @@ impl Rows {
             hashes.clear();
             hashes.extend(keys.iter().map(|key| xxh3_64_with_seed(key, self.seed)));
             self.open.warm(&hashes, &mut found);
+            self.closing.iter().for_each(|closing| closing.rows.warm(&hashes, &mut found));
             self.sealed.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
             for (key, &hash) in keys.iter().zip(&hashes) {
                 cells.push(self.reserve_one(key, hash, epoch, context));
@@ -87,6 +98,14 @@ impl Rows {
             return cell;
         }
         let cell = self.open.add(hash, key);
+        if let Some(closing) = &mut self.closing
+            && let Some(found) = closing.rows.find(hash, key)
+        {
+            closing.carried.push((found, cell));
+            // Otherwise a fetch would take the cell for one of its own.
+            self.open.fill(cell, None);
+            return cell;
+        }
         for (_, older) in self.sealed.iter().rev() {
             if let Some(found) = older.find(hash, key) {
                 self.open.fill(cell, older.get(found));
@@ -116,10 +135,12 @@ impl Rows {
         assert_eq!(fetched.missing, 0, "the store must answer every key of a fetch");
         let index = self.fetching.iter().position(|&epoch| epoch == fetched.epoch);
         self.fetching.swap_remove(index.expect("a fetch is answered once"));
+        let closing = self.closing.as_mut().filter(|it| fetched.epoch <= it.checkpoint);
+        let rows = closing.map_or(&mut self.open, |closing| &mut closing.rows);
         let mut cell = fetched.first_cell;
         for row in fetched.rows() {
-            cell = self.open.next_unfilled(cell);
-            self.open.fill(cell, row);
+            cell = rows.next_unfilled(cell);
+            rows.fill(cell, row);
         }
     }
 
@@ -128,27 +149,42 @@ impl Rows {
         self.fetching.iter().all(|&fetching| fetching > epoch)
     }
 
+    /// Rows are lent from the oldest generation that is not sealed, and come back to it.
     #[inline]
     pub fn get(&self, cell: CellId, now: LedgerTime) -> Option<&[u8]> {
-        let stored = self.open.get(cell)?;
+        let rows = self.closing.as_ref().map_or(&self.open, |closing| &closing.rows);
+        let stored = rows.get(cell)?;
         let Some(application) = &self.expiring else { return Some(stored) };
-        schema_of(application, self.open.key_of(cell))?.live_row(stored, now)
+        schema_of(application, rows.key_of(cell))?.live_row(stored, now)
     }
 
     #[inline]
     pub fn set(&mut self, cell: CellId, row: Option<&[u8]>, now: LedgerTime) {
-        let table = self.expiring.as_ref().and_then(|it| schema_of(it, self.open.key_of(cell)));
-        let Some((table, row)) = table.zip(row) else { return self.open.set(cell, row) };
+        let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        let table = self.expiring.as_ref().and_then(|it| schema_of(it, rows.key_of(cell)));
+        let Some((table, row)) = table.zip(row) else { return rows.set(cell, row) };
         row.clone_into(&mut self.stamped);
         table.add_deadline(&mut self.stamped, now);
-        self.open.set(cell, Some(&self.stamped));
+        rows.set(cell, Some(&self.stamped));
     }
 
-    /// Ends the open generation at a checkpoint. No later epoch may have reserved anything.
+    /// A checkpoint's epoch has all its cells. Says whether later epochs may now reserve, which
+    /// they can't while an earlier checkpoint is still closing.
+    pub fn close(&mut self, checkpoint: Epoch) -> bool {
+        let closing = self.closing.get_or_insert_with(|| {
+            let next = Generation::with_room_for(self.open.cells());
+            let rows = std::mem::replace(&mut self.open, next);
+            Closing { checkpoint, rows, carried: Vec::new() }
+        });
+        closing.checkpoint == checkpoint
+    }
+
+    /// A checkpoint's rows have all come back.
     pub fn seal(&mut self, checkpoint: Epoch) {
-        assert!(self.fetching.is_empty());
-        let next = Generation::with_room_for(self.open.cells());
-        self.sealed.push_back((checkpoint, Arc::new(std::mem::replace(&mut self.open, next))));
+        assert!(self.are_fetched(checkpoint) && self.close(checkpoint));
+        let Closing { rows, carried, .. } = self.closing.take().expect("it has just been closed");
+        carried.into_iter().for_each(|(from, to)| self.open.fill(to, rows.get(from)));
+        self.sealed.push_back((checkpoint, Arc::new(rows)));
     }
 
     /// The generation that ended at this epoch, if it was a checkpoint.
@@ -163,7 +199,8 @@ impl Rows {
     /// The memory taken by the generations after a checkpoint.
     pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
         let sealed = self.sealed.iter().filter(|(at, _)| *at > checkpoint);
-        self.open.bytes() + sealed.map(|(_, rows)| rows.bytes()).sum::<u64>()
+        let closing = self.closing.as_ref().map_or(0, |closing| closing.rows.bytes());
+        self.open.bytes() + closing + sealed.map(|(_, rows)| rows.bytes()).sum::<u64>()
     }
 
     /// Whether the store is so far behind the complete checkpoints that no more epochs may reserve.

@@ -137,13 +137,14 @@ impl Owner {
             }
             return Ok(true);
         }
-        // Cells don't outlive their generation, so nothing is reserved past a checkpoint.
-        let behind_checkpoint = self.reserved.back().is_some_and(|last| last.checkpoint);
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
-        if shard.context.is_beyond_era(epoch) {
+        let is_known = self.planned.contains_key(&epoch) || self.guessed.contains_key(&epoch);
+        if !is_known || shard.context.is_beyond_era(epoch) || shard.rows.await_store(&shard.context)
+        {
             return Ok(false);
         }
-        if behind_checkpoint || shard.rows.await_store(&shard.context) {
+        if self.reserved.back().is_some_and(|last| last.checkpoint && !shard.rows.close(last.epoch))
+        {
             return Ok(false);
         }
         let Some(mut lending) = self.planned.remove(&epoch) else {

@@ -21,6 +21,20 @@ fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
+/// At the usual tuning, only epochs of thousands of events are guessed at, offered or forwarded.
+#[test]
+fn every_promise_holds_through_faults_when_every_epoch_is_treated_as_large() {
+    let faults = "kill-node,pause-node,twin,cut-kafka,cut-links,wipe-shard,kill-nodes";
+    let tuning = ["events_per_executor=1", "guess_from_events=0", "offer_from_bytes=0"];
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 3 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
+    chaos.args(tuning.iter().flat_map(|line| ["--tune", line]));
+    let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.stdout.starts_with(b"chaos passed"));
+}
+
 #[test]
 fn an_existing_cluster_passes_unless_it_holds_other_money_or_stalls() {
     let tables = TempDir::new().unwrap();

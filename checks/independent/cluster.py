@@ -113,7 +113,7 @@ def run(cluster, options):
     work += [(client, number) for client in (clients.post, clients.read) for number in range(4)]
     work += [(clients.transact,), (clients.consume,), (clients.export,)]
     threads = [start(record, *client) for client in work]
-    record.incidents += [f"{topic} is not fsynced" for topic in unsynced_topics(cluster.admin, cluster.config)]
+    record.incidents += [f"{topic} is not fsynced" for topic in unsynced_topics(cluster.admin, options.sync_inputs)]
     names = options.faults or cluster.random.sample(list(FAULTS), len(FAULTS))
     try:
         break_things(cluster, clients, names)
@@ -152,6 +152,7 @@ def main():
     parser.add_argument("--shards", type=int, default=2)
     parser.add_argument("--replicas", type=int, default=2, choices=(2, 3))
     parser.add_argument("--sync-inputs", action="store_true")
+    parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
     parser.add_argument("--port-base", type=int, default=27000)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, help="default: each once, in the seed's order")
     options = parser.parse_args()
@@ -160,6 +161,7 @@ def main():
     cluster = Cluster(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
     layout = ("--shards", options.shards, "--replicas", options.replicas, "--port-base", options.port_base)
     tuning = ("--tune", "memory_mib=1024", "--tune", "cores=2", "--tune", "checkpoint_interval_ms=2000")
+    tuning += tuple(word for line in options.tune for word in ("--tune", line))
     cluster.up("--from", folder / "tables", *layout, *tuning, *["--sync-inputs"] * options.sync_inputs)
     try:
         record = run(cluster, options)

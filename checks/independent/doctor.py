@@ -116,6 +116,9 @@ def forgeries(record):
     yield "applied_once", "nobody is known to have written a copy", repeat(record, stamped=True, writers=())
     yield "applied_once", "a producer's record ran twice", repeat(record, stamped=True, write=False)
     yield "applied_once", "a node's record ran twice", repeat(record, stamped=False, write=False)
+    *earlier, last = (twice := repeat(record, stamped=True)).results
+    yield "one_result_each", "a producer's repeat has no result", replace(twice, results=earlier)
+    yield "serial", "a producer's repeat is applied", replace(twice, results=earlier + edited(status="applied")(last))
     yield from forged_cuts(record)
     yield "progress", "results stalled", replace(record, incidents=["a stall"])
 

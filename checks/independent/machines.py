@@ -147,7 +147,7 @@ def check(options):
     folder.mkdir(parents=True)
     ledger = Ledger(options.binary.resolve(), options.config.resolve(), folder)
     expect_new(ledger, options.patience)
-    unsynced = unsynced_topics(ledger.connect(), ledger.config)
+    unsynced = unsynced_topics(ledger.connect(), ledger.sync_inputs)
     clients = record_load(ledger, options)
     record = clients.record
     record.incidents += [f"{topic} is not fsynced" for topic in unsynced]

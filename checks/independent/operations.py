@@ -4,7 +4,6 @@ import json
 import re
 import subprocess
 import time
-import tomllib
 from pathlib import Path
 
 from confluent_kafka.admin import ConfigResource
@@ -87,9 +86,8 @@ def copy_ledger(cluster, clients):
     clients.record.snapshots.append(copy._replace(start=0, epoch=int(re.search(r"epoch (\d+)", said)[1])))
 
 
-def unsynced_topics(admin, config):
+def unsynced_topics(admin, sync_inputs):
     """The topics that brokers are promised to fsync, and are not told to."""
-    sync_inputs = tomllib.loads(config.read_text())["kafka"].get("sync_inputs")
     topics = ["tallyway.order-log", *(TOPICS if sync_inputs else ())]
     answers = admin.describe_configs([ConfigResource("topic", topic) for topic in topics])
     return [topic.name for topic, answer in answers.items() if answer.result()["flush.messages"].value != "1"]

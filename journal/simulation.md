@@ -79,6 +79,22 @@ By a reader who wrote none of them, from the code alone.
 | 9cabd88, retired records | Yes, the assertions are the same. The case that it gave up, an offset inside a Kafka batch, has a new test. |
 | 0e9c83a, a refused import | No. It asserts that the archive has no identity, which `import` never writes, so it could hardly fail, and has been removed. The promise is held by `init_leaves_no_half_made_ledger_and_never_changes_a_made_one`, and now by `mended_tables` in the independent check. |
 
+### A review of the changes to the independent check
+
+By a reader who wrote none of them, from the code and from 13 more forgeries of a real record.
+
+The [new `applied_once`](whose-repeat.md) (6998f10) is as strict about the ledger as the old one. It excuses only
+copies that the brokers ascribe to one producer, and each must still get one result and be rejected. It is stricter in
+that a producer's send in doubt no longer excuses a node's second copy of the same bytes. Twelve forgeries were caught,
+and two of them joined `doctor.py`; the last is in the table.
+
+| commit | weaker? |
+| --- | --- |
+| 0f24f61, operations | No. It drops two excuses for stopped nodes. It adds five operations, so a seed stands for another order of faults than before. |
+| cf9684c, a fenced producer | No. A send that goes unrecorded there, and runs, fails the check. |
+| 6149f81, stalls | No. The wait is the same, and a stall fails whoever is blamed. |
+| f431235, separate machines | In one place: a configuration that lacked `sync_inputs` skipped the check that sources are synced. `cluster.py` now goes by its own flag. The new `--power-cuts` has a blind spot, which `cluster.py` does not share: if a send was in doubt or took over a second, a second run of its record can pass for a retry after a cut. A real retry leaves the same record, so this is only documented. |
+
 ### The last 100,000 seeds
 
 Seed 25050 found that reads could choke. With tiny batches they were served more slowly than

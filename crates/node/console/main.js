@@ -40,7 +40,7 @@ function showVerdict(text, mood) {
 
 function showHeadlines({ anyReport, rate, rejectedRate, slowest, ...figures }) {
   say("rate", count(rate));
-  say("rate-note", rate ? `${percent(rejectedRate / rate)} rejected` : rate === 0 ? "no traffic" : "not known yet");
+  say("rate-note", rate ? `${percent(rejectedRate / rate)} rejected` : rate === 0 ? "no results" : "not known yet");
   say("latency", slowest ? `${precise(slowest.p99_ms)} ms` : "–");
   say("latency-note", slowest ? `${count(slowest.events)} events an epoch, largest group ${count(slowest.largest_group)}` : "no recent epoch");
   say("lag", count(figures.waiting));

@@ -218,7 +218,9 @@ impl Watch<'_> {
 
     async fn ask<T, F: Future<Output = Result<T, ArchiveError>>>(&self, ask: impl Fn() -> F) -> T {
         loop {
-            match ask().await {
+            let answer = ask().await;
+            self.desk.note_archive_error(answer.as_ref().err().map(ArchiveError::to_string));
+            match answer {
                 Ok(answer) => return answer,
                 Err(error) => tracing::warn!("cannot look for a change of the ledger: {error}"),
             }

@@ -23,7 +23,8 @@ pub struct SecurityConfig {
     /// Lets nodes listen beyond loopback without the protections below.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_insecure_network: bool,
-    /// Mutual TLS between nodes. Whoever has a certificate from its `ca` is trusted as a node.
+    /// Mutual TLS between nodes. It needs all three fields, and whoever has a certificate from its
+    /// `ca` is trusted as a node.
     pub mesh: Option<TlsFiles>,
     /// TLS for the HTTP API. Commands check the nodes against its `ca`.
     pub http: Option<TlsFiles>,

@@ -49,7 +49,9 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     eventually("status says what is awaited", || {
         ledger.succeeds(&["status"]).contains("data from shard 1; see that one of that shard's")
     });
-    assert!(ledger.succeeds(&["status"]).contains("the ledger needs one: start node-1."));
+    let status = ledger.succeeds(&["status"]);
+    assert!(status.contains("the ledger needs one: start node-1."), "{status}");
+    assert!(status.contains(" stalled "), "{status}");
 
     ledger.start();
     eventually("the lag is gone", || source("lag_events") == Some(0.0));

@@ -1,10 +1,11 @@
 //! What operators and their tools see.
 
+use std::fs;
 use std::process::Stdio;
 
 use reqwest::StatusCode;
 
-use crate::support::{Site, TRANSFERS, eventually, json, ledgerline, transfer};
+use crate::support::{Site, TRANSFERS, eventually, json, ledgerline, succeeds, transfer};
 
 #[test]
 fn metrics_count_rejections_by_reason_and_name_the_hot_key() {
@@ -25,6 +26,25 @@ fn metrics_count_rejections_by_reason_and_name_the_hot_key() {
     assert_eq!(rejections, [r#"ledgerline_rejections_total{reason="malformed"} 2"#, &expected]);
     let hot = lines(r#"ledgerline_hot_key_share{table="wallets""#);
     assert!(matches!(hot[..], [only] if only.contains(r#"key="4""#)), "{hot:?}");
+}
+
+#[test]
+fn status_names_a_failing_archive_while_the_ledger_still_serves() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let status = || {
+        server.client.post("/v1/changes/look", "");
+        succeeds(ledgerline().args(["status", "--config"]).arg(site.config()))
+    };
+    let obstacle = site.dir().join("checkpoints/eras");
+    fs::write(&obstacle, "a file where a folder belongs").unwrap();
+    let said = eventually("the archive is named", || {
+        Some(status()).filter(|said| said.contains("embedded: cannot use the archive"))
+    });
+    assert!(said.ends_with("Every node is ready.\n"), "{said}");
+
+    fs::remove_file(obstacle).unwrap();
+    eventually("that is over", || (!status().contains("archive")).then_some(()));
 }
 
 #[test]

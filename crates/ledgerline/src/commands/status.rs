@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use ledgerline_node::config::Config;
-use ledgerline_node::status::{NodeOverview, Overview, Surveyor};
+use ledgerline_node::status::{NodeOverview, Overview, Phase, Surveyor};
 
 const HEADINGS: [&str; 10] =
     ["NODE", "SHARD", "PHASE", "EPOCH", "LAG", "CHECKPOINT", "QUEUED", "WAITING", "EVENTS", "UP"];
@@ -63,7 +63,11 @@ fn row(node: &NodeOverview) -> [String; HEADINGS.len()] {
     [
         node.name.clone(),
         node.shard.to_string(),
-        status.map_or("unreachable".into(), |status| status.phase.to_string()),
+        match status {
+            None => "unreachable".into(),
+            Some(status) if status.phase == Phase::Serving && !node.ready => "stalled".into(),
+            Some(status) => status.phase.to_string(),
+        },
         number(engine.map(|engine| engine.done.0)),
         number(node.lag_epochs),
         number(engine.map(|engine| engine.complete.0)),

@@ -9,13 +9,12 @@ use std::time::SystemTime;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
 
+use crate::folders::create_durably;
+
 /// Opens a folder, creating it if need be. A write returns once the file and its name are synced,
 /// which `LocalFileSystem` does only when asked.
 pub(super) fn open(root: &Path) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    let root = std::path::absolute(root)?;
-    let new_folders = root.ancestors().take_while(|folder| !folder.exists()).count();
-    fs::create_dir_all(&root)?;
-    root.ancestors().skip(1).take(new_folders).try_for_each(sync)?;
+    create_durably(root)?;
     Ok(Arc::new(LocalFileSystem::new_with_prefix(root)?.with_fsync(true)))
 }
 

@@ -88,6 +88,7 @@ pub(crate) struct Desk {
     state: watch::Sender<State>,
     newest_complete: watch::Sender<Epoch>,
     preparation: Mutex<Option<Preparation>>,
+    archive_error: Mutex<Option<String>>,
     prompt: Notify,
 }
 
@@ -103,6 +104,7 @@ impl Desk {
             state: watch::Sender::new(State::Waiting(Phase::Starting)),
             newest_complete: watch::Sender::default(),
             preparation: Mutex::default(),
+            archive_error: Mutex::default(),
             prompt: Notify::new(),
         }
     }
@@ -141,6 +143,10 @@ impl Desk {
 
     pub fn note_preparation(&self, preparation: Option<Preparation>) {
         *self.preparation.lock() = preparation;
+    }
+
+    pub fn note_archive_error(&self, error: Option<String>) {
+        *self.archive_error.lock() = error;
     }
 
     /// The version that runs now. A later one has all its tables and streams, and reads its rows.
@@ -242,6 +248,7 @@ impl Desk {
     pub async fn status(&self) -> Status {
         let mut status = Status::new(&self.name, self.node, &self.application);
         status.preparation = self.preparation.lock().clone();
+        status.archive_error = self.archive_error.lock().clone();
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         (status.events, status.rejected_events) = self.metrics.events();
         status.activity = self.metrics.activity(&self.application);

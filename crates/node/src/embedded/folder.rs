@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::config::Config;
-use crate::lock::lock_patiently;
+use crate::folders::{create_durably, lock_patiently};
 use crate::node::ORDER_LOG_FOLDER;
 
 pub(super) const ARCHIVE_FOLDER: &str = "checkpoints";
@@ -100,15 +100,6 @@ impl Folder {
 /// A new volume has `lost+found`, and a shell may have sent this process's output to the folder.
 fn is_harmless(name: &str) -> bool {
     name == "lost+found" || name == NEXT_CONFIG_FILE || name.ends_with(".log")
-}
-
-/// Syncs each new folder's name, without which a power cut could take the whole ledger.
-fn create_durably(folder: &Path) -> io::Result<()> {
-    let folder = std::path::absolute(folder)?;
-    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
-    fs::create_dir_all(&folder)?;
-    let mut parents = folder.ancestors().skip(1).take(missing);
-    parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 pub(super) fn remove(folder: &Path) -> Result<()> {

@@ -6,6 +6,7 @@ use super::{NodeOverview, Preparation};
 
 /// Longer than an election in a tuned Kafka, and than any epoch of a ledger that is merely busy.
 const STALL_MS: u64 = 5000;
+const MOST_NAMES: usize = 4;
 
 /// What a replica has waited for too long, if anything.
 pub(crate) fn stall(report: &Report) -> Option<String> {
@@ -40,10 +41,42 @@ pub(super) fn findings(nodes: &[NodeOverview]) -> Vec<String> {
         let (shard, names) = (nodes[0].shard, names.join(" or "));
         format!("No node of shard {shard} answers, and the ledger needs one: start {names}.")
     });
-    let remarks = nodes.iter().flat_map(|node| {
-        remarks(node).into_iter().map(|remark| format!("{}: {remark}", node.name))
-    });
-    causes.chain(remarks).collect()
+    causes.chain(archive_outage(nodes)).chain(merged_remarks(nodes)).collect()
+}
+
+/// Each node words the same outage a little differently, so one speaks for all.
+fn archive_outage(nodes: &[NodeOverview]) -> Option<String> {
+    let failing = nodes
+        .iter()
+        .filter_map(|it| Some((&*it.name, it.status.as_ref()?.archive_error.as_ref()?)));
+    let (names, errors): (Vec<_>, Vec<_>) = failing.unzip();
+    let error = errors.first()?;
+    Some(format!(
+        "{}: cannot use the archive. Without checkpoints, events go on only until memory is full: \
+         {error}",
+        listed(&names)
+    ))
+}
+
+/// What several nodes say alike is said once.
+fn merged_remarks(nodes: &[NodeOverview]) -> impl Iterator<Item = String> {
+    let mut merged: Vec<(String, Vec<&str>)> = Vec::new();
+    for node in nodes {
+        for remark in remarks(node) {
+            match merged.iter_mut().find(|(known, _)| *known == remark) {
+                Some((_, names)) => names.push(&node.name),
+                None => merged.push((remark, vec![&node.name])),
+            }
+        }
+    }
+    merged.into_iter().map(|(remark, names)| format!("{}: {remark}", listed(&names)))
+}
+
+fn listed(names: &[&str]) -> String {
+    match names.split_at_checked(MOST_NAMES) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
 }
 
 fn remarks(node: &NodeOverview) -> Vec<String> {

@@ -52,6 +52,8 @@ pub struct Status {
     pub sources: Vec<SourceLag>,
     /// What needs a person's attention, each with its cure.
     pub problems: Vec<String>,
+    /// Why its last look at the archive failed. It stays ready, as events do not wait for that.
+    pub archive_error: Option<String>,
     /// The replica's progress, while there is one.
     #[schema(value_type = Option<Object>)]
     pub engine: Option<Report>,
@@ -81,6 +83,7 @@ impl Status {
             activity: Activity::default(),
             sources: Vec::new(),
             problems: Vec::new(),
+            archive_error: None,
             engine: None,
             store: None,
             mesh: None,

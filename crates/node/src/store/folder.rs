@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::{Result, StoreError};
 use crate::archive::Stamp;
-use crate::lock::lock_patiently;
+use crate::folders::lock_patiently;
 
 /// Covers the label and the way that rows lie in RocksDB.
 pub(super) const FORMAT: u32 = 1;

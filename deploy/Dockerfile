@@ -12,7 +12,8 @@ RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,targe
     cargo build --release --locked --bin "$BINARY" && cp "target/release/$BINARY" /ledgerline
 
 FROM debian:bookworm-slim
-RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates libssl3 && \
+RUN apt-get update && \
+    apt-get install -y --no-install-recommends ca-certificates libssl3 libstdc++6 zlib1g && \
     rm -rf /var/lib/apt/lists/* && \
     useradd --uid 10001 --user-group ledgerline && \
     install -d -o ledgerline -g ledgerline /var/lib/ledgerline /var/lib/ledgerline-store

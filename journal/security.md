@@ -24,6 +24,14 @@ Random bytes die at the first checksum, so each fuzzer changes real bytes and se
 | forged documents, row files and results in the archive | one panic: a manifest whose layout lacks a stream. After the fix, none in 16,000 cases |
 | a real broker's responses, changed by a relay | none in 4,000. Reading `kafka-protocol` had shown that it reserves whatever a count claims, so `Guarded` came first |
 
+## A web page that moved money
+
+We took loopback for private. But the API ignores content types, so a browser will post to it for any page, without
+asking first. In Chromium, a page from another origin made a transfer on a ledger without tokens.
+
+Demanding a JSON content type would have broken `curl -d`. Browsers add an `Origin` to every post, other clients don't,
+and the console never posts. So a ledger without tokens now refuses any post that has one (`331660c`).
+
 ## An event that ran twice
 
 Posted events were retried under a producer id, on the belief that the broker drops the repeat. It does

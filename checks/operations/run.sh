@@ -49,6 +49,8 @@ check_deployment() {
   if command -v kubectl >/dev/null; then kubectl kustomize deploy/kubernetes >/dev/null; else echo "skipped: Kubernetes"; fi
   if docker compose version >/dev/null 2>&1; then
     docker compose -f deploy/compose/compose.yaml config --quiet
+  elif command -v docker-compose >/dev/null; then
+    docker-compose -f deploy/compose/compose.yaml config --quiet
   else
     echo "skipped: Compose"
   fi

@@ -50,7 +50,7 @@ impl Up {
         println!("The cluster is up.");
         println!("  Kafka:   {}", cluster.servers.bootstrap());
         let scheme = if cluster.shape.secure { "https" } else { "http" };
-        println!("  HTTP:    {scheme}://{}", cluster.nodes[0].http);
+        println!("  HTTP:    {scheme}://{} (the API and the console)", cluster.nodes[0].http);
         cluster.secrets_dir().inspect(|dir| println!("  secrets: {}", dir.display()));
         println!("  config:  {}", cluster.config_file().display());
         Ok(())

@@ -45,6 +45,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 
 - [simulation](simulation.md): the engine in a simulated world, and the bugs that this found.
 - [chaos](chaos.md): real processes under faults, checked from outside.
+- [whose-repeat](whose-repeat.md): how the independent check tells a producer's repeat from the ledger's.
 - [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.
 - [load-batching](load-batching.md): the load goes to Kafka every 10 ms, compressed.
 - [one-machine-tuning](one-machine-tuning.md): brokers and nodes that share one disk.

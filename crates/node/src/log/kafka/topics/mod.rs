@@ -206,10 +206,10 @@ async fn create(
         let brokers: Vec<_> = metadata.brokers().map(|(broker, _)| broker).collect();
         let copies = usize::from(config.replication);
         let (for_order, for_others) = placement::divide(&brokers, copies);
-        let holders = if role == Role::Order { for_order } else { for_others };
+        let brokers = if role == Role::Order { for_order } else { for_others };
         // Keeping replicas in different racks matters more, and Kafka sees to that.
-        let placement = (holders.brokers.len() >= copies && !metadata.has_racks())
-            .then(|| placement::place(partitions, (config.lanes, lane_of), &holders, copies));
+        let placement = (brokers.len() >= copies && !metadata.has_racks())
+            .then(|| placement::place(partitions, (config.lanes, lane_of), brokers, copies));
         let topic = NewTopic {
             name: name.to_owned(),
             partitions: partitions as i32,

@@ -6,45 +6,31 @@
 //!
 //! Every epoch waits for every lane, so a hiccup of any broker that holds the order log delays all
 //! events. Where there are enough brokers, a few therefore hold the order log and nothing else.
-//! Where every broker must hold everything, one at least leads the order log and nothing else. A
-//! follower has its own fetchers for each leader, so no source or result then waits for an fsync.
 
 use ledgerline_engine::LaneId;
 use ledgerline_kafka::BrokerId;
 
-/// The brokers that hold some topics. The first few of them are the leaders.
-pub(super) struct Holders {
-    pub brokers: Vec<BrokerId>,
-    leaders: usize,
-}
-
 /// The brokers for the order log, and those for sources and results.
-pub(super) fn divide(brokers: &[BrokerId], copies: usize) -> (Holders, Holders) {
-    let all_lead =
-        |brokers: &[BrokerId]| Holders { brokers: brokers.into(), leaders: brokers.len() };
-    if brokers.len() == copies && copies >= 3 {
-        let order = Holders { brokers: brokers.iter().rev().copied().collect(), leaders: 1 };
-        return (order, Holders { brokers: brokers.into(), leaders: copies - 1 });
-    }
+pub(super) fn divide(brokers: &[BrokerId], copies: usize) -> (&[BrokerId], &[BrokerId]) {
     if brokers.len() < 3 * copies {
-        return (all_lead(brokers), all_lead(brokers));
+        return (brokers, brokers);
     }
     let (others, order) = brokers.split_at(brokers.len() - copies.max(brokers.len() / 4));
-    (all_lead(order), all_lead(others))
+    (order, others)
 }
 
 /// Each partition's replicas, its leader first. `lane_of` must deal the partitions out in turn.
 pub(super) fn place(
     partitions: u32,
     (lanes, lane_of): (u16, impl Fn(u32) -> LaneId),
-    Holders { brokers, leaders }: &Holders,
+    brokers: &[BrokerId],
     copies: usize,
 ) -> Vec<Vec<BrokerId>> {
     let (lanes, per_lane) = (usize::from(lanes), partitions.div_ceil(lanes.into()) as usize);
     let replicas_of = |partition: u32| {
         let lane = usize::from(lane_of(partition).0);
         let place = lane * per_lane + partition as usize / lanes;
-        let leader = (2 * place + 1) * leaders / (2 * per_lane * lanes);
+        let leader = (2 * place + 1) * brokers.len() / (2 * per_lane * lanes);
         let mut replicas: Vec<_> =
             brokers.iter().cycle().skip(leader).take(copies).copied().collect();
         // When a leader fails, its lanes then go to different brokers.
@@ -62,8 +48,7 @@ mod tests {
     fn leaders_are_spread_evenly_and_a_lane_has_few() {
         for count in 3..=16 {
             let brokers: Vec<_> = (0..count).collect();
-            let holders = Holders { brokers: brokers.clone(), leaders: brokers.len() };
-            let placed = place(64, (8, |index| LaneId(index as u16 % 8)), &holders, 3);
+            let placed = place(64, (8, |index| LaneId(index as u16 % 8)), &brokers, 3);
             for broker in &brokers {
                 let led = placed.iter().filter(|replicas| replicas[0] == *broker).count();
                 assert!(led.abs_diff(64 / brokers.len()) <= 1, "{led} of 64 on {count} brokers");

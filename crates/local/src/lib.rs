@@ -6,6 +6,7 @@
 //! - [`Jars`] fetches them once into a cache folder.
 //! - A [`Server`] describes one broker, controller or S3 server, and [`Servers`] lays out a set.
 //! - [`bring_up`] starts whichever [`Service`]s are down, and [`shut_down`] stops them.
+//! - [`WriteBack`] keeps their writes from delaying one another on a shared disk.
 //! - [`TestCluster`] wraps all of that for tests, with free ports, faults and clean-up.
 //! - [`TestLedger`] adds the nodes of an application.
 
@@ -18,6 +19,7 @@ mod secured;
 mod server;
 mod service;
 mod settings;
+mod write_back;
 
 pub use harness::{TestCluster, TestClusterBuilder};
 pub use jars::{JARS_VARIABLE, Jars};
@@ -27,3 +29,4 @@ pub use process::{Process, Reaper};
 pub use secured::KAFKA_USER;
 pub use server::{BUCKET, Role, Server, Servers, Size};
 pub use service::{Lifetime, Service, bring_up, find, log_tail, shut_down};
+pub use write_back::{Folder, WriteBack};

@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 
 use super::node::{Node, loopback};
 use super::shape::Shape;
+use super::write_back::WriteBackProcess;
 
 const SHAPE_FILE: &str = "local.json";
 const CONFIG_FILE: &str = "ledgerline.toml";
@@ -30,6 +31,8 @@ const SECRETS_FOLDER: &str = "secrets";
 /// What a broker takes, with its share of the controllers and the S3 server.
 const MEMORY_PER_BROKER_MIB: u64 = 2048;
 const LEAST_NODE_MEMORY_MIB: u64 = 256;
+/// A broker flushes all its partitions in one burst, so here that is left to the write-back process.
+const SELDOM_FLUSH: &str = "log.flush.interval.ms=600000";
 
 /// Brokers check their logs after a crash, and a node may have to fetch and replay a whole shard.
 pub const START_PATIENCE: Duration = Duration::from_secs(600);
@@ -40,6 +43,7 @@ pub struct Cluster {
     pub dir: PathBuf,
     pub shape: Shape,
     pub servers: Servers,
+    write_back: WriteBackProcess,
     pub nodes: Vec<Node>,
 }
 
@@ -49,6 +53,7 @@ impl Cluster {
         let secured = shape.secure.then(|| TestFiles::at(dir.join(SECRETS_FOLDER)));
         let mut servers = Servers::new(dir, shape.brokers, shape.port_base, Size::Full);
         secured.iter().for_each(|files| servers.secure(files));
+        servers.brokers.iter_mut().for_each(|broker| broker.settings.push(SELDOM_FLUSH.into()));
         let nodes = shape.nodes().map(|(shard, name, [http, mesh])| Node {
             dir: dir.join(&name),
             name,
@@ -59,7 +64,8 @@ impl Cluster {
             secured: secured.clone(),
             probe: "/readyz",
         });
-        Cluster { dir: dir.to_owned(), servers, nodes: nodes.collect(), shape }
+        let write_back = WriteBackProcess::of(dir);
+        Cluster { dir: dir.to_owned(), servers, write_back, nodes: nodes.collect(), shape }
     }
 
     /// The cluster in `dir`, if there is one.
@@ -90,6 +96,7 @@ impl Cluster {
     fn paths(&self) -> Vec<PathBuf> {
         let nodes = self.nodes.iter().map(|node| node.dir.clone());
         let servers = self.servers.all().into_iter().map(|server| server.dir);
+        let servers = servers.chain([self.write_back.dir().to_owned()]);
         let files = [CONFIG_FILE, LISTING_FILE, SHAPE_FILE].map(|file| self.dir.join(file));
         nodes.chain(servers).chain(self.secrets_dir()).chain(files).collect()
     }
@@ -103,7 +110,8 @@ impl Cluster {
     }
 
     pub fn start_servers(&self) -> Result<()> {
-        bring_up(&self.servers.all(), Lifetime::Detached, START_PATIENCE)
+        bring_up(&self.servers.all(), Lifetime::Detached, START_PATIENCE)?;
+        bring_up(std::slice::from_ref(&self.write_back), Lifetime::Detached, START_PATIENCE)
     }
 
     pub fn start_nodes(&self) -> Result<()> {
@@ -118,6 +126,7 @@ impl Cluster {
         }
         shut_down(&self.servers.brokers, patience);
         shut_down(&self.servers.all(), patience);
+        shut_down(std::slice::from_ref(&self.write_back), Duration::ZERO);
     }
 
     /// Kills every process, and deletes everything that the cluster made.
@@ -187,7 +196,7 @@ impl Cluster {
         let processes: Vec<Value> = nodes
             .chain(servers.brokers.iter().map(|broker| entry(broker, "broker", None)))
             .chain(servers.controllers.iter().map(|server| entry(server, "controller", None)))
-            .chain([entry(&servers.s3, "s3", None)])
+            .chain([entry(&servers.s3, "s3", None), entry(&self.write_back, "write-back", None)])
             .collect();
         let listing = json!({
             "kafka": servers.bootstrap(),

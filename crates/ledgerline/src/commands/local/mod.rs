@@ -6,6 +6,7 @@ mod resize;
 mod shape;
 mod single;
 mod up;
+mod write_back;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -31,6 +32,13 @@ pub enum Local {
     ///
     /// The folder can be copied to machines without Maven, and named there in LEDGERLINE_JARS.
     Fetch,
+    /// Paces what a cluster's processes write to their disk and free on it; `local up` starts it
+    #[command(hide = true)]
+    WriteBack {
+        /// The cluster's folder
+        #[arg(long)]
+        dir: PathBuf,
+    },
     #[command(flatten)]
     Single(single::Single),
 }
@@ -42,6 +50,7 @@ impl Local {
             Local::Resize(resize) => resize.run(&application),
             Local::Down { dir } => up::down(&dir),
             Local::Fetch => Jars::locate()?.fetch().map(|dir| println!("{}", dir.display())),
+            Local::WriteBack { dir } => write_back::run(&dir),
             Local::Single(single) => single.run(),
         };
         tokio::task::spawn_blocking(run).await?

@@ -10,6 +10,9 @@ use crate::server::{Role, Server, Size};
 /// Controllers are numbered from here, so that broker `n` can have id `n`.
 const FIRST_CONTROLLER_ID: u32 = 1000;
 
+/// A machine with this many cores can spend some of them on latency.
+pub const MANY_CORES: usize = 16;
+
 const EVERY_KAFKA_SERVER: &str = "\
 controller.listener.names=CONTROLLER
 listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL
@@ -191,7 +194,12 @@ pub(crate) fn java_options(server: &Server) -> Vec<&'static str> {
     let short_pauses = ["-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=4"];
     // The second compiler costs more CPU than a lightly used server ever gets back.
     let quick_start = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx512m"];
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     match (&server.role, server.size) {
+        // Every epoch waits for every broker, and so for each pause of each of them.
+        (Role::Broker { .. }, Size::Full) if cores >= MANY_CORES => {
+            options.extend(["-XX:+UseZGC", "-Xms1536m", "-Xmx1536m", "-XX:+AlwaysPreTouch"]);
+        }
         (Role::Broker { .. }, Size::Full) => {
             options.extend(short_pauses);
             options.extend(["-Xms1g", "-Xmx1g", "-XX:G1HeapRegionSize=16m"]);

@@ -80,6 +80,9 @@ pub struct KafkaConfig {
     /// Makes brokers fsync the sources too, at a cost in latency.
     #[serde(default)]
     pub sync_inputs: bool,
+    /// The least time between two fetches of sources from one broker, by default 5. A shorter one
+    /// trades the brokers' CPU for latency.
+    pub fetch_interval_ms: Option<u64>,
     /// Goes on when unread input was deleted, instead of stopping. Set it for one start only.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub skip_deleted_input: bool,

@@ -72,6 +72,7 @@ impl Ledger {
             topic_prefix: format!("t{}-", rand::random::<u32>()),
             replication,
             lanes: 1,
+            fetch_interval_ms: None,
             sync_inputs: false,
             skip_deleted_input: false,
             foreign_records: Default::default(),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use ledgerline_local::{
-    BUCKET, KAFKA_USER, Lifetime, Servers, Service, Size, bring_up, find, shut_down,
+    BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Servers, Service, Size, bring_up, find, shut_down,
 };
 use ledgerline_node::config::{
     Config, KafkaConfig, Mechanism, SaslConfig, StoreConfig, Tuning, machine_memory_bytes,
@@ -31,6 +31,9 @@ const SECRETS_FOLDER: &str = "secrets";
 /// What a broker takes, with its share of the controllers and the S3 server.
 const MEMORY_PER_BROKER_MIB: u64 = 2048;
 const LEAST_NODE_MEMORY_MIB: u64 = 256;
+/// Over loopback, and with cores to spare for the brokers, epochs can be twice as frequent.
+const SHORT_EPOCH_INTERVAL_MS: u64 = 5;
+const SHORT_FETCH_INTERVAL_MS: u64 = 2;
 /// A broker flushes all its partitions in one burst, so here that is left to the write-back process.
 const SELDOM_FLUSH: &str = "log.flush.interval.ms=600000";
 
@@ -152,6 +155,10 @@ impl Cluster {
         tuning.memory_mib.get_or_insert(memory_mib.max(LEAST_NODE_MEMORY_MIB));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         tuning.cores.get_or_insert((cores / self.nodes.len()).max(2));
+        let has_spare_cores = cores >= MANY_CORES.max(4 * self.nodes.len());
+        if has_spare_cores {
+            tuning.epoch_interval_ms.get_or_insert(SHORT_EPOCH_INTERVAL_MS);
+        }
         let secured = self.shape.secure.then(|| TestFiles::at(SECRETS_FOLDER));
         let config = Config {
             store: StoreConfig {
@@ -168,6 +175,7 @@ impl Cluster {
                 replication: self.shape.brokers.min(3) as u8,
                 lanes: self.shape.lanes,
                 sync_inputs: self.shape.sync_inputs,
+                fetch_interval_ms: has_spare_cores.then_some(SHORT_FETCH_INTERVAL_MS),
                 tls: secured.as_ref().map(TestFiles::client),
                 sasl: secured.as_ref().map(|files| SaslConfig {
                     mechanism: Mechanism::ScramSha256,

@@ -95,8 +95,7 @@ impl KafkaLog {
         let appenders = (identity.layout.lanes_of(shard))
             .map(|lane| (lane, Appender::start(&client, names.lane(lane), &mut tasks)))
             .collect();
-        let sources =
-            Sources::new(&client, topics.clone(), inputs.clone(), config.skip_deleted_input);
+        let sources = Sources::new(&client, topics.clone(), inputs.clone(), config);
         let wishes = start_sources(sources, reader.clone(), identity.layout.clone(), &mut tasks);
         let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
         let monitor = Monitor::new(&client, &topics, &reader, &identity.layout, shard);

@@ -22,6 +22,7 @@ use tokio::sync::Notify;
 use self::cutter::Cutter;
 use super::topics::Topics;
 use crate::Inputs;
+use crate::config::KafkaConfig;
 
 /// Reading waits while this much may be on its way to the engine's thread, which cannot pause a
 /// partition for records that it has not seen yet.
@@ -84,19 +85,16 @@ struct Source {
 }
 
 impl Sources {
-    pub fn new(
-        client: &Client,
-        topics: Arc<Topics>,
-        inputs: Inputs,
-        skip_deleted_input: bool,
-    ) -> Self {
-        let (consumer, deliveries) = Consumer::start(client, ConsumerOptions::default());
+    pub fn new(client: &Client, topics: Arc<Topics>, inputs: Inputs, config: &KafkaConfig) -> Self {
+        let usual = ConsumerOptions::default();
+        let pace = config.fetch_interval_ms.map_or(usual.pace, Duration::from_millis);
+        let (consumer, deliveries) = Consumer::start(client, ConsumerOptions { pace, ..usual });
         let (client, (followed, scratch, sent_bytes)) = (client.clone(), Default::default());
         Self {
             client,
             topics,
             inputs,
-            skip_deleted_input,
+            skip_deleted_input: config.skip_deleted_input,
             consumer,
             deliveries,
             followed,

@@ -2,7 +2,8 @@
 //!
 //! Safety rests on names and conditional writes, never on time:
 //! - A layer goes only when a better one stands in for it, which stays true for ever.
-//! - An index goes before its files, so a listed layer is whole.
+//! - An index goes before its files, so a listed layer is whole. But a part that stays only for its
+//!   results loses its rows, which no plan will choose again.
 //! - Files with no index go only once their writer cannot make them count: a better layer exists,
 //!   or the collector has itself created their index, empty.
 //!
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::TableId;
 use ledgerline_engine::{Epoch, ShardId};
 
-use super::layer::{Catalog, LayerName, parse_slots};
+use super::layer::{Catalog, LayerName, ROWS, parse_slots};
 use super::manifest::manifest_path;
 use super::objects::Listed;
 use super::part::PartRecord;
@@ -88,6 +89,8 @@ impl Archive {
         for (name, files) in files {
             if self.are_garbage(&name, &files, &catalog, &survey).await? {
                 garbage.extend(files);
+            } else if name.table.is_none() && survey.is_superseded(&name, &catalog) {
+                garbage.extend(files.into_iter().filter(|file| file.path.ends_with(ROWS)));
             }
         }
         let (files, bytes) = (garbage.len(), garbage.iter().map(|file| file.bytes).sum());

@@ -19,6 +19,9 @@ use super::part::PartRecord;
 use super::row_file::{RowFile, RowFileWriter};
 use super::{DATA, LAYERS, PARTS, Result};
 
+/// The extension of a row file.
+pub(super) const ROWS: &str = "rows";
+
 pub(super) fn overlap(left: &Range<u16>, right: &Range<u16>) -> bool {
     left.start < right.end && right.start < left.end
 }
@@ -167,7 +170,7 @@ impl LayerWriter {
     }
 
     fn end_file(&mut self) -> Result<()> {
-        let file = self.writer.take_file(|checksum| self.name.file_path(checksum, "rows"));
+        let file = self.writer.take_file(|checksum| self.name.file_path(checksum, ROWS));
         let Some((file, bytes)) = file else { return Ok(()) };
         self.upload.take().map_or(Ok(()), block_on)?;
         let (objects, path) = (self.objects.clone(), file.path.clone());

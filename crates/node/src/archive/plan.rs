@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_api::erased::{LedgerTime, TableId};
+use ledgerline_api::erased::{LedgerTime, SLOTS, TableId};
 use ledgerline_engine::Epoch;
 
 use super::layer::{LayerName, overlap};
@@ -124,11 +124,11 @@ impl Archive {
             None => epoch,
         };
         let pin = Pin::new(&self.objects, horizon).await;
-        let all = self.objects.catalog(&slots).await?.layers;
+        let all = self.layers_around(&slots).await?;
         let tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
         let is_useful = |name: &LayerName, table| {
             let is_in_range = name.holds(table) && from < Some(name.to) && name.to <= epoch;
-            is_in_range && !name.is_superseded(table, &all, horizon)
+            is_in_range && overlap(&name.slots, &slots) && !name.is_superseded(table, &all, horizon)
         };
         let useful = all.iter().filter(|name| tables.clone().any(|table| is_useful(name, table)));
         let files = self.files_of_all(useful.cloned().collect()).await?;
@@ -149,6 +149,17 @@ impl Archive {
             }
         }
         Ok((chains, pin))
+    }
+
+    /// The layers that overlap `slots`, and all that may help to stand in for one of those.
+    async fn layers_around(&self, slots: &Range<u16>) -> Result<Vec<LayerName>> {
+        let mut all = self.objects.catalog(&(0..SLOTS)).await?.layers;
+        let touching = all.iter().map(|name| &name.slots).filter(|other| overlap(other, slots));
+        let around = touching.fold(slots.clone(), |around, other| {
+            around.start.min(other.start)..around.end.max(other.end)
+        });
+        all.retain(|name| overlap(&name.slots, &around));
+        Ok(all)
     }
 
     async fn files_of_all(

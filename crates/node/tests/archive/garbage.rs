@@ -105,6 +105,21 @@ fn results_stay_until_the_publisher_releases_them() {
 }
 
 #[test]
+fn results_that_must_stay_do_not_keep_their_deltas() {
+    let mut ledger = Ledger::in_folder(1, 3);
+    let row_files = (0..60).map(|_| {
+        ledger.run(1);
+        ledger.merge(SHARD);
+        wait(ledger.archive.collect_garbage(SHARD, IMPATIENT)).unwrap();
+        data_files(&ledger).iter().filter(|file| file.extension().unwrap() == "rows").count()
+    });
+    let counts: Vec<_> = row_files.collect();
+    assert!(counts[30..].iter().max() <= counts[..30].iter().max(), "{counts:?}");
+    assert!(!wait(ledger.archive.results_from(PARTITION, 0)).unwrap().is_empty());
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
 fn a_slow_reader_keeps_its_checkpoint_and_a_dead_one_does_not() {
     let mut ledger = Ledger::in_folder(2, 4);
     ledger.run(3);

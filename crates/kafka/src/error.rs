@@ -36,6 +36,8 @@ impl Error {
     pub fn is_retriable(&self) -> bool {
         match self {
             Error::Unreachable { .. } => true,
+            // A new topic's brokers come from the metadata, so they were only fenced meanwhile.
+            Error::Refused { code: ErrorCode::InvalidReplicaAssignment, .. } => true,
             Error::Refused { code, .. } => code.is_retriable(),
             Error::Invalid(_) => false,
         }

@@ -66,6 +66,23 @@ async fn a_deposed_leader_gets_back_in_sync_though_the_log_was_trimmed_at_its_st
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn creating_a_topic_waits_for_a_broker_that_is_fenced_for_a_moment() {
+    let kafka = TestCluster::kafka(3);
+    let client = Client::new([kafka.bootstrap()]);
+    kafka.pause_broker(2);
+    let fenced =
+        async { while !client.describe(&["any"]).await.is_ok_and(|it| it.brokers().len() == 2) {} };
+    tokio::time::timeout(PATIENCE, fenced).await.expect("the broker was never fenced");
+
+    let topic = NewTopic { name: "placed".into(), partitions: 1, replicas: 1, settings: vec![] };
+    let mut created = std::pin::pin!(client.create_topic_on(&topic, Some(vec![vec![2]])));
+    let early = tokio::time::timeout(Duration::from_secs(2), &mut created).await;
+    assert!(early.is_err(), "it did not wait: {early:?}");
+    kafka.resume_broker(2);
+    created.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_is_not_a_broker_is_named_in_the_error() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();

@@ -31,6 +31,8 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.
+- [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
+- [returning-node](returning-node.md): a node that returns stays out until it is fast.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
 
 ## Applications and operating

@@ -52,3 +52,26 @@ Not measured: separate machines, a real S3, or tables larger than memory.
 
 Seed 6359 once stalled, on a bug that needs no change: a sibling cut off from the log kept announcing a batch beyond
 this replica's window, and so kept it from stepping in. e73fba8 fixed it.
+
+## Shortening the wait
+
+At 200,000 events/s on 40M wallets, the longest wait was 3.8 s. Timestamps in the nodes' logs showed where it went.
+
+| where | how long | now |
+| --- | --- | --- |
+| The last part waited for its upload behind earlier parts, and those behind an ingestion that was spread over seconds on purpose. | 1.1 and 2.6 s | Uploads never wait for the store, and an ingestion hurries once the next part has come. |
+| Saving and loading the last delta, which was large whenever the last of the three quick checkpoints had been slow. | 0.4 to 1 s | Checkpoints are repeated until one is quick. Both replicas upload the last. Changes are loaded in smaller pieces, which keep the cache warm. |
+| Data sent before a new mesh had connected was dropped, and asked for after the usual patience. | 0.3 s | It waits for a link's first connection. |
+| A broker held the fetch of one lane while the next was waiting to join it. | 0.1 s | Fetches are short until every partition has been seen at its end. |
+
+Each run activates a version, goes from 4 to 8 shards of 2 and back, on 18 cores of the same VM, with one broker and all data on tmpfs.
+
+| code | events/s | load average | longest wait | `verify` |
+| --- | --- | --- | --- | --- |
+| `8732c79` | 200,000 | 145 | 3.77 s | not run |
+| a draft of `e8ce03e` | 200,000 | 55 to 90 | 0.34 s | passed |
+| `e8ce03e`, with later changes to memory and the engine | 250,000 | 90 | 0.29 s; p99 of 130 ms over all 90 s | passed |
+
+The first run had the busier machine, and the changes were not measured apart. The wrong guess was that the switch itself was slow:
+the longest part came before it, in the checkpoints that were meant to prepare it. About thirty requests to the archive still follow
+one another in the pause, so a store that is far away will lengthen it.

@@ -53,7 +53,7 @@ The parts that are counted came to under 600 MB, yet the process held twice that
 
 The wrong guess was that collecting would be enough: with huge pages the allocator returns only whole
 2 MiB ranges. The last option was dropped, since it still passed the setting, and the median wait over
-the run with the backlog rose from 1.8 s to 6.4 s. So the setting is a target, and the docs say so.
+the run with the backlog rose from 1.8 s to 6.4 s. So the setting stayed a target, until [memory-bound.md](memory-bound.md).
 
 Two changes were reasoned and not measured apart: a start no longer waits for the scan of a table that is
 far larger than the cache, and that scan no longer fills the cache with whichever rows come first.

@@ -66,6 +66,13 @@ Background threads run at nice 10 and RocksDB's at 19. At 19 a thread gets a sev
 core, and checkpoints would starve at the load that needs them most. This was reasoned; its effect on
 the tail was not measured, nor was that of the limits on compaction's and merging's bytes a second.
 
+## A failed write to RocksDB's manifest
+
+RocksDB then refuses every later ingestion, unless the disk was full. Its Rust interface does not tell which write failed, so any
+other failed ingestion now closes the store, and the node recovers as after a restart. Opening RocksDB again under the warm cache
+was the other option, reasoned only: it is a second path, and leaves fetches with no database while the disk still fails.
+The test first passed without the fix, because RocksDB does get over a failure of the short record that begins an ingestion.
+
 ## A full disk
 
 The embedded ledger ran under load with its store on a 300 MB file system, which was filled and freed

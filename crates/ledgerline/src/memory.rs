@@ -7,16 +7,17 @@
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::OnceLock;
 use std::time::Duration;
 
+use ledgerline_node::MemoryGauge;
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 
 /// Batches are allocated on one thread and freed on another, which the system allocator does slowly.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-static BOUND_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
+static GAUGE: OnceLock<MemoryGauge> = OnceLock::new();
 
 /// When this runs out the allocator gives back all free memory, also what was freed a moment ago.
 const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 20 * 24 * 3_600_000;
@@ -35,24 +36,27 @@ pub(crate) fn start_keeping() {
     }
 }
 
-/// From now on, gives freed memory back to the system whenever the process nears `bound_bytes`.
-pub(crate) fn stay_within(bound_bytes: u64) {
-    BOUND_BYTES.store(bound_bytes, Relaxed);
+/// From now on, gives freed memory back to the system whenever the process nears the node's bound,
+/// and has the node make room if that is not enough.
+pub(crate) fn stay_within(gauge: MemoryGauge) {
+    GAUGE.get_or_init(|| gauge);
 }
 
 fn keep() {
     let mut touched = BTreeSet::new();
-    while let Some(bytes) = resident_bytes() {
-        let bound_bytes = BOUND_BYTES.load(Relaxed);
-        if bytes > bound_bytes / 8 * 7 {
+    while let Some(mut bytes) = resident_bytes() {
+        let high_bytes = GAUGE.get().map_or(u64::MAX, MemoryGauge::high_bytes);
+        if bytes > high_bytes {
             // Otherwise only whole huge pages go back, and few of those are wholly free.
             mimalloc::option_set(mi_option_arena_purge_min_size, LEAST_PURGE_KIB);
             mimalloc::collect(true);
             touched.clear();
+            bytes = resident_bytes().unwrap_or(bytes);
         } else {
-            let ahead_bytes = (bytes / 4).min((bound_bytes / 4 * 3).saturating_sub(bytes));
+            let ahead_bytes = (bytes / 4).min((high_bytes / 7 * 6).saturating_sub(bytes));
             touch_ahead(MOST_BLOCKS_AHEAD.min(ahead_bytes / BLOCK_BYTES as u64), &mut touched);
         }
+        GAUGE.get().inspect(|gauge| gauge.report(bytes));
         std::thread::sleep(WATCH_INTERVAL);
     }
 }

@@ -16,6 +16,7 @@ mod http;
 pub mod identity;
 mod inputs;
 pub mod log;
+mod memory;
 pub mod mesh;
 mod metrics;
 mod node;
@@ -26,4 +27,5 @@ mod stores;
 pub mod tables;
 
 pub use inputs::Inputs;
+pub use memory::MemoryGauge;
 pub use node::{Node, listen};

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -28,6 +29,8 @@ pub(crate) struct Stores {
     first_slots: Option<Range<u16>>,
     application: Arc<Application>,
     resources: Resources,
+    /// What all caches may take together. It is less than their share while memory is short.
+    cache_bytes: AtomicU64,
     open: Mutex<Vec<Arc<Store>>>,
     /// Held while stores are closed or deleted.
     tidying: Mutex<()>,
@@ -42,7 +45,17 @@ impl Stores {
         resources: Resources,
     ) -> Arc<Stores> {
         let (open, tidying) = Default::default();
-        Arc::new(Stores { dir, ledger, first_slots, application, resources, open, tidying })
+        let cache_bytes = resources.memory_bytes.into();
+        Arc::new(Stores {
+            dir,
+            ledger,
+            first_slots,
+            application,
+            resources,
+            cache_bytes,
+            open,
+            tidying,
+        })
     }
 
     /// The store for a shard of an era. It is opened or made if need be.
@@ -56,7 +69,7 @@ impl Stores {
             let folder = this.folder_of(&slots);
             let store = Store::open(&folder, &identity, shard, &this.application, this.resources)?;
             open.push(store.clone());
-            share_memory(&open);
+            this.share_memory(&open);
             Ok(store)
         };
         spawn_blocking(find_or_open).await?
@@ -90,6 +103,35 @@ impl Stores {
         let _ = spawn_blocking(close).await;
     }
 
+    /// Frees so much of the caches at once, but leaves them `least_bytes`. This blocks.
+    pub fn shrink_caches(&self, by_bytes: u64, least_bytes: u64) {
+        // Opening a store takes a while, and the caller will be back.
+        let Some(open) = self.open.try_lock().map(|open| open.clone()) else { return };
+        let used_bytes: u64 = open.iter().map(|store| store.cache_bytes()).sum();
+        if used_bytes > least_bytes {
+            let left_bytes = used_bytes.saturating_sub(by_bytes).max(least_bytes);
+            self.cache_bytes.fetch_min(left_bytes, Relaxed);
+            self.share_memory(&self.open.lock());
+            open.iter().for_each(|store| store.trim_cache());
+        }
+    }
+
+    /// Lets caches that were shrunk take so much more, from the next checkpoint on.
+    pub fn grow_caches(&self, by_bytes: u64) {
+        if self.cache_bytes.load(Relaxed) < self.resources.memory_bytes
+            && let Some(open) = self.open.try_lock()
+        {
+            self.cache_bytes.fetch_add(by_bytes, Relaxed);
+            self.share_memory(&open);
+        }
+    }
+
+    /// The caches share their memory by their slots, so that each holds as much of a table.
+    fn share_memory(&self, open: &[Arc<Store>]) {
+        let all_slots = open.iter().map(|store| store.slots().len()).sum();
+        open.iter().for_each(|store| store.share_cache(all_slots, self.cache_bytes.load(Relaxed)));
+    }
+
     /// Waits for the threads that still use a store.
     fn close_all_but(&self, kept: &[Range<u16>]) {
         let is_spare = |store: &mut Arc<Store>| !kept.contains(&store.slots());
@@ -99,7 +141,7 @@ impl Stores {
                 std::thread::sleep(RELEASE_POLL);
             }
         }
-        share_memory(&self.open.lock());
+        self.share_memory(&self.open.lock());
     }
 
     fn folder_of(&self, slots: &Range<u16>) -> PathBuf {
@@ -108,10 +150,4 @@ impl Stores {
             false => self.dir.join(format!("{STORE_FOLDER}-{}-{}", slots.start, slots.end)),
         }
     }
-}
-
-/// The caches share the node's memory by their slots, so that each holds as much of a table.
-fn share_memory(open: &[Arc<Store>]) {
-    let all_slots = open.iter().map(|store| store.slots().len()).sum();
-    open.iter().for_each(|store| store.share_cache(all_slots));
 }

@@ -33,9 +33,9 @@ impl Node {
         let (_, own) = config.member(&self.name)?;
         let listener = ledgerline_node::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
         tracing::info!("{} is at {}", self.name, config.security.url(listener.local_addr()?));
-        #[cfg(feature = "mimalloc")]
-        crate::memory::stay_within(config.memory_bytes());
         let node = ledgerline_node::Node::new(application, config, &self.name, listener)?;
+        #[cfg(feature = "mimalloc")]
+        crate::memory::stay_within(node.memory());
         node.run(shutdown_signal()).await
     }
 }

@@ -11,6 +11,6 @@ pub(super) async fn run(options: Options, application: Arc<Application>) -> anyh
     let url = ledger.config().security.url(ledger.address());
     tracing::info!("serving {name} from {} at {url}", options.dir.display());
     #[cfg(feature = "mimalloc")]
-    crate::memory::stay_within(ledger.config().memory_bytes());
+    crate::memory::stay_within(ledger.memory());
     ledger.run(shutdown_signal()).await
 }

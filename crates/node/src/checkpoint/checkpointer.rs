@@ -28,7 +28,7 @@ const TURN_PER_ROW: Duration = Duration::from_nanos(500);
 const FIRST_POLL: Duration = Duration::from_millis(500);
 const SLOWEST_POLL: Duration = Duration::from_secs(5);
 /// The engine lets go of a part soon after it is stored. Holding it for longer makes the freeing ours.
-const HOLD_STORED_PART: Duration = Duration::from_millis(500);
+const HOLD_STORED_PART: Duration = Duration::from_millis(100);
 /// A small checkpoint is no burden to the disk, and is stored at once.
 const LONGEST_TIME_PER_ROW: Duration = Duration::from_micros(5);
 /// Bounds the wait for a large checkpoint that follows a quiet time.
@@ -156,9 +156,12 @@ impl Uploader {
         while let Some(part) = parts.recv().await {
             let hurry = CancellationToken::new();
             drop(hurry_on_drop.replace(hurry.clone().drop_guard()));
-            let (sorted, part) = background::run("sort", || (SortedPart::new(&part), part)).await;
+            let (mut sorted, mut part) =
+                background::run("sort", || (SortedPart::new(&part), part)).await;
             self.complete(&sorted).await?;
             self.inputs.send(Input::CheckpointComplete(part.epoch));
+            // The archive has the results now, and the store can take seconds over the rows.
+            (part.results, sorted.results) = Default::default();
             let newest = persist("storing a checkpoint", || self.archive.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
             let _ = to_ingest.send(Uploaded { part, sorted, stamp, hurry });

@@ -20,7 +20,9 @@ const LONG_ROUND: Duration = Duration::from_secs(5);
 /// Collection explains a missing file only while the archive changes.
 const TRIES_WITH_FILES_MISSING: u32 = 4;
 /// About what one thread holds while it downloads a piece and writes its file.
-const THREAD_BYTES: u64 = 64 << 20;
+const THREAD_BYTES: u64 = 32 << 20;
+/// Together they get one in this many parts of the store's memory, which its cache may fill already.
+const MEMORY_PARTS: u64 = 4;
 /// Changes up to this size pass through memory, which keeps the cache warm.
 const SMALL_PIECE_BYTES: u64 = 16 << 20;
 
@@ -98,7 +100,8 @@ async fn reach(writer: &Writer, archive: &Archive, target: &Manifest) -> Result<
         let cancelled = CancellationToken::new();
         let _cancel_on_drop = cancelled.clone().drop_guard();
         let resources = store.resources();
-        let threads = resources.cores.min((resources.memory_bytes / THREAD_BYTES) as usize);
+        let threads =
+            resources.cores.min((resources.memory_bytes / MEMORY_PARTS / THREAD_BYTES) as usize);
         let (writer, archive) = (writer.clone(), archive.clone());
         let load_all = move || {
             let plan = plan;

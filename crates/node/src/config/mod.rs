@@ -1,5 +1,6 @@
 //! `ledgerline.toml`: one file that describes a whole ledger, and is the same on every machine.
 
+mod budget;
 mod check;
 mod file;
 mod tuning;
@@ -14,6 +15,7 @@ use ledgerline_kafka::{Client, Login, Security};
 use ledgerline_security::{SecretSource, TlsFiles};
 use serde::{Deserialize, Serialize};
 
+pub use budget::Budget;
 pub use ledgerline_kafka::Mechanism;
 pub use tuning::{Tuning, machine_memory_bytes};
 

@@ -1,11 +1,13 @@
 //! The `[tuning]` section, and the memory, cores and pacing that follow from it and the machine.
 
+use std::net::IpAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use ledgerline_engine::Settings;
 use serde::{Deserialize, Serialize};
 
-use super::Config;
+use super::{Budget, Config, NodeConfig};
 
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
 const EPOCH_EVENTS: usize = 32_768;
@@ -16,7 +18,8 @@ const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tuning {
-    /// The memory of each node. By default, half of the machine's.
+    /// The memory of each node. By default, the nodes with one host in their addresses share half
+    /// of the machine's.
     pub memory_mib: Option<u64>,
     /// The cores that each node should count on. By default, all that it may use.
     pub cores: Option<usize>,
@@ -45,12 +48,19 @@ pub struct Tuning {
 }
 
 impl Config {
-    /// The memory that one node may use.
+    /// The memory that one node may use, if it has its machine to itself or the file says.
     pub fn memory_bytes(&self) -> u64 {
         self.tuning.memory_mib.map_or_else(|| machine_memory_bytes() / 2, |mib| mib << 20)
     }
 
-    /// The share of that memory for the store's caches. The rest holds what no checkpoint has yet.
+    /// The memory that this node may use, with the others that the file puts on its machine.
+    pub fn memory_bytes_of(&self, own: &NodeConfig) -> u64 {
+        let neighbours = self.nodes.iter().filter(|node| host_of(node) == host_of(own)).count();
+        let share_bytes = physical_memory_bytes() / 2 / neighbours.max(1) as u64;
+        self.memory_bytes().min(self.tuning.memory_mib.map_or(share_bytes, |_| u64::MAX))
+    }
+
+    /// The share of that memory for the store's caches.
     pub fn store_memory_bytes(&self) -> u64 {
         self.memory_bytes() / 2
     }
@@ -62,7 +72,7 @@ impl Config {
     }
 
     /// The engine's pacing and bounds.
-    pub fn settings(&self) -> Settings {
+    pub fn settings(&self, budget: Budget) -> Settings {
         let (tuning, usual) = (&self.tuning, Settings::default());
         let (lanes, usual_interval) = match &self.kafka {
             Some(kafka) => (usize::from(kafka.lanes), usual.epoch_interval),
@@ -72,9 +82,8 @@ impl Config {
         let epoch_interval = tuning.epoch_interval_ms.map(Duration::from_millis);
         let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);
         let checkpoint_bytes = tuning.checkpoint_mib.map(|mib| mib.saturating_mul(1 << 20));
-        Settings {
+        budget.fit(Settings {
             publishes: self.kafka.is_some(),
-            unsaved_bytes: self.memory_bytes() / 3,
             batch_events: (epoch_events / lanes).clamp(1, MOST_BATCH_EVENTS),
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
@@ -83,16 +92,30 @@ impl Config {
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
             ..usual
-        }
+        })
     }
 }
 
-/// The machine's memory, or its container's if that is less.
+/// All loopback addresses are one machine's.
+fn host_of(node: &NodeConfig) -> &str {
+    let address = node.mesh.as_ref().unwrap_or(&node.http);
+    let host = address.rsplit_once(':').map_or("", |(host, _)| host).trim_matches(['[', ']']);
+    if host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) { "localhost" } else { host }
+}
+
+/// The machine's memory, or the limit of this process's container or service if that is less.
 pub fn machine_memory_bytes() -> u64 {
-    let first_number = |path: &str| {
-        let text = std::fs::read_to_string(path).ok()?;
-        text.split_whitespace().find_map(|word| word.parse::<u64>().ok())
-    };
-    let machine = first_number("/proc/meminfo").map_or(8 << 30, |kib| kib << 10);
-    machine.min(first_number("/sys/fs/cgroup/memory.max").unwrap_or(u64::MAX))
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let own = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let limit_of =
+        |group| first_number(&Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
+    Path::new(own).ancestors().filter_map(limit_of).fold(physical_memory_bytes(), u64::min)
+}
+
+fn physical_memory_bytes() -> u64 {
+    first_number(Path::new("/proc/meminfo")).map_or(8 << 30, |kib| kib << 10)
+}
+
+fn first_number(file: &Path) -> Option<u64> {
+    std::fs::read_to_string(file).ok()?.split_whitespace().find_map(|word| word.parse().ok())
 }

@@ -15,12 +15,12 @@ use ledgerline_engine::{Checkpoint, Fetch, Input, Job, Output, Replica, Report, 
 use tokio::sync::oneshot;
 
 use self::pool::Pool;
-use crate::Inputs;
 use crate::checkpoint::Checkpointer;
 use crate::desk::Desk;
 use crate::log::Log;
 use crate::mesh::Mesh;
 use crate::store::Store;
+use crate::{Inputs, MemoryGauge};
 
 /// A flood of inputs must not keep the replica from acting on the first of them.
 const INPUTS_PER_POLL: usize = 32;
@@ -35,6 +35,7 @@ pub(crate) struct Shell {
     pub mesh: Option<Arc<Mesh>>,
     pub checkpointer: Checkpointer,
     pub workers: Workers,
+    pub memory: MemoryGauge,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -104,6 +105,7 @@ impl Driver {
 
     fn drive(mut self) -> Result<Ending> {
         loop {
+            self.shell.memory.wait_for_room();
             for input in self.inputs.try_iter().take(INPUTS_PER_POLL) {
                 self.replica.handle(input?, self.started.elapsed());
             }

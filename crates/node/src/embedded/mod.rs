@@ -84,6 +84,11 @@ impl EmbeddedLedger {
         &self.config
     }
 
+    /// Where to report the process's size, if it holds nothing but this ledger.
+    pub fn memory(&self) -> crate::MemoryGauge {
+        self.node.memory()
+    }
+
     /// Runs until `shutdown`, or an error that waiting does not cure.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
         self.node.run(shutdown).await

@@ -57,10 +57,12 @@ impl Limits {
     /// The bounds for a node that may use this much memory in all.
     pub fn for_memory(memory_bytes: u64) -> Limits {
         let share = (memory_bytes / 16).min(64 << 20) as usize;
+        // With little memory, the disk is a better place for what is seldom asked for.
+        let kept_parts = if memory_bytes < 4 << 30 { 16 } else { 8 };
         Limits {
             queue_bytes: share,
             intake_bytes: share,
-            kept_memory_bytes: memory_bytes / 8,
+            kept_memory_bytes: memory_bytes / kept_parts,
             // Longer than a checkpoint interval, which is how far behind a restored node may start.
             retire_after: Duration::from_secs(12),
             heartbeat_interval: Duration::from_secs(1),

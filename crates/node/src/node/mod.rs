@@ -34,7 +34,7 @@ use crate::identity::Identity;
 use crate::status::Phase;
 use crate::store::{Resources, StoreError};
 use crate::stores::Stores;
-use crate::{Inputs, checkpoint, http, mesh};
+use crate::{Inputs, MemoryGauge, checkpoint, http, mesh};
 
 /// The folders within a node's own.
 pub(crate) const ORDER_LOG_FOLDER: &str = "order-log";
@@ -52,6 +52,7 @@ pub struct Node {
     config: Config,
     own: NodeConfig,
     desk: Arc<Desk>,
+    memory: MemoryGauge,
     http: TaskTracker,
     http_closing: CancellationToken,
     _http_task: AbortOnDropHandle<()>,
@@ -74,11 +75,13 @@ impl Node {
     /// Starts to answer on `listener` as the node that `config` calls `name`.
     pub fn new(
         application: Arc<Application>,
-        config: Config,
+        mut config: Config,
         name: &str,
         listener: TcpListener,
     ) -> Result<Node> {
         let (id, own) = config.member(name).map(|(id, own)| (id, own.clone()))?;
+        config.tuning.memory_mib = Some(config.memory_bytes_of(&own) >> 20);
+        let memory = MemoryGauge::new(config.memory_bytes());
         // The mesh starts only after a restore, which is late to learn of a mistake.
         own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
         let desk = Arc::new(Desk::new(application.clone(), name, id));
@@ -86,7 +89,12 @@ impl Node {
         let serve = http::serve(listener, desk.clone(), &config, http_closing.clone())?;
         let _http_task = AbortOnDropHandle::new(http.spawn(serve));
         http.close();
-        Ok(Node { application, config, own, desk, http, http_closing, _http_task })
+        Ok(Node { application, config, own, desk, memory, http, http_closing, _http_task })
+    }
+
+    /// Where to report the process's size, if it holds nothing but this node.
+    pub fn memory(&self) -> MemoryGauge {
+        self.memory.clone()
     }
 
     /// Runs until `shutdown`, its removal from the layout, or an error that waiting does not cure.
@@ -132,6 +140,7 @@ impl Node {
         };
         let (dir, application) = (self.own.dir.clone(), self.application.clone());
         let stores = Stores::new(dir, first.ledger, first_slots, application, resources);
+        self.memory.govern(&stores);
         Ok(Ledger { archive, stores })
     }
 

@@ -11,6 +11,7 @@ use super::{KEPT_DATA_FOLDER, Node, ORDER_LOG_FOLDER};
 use crate::Inputs;
 use crate::archive::{Archive, Retention};
 use crate::checkpoint::{self, Checkpointer};
+use crate::config::Budget;
 use crate::desk::Running;
 use crate::driver::{Driver, Shell, Workers};
 use crate::identity::Identity;
@@ -54,6 +55,7 @@ impl Node {
             desk: self.desk.clone(),
             log: log.clone(),
             mesh: mesh.clone(),
+            memory: self.memory(),
             checkpointer: start_checkpointer(role, archive, &log, &inputs),
             workers: Workers::start(self.config.cores(), store.clone(), &inputs)?,
         };
@@ -63,7 +65,7 @@ impl Node {
             era,
             layout: identity.layout.clone(),
             node,
-            settings: self.config.settings(),
+            settings: self.config.settings(self.budget(role)),
         };
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
         let (application, store, own_inputs) = (application.clone(), store.clone(), inputs.clone());
@@ -84,16 +86,20 @@ impl Node {
         Ok(Some((Driver::new(setup, &checkpoint, input_queue, question_queue, shell), own_inputs)))
     }
 
+    fn budget(&self, role: &Role) -> Budget {
+        Budget::new(self.config.memory_bytes(), role.application, &role.identity.layout)
+    }
+
     async fn start_log(
         &self,
-        Role { identity, id, application, .. }: &Role<'_>,
+        role @ Role { identity, id, application, .. }: &Role<'_>,
         archive: &Archive,
         checkpoint: &Checkpoint,
         inputs: &Inputs,
     ) -> Result<Arc<dyn Log>> {
         let application = Arc::clone(application);
         if let Some(kafka) = &self.config.kafka {
-            let shard = id.shard;
+            let (kafka, shard) = ((kafka, self.budget(role)), id.shard);
             let log =
                 KafkaLog::start(kafka, &application, identity, shard, checkpoint, archive, inputs);
             return Ok(Arc::new(log.await?));

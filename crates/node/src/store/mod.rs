@@ -110,11 +110,23 @@ impl Store {
         Folder::discard(folder, ledger)
     }
 
-    /// Limits the cache to its own slots' share, where the node's stores have `all_slots` together.
-    pub(crate) fn share_cache(&self, all_slots: usize) {
-        if self.tables.cache.share(all_slots) {
+    /// Limits the cache to its own slots' share, where the node's stores have `all_slots` and at most
+    /// `all_bytes` together.
+    pub(crate) fn share_cache(&self, all_slots: usize, all_bytes: u64) {
+        if self.tables.cache.share(all_slots, usize::try_from(all_bytes).unwrap_or(usize::MAX)) {
             self.warmer.wake();
         }
+    }
+
+    /// Shrinks the cache to its share now. This blocks.
+    pub(crate) fn trim_cache(&self) {
+        self.tables.rebalance();
+    }
+
+    /// What the cache takes.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        let Tables { cache, database, .. } = &*self.tables;
+        database.tables().map(|table| cache.used_bytes(table) as u64).sum()
     }
 
     /// The checkpoint that the store holds; `None` until its first restore is over.

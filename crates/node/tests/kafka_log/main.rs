@@ -19,7 +19,7 @@ use ledgerline_kafka::Client;
 use ledgerline_local::TestCluster;
 use ledgerline_node::Inputs;
 use ledgerline_node::archive::Archive;
-use ledgerline_node::config::{KafkaConfig, StoreConfig};
+use ledgerline_node::config::{Budget, KafkaConfig, StoreConfig};
 use ledgerline_node::identity::Identity;
 use ledgerline_node::log::Log;
 use ledgerline_node::log::kafka::{self, KafkaLog, TopicNames};
@@ -126,6 +126,7 @@ impl Ledger {
         let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() })?;
         let (sender, inputs) = Inputs::new();
         let Self { config, application, .. } = self;
+        let config = (config, Budget::new(8 << 30, application, &identity.layout));
         let log =
             KafkaLog::start(config, application, identity, ShardId(0), genesis, &archive, &sender);
         Ok(Node { log: log.await?, inputs })

@@ -97,10 +97,13 @@ impl Ledger {
         let (inputs, heard) = Inputs::new();
         let publishing = Publishing::start(
             &Client::new([self.kafka.bootstrap()]),
-            Destinations {
-                topics: vec![TOPIC.to_owned()],
-                foreign_records: [(format!("{TOPIC}-0"), self.foreign_records)].into(),
-            },
+            (
+                Destinations {
+                    topics: vec![TOPIC.to_owned()],
+                    foreign_records: [(format!("{TOPIC}-0"), self.foreign_records)].into(),
+                },
+                Default::default(),
+            ),
             &self.identity,
             ShardId(0),
             &self.checkpoint,

@@ -39,7 +39,7 @@ use self::topics::{Topics, UNREACHABLE};
 use super::{Log, Submission, SubmitError};
 use crate::Inputs;
 use crate::archive::Archive;
-use crate::config::KafkaConfig;
+use crate::config::{Budget, KafkaConfig};
 use crate::identity::{Identity, KafkaIdentity};
 use crate::status::SourceLag;
 
@@ -68,7 +68,7 @@ impl KafkaLog {
     /// Waits until the brokers answer, however long that takes, and checks the ledger's topics.
     /// Then it starts the work for a replica of `shard` that resumes from `checkpoint`.
     pub async fn start(
-        config: &KafkaConfig,
+        (config, budget): (&KafkaConfig, Budget),
         application: &Application,
         identity: &Identity,
         shard: ShardId,
@@ -85,17 +85,28 @@ impl KafkaLog {
             topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
             foreign_records: config.foreign_records.clone(),
         };
-        let (archive, sink) = (archive.clone(), inputs.clone());
+        let (results, archive, sink) =
+            ((results, budget.publisher()), archive.clone(), inputs.clone());
         let publishing =
             Publishing::start(&client, results, identity, shard, checkpoint, archive, sink)?;
 
         let mut tasks = Tasks::new();
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
-        let reader = Reader::start(&client, topics.clone(), inputs.clone(), &mut tasks);
+        let reader = Reader::start(&client, topics.clone(), budget, inputs.clone(), &mut tasks);
         let appenders = (identity.layout.lanes_of(shard))
             .map(|lane| (lane, Appender::start(&client, names.lane(lane), &mut tasks)))
             .collect();
+<<<<<<< HEAD
         let sources = Sources::new(&client, topics.clone(), inputs.clone(), config);
+=======
+        let sources = Sources::new(
+            &client,
+            topics.clone(),
+            budget,
+            inputs.clone(),
+            config.skip_deleted_input,
+        );
+>>>>>>> 36425ac (Make memory_mib a bound: size buffers by it, and have the cache give way)
         let wishes = start_sources(sources, reader.clone(), identity.layout.clone(), &mut tasks);
         let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
         let monitor = Monitor::new(&client, &topics, &reader, &identity.layout, shard);

@@ -55,6 +55,8 @@ pub(super) struct Cache {
     memory_bytes: usize,
     /// The slots of all caches that share that memory.
     sharing_slots: AtomicUsize,
+    /// How much of it they may use at the moment.
+    usable_bytes: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -111,11 +113,18 @@ impl Cache {
         let tables = (0..tables).map(|_| Table { slots: empty_slots(), ..Table::default() });
         let memory_bytes = memory_bytes.saturating_sub(fixed_bytes);
         let sharing_slots = slots.len().into();
-        Cache { tables: tables.collect(), slots, memory_bytes, sharing_slots }
+        Cache {
+            tables: tables.collect(),
+            slots,
+            memory_bytes,
+            sharing_slots,
+            usable_bytes: memory_bytes.into(),
+        }
     }
 
-    /// Sets how many slots share the memory from the next rebalance on, and says if that is news.
-    pub fn share(&self, all_slots: usize) -> bool {
+    /// Sets how many slots share how much from the next rebalance on, and says if the slots are news.
+    pub fn share(&self, all_slots: usize, all_bytes: usize) -> bool {
+        self.usable_bytes.store(all_bytes.min(self.memory_bytes), Relaxed);
         self.sharing_slots.swap(all_slots, Relaxed) != all_slots
     }
 
@@ -224,7 +233,8 @@ impl Cache {
         };
         let demands: Vec<_> = self.tables.iter().zip(stored).map(demand).collect();
         let mut worth_scanning = Vec::new();
-        let share_bytes = self.memory_bytes / self.sharing_slots.load(Relaxed) * self.slots.len();
+        let slot_bytes = self.usable_bytes.load(Relaxed) / self.sharing_slots.load(Relaxed);
+        let share_bytes = slot_bytes * self.slots.len();
         for (index, allowance_bytes) in budget::allowances(&demands, share_bytes) {
             let table = &self.tables[index];
             *table.stored.lock() = stored[index];

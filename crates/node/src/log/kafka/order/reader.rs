@@ -15,12 +15,10 @@ use parking_lot::Mutex;
 
 use super::packing::Unpacker;
 use crate::Inputs;
+use crate::config::Budget;
 use crate::log::kafka::Tasks;
 use crate::log::kafka::topics::Topics;
 
-/// An answer ends with the record that takes it past this size.
-const ANSWER_BYTES: usize = 4 << 20;
-const READ_AHEAD_BYTES: usize = 8 << 20;
 /// How long an offset must stay out of range before that is believed.
 const OUT_OF_RANGE_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -30,6 +28,8 @@ pub struct Reader {
     topics: Arc<Topics>,
     consumer: Consumer,
     lanes: Mutex<BTreeMap<LaneId, Lane>>,
+    /// For each lane. An answer ends with the record that takes it past half of this.
+    read_ahead_bytes: usize,
     inputs: Inputs,
 }
 
@@ -54,13 +54,21 @@ impl Reader {
     pub fn start(
         client: &Client,
         topics: Arc<Topics>,
+        budget: Budget,
         inputs: Inputs,
         tasks: &mut Tasks,
     ) -> Arc<Self> {
         let options = ConsumerOptions { pace: Duration::ZERO, ..ConsumerOptions::default() };
         let (consumer, deliveries) = Consumer::start(client, options);
-        let lanes = Mutex::default();
-        let reader = Arc::new(Self { client: client.clone(), topics, consumer, lanes, inputs });
+        let (lanes, read_ahead_bytes) = (Mutex::default(), budget.read_ahead_bytes());
+        let reader = Arc::new(Self {
+            client: client.clone(),
+            topics,
+            consumer,
+            lanes,
+            read_ahead_bytes,
+            inputs,
+        });
         tasks.spawn(reader.clone().run(deliveries));
         reader
     }
@@ -132,7 +140,7 @@ impl Reader {
     fn answer(&self, id: LaneId, lane: &mut Lane) {
         if lane.asked && (!lane.records.is_empty() || (lane.at_end && !lane.said_at_end)) {
             let (mut records, mut size_bytes) = (Vec::new(), 0);
-            while size_bytes < ANSWER_BYTES
+            while size_bytes < self.read_ahead_bytes / 2
                 && let Some((offset, batch)) = lane.records.pop_front()
             {
                 size_bytes += batch.len();
@@ -144,7 +152,7 @@ impl Reader {
             lane.asked = false;
             self.inputs.send(Input::Log { lane: id, records, at_end: lane.said_at_end });
         }
-        let full = lane.size_bytes >= READ_AHEAD_BYTES;
+        let full = lane.size_bytes >= self.read_ahead_bytes;
         if std::mem::replace(&mut lane.paused, full) != full {
             self.consumer.set_paused(&self.topics.names.lane(id), full);
         }

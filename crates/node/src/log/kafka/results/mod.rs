@@ -41,7 +41,7 @@ impl Publishing {
     /// Starts publishing `shard`'s results from `checkpoint` on.
     pub fn start(
         client: &Client,
-        destinations: Destinations,
+        (destinations, settings): (Destinations, Settings),
         identity: &Identity,
         shard: ShardId,
         checkpoint: &Checkpoint,
@@ -50,7 +50,7 @@ impl Publishing {
     ) -> Result<Publishing> {
         destinations.topics.iter().for_each(|topic| client.track(topic));
         let shell = Shell {
-            publisher: Publisher::new(Settings::default(), &identity.layout, shard, checkpoint),
+            publisher: Publisher::new(settings, &identity.layout, shard, checkpoint),
             topics: Arc::new(ResultsTopics::new(destinations, identity, shard)?),
             client: client.clone(),
             archive,

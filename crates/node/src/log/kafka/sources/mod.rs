@@ -13,8 +13,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use ledgerline_engine::{Input, Partition, Position};
 use ledgerline_kafka::{
-    self as kafka, Client, Consumer, ConsumerOptions, Content, Delivery, ErrorCode, Fetched,
-    OffsetOf, Scratch, TopicPartition,
+    self as kafka, Client, Consumer, Content, Delivery, ErrorCode, Fetched, OffsetOf, Scratch,
+    TopicPartition,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -22,7 +22,11 @@ use tokio::sync::Notify;
 use self::cutter::Cutter;
 use super::topics::Topics;
 use crate::Inputs;
+<<<<<<< HEAD
 use crate::config::KafkaConfig;
+=======
+use crate::config::Budget;
+>>>>>>> 36425ac (Make memory_mib a bound: size buffers by it, and have the cache give way)
 
 /// Reading waits while this much may be on its way to the engine's thread, which cannot pause a
 /// partition for records that it has not seen yet.
@@ -85,10 +89,21 @@ struct Source {
 }
 
 impl Sources {
+<<<<<<< HEAD
     pub fn new(client: &Client, topics: Arc<Topics>, inputs: Inputs, config: &KafkaConfig) -> Self {
         let usual = ConsumerOptions::default();
         let pace = config.fetch_interval_ms.map_or(usual.pace, Duration::from_millis);
         let (consumer, deliveries) = Consumer::start(client, ConsumerOptions { pace, ..usual });
+=======
+    pub fn new(
+        client: &Client,
+        topics: Arc<Topics>,
+        budget: Budget,
+        inputs: Inputs,
+        skip_deleted_input: bool,
+    ) -> Self {
+        let (consumer, deliveries) = Consumer::start(client, budget.sources());
+>>>>>>> 36425ac (Make memory_mib a bound: size buffers by it, and have the cache give way)
         let (client, (followed, scratch, sent_bytes)) = (client.clone(), Default::default());
         Self {
             client,

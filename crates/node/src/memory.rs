@@ -1,0 +1,66 @@
+//! Keeping a node within its memory, whatever takes it.
+//!
+//! Every queue and buffer has a [share](crate::config::Budget), but no sum of them foresees what the
+//! allocator wastes. So the process's own size is measured, and the one thing that can be dropped at
+//! any moment, the store's cache, gives way by as much as is needed. It grows back slowly. If the
+//! bound is near, the engine, which causes nearly all growth, waits while the cache shrinks.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use parking_lot::Mutex;
+
+use crate::stores::Stores;
+
+/// The cache keeps this many parts of the memory in any case, as without it nothing would move.
+const LEAST_CACHE_PARTS: u64 = 16;
+/// It grows back by one in this many at each report.
+const GROWTH_PARTS: u64 = 4096;
+/// And shrinks by one in this many at least, so that it need not again at once.
+const LEAST_SHRINKING_PARTS: u64 = 64;
+/// About what a busy node can take between two reports, and while its cache shrinks.
+const HEADROOM_BYTES: u64 = 192 << 20;
+
+/// Where a process that is nothing but a node reports its size.
+#[derive(Clone)]
+pub struct MemoryGauge {
+    bound_bytes: u64,
+    stores: Arc<OnceLock<Weak<Stores>>>,
+    /// Held while the engine is to wait.
+    brake: Arc<Mutex<()>>,
+}
+
+impl MemoryGauge {
+    pub(crate) fn new(bound_bytes: u64) -> MemoryGauge {
+        MemoryGauge { bound_bytes, stores: Arc::default(), brake: Arc::default() }
+    }
+
+    pub(crate) fn govern(&self, stores: &Arc<Stores>) {
+        self.stores.get_or_init(|| Arc::downgrade(stores));
+    }
+
+    /// Blocks while room is being made, if it is urgent.
+    pub(crate) fn wait_for_room(&self) {
+        drop(self.brake.lock());
+    }
+
+    /// Above this size, the allocator should give back what it can.
+    pub fn high_bytes(&self) -> u64 {
+        self.bound_bytes - HEADROOM_BYTES.clamp(self.bound_bytes / 8, self.bound_bytes / 4)
+    }
+
+    /// Takes the process's size, ten times a second. If that is [high](Self::high_bytes) although
+    /// the allocator has given back what it can, this blocks while the cache shrinks.
+    pub fn report(&self, resident_bytes: u64) {
+        let Some(stores) = self.stores.get().and_then(Weak::upgrade) else { return };
+        let Some(excess_bytes) = resident_bytes.checked_sub(self.high_bytes()) else {
+            return stores.grow_caches(self.bound_bytes / GROWTH_PARTS);
+        };
+        // One byte in a huge page holds all of it. If the system refuses, the cache gives more.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::thread::disable_transparent_huge_pages(true);
+        let is_urgent = excess_bytes > (self.bound_bytes - self.high_bytes()) / 4;
+        let _brake = is_urgent.then(|| self.brake.lock());
+        let by_bytes = excess_bytes.max(self.bound_bytes / LEAST_SHRINKING_PARTS);
+        stores.shrink_caches(by_bytes, self.bound_bytes / LEAST_CACHE_PARTS);
+    }
+}

@@ -1,0 +1,42 @@
+# One setting bounds a node, and the cache pays for it
+
+**Problem.** `memory_mib` was a target. With 1,024, a node took 1,841 MiB while it cleared a backlog.
+
+All figures are single runs on a 32-core Xeon (Emerald Rapids) VM shared with builds, at a load average of 50 to 90.
+The peak is the kernel's own `VmHWM`. Each run has 30M aged entries, starts its nodes on 30 s of backlog while the load
+goes on, and has them write new bases. In those with four nodes, one also loses its disk.
+
+## What held it
+
+`heaptrack`, at the peak of one node with 64 source partitions, in MiB:
+
+| results | rows since the stored checkpoint | events read from sources | read cache | epochs in flight | sorted delta | RocksDB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 364 | 408 | 302 | 150 | 95 | 58 | 59 |
+
+The first two were meant to stay under 341 together. But a checkpoint stopped counting once it was complete, and kept its
+results until it was stored, and half a second longer. Eight epochs of 32,768 events went on after the bound was reached.
+And each source partition had buffers of a fixed size.
+
+## Options
+
+| option | one node, 1M wallets | 2 shards of 2, 4M wallets |
+| --- | --- | --- |
+| before (`82305b4`), at 1,024 | 1,841 | |
+| buffers sized by the memory, results dropped once uploaded, and a cache that gives way | 1,038 and 1,089 | |
+| also without huge pages | 992 | |
+| also a smaller share for what is unsaved, and for epochs in flight | 889 | 1,021 |
+| also the engine waits while the cache shrinks | | 948; at 2,048, it took 2,036 |
+| **also more headroom, and freeing before the engine goes on** | | **920; at 2,048, it took 1,953** |
+
+The rows between the first and the last were not committed by themselves. The test of the bound sets 768: its node took
+1,272 MiB before, and 659 after.
+
+Shares alone were not tried to the end. The allocators' waste cannot be foreseen, and shares small enough for every worst case at
+once would leave the cache idle memory that it may not use. Holding back new events by the process's size was reasoned away: that
+size need not fall when nothing runs, so the ledger could stop for good. The engine's wait ends when the cache has shrunk.
+
+**The cost** is speed when memory is short. At 1,024, those four nodes' caches fell to their floor of 64 MiB, the wallets no
+longer fitted, and the backlog was still there when the load ended. At 2,048 it was cleared 14 s after the nodes started.
+
+**The wrong guess** was that the cache held most of it. At the peak it had a third of its share.

@@ -96,17 +96,7 @@ impl KafkaLog {
         let appenders = (identity.layout.lanes_of(shard))
             .map(|lane| (lane, Appender::start(&client, names.lane(lane), &mut tasks)))
             .collect();
-<<<<<<< HEAD
-        let sources = Sources::new(&client, topics.clone(), inputs.clone(), config);
-=======
-        let sources = Sources::new(
-            &client,
-            topics.clone(),
-            budget,
-            inputs.clone(),
-            config.skip_deleted_input,
-        );
->>>>>>> 36425ac (Make memory_mib a bound: size buffers by it, and have the cache give way)
+        let sources = Sources::new(&client, topics.clone(), inputs.clone(), config, budget);
         let wishes = start_sources(sources, reader.clone(), identity.layout.clone(), &mut tasks);
         let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
         let monitor = Monitor::new(&client, &topics, &reader, &identity.layout, shard);

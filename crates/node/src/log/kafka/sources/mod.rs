@@ -22,11 +22,7 @@ use tokio::sync::Notify;
 use self::cutter::Cutter;
 use super::topics::Topics;
 use crate::Inputs;
-<<<<<<< HEAD
-use crate::config::KafkaConfig;
-=======
-use crate::config::Budget;
->>>>>>> 36425ac (Make memory_mib a bound: size buffers by it, and have the cache give way)
+use crate::config::{Budget, KafkaConfig};
 
 /// Reading waits while this much may be on its way to the engine's thread, which cannot pause a
 /// partition for records that it has not seen yet.
@@ -89,21 +85,16 @@ struct Source {
 }
 
 impl Sources {
-<<<<<<< HEAD
-    pub fn new(client: &Client, topics: Arc<Topics>, inputs: Inputs, config: &KafkaConfig) -> Self {
-        let usual = ConsumerOptions::default();
-        let pace = config.fetch_interval_ms.map_or(usual.pace, Duration::from_millis);
-        let (consumer, deliveries) = Consumer::start(client, ConsumerOptions { pace, ..usual });
-=======
     pub fn new(
         client: &Client,
         topics: Arc<Topics>,
-        budget: Budget,
         inputs: Inputs,
-        skip_deleted_input: bool,
+        config: &KafkaConfig,
+        budget: Budget,
     ) -> Self {
-        let (consumer, deliveries) = Consumer::start(client, budget.sources());
->>>>>>> 36425ac (Make memory_mib a bound: size buffers by it, and have the cache give way)
+        let mut options = budget.sources();
+        options.pace = config.fetch_interval_ms.map_or(options.pace, Duration::from_millis);
+        let (consumer, deliveries) = Consumer::start(client, options);
         let (client, (followed, scratch, sent_bytes)) = (client.clone(), Default::default());
         Self {
             client,

@@ -169,7 +169,10 @@ impl Sequencer {
     pub(super) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
         self.deadline = Duration::MAX;
         if head.at_end {
-            if !self.is_leading(context) {
+            // A replica that lags would begin no epochs and publish late, so it takes no lane. It
+            // has all the batches that it needs in order to catch up.
+            let lags = head.epoch > context.done.plus(context.settings().epochs_in_flight);
+            if !self.is_leading(context) && !lags {
                 self.watch_author(head, pace, context);
             }
             if self.is_leading(context) {

@@ -237,7 +237,7 @@ impl Node {
             let application = identity.version_in(&self.application)?;
             self.desk.close(Phase::Restoring);
             if is_cold {
-                warm_up_or_start_over(ledger, identity, id).await?;
+                warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
             let store = ledger.stores.of(identity, id.shard).await?;
             let role = Role { identity, id, application, store };

@@ -44,19 +44,18 @@ pub(crate) fn stay_within(gauge: MemoryGauge) {
 
 fn keep() {
     let mut touched = BTreeSet::new();
-    while let Some(mut bytes) = resident_bytes() {
+    while let Some(bytes) = resident_bytes() {
         let high_bytes = GAUGE.get().map_or(u64::MAX, MemoryGauge::high_bytes);
-        if bytes > high_bytes {
+        let ahead_bytes = (bytes / 4).min((high_bytes / 7 * 6).saturating_sub(bytes));
+        touch_ahead(MOST_BLOCKS_AHEAD.min(ahead_bytes / BLOCK_BYTES as u64), &mut touched);
+        let give_back = || {
             // Otherwise only whole huge pages go back, and few of those are wholly free.
             mimalloc::option_set(mi_option_arena_purge_min_size, LEAST_PURGE_KIB);
             mimalloc::collect(true);
             touched.clear();
-            bytes = resident_bytes().unwrap_or(bytes);
-        } else {
-            let ahead_bytes = (bytes / 4).min((high_bytes / 7 * 6).saturating_sub(bytes));
-            touch_ahead(MOST_BLOCKS_AHEAD.min(ahead_bytes / BLOCK_BYTES as u64), &mut touched);
-        }
-        GAUGE.get().inspect(|gauge| gauge.report(bytes));
+            resident_bytes().unwrap_or(bytes)
+        };
+        GAUGE.get().inspect(|gauge| gauge.report(bytes, give_back));
         std::thread::sleep(WATCH_INTERVAL);
     }
 }

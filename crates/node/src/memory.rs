@@ -18,7 +18,7 @@ const GROWTH_PARTS: u64 = 4096;
 /// And shrinks by one in this many at least, so that it need not again at once.
 const LEAST_SHRINKING_PARTS: u64 = 64;
 /// About what a busy node can take between two reports, and while its cache shrinks.
-const HEADROOM_BYTES: u64 = 192 << 20;
+const HEADROOM_BYTES: u64 = 384 << 20;
 
 /// Where a process that is nothing but a node reports its size.
 #[derive(Clone)]
@@ -48,19 +48,24 @@ impl MemoryGauge {
         self.bound_bytes - HEADROOM_BYTES.clamp(self.bound_bytes / 8, self.bound_bytes / 4)
     }
 
-    /// Takes the process's size, ten times a second. If that is [high](Self::high_bytes) although
-    /// the allocator has given back what it can, this blocks while the cache shrinks.
-    pub fn report(&self, resident_bytes: u64) {
-        let Some(stores) = self.stores.get().and_then(Weak::upgrade) else { return };
-        let Some(excess_bytes) = resident_bytes.checked_sub(self.high_bytes()) else {
-            return stores.grow_caches(self.bound_bytes / GROWTH_PARTS);
-        };
+    /// Takes the process's size, ten times a second. If that is [high](Self::high_bytes), this
+    /// blocks while it makes room: first by `give_back`, which is to have the allocator return its
+    /// free memory and to measure again, and then in the cache.
+    pub fn report(&self, resident_bytes: u64, mut give_back: impl FnMut() -> u64) {
+        let (high_bytes, stores) = (self.high_bytes(), self.stores.get().and_then(Weak::upgrade));
+        if resident_bytes <= high_bytes {
+            return stores.map_or((), |it| it.grow_caches(self.bound_bytes / GROWTH_PARTS));
+        }
+        let excess_bytes = give_back().saturating_sub(high_bytes);
+        let Some(stores) = stores.filter(|_| excess_bytes > 0) else { return };
         // One byte in a huge page holds all of it. If the system refuses, the cache gives more.
         #[cfg(target_os = "linux")]
         let _ = rustix::thread::disable_transparent_huge_pages(true);
-        let is_urgent = excess_bytes > (self.bound_bytes - self.high_bytes()) / 4;
+        let is_urgent = excess_bytes > (self.bound_bytes - high_bytes) / 8;
         let _brake = is_urgent.then(|| self.brake.lock());
         let by_bytes = excess_bytes.max(self.bound_bytes / LEAST_SHRINKING_PARTS);
-        stores.shrink_caches(by_bytes, self.bound_bytes / LEAST_CACHE_PARTS);
+        if stores.shrink_caches(by_bytes, self.bound_bytes / LEAST_CACHE_PARTS) {
+            give_back();
+        }
     }
 }

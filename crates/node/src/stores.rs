@@ -103,17 +103,19 @@ impl Stores {
         let _ = spawn_blocking(close).await;
     }
 
-    /// Frees so much of the caches at once, but leaves them `least_bytes`. This blocks.
-    pub fn shrink_caches(&self, by_bytes: u64, least_bytes: u64) {
+    /// Frees so much of the caches at once, but leaves them `least_bytes`. It blocks, and says
+    /// whether there was anything to free.
+    pub fn shrink_caches(&self, by_bytes: u64, least_bytes: u64) -> bool {
         // Opening a store takes a while, and the caller will be back.
-        let Some(open) = self.open.try_lock().map(|open| open.clone()) else { return };
+        let Some(open) = self.open.try_lock() else { return false };
         let used_bytes: u64 = open.iter().map(|store| store.cache_bytes()).sum();
-        if used_bytes > least_bytes {
-            let left_bytes = used_bytes.saturating_sub(by_bytes).max(least_bytes);
-            self.cache_bytes.fetch_min(left_bytes, Relaxed);
-            self.share_memory(&self.open.lock());
-            open.iter().for_each(|store| store.trim_cache());
+        if used_bytes <= least_bytes {
+            return false;
         }
+        self.cache_bytes.fetch_min(used_bytes.saturating_sub(by_bytes).max(least_bytes), Relaxed);
+        self.share_memory(&open);
+        open.iter().for_each(|store| store.trim_cache());
+        true
     }
 
     /// Lets caches that were shrunk take so much more, from the next checkpoint on.

@@ -2,6 +2,8 @@
 
 mod chaos;
 mod contract;
+#[cfg(target_os = "linux")]
+mod memory;
 mod operations;
 mod restarts;
 mod stock;

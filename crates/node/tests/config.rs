@@ -1,0 +1,35 @@
+//! What follows from a configuration and the machine.
+
+use ledgerline_node::config::Config;
+
+fn config(tuning: &str, hosts: &[&str]) -> Config {
+    let mut text = format!("[store]\nurl = 'a'\n[kafka]\nbrokers = ['b:1']\n[tuning]\n{tuning}\n");
+    for (shard, host) in hosts.iter().enumerate() {
+        text += &format!("[[nodes]]\nname = 'n{shard}'\nshard = {shard}\ndir = 'n{shard}'\n");
+        text += &format!("mesh = '{host}:1{shard}'\nhttp = '{host}:2{shard}'\n");
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    Config::load(file.path()).unwrap()
+}
+
+fn memories(config: &Config) -> Vec<u64> {
+    config.nodes.iter().map(|node| config.memory_bytes_of(node)).collect()
+}
+
+#[test]
+fn nodes_on_one_machine_share_what_one_alone_would_take() {
+    // So many that their share of the machine is below any container's limit.
+    let mut hosts = vec!["alone", "localhost", "127.0.0.2", "[::1]"];
+    hosts.extend(["127.0.0.1"; 497]);
+    hosts.extend(["crowded"; 500]);
+    let config = config("", &hosts);
+    let memories = memories(&config);
+    assert_eq!(memories[0], config.memory_bytes());
+    assert!(memories[1] < memories[0] && memories[1..].iter().all(|&it| it == memories[1]));
+}
+
+#[test]
+fn a_memory_that_is_set_is_each_nodes_own() {
+    assert_eq!(memories(&config("memory_mib = 700", &["same"; 3])), [700 << 20; 3]);
+}

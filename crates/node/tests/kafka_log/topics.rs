@@ -129,3 +129,23 @@ async fn a_broker_that_forgets_producers_too_soon_is_refused_and_kafkas_default_
     assert_says(error, &["broker 0 has producer.id.expiration.ms=60000", "Fix"]);
     ledger_with("86400000").create().await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn preparing_outlasts_the_clients_patience_while_a_source_has_no_leader() {
+    let kafka = ledgerline_local::TestCluster::kafka(3);
+    let client = ledgerline_kafka::Client::new([kafka.bootstrap()]);
+    let name = "transfers".to_owned();
+    let source = ledgerline_kafka::NewTopic { name, partitions: 1, replicas: 1, settings: vec![] };
+    client.create_topic_on(&source, Some(vec![vec![2]])).await.unwrap();
+    kafka.pause_broker(2);
+
+    let brokers: Vec<_> = kafka.bootstrap().split(',').map(String::from).collect();
+    let config = toml::from_str(&format!("brokers = {brokers:?}\nreplication = 1")).unwrap();
+    let application = tallyway::application();
+    let mut prepared = std::pin::pin!(ledgerline_node::log::kafka::prepare(&config, &application));
+    while !client.describe(&["any"]).await.is_ok_and(|it| it.brokers().len() == 2) {}
+    let early = tokio::time::timeout(std::time::Duration::from_secs(15), &mut prepared).await;
+    assert!(early.is_err(), "it gave up: {:?}", early.map(Result::err));
+    kafka.resume_broker(2);
+    prepared.await.unwrap();
+}

@@ -28,6 +28,9 @@ use crate::identity::{Identity, KafkaIdentity};
 
 /// A broker that has just woken may not know a topic yet, so absence must last to count.
 const MISSING_PATIENCE: Duration = Duration::from_secs(3);
+/// Creating many partitions can keep a busy broker from its heartbeats, and it is then fenced.
+const LEADERLESS_PATIENCE: Duration = Duration::from_secs(90);
+const LEADERLESS_RETRY: Duration = Duration::from_secs(1);
 
 /// The names of a ledger's topics.
 #[derive(Clone, Debug)]
@@ -115,6 +118,25 @@ pub struct Prepared {
 
 /// Creates whichever topics a new ledger lacks, and checks them all. It may be repeated.
 pub async fn prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
+    let deadline = Instant::now() + LEADERLESS_PATIENCE;
+    loop {
+        match try_prepare(config, application).await {
+            Err(error) if lacks_a_leader(&error) && Instant::now() < deadline => {
+                tracing::warn!("waiting for a broker: {error:#}");
+                sleep(LEADERLESS_RETRY).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn lacks_a_leader(error: &anyhow::Error) -> bool {
+    use ErrorCode::{InvalidReplicaAssignment, LeaderNotAvailable, NotLeaderOrFollower};
+    let code = error.downcast_ref().and_then(ledgerline_kafka::Error::code);
+    matches!(code, Some(InvalidReplicaAssignment | LeaderNotAvailable | NotLeaderOrFollower))
+}
+
+async fn try_prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
     let client = config.client()?;
     let names = TopicNames::new(config, application);
     let starts = create_streams(&client, config, application, 0).await?;

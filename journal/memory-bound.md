@@ -38,5 +38,9 @@ size need not fall when nothing runs, so the ledger could stop for good. The eng
 
 **The cost** is speed when memory is short. At 1,024, those four nodes' caches fell to their floor of 64 MiB, the wallets no
 longer fitted, and the backlog was still there when the load ended. At 2,048 it was cleared 14 s after the nodes started.
+At 6,000, a backlog of 20 s at 200,000 events/s was gone by second 34 to 36 of the load, twice before (`fca2af3`) and twice after (`47613f7`).
+
+With 1,536, the nodes took at most 1,268 through an export and a resize from 2 to 4 shards and back, at 100,000 events/s. The
+export's own process took 471. `chaos --changes --seed 71 --rate 10000` passed at that commit, with every fault.
 
 **The wrong guess** was that the cache held most of it. At the peak it had a third of its share.

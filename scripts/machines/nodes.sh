@@ -63,6 +63,6 @@ ask_for_bases() {
   local index
   (($#)) || set -- $(seq 0 $((shards - 1)))
   for index; do
-    [[ ${nodes[index]} != "$host" ]] || curl -fsS -X POST "$(url_of "$index")/v1/bases"
+    [[ ${nodes[index]} != "$host" ]] || curl -fsS -o /dev/null -X POST "$(url_of "$index")/v1/bases"
   done
 }

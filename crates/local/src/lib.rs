@@ -29,5 +29,5 @@ pub use process::{Process, Reaper};
 pub use secured::KAFKA_USER;
 pub use server::{BUCKET, Role, Server, Servers, Size};
 pub use service::{Lifetime, Service, bring_up, find, log_tail, shut_down};
-pub use settings::MANY_CORES;
+pub use settings::{MANY_CORES, cores};
 pub use write_back::{Folder, WriteBack};

@@ -77,6 +77,9 @@ log.flush.scheduler.interval.ms=100
 background.threads=2
 ";
 
+/// A stock producer sends a request for each partition, which is more than three threads can pass on.
+const BROKER_WITH_MANY_CORES: &str = "num.network.threads=8\n";
+
 const SMALL_SERVER: &str = "\
 num.io.threads=4
 num.network.threads=2
@@ -105,6 +108,11 @@ pub(crate) const S3PROXY_LOGGING: &str = r#"<configuration>
 </configuration>
 "#;
 
+/// The cores that this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// The server's properties file. Of two lines with one name, the later wins.
 pub(crate) fn properties(server: &Server) -> Result<String> {
     let mut text = match &server.role {
@@ -113,13 +121,17 @@ pub(crate) fn properties(server: &Server) -> Result<String> {
             kafka(server, "controller", "CONTROLLER", id, controllers) + SMALL_SERVER
         }
         Role::Broker { id, controllers, brokers } => {
-            let threads = if server.size == Size::Full { FULL_SIZE_BROKER } else { SMALL_SERVER };
+            let threads = match server.size {
+                Size::Full if cores() >= MANY_CORES => [FULL_SIZE_BROKER, BROKER_WITH_MANY_CORES],
+                Size::Full => [FULL_SIZE_BROKER, ""],
+                Size::Small => [SMALL_SERVER, ""],
+            };
             let (listener, security) = match &server.secured {
                 Some(files) => ("SASL_SSL", secured::broker_properties(files)?),
                 None => ("PLAINTEXT", String::new()),
             };
             kafka(server, "broker", listener, *id, controllers)
-                + threads
+                + &threads.concat()
                 + &copies(*brokers)
                 + &security
         }
@@ -194,10 +206,9 @@ pub(crate) fn java_options(server: &Server) -> Vec<&'static str> {
     let short_pauses = ["-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:ParallelGCThreads=4"];
     // The second compiler costs more CPU than a lightly used server ever gets back.
     let quick_start = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx512m"];
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     match (&server.role, server.size) {
         // Every epoch waits for every broker, and so for each pause of each of them.
-        (Role::Broker { .. }, Size::Full) if cores >= MANY_CORES => {
+        (Role::Broker { .. }, Size::Full) if cores() >= MANY_CORES => {
             options.extend(["-XX:+UseZGC", "-Xms1536m", "-Xmx1536m", "-XX:+AlwaysPreTouch"]);
         }
         (Role::Broker { .. }, Size::Full) => {

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use ledgerline_local::{
-    BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Servers, Service, Size, bring_up, find, shut_down,
+    BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Servers, Service, Size, bring_up, cores, find,
+    shut_down,
 };
 use ledgerline_node::config::{
     Config, KafkaConfig, Mechanism, SaslConfig, StoreConfig, Tuning, machine_memory_bytes,
@@ -31,8 +32,9 @@ const SECRETS_FOLDER: &str = "secrets";
 /// What a broker takes, with its share of the controllers and the S3 server.
 const MEMORY_PER_BROKER_MIB: u64 = 2048;
 const LEAST_NODE_MEMORY_MIB: u64 = 256;
-/// Over loopback, and with cores to spare for the brokers, epochs can be twice as frequent.
-const SHORT_EPOCH_INTERVAL_MS: u64 = 5;
+const LEAST_IO_THREADS: usize = 4;
+/// Over loopback, and with cores to spare for the brokers, epochs can be more frequent.
+const SHORT_EPOCH_INTERVAL_MS: u64 = 7;
 const SHORT_FETCH_INTERVAL_MS: u64 = 2;
 /// A broker flushes all its partitions in one burst, so here that is left to the write-back process.
 const SELDOM_FLUSH: &str = "log.flush.interval.ms=600000";
@@ -57,6 +59,8 @@ impl Cluster {
         let mut servers = Servers::new(dir, shape.brokers, shape.port_base, Size::Full);
         secured.iter().for_each(|files| servers.secure(files));
         servers.brokers.iter_mut().for_each(|broker| broker.settings.push(SELDOM_FLUSH.into()));
+        let io_threads =
+            (cores() / shape.nodes().count().max(1)).max(LEAST_IO_THREADS).min(cores());
         let nodes = shape.nodes().map(|(shard, name, [http, mesh])| Node {
             dir: dir.join(&name),
             name,
@@ -66,6 +70,7 @@ impl Cluster {
             mesh: loopback(mesh),
             secured: secured.clone(),
             probe: "/readyz",
+            io_threads,
         });
         let write_back = WriteBackProcess::of(dir);
         Cluster { dir: dir.to_owned(), servers, write_back, nodes: nodes.collect(), shape }
@@ -153,7 +158,7 @@ impl Cluster {
         let nodes_mib = (machine_memory_bytes() >> 20).saturating_sub(servers_mib) / 2;
         let memory_mib = nodes_mib / self.nodes.len() as u64;
         tuning.memory_mib.get_or_insert(memory_mib.max(LEAST_NODE_MEMORY_MIB));
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = cores();
         tuning.cores.get_or_insert((cores / self.nodes.len()).max(2));
         let has_spare_cores = cores >= MANY_CORES.max(4 * self.nodes.len());
         if has_spare_cores {

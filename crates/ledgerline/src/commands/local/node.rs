@@ -25,6 +25,8 @@ pub struct Node {
     pub secured: Option<TestFiles>,
     /// The route that tells whether it serves.
     pub probe: &'static str,
+    /// Left alone, each node would start one for every core of the machine.
+    pub io_threads: usize,
 }
 
 pub fn loopback(port: u16) -> SocketAddr {
@@ -79,7 +81,9 @@ impl Service for Node {
     }
 
     fn prepare(&self) -> Result<Command> {
-        this_executable()
+        let mut command = this_executable()?;
+        command.env("TOKIO_WORKER_THREADS", self.io_threads.to_string());
+        Ok(command)
     }
 
     fn is_serving(&self) -> bool {

@@ -29,8 +29,9 @@ const ROUND: Duration = Duration::from_secs(2);
 const ROUNDS_IN_MEMORY: usize = 3;
 /// An fsync finds about this much ahead of it in the disk's queue.
 const PIECE_BYTES: u64 = 2 << 20;
-/// Even a backlog goes out no faster than a piece in this time.
-const LEAST_TIME_PER_PIECE: Duration = Duration::from_millis(2);
+/// A piece that takes longer has met a busy disk, which the order log needs more.
+const SLOW_PIECE: Duration = Duration::from_millis(10);
+const LONGEST_REST: Duration = Duration::from_millis(500);
 /// Less than this is left to the kernel.
 const LEAST_BYTES: u64 = 64 << 10;
 const ORDER_LOG: &str = ".order-log-";
@@ -168,30 +169,37 @@ impl Chore {
         let file = File::open(&self.path)?;
         let mut from = self.write.start;
         while self.write.end - from > 2 * PIECE_BYTES {
-            pace.wait(PIECE_BYTES);
-            release(&file, from..from + PIECE_BYTES);
-            sleep(LEAST_TIME_PER_PIECE);
+            pace.write(PIECE_BYTES, || {
+                release(&file, from..from + PIECE_BYTES);
+                // Syncing the file would write all of it. This only waits its turn at the disk.
+                File::open(self.path.parent().unwrap_or(&self.path))?.sync_data()
+            })?;
             from += PIECE_BYTES;
         }
         if from < self.write.end {
-            pace.wait(self.write.end - from);
-            file.sync_data()?;
+            pace.write(self.write.end - from, || file.sync_data())?;
         }
         release(&file, 0..self.drop_bytes);
         Ok(())
     }
 }
 
-/// Spreads a round's bytes over its time.
+/// Spreads a round's bytes over its time. What a busy disk can't take waits in memory.
 struct Pace {
     due: Instant,
     per_byte: f64,
 }
 
 impl Pace {
-    fn wait(&mut self, bytes: u64) {
+    fn write(&mut self, bytes: u64, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         sleep(self.due.saturating_duration_since(Instant::now()));
         self.due += Duration::from_secs_f64(self.per_byte * bytes as f64);
+        let started = Instant::now();
+        write()?;
+        if started.elapsed() > SLOW_PIECE {
+            sleep(LONGEST_REST.min(started.elapsed() * 2));
+        }
+        Ok(())
     }
 }
 

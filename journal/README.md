@@ -7,7 +7,9 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka. Start here.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
-- [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; tried, and not kept.
+- [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, and brought back.
+- [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
+- [fresh-memory](fresh-memory.md): the stalls that we blamed on the VMs were page faults.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
 - [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.
 - [copies-and-hedges](copies-and-hedges.md): small data goes to every replica, and large data to one, with an offer.

@@ -39,6 +39,10 @@ Against the feedback:
 - An author repeats its announcement while a batch is under way. A silent author is replaced after 25 ms, one that speaks
   after 100 ms, and each wrong guess of that second kind doubles the wait.
 
+When a node is gone, its partners ask for every offer, which adds a round trip to each hop. Since da75769, one that has
+missed its usual sender for 100 ms asks the other for half a second of whole copies. That is reasoned, and was not
+measured apart. In three runs with it, at 500,000 and 750,000 events/s, the median did not rise while a node was down.
+
 ## What failed
 
 - `623e098` gave an author that still speaks 500 ms. The simulation's failover test showed why not: an author that is cut

@@ -43,7 +43,7 @@ it was sent. That sibling still declares after the log. Owners get a second way 
 The machine's noise is far larger than the effect, so these decide nothing. `verify` passes with it on, and so do 5,000
 seeds of the simulation, in which three in four draws of settings turn it on, so that nodes differ.
 
-## On separate machines, and the choice
+## On separate machines, and the first choice
 
 4-core AMD EPYC VMs with shared hosts, 8 shards × 2, 11 brokers, 40M wallets, the standard load at 400,000 events/s.
 The nodes were restarted on one ledger between runs of 12 s, in this order. They were not verified.
@@ -57,7 +57,32 @@ The nodes were restarted on one ledger between runs of 12 s, in this order. They
 
 The median gains 2 to 14 ms, about as predicted. The p99 is set by stalls of the order log, which overlapping does not
 shorten, and it is the p99 that decides a held rate. That does not pay for a second path through planning and reserving,
-so **it is not kept**. It is the first thing to bring back once the tail is under control.
+so **it was not kept then**.
+
+## Brought back
+
+Once [fresh memory](fresh-memory.md) and [the wait to lend](the-short-cut.md) were gone, declaring, planning and
+fetching were the longest stretch left: 26 ms after the log, at 1,000,000 events/s. fdeb115 builds the overlap again,
+more simply, and calls what is sent early a *guess*.
+
+- An owner uses a guessed plan only to fetch. It reserves again from the real plan, when every key is a hit, so there is
+  one way to lend.
+- The author's sibling only offers its declaration, so that crosses the network twice, as without guesses.
+- Only large epochs are guessed at (`guess_from_events`), since small ones gain a millisecond for more messages.
+
+That stretch then took 13 ms, on other hosts. These ran in turn on one ledger, at 700,000/s for 14 s, on the same kind
+of machines. Every result was checked, but not the final tables.
+
+| | p50 ms | p99 ms |
+| --- | --- | --- |
+| neither the short cut nor guesses (`82305b4`) | 116 | 243 |
+| both (`d390a20`) | 88 | 150 |
+| the short cut alone | 114 | 258 |
+| neither | 103 | 184 |
+| both | 99 | 241 |
+
+**It is kept**, for about 15 ms at the median. The p99 still follows Kafka more than it does us: the third run's sources
+took 128 ms to acknowledge at their p99, and the fourth's 50.
 
 ## Wrong guesses
 

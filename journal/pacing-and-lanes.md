@@ -62,5 +62,5 @@ until we left it out. A slow broker is the one slow part that Ledgerline cannot 
 ## What stands in the way of more
 
 Lending, running and returning are serial from epoch to epoch: about 5 ms plus 0.65 µs an event here, which ends a little
-above 1,000,000 events/s however many shards there are. About half of it is running the largest group. The next design to try
-keeps that group's rows at its executor between epochs, and lends rows that the last epoch did not touch in advance.
+above 1,000,000 events/s however many shards there are. About half of it is running the largest group.
+[The short cut](the-short-cut.md) has since taken all but the running out of that loop.

@@ -99,7 +99,7 @@ case $1 in
   bases) ask_for_bases "${@:2}" ;;
   down)
     kill_all '*'
-    rm -rf "$dir"/{node-*,broker,controller,s3,snapshot,chaos,shards,*.count}
+    rm -rf "$dir"/{node-*,broker,controller,s3,chaos,shards,*.count}
     ;;
   *) usage && exit 2 ;;
 esac

@@ -29,10 +29,7 @@ bench() {
 }
 
 verify() {
-  local final=(--final-snapshot "$dir/snapshot")
-  ((entries == 0)) || final=(--stream-snapshot)
-  rm -rf "$dir/snapshot"
-  "${versioned[@]}" verify --config "$config" --from "$dir/tables" "${final[@]}" "$@" | tail -n 3
+  "${versioned[@]}" verify --config "$config" --from "$dir/tables" --stream-snapshot "$@" | tail -n 3
 }
 
 chaos() {

@@ -53,3 +53,4 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.
 - [load-batching](load-batching.md): the load goes to Kafka every 10 ms, compressed.
 - [one-machine-tuning](one-machine-tuning.md): brokers and nodes that share one disk.
+- [one-shared-disk](one-shared-disk.md): what made the order log's fsyncs wait, and pacing the disk.

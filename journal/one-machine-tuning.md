@@ -1,5 +1,7 @@
 # Tuning a cluster on one machine
 
+[one-shared-disk.md](one-shared-disk.md) found more causes later, and replaces the brokers' flushes in `local up`.
+
 **No run below counts as verified, and each was made once.** `verify` ran after K and L, and got as
 far as the final snapshot, but the trial's script lost its verdict. It did not run after the others.
 **The goals were missed:** p99 under 75 ms at 250,000 events/s, and under 150 ms at 750,000.

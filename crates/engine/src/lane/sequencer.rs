@@ -39,6 +39,8 @@ const PATIENCE_WITH_A_SOURCE: u32 = 40;
 pub(crate) struct Pace {
     /// No new events, only reads and checkpoints.
     pub holding: bool,
+    /// No reads either, as their rows and data are kept too.
+    pub holding_reads: bool,
     /// The time to leave between two epochs.
     pub interval: Duration,
     /// A checkpoint at or after this epoch is wanted without waiting for its time.
@@ -253,7 +255,8 @@ impl Sequencer {
             return None;
         }
         let has_events = !pace.holding && self.queues.values().any(|queue| !queue.is_empty());
-        let wanted_at = match has_events || !self.reads.is_empty() {
+        let has_reads = !pace.holding_reads && !self.reads.is_empty();
+        let wanted_at = match has_events || has_reads {
             true => context.now,
             // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
             // would then come after it, and call for another.
@@ -309,7 +312,8 @@ impl Sequencer {
         self.announce(epoch, context);
 
         let mut room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
-        let reads = self.take_reads(&mut room, context);
+        let reads =
+            if pace.holding_reads { Vec::new() } else { self.take_reads(&mut room, context) };
         let runs = if pace.holding { Vec::new() } else { self.take_runs(room) };
         let (record, digest) = Batch::encode(context.setup.ledger, header, &runs, &reads);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });

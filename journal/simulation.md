@@ -14,6 +14,8 @@ orders a minute, and cannot repeat one.
 describes it. At f18d78b, seeds 0 to 99,999 all pass: 20 days of simulated time, 96 million events and
 1.9 million crashes, in 4 min 20 s and 92 CPU-minutes on a 32-core Xeon (Emerald Rapids) VM shared
 with builds. At 4343ada, with the patches brought up to date, the first 2,000 seeds catch all 16 planted bugs, 12 of them by seed 11.
+At 91fc97a, with guesses and the short cut, 100,000 seeds pass again, and so do 10,000 each with changes and with expiry. At 693f730
+all 21 planted bugs are caught.
 
 ## Bugs in the engine
 

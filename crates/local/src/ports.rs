@@ -5,12 +5,14 @@
 //! the ephemeral range, in blocks, and each block is held by a lock on a file.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result};
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::net::{self, AddressFamily, SocketType, sockopt};
 
 const RANGE: Range<u16> = 22_000..32_000;
 const BLOCK_PORTS: u16 = 8;
@@ -61,6 +63,15 @@ impl Ports {
 }
 
 /// Whether a server could listen on this loopback port now.
+///
+/// The probe binds, but never listens. A process that another thread is starting holds a copy of
+/// every socket for a moment, and a copy that listened would keep the server out.
 pub fn port_is_free(port: u16) -> bool {
-    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+    let probe = || {
+        let socket = net::socket(AddressFamily::INET, SocketType::STREAM, None)?;
+        fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
+        sockopt::set_socket_reuseaddr(&socket, true)?;
+        net::bind(&socket, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port))
+    };
+    probe().is_ok()
 }

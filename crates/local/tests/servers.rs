@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
+use std::thread;
 
 use ledgerline_local::{BUCKET, Ports, Reaper, Service, TestCluster, find};
 
@@ -74,4 +75,18 @@ fn reserved_ports_never_overlap() {
     let distinct: HashSet<u16> =
         reserved.iter().flat_map(|ports| (0..70).map(|index| ports.port(index))).collect();
     assert_eq!(distinct.len(), 30 * 70);
+}
+
+#[test]
+fn a_reserved_port_is_free_though_other_threads_start_processes() {
+    let start_processes = || (0..200).for_each(|_| _ = Command::new("true").status().unwrap());
+    let listen = |_| {
+        let ports = Ports::reserve(1).unwrap();
+        // Both are kept, since this listener too may live on in a child.
+        (TcpListener::bind(("127.0.0.1", ports.base())).unwrap(), ports)
+    };
+    thread::scope(|threads| {
+        (0..4).for_each(|_| _ = threads.spawn(start_processes));
+        (0..100).map(listen).collect::<Vec<_>>()
+    });
 }

@@ -19,6 +19,8 @@ pub struct Settings {
     pub batch_keys: usize,
     /// A source partition is paused once this many of its bytes wait to be ordered.
     pub source_buffer_bytes: usize,
+    /// A lane drops its oldest reads once those that wait take this much. Their clients ask again.
+    pub read_buffer_bytes: usize,
     /// How long a lane's author may be silent before a sibling appends in its place.
     pub takeover_after: Duration,
     /// How long an appended batch may take to show in the log before it is appended again.
@@ -56,6 +58,7 @@ impl Default for Settings {
             batch_bytes: 3 << 20,
             batch_keys: 100_000,
             source_buffer_bytes: 2 << 20,
+            read_buffer_bytes: 32 << 20,
             takeover_after: Duration::from_millis(25),
             append_again_after: Duration::from_millis(400),
             offer_from_bytes: 8 << 10,

@@ -5,12 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ledgerline_api::Application;
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, Output, Read, Replica, Settings, Setup,
-    Ticket,
+    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, NodeId, Output, Read, Replica, Settings,
+    Setup, ShardId, Ticket,
 };
+use ledgerline_node::config::{Budget, Config};
 
 const UNSAVED_BYTES: u64 = 4 << 20;
+const READS: usize = 300;
+const NODE: NodeId = NodeId { shard: ShardId(0), replica: 0 };
 
 struct Bench {
     replica: Replica,
@@ -18,12 +22,45 @@ struct Bench {
     unread: Vec<(i64, Bytes)>,
     appended: i64,
     is_reading: bool,
-    answered: usize,
+    /// The numbers of the tickets that got a reply.
+    answered: Vec<u64>,
     /// The checkpoints that wait for the archive.
     saved: Vec<Epoch>,
 }
 
 impl Bench {
+    fn new(settings: Settings) -> Bench {
+        let application = Arc::new(tallyway::application());
+        let layout = layout(&application);
+        let genesis = Checkpoint::genesis(&layout, []);
+        let settings = Settings { unsaved_bytes: UNSAVED_BYTES, batch_keys: 2000, ..settings };
+        let setup = Setup { application, ledger: 1, era: 0, layout, node: NODE, settings };
+        let (now, unread, appended, is_reading, answered, saved) = Default::default();
+        let replica = Replica::new(setup, &genesis, now);
+        let mut bench = Bench { replica, now, unread, appended, is_reading, answered, saved };
+        bench.give(log_end(Vec::new()));
+        bench
+    }
+
+    /// Sends reads of a thousand rows, none of them twice.
+    fn send_reads(&mut self) {
+        let application = tallyway::application();
+        let wallets = application.table_named("wallets").unwrap();
+        for number in 0..READS as u64 {
+            let key = |id: u64| wallets.key_from_text(&(1 + 1000 * number + id).to_string());
+            let keys = (0..1000).map(|id| key(id).unwrap()).collect();
+            self.give(Input::Read(Read { ticket: Ticket { node: NODE, number }, keys }));
+        }
+    }
+
+    fn bring_archive_back(&mut self) {
+        for _ in 0..10 * READS {
+            let complete = self.saved.last().copied().unwrap();
+            self.give(Input::CheckpointComplete(complete));
+            self.give(Input::CheckpointStored(complete));
+        }
+    }
+
     /// Gives the replica an input, and lets 20 ms pass.
     fn give(&mut self, input: Input) {
         self.now += Duration::from_millis(20);
@@ -52,7 +89,7 @@ impl Bench {
                 self.unread.push((self.appended, batch));
                 self.appended += 1;
             }
-            Output::Replies(replies) => self.answered += replies.len(),
+            Output::Replies(replies) => self.answered.extend(replies.iter().map(|it| it.number)),
             Output::Save(part) => self.saved.push(part.epoch),
             Output::Stop(stop) => panic!("{stop}"),
             _ => {}
@@ -61,38 +98,37 @@ impl Bench {
     }
 }
 
+fn layout(application: &Application) -> Layout {
+    Layout::new(application, 1, 1, 1)
+}
+
 fn log_end(records: Vec<(i64, Bytes)>) -> Input {
     Input::Log { lane: LaneId(0), records, at_end: true }
 }
 
 #[test]
 fn reads_cannot_fill_memory_while_the_archive_is_out_and_are_answered_once_it_is_back() {
-    const READS: usize = 300;
-    let application = Arc::new(tallyway::application());
-    let layout = Layout::new(&application, 1, 1, 1);
-    let (node, genesis) = (layout.all_nodes().next().unwrap(), Checkpoint::genesis(&layout, []));
-    let settings =
-        Settings { unsaved_bytes: UNSAVED_BYTES, batch_keys: 2000, ..Default::default() };
-    let setup =
-        Setup { application: application.clone(), ledger: 1, era: 0, layout, node, settings };
-    let (now, unread, appended, is_reading, answered, saved) = Default::default();
-    let replica = Replica::new(setup, &genesis, now);
-    let mut bench = Bench { replica, now, unread, appended, is_reading, answered, saved };
-    bench.give(log_end(Vec::new()));
-
-    let wallets = application.table_named("wallets").unwrap();
-    for number in 0..READS as u64 {
-        let key = |id: u64| wallets.key_from_text(&(1 + 1000 * number + id).to_string()).unwrap();
-        let keys = (0..1000).map(key).collect();
-        bench.give(Input::Read(Read { ticket: Ticket { node, number }, keys }));
-    }
+    let mut bench = Bench::new(Settings::default());
+    bench.send_reads();
     let unsaved_bytes = bench.replica.report().unsaved_bytes;
     assert!((UNSAVED_BYTES..UNSAVED_BYTES * 3 / 2).contains(&unsaved_bytes), "{unsaved_bytes}");
 
-    for _ in 0..10 * READS {
-        let complete = bench.saved.last().copied().unwrap();
-        bench.give(Input::CheckpointComplete(complete));
-        bench.give(Input::CheckpointStored(complete));
-    }
-    assert_eq!(bench.answered, READS);
+    bench.bring_archive_back();
+    assert_eq!(bench.answered.len(), READS);
+}
+
+#[test]
+fn reads_that_wait_for_the_archive_keep_to_their_share_of_memory_and_the_newest_are_answered() {
+    const MEMORY_BYTES: usize = 256 << 20;
+    let application = tallyway::application();
+    let budget = Budget::new(MEMORY_BYTES as u64, &application, &layout(&application));
+    let config = "store.url = 'unused'\nnodes = []";
+    let mut bench = Bench::new(toml::from_str::<Config>(config).unwrap().settings(budget));
+    bench.send_reads();
+    bench.answered.clear();
+
+    bench.bring_archive_back();
+    let kept_bytes = bench.answered.len() * Read::MAX_KEYS * size_of::<Vec<u8>>();
+    assert!(kept_bytes <= MEMORY_BYTES / 64, "{} reads were kept", bench.answered.len());
+    assert!(bench.answered.contains(&(READS as u64 - 1)));
 }

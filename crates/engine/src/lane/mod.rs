@@ -7,6 +7,7 @@
 mod author;
 mod clock;
 mod queue;
+mod reads;
 mod sequencer;
 
 use std::collections::VecDeque;

@@ -15,18 +15,13 @@ use super::Head;
 use super::author::Author;
 use super::clock::{Clock, IDLE_STEP};
 use super::queue::{Queue, Room};
+use super::reads::{MOST_READS, Reads};
 use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
 use crate::boundary::Boundary;
 use crate::context::Context;
 use crate::{
-    Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Read, Stop, Ticket,
+    Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Read, Stop,
 };
-
-/// More reads than this are dropped, and their clients ask again.
-const MOST_QUEUED_READS: usize = 4096;
-
-/// How many reads are remembered that reached the log before they reached this replica.
-const REMEMBERED_READS: usize = 256;
 
 /// Until a batch has shown how many keys events declare, batches stay this small.
 const FIRST_BATCH_EVENTS: usize = 256;
@@ -60,10 +55,7 @@ pub(crate) struct Sequencer {
     pub cuts: Vec<Cut>,
     lane: LaneId,
     queues: BTreeMap<Partition, Queue>,
-    /// Newest first. Clients ask again when they wait, so under overload the oldest are dead weight.
-    reads: VecDeque<Read>,
-    /// A read can reach the log through a sibling before it reaches this replica.
-    ordered_reads: VecDeque<Ticket>,
+    reads: Reads,
     author: Author,
     clock: Clock,
     /// This replica's batches after the head, each following the one before.
@@ -94,8 +86,7 @@ impl Sequencer {
             cuts: Vec::new(),
             lane: state.lane,
             queues: queues.collect(),
-            reads: VecDeque::new(),
-            ordered_reads: VecDeque::new(),
+            reads: Reads::new(context.settings().read_buffer_bytes),
             author: Author::new(state.lane, context),
             clock: Clock::resuming(state.time, context.now),
             under_way: VecDeque::new(),
@@ -116,10 +107,7 @@ impl Sequencer {
     }
 
     pub fn handle_read(&mut self, read: Read) {
-        if !self.ordered_reads.contains(&read.ticket) {
-            self.reads.push_front(read);
-            self.reads.truncate(MOST_QUEUED_READS);
-        }
+        self.reads.push(read);
     }
 
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
@@ -130,7 +118,7 @@ impl Sequencer {
     pub fn handle_declared(&mut self, events: usize, keys: usize, context: &Context) {
         if events > 0 {
             let settings = context.settings();
-            let most = settings.batch_events.min(POSITIONS_PER_LANE - MOST_QUEUED_READS);
+            let most = settings.batch_events.min(POSITIONS_PER_LANE - MOST_READS);
             let fitting = settings.batch_keys.saturating_mul(events) / keys.max(1);
             self.batch_events = fitting.min(self.batch_events * 2).clamp(1, most);
         }
@@ -149,13 +137,7 @@ impl Sequencer {
         for run in &batch.runs {
             self.queue(run.partition).handle_ordered(run.to, context.now);
         }
-        for ordered in &batch.reads {
-            match self.reads.iter().position(|read| read.ticket == ordered.ticket) {
-                Some(index) => drop(self.reads.remove(index)),
-                None => self.ordered_reads.push_front(ordered.ticket),
-            }
-        }
-        self.ordered_reads.truncate(REMEMBERED_READS);
+        self.reads.handle_ordered(&batch.reads);
     }
 
     /// Another replica's batch counted, so none of those under way ever will.
@@ -164,7 +146,7 @@ impl Sequencer {
             for chunks in lost.runs {
                 self.queue(chunks[0].partition).put_back(chunks);
             }
-            lost.reads.into_iter().rev().for_each(|read| self.reads.push_front(read));
+            self.reads.put_back(lost.reads);
         }
     }
 
@@ -328,16 +310,7 @@ impl Sequencer {
 
     /// Reads get up to half of a batch.
     fn take_reads(&mut self, room: &mut Room, context: &Context) -> Vec<Read> {
-        let (mut reads, mut bytes, mut keys) = (Vec::new(), 0, 0);
-        while bytes <= room.bytes / 2
-            && keys <= context.settings().batch_keys / 2
-            && reads.len() < MOST_QUEUED_READS
-        {
-            let Some(read) = self.reads.pop_front() else { break };
-            bytes += read.keys.iter().map(Vec::len).sum::<usize>();
-            keys += read.keys.len();
-            reads.push(read);
-        }
+        let (reads, bytes) = self.reads.take(room.bytes / 2, context.settings().batch_keys / 2);
         room.bytes = room.bytes.saturating_sub(bytes);
         reads
     }

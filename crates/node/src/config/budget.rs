@@ -42,17 +42,20 @@ impl Budget {
     }
 
     /// Lowers the engine's bounds to fit: a sixteenth of the memory for the epochs in flight, and a
-    /// sixty-fourth for events that wait for one. What no checkpoint holds yet gets a quarter, as
-    /// the checkpoint before it and its sorted copy can take as much again until they are stored.
+    /// sixty-fourth each for the events and the reads that wait for one. What no checkpoint holds
+    /// yet gets a quarter, as the checkpoint before it and its sorted copy can take as much again
+    /// until they are stored.
     pub(super) fn fit(self, wanted: Settings) -> Settings {
         let batch_room = self.memory_bytes / 16 / self.lanes / wanted.epochs_in_flight as usize;
         let source_room = self.buffer_bytes(self.partitions * 2);
+        let read_room = self.buffer_bytes(self.lanes * 2);
         let free_bytes = self.memory_bytes - FIXED_BYTES.min(self.memory_bytes / 2);
         Settings {
             unsaved_bytes: free_bytes as u64 / 4,
             batch_events: wanted.batch_events.min(batch_room / OPEN_EVENT_BYTES).max(1),
             batch_bytes: wanted.batch_bytes.min(batch_room / OPEN_COPIES).max(LEAST_BUFFER_BYTES),
             source_buffer_bytes: wanted.source_buffer_bytes.min(source_room),
+            read_buffer_bytes: wanted.read_buffer_bytes.min(read_room),
             ..wanted
         }
     }

@@ -32,6 +32,9 @@ asking first. In Chromium, a page from another origin made a transfer on a ledge
 Demanding a JSON content type would have broken `curl -d`. Browsers add an `Origin` to every post, other clients don't,
 and the console never posts. So a ledger without tokens now refuses any post that has one (`331660c`).
 
+That left reads. A page can point its own name at loopback, and its browser then shows it the answers; a request with such a
+`Host` got the row. Those are now refused too. Names without a dot pass, as no site can own one and hand-written clients use them.
+
 ## An event that ran twice
 
 Posted events were retried under a producer id, on the belief that the broker drops the repeat. It does

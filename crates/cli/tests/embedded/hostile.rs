@@ -61,6 +61,24 @@ fn a_web_page_cannot_move_money_on_a_ledger_without_tokens() {
 }
 
 #[test]
+fn a_web_page_cannot_read_a_ledger_without_tokens_by_pointing_its_name_at_loopback() {
+    let site = Site::with_vectors();
+    let client = &site.serve().client;
+    let status_for = |host: &str, path: &str| {
+        let header = format!("host: {host}\r\n");
+        status_of(send(&client.address, &request("GET", path.as_bytes(), &header, b"")))
+    };
+    for path in ["/v1/tables/wallets/rows/1", "/v1/status", "/metrics"] {
+        for host in ["stranger.example:80", "localhost.stranger.example", "127.0.0.1.example"] {
+            assert_eq!(status_for(host, path), Some(403), "{host}{path}");
+        }
+        for host in [&client.address, "LocalHost.:80", "[::1]:80", "ledger.localhost", "ledger"] {
+            assert_eq!(status_for(host, path), Some(200), "{host}{path}");
+        }
+    }
+}
+
+#[test]
 fn a_garbled_path_or_body_gets_an_answer_and_no_bytes_harm_the_ledger() {
     let site = Site::with_vectors();
     let client = &site.serve().client;

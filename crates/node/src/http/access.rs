@@ -57,18 +57,7 @@ pub(super) async fn check(
     ([(header::WWW_AUTHENTICATE, "Bearer")], refuse(request, refusal).await).into_response()
 }
 
-/// Takes the place of [`check`] where there are no tokens. Any web page can have its browser post
-/// to loopback, but the browser then adds an `Origin`. The console itself never posts.
-pub(super) async fn keep_out_web_pages(request: Request, next: Next) -> Response {
-    if request.method().is_safe() || !request.headers().contains_key(header::ORIGIN) {
-        return next.run(request).await;
-    }
-    let advice = "a ledger without tokens takes no posts from web pages; \
-                  leave out the `Origin` header, or add [security.tokens]";
-    refuse(request, Kind::Forbidden.because(advice)).await
-}
-
-async fn refuse(request: Request, refusal: Error) -> Response {
+pub(super) async fn refuse(request: Request, refusal: Error) -> Response {
     let mut body = request.into_body().into_data_stream();
     let _ = timeout(DISCARD_PATIENCE, async { while let Some(Ok(_)) = body.next().await {} }).await;
     ([(header::CONNECTION, "close")], refusal).into_response()

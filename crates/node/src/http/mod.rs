@@ -11,6 +11,7 @@ mod error;
 mod events;
 mod operations;
 mod rows;
+mod web_pages;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -32,6 +33,7 @@ use utoipa_axum::routes;
 use self::admission::{Admission, Room};
 use self::error::Kind;
 use self::operations::Survey;
+use self::web_pages::Hosts;
 use crate::config::Config;
 use crate::desk::Desk;
 use crate::security::Tokens;
@@ -67,10 +69,10 @@ pub(crate) fn serve(
     let keys = security.tokens.as_ref().map(Tokens::read_all).transpose()?.map(Arc::from);
     let admission = Admission::for_memory(config.memory_bytes());
     let api = Arc::new(Api { desk, admission, survey: Survey::new(config) });
-    Ok(connections::serve(listener, acceptor, router(api, keys), closing))
+    Ok(connections::serve(listener, acceptor, router(api, keys, Hosts::new(config)), closing))
 }
 
-fn router(api: Arc<Api>, keys: Option<access::Keys>) -> Router {
+fn router(api: Arc<Api>, keys: Option<access::Keys>, hosts: Hosts) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(events::send_event))
         .routes(routes!(events::send_batch))
@@ -88,7 +90,7 @@ fn router(api: Arc<Api>, keys: Option<access::Keys>) -> Router {
     let router = router.route("/openapi.json", get(async move || Json(document)));
     let router = match keys {
         Some(keys) => router.route_layer(middleware::from_fn_with_state(keys, access::check)),
-        None => router.route_layer(middleware::from_fn(access::keep_out_web_pages)),
+        None => router.route_layer(middleware::from_fn_with_state(hosts, web_pages::keep_out)),
     };
     router
         .route_layer(middleware::from_fn_with_state(api.clone(), measure))

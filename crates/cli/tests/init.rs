@@ -31,7 +31,7 @@ fn assert_says(message: String, part: &str) {
 
 #[test]
 fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
-    let kafka = TestCluster::kafka(1);
+    let kafka = TestCluster::steady_broker();
     let dir = kafka.dir();
     let section = format!("[kafka]\nbrokers = ['{}']\nreplication = 1", kafka.bootstrap());
     let init_from = |wallets: &str| {
@@ -61,7 +61,7 @@ fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
 
 #[test]
 fn tables_generated_in_parts_are_restored_whole_into_a_new_cluster_of_another_shape() {
-    let kafka = TestCluster::kafka(1);
+    let kafka = TestCluster::steady_broker();
     let (old, new) = (&kafka.dir().join("old"), &kafka.dir().join("new"));
     let section = format!("[kafka]\nbrokers = ['{}']\nreplication = 1", kafka.bootstrap());
     let other =

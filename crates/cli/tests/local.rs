@@ -154,10 +154,12 @@ fn a_failed_first_start_leaves_nothing_behind() {
 #[test]
 fn up_touches_nothing_that_is_not_its_own() {
     let folder = Folder::new("");
-    let taken = TcpListener::bind(("127.0.0.1", folder.ports.port(4))).unwrap();
+    let _taken = TcpListener::bind(("127.0.0.1", folder.ports.port(4))).unwrap();
     assert_fails(folder.create(), &format!("port {} is in use", folder.ports.port(4)));
-    drop(taken);
 
+    // A closed port can stay taken for a moment, by a child that another test is just starting.
+    let folder = Folder::new("");
+    fs::create_dir(folder.dir()).unwrap();
     let config = folder.dir().join("ledgerline.toml");
     fs::write(&config, "mine").unwrap();
     assert_fails(folder.create(), "ledgerline.toml is in the way");

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use ledgerline_local::Ports;
 use reqwest::Method;
@@ -10,6 +11,7 @@ use reqwest::blocking::Client;
 use tempfile::TempDir;
 
 const CONFIG: &str = "--config cluster/ledgerline.toml";
+const PATIENCE: Duration = Duration::from_secs(120);
 const SETTING: &str = "`allow_insecure_network = true` in [security]";
 
 /// A folder in which commands run with every log line on, and all that they print is kept.
@@ -75,7 +77,12 @@ fn logs_under(folder: &Path) -> String {
 
 fn check_roles(folder: &Folder, url: &str) {
     let ca = reqwest::Certificate::from_pem(folder.read("cluster/secrets/ca.pem").as_bytes());
-    let client = Client::builder().no_proxy().tls_certs_only([ca.unwrap()]).build().unwrap();
+    let client = Client::builder()
+        .no_proxy()
+        .timeout(PATIENCE)
+        .tls_certs_only([ca.unwrap()])
+        .build()
+        .unwrap();
     let [read, write, admin] = ["read", "write", "admin"]
         .map(|role| folder.read(&format!("cluster/secrets/{role}.token")));
     let tokens = [None, Some(&admin[1..]), Some(&read[..]), Some(&write[..]), Some(&admin[..])];
@@ -110,6 +117,7 @@ fn every_command_works_on_a_secured_cluster_and_no_log_holds_a_secret() {
     check_roles(&folder, &url);
     assert!(folder.succeeds(&format!("status {CONFIG}")).contains("Every node is ready"));
     let bench = format!("bench {CONFIG} --wallets 2000 --rate 500 --seconds 1 --warmup 0");
+    let bench = format!("{bench} --max-wait 120 --patience 120");
     folder.succeeds(&bench);
     folder.succeeds(&format!("{bench} --url {url}"));
     folder.succeeds(&format!("verify {CONFIG} --from tables --final-snapshot snapshot"));

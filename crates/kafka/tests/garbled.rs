@@ -77,7 +77,7 @@ async fn no_response_panics_or_aborts_the_client() {
     let ports = Ports::reserve(1).unwrap();
     let address = format!("127.0.0.1:{}", ports.base());
     let listener = TcpListener::bind(&address).await.unwrap();
-    let kafka = TestCluster::builder().brokers(1);
+    let kafka = TestCluster::builder().steady_broker();
     let kafka = kafka.setting("advertised.listeners", &format!("PLAINTEXT://{address}")).start();
     let broker = kafka.bootstrap();
     tokio::spawn(async move {

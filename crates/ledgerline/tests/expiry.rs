@@ -84,7 +84,7 @@ impl Ledger {
         let running = EmbeddedLedger::open(application(), &options).await.unwrap();
         let (url, config) = (format!("http://{}", running.address()), running.config().clone());
         let (stop, stopped) = tokio::sync::oneshot::channel::<()>();
-        let ledger = Ledger { client: Client::new(), url, config };
+        let ledger = Ledger { client: Client::builder().no_proxy().build().unwrap(), url, config };
         let work = async {
             eventually("the ledger serves", async || {
                 ledger.get("/v1/tables/lasting/rows/1").await.0 == StatusCode::OK

@@ -36,7 +36,7 @@ impl Event for Print {
 }
 
 async fn ask_for_too_much_and_then_for_less(url: String) {
-    let client = reqwest::Client::new();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
     let post = async |path: &str, body: String| {
         let response = client.post(format!("{url}{path}")).body(body).send().await.unwrap();
         (response.status().as_u16(), response.text().await.unwrap())

@@ -14,11 +14,14 @@ use crate::{bring_up, find};
 
 /// Long enough for many tests to share two cores.
 const START_PATIENCE: Duration = Duration::from_secs(300);
+/// A controller's setting, and longer than any test.
+const STEADY_SESSION: &str = "broker.session.timeout.ms=3600000";
 
 /// Chooses what a [`TestCluster`] runs.
 #[derive(Debug, Default)]
 pub struct TestClusterBuilder {
     brokers: u16,
+    is_steady: bool,
     s3: bool,
     secured: Option<TestFiles>,
     settings: Vec<String>,
@@ -28,6 +31,12 @@ impl TestClusterBuilder {
     /// Runs this many brokers, with one controller.
     pub fn brokers(self, brokers: u16) -> Self {
         Self { brokers, ..self }
+    }
+
+    /// Runs one broker that is never fenced, for a test that does it no harm. The usual session is
+    /// so short that a busy machine can end it. Once killed, this broker cannot come back.
+    pub fn steady_broker(self) -> Self {
+        Self { brokers: 1, is_steady: true, ..self }
     }
 
     /// Runs an S3 server.
@@ -55,6 +64,9 @@ impl TestClusterBuilder {
         servers.keep_controllers(usize::from(self.brokers > 0));
         for broker in &mut servers.brokers {
             broker.settings.clone_from(&self.settings);
+        }
+        for controller in &mut servers.controllers {
+            controller.settings.extend(self.is_steady.then(|| STEADY_SESSION.into()));
         }
         self.secured.inspect(|files| servers.secure(files));
         let reaper = Reaper::start().expect("a reaper");
@@ -90,6 +102,11 @@ impl TestCluster {
     /// Starts brokers only.
     pub fn kafka(brokers: u16) -> Self {
         Self::builder().brokers(brokers).start()
+    }
+
+    /// Starts one [steady broker](TestClusterBuilder::steady_broker) only.
+    pub fn steady_broker() -> Self {
+        Self::builder().steady_broker().start()
     }
 
     /// Starts an S3 server only.

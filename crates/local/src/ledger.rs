@@ -43,7 +43,7 @@ pub struct TestNode {
 impl TestLedger {
     /// Runs `init` with these starting tables. The nodes are not started yet.
     pub fn create(binary: impl AsRef<Path>, shards: u16, replicas: u16, tables: &Path) -> Self {
-        let kafka = TestCluster::kafka(1);
+        let kafka = TestCluster::steady_broker();
         let ports = Ports::reserve(2 * shards * replicas).expect("free ports");
         let mut config = format!(
             "[store]\nurl = 'store'\n[kafka]\nbrokers = ['{}']\nreplication = 1\n[tuning]\n{TUNING}\n",

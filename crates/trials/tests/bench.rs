@@ -37,7 +37,8 @@ fn starting_tables() -> Model {
 }
 
 async fn kafka_and_bench(brokers: u16) -> (TestCluster, Bench) {
-    let kafka = TestCluster::kafka(brokers);
+    let kafka =
+        if brokers == 1 { TestCluster::steady_broker() } else { TestCluster::kafka(brokers) };
     create_topics(&kafka.bootstrap(), brokers as i16).await;
     let target = KafkaTarget {
         brokers: kafka.bootstrap(),
@@ -82,7 +83,6 @@ async fn every_event_is_sent_exactly_once_while_brokers_fail() {
 async fn parts_together_send_the_whole_load_with_its_burst() {
     let (kafka, bench) = kafka_and_bench(1).await;
     let _ledger = SerialLedger::start(&kafka.bootstrap(), starting_tables());
-    let bench = Bench { start_at: Some(SystemTime::now() + Duration::from_secs(15)), ..bench };
     let part = |part: &str| {
         let burst = Some("3:1:1".parse().unwrap());
         bench.run(Plan { part: part.parse().unwrap(), burst, ..plan(1_000, 3) }, |_| ())
@@ -96,6 +96,25 @@ async fn parts_together_send_the_whole_load_with_its_burst() {
     assert_eq!(whole.max_ms, parts[0].summary.max_ms.max(parts[1].summary.max_ms));
     assert!(Report::merge(&parts[..1]).is_err());
     assert_eq!(verify(&kafka, PATIENCE).unwrap(), 6_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_begins_at_its_start_time_or_not_at_all() {
+    let (kafka, mut bench) = kafka_and_bench(1).await;
+    let _ledger = SerialLedger::start(&kafka.bootstrap(), starting_tables());
+    // Connecting takes as long as it takes, so the lead grows until it is enough.
+    for lead_seconds in [0, 3, 30, 300] {
+        let start = SystemTime::now() + Duration::from_secs(lead_seconds);
+        bench.start_at = Some(start);
+        match bench.run(plan(100, 1), |_| ()).await {
+            Err(error) => assert_eq!(error.to_string(), "the start time has passed"),
+            Ok(_) => {
+                assert!(lead_seconds > 0 && start.elapsed().unwrap() >= Duration::from_secs(1));
+                break;
+            }
+        }
+    }
+    assert_eq!(verify(&kafka, PATIENCE).unwrap(), 200);
 }
 
 #[tokio::test(flavor = "multi_thread")]

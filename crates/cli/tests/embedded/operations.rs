@@ -1,6 +1,7 @@
 //! What operators and their tools see.
 
 use std::fs;
+use std::io::Write;
 use std::process::Stdio;
 
 use reqwest::StatusCode;
@@ -67,8 +68,10 @@ fn a_bad_path_or_method_gets_the_documented_error_body() {
 fn a_command_whose_reader_has_gone_ends_quietly() {
     let site = Site::with_vectors();
     let _server = site.serve();
-    let (reader, writer) = std::io::pipe().unwrap();
+    let (reader, mut writer) = std::io::pipe().unwrap();
     drop(reader);
+    // A child that another test is just starting holds a copy of the reader for a moment.
+    eventually("the pipe is broken", || writer.write(b" ").err());
     let mut status = ledgerline();
     status.args(["status", "--json", "--config"]).arg(site.config());
     let output = status.stdout(writer).stderr(Stdio::piped()).output().unwrap();

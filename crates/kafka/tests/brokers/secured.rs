@@ -25,7 +25,7 @@ async fn every_mechanism_logs_in_and_nobody_else_gets_in() {
     let folder = tempfile::tempdir().unwrap();
     let [files, foreign] = ["ours", "foreign"]
         .map(|name| TestFiles::create(&folder.path().join(name), &["127.0.0.1".into()]).unwrap());
-    let kafka = TestCluster::builder().brokers(1).secured(&files).start();
+    let kafka = TestCluster::builder().steady_broker().secured(&files).start();
 
     let large = "x".repeat(500_000);
     for mechanism in MECHANISMS {

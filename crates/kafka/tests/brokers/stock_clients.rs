@@ -20,7 +20,7 @@ type Producer = ThreadedProducer<DefaultProducerContext>;
 fn broker() -> (Arc<TestCluster>, Client) {
     static SHARED: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
     let mut shared = SHARED.lock();
-    let kafka = shared.upgrade().unwrap_or_else(|| Arc::new(TestCluster::kafka(1)));
+    let kafka = shared.upgrade().unwrap_or_else(|| Arc::new(TestCluster::steady_broker()));
     *shared = Arc::downgrade(&kafka);
     let client = Client::new([kafka.bootstrap()]);
     (kafka, client)

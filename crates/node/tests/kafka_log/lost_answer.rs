@@ -44,7 +44,7 @@ async fn an_event_that_may_have_been_appended_is_never_sent_again() {
     let ports = Ports::reserve(1).unwrap();
     let address = format!("127.0.0.1:{}", ports.base());
     let listener = TcpListener::bind(&address).await.unwrap();
-    let kafka = TestCluster::builder().brokers(1);
+    let kafka = TestCluster::builder().steady_broker();
     let kafka = kafka.setting("advertised.listeners", &format!("PLAINTEXT://{address}")).start();
     let sendings = Arc::new(AtomicUsize::new(0));
     let (broker, counter) = (kafka.bootstrap(), sendings.clone());

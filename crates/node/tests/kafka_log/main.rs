@@ -37,7 +37,7 @@ fn partition(index: u32) -> Partition {
 fn shared_broker() -> Arc<TestCluster> {
     static SHARED: Mutex<Weak<TestCluster>> = Mutex::new(Weak::new());
     let mut shared = SHARED.lock();
-    let kafka = shared.upgrade().unwrap_or_else(|| Arc::new(TestCluster::kafka(1)));
+    let kafka = shared.upgrade().unwrap_or_else(|| Arc::new(TestCluster::steady_broker()));
     *shared = Arc::downgrade(&kafka);
     kafka
 }

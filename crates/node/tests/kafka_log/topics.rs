@@ -122,7 +122,7 @@ async fn unreachable_brokers_fail_init_and_are_waited_for_by_a_node() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_broker_that_forgets_producers_too_soon_is_refused_and_kafkas_default_is_not() {
     let ledger_with = |expiry_ms| {
-        let kafka = TestCluster::builder().brokers(1);
+        let kafka = TestCluster::builder().steady_broker();
         Ledger::planned(Arc::new(kafka.setting("producer.id.expiration.ms", expiry_ms).start()), 1)
     };
     let error = ledger_with("60000").create().await.unwrap_err();

@@ -68,11 +68,12 @@ fn a_connection_that_goes_silent_is_closed_at_both_ends_and_replaced() {
 #[test]
 fn an_idle_connection_stays_up() {
     let mut site = Site::new(2);
-    site.limits.heartbeat_interval = Duration::from_millis(200);
+    let heartbeat_interval = Duration::from_secs(1);
+    site.limits.heartbeat_interval = heartbeat_interval;
     let (a, b) = site.pair();
     // One connection each way, and then nothing for twice the time that silence is borne.
     (0..2).for_each(|_| b.wait_for_connection(0));
-    assert!(b.inputs.recv_timeout(Duration::from_millis(1600)).is_err());
+    assert!(b.inputs.recv_timeout(heartbeat_interval * 8).is_err());
     assert_delivers(&a, &b);
 }
 

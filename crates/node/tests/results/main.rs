@@ -102,7 +102,7 @@ fn racing_publishers_write_each_result_once_while_brokers_are_killed_paused_and_
 
 #[test]
 fn a_replica_that_does_not_lead_publishes_what_its_dead_sibling_left() {
-    let ledger = Ledger::create(TestCluster::kafka(1));
+    let ledger = Ledger::create(TestCluster::steady_broker());
     let (mut leading, mut other) = (ledger.replica(), ledger.replica());
     leading.publish(1..6, true);
     leading.await_published(5);
@@ -114,7 +114,7 @@ fn a_replica_that_does_not_lead_publishes_what_its_dead_sibling_left() {
 
 #[test]
 fn a_restarted_node_fills_the_gap_before_its_checkpoint_and_skips_what_is_there() {
-    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    let mut ledger = Ledger::create(TestCluster::steady_broker());
     let mut first = ledger.replica();
     first.publish(1..4, true);
     first.await_published(3);
@@ -179,7 +179,7 @@ fn freeze(runtime: &tokio::runtime::Runtime) -> Vec<mpsc::Sender<()>> {
 fn a_publisher_that_wakes_after_the_broker_forgot_the_producer_writes_no_duplicate() {
     const EXPIRY: Duration = Duration::from_secs(4);
     let expiry_ms = EXPIRY.as_millis().to_string();
-    let kafka = (TestCluster::builder().brokers(1))
+    let kafka = (TestCluster::builder().steady_broker())
         .setting("producer.id.expiration.ms", &expiry_ms)
         .setting("producer.id.expiration.check.interval.ms", "100");
     let ledger = Ledger::create(kafka.start());
@@ -209,7 +209,7 @@ fn a_publisher_that_wakes_after_the_broker_forgot_the_producer_writes_no_duplica
 #[test]
 fn replicas_that_race_on_a_partition_whose_producer_expired_while_idle_write_each_result_once() {
     const EXPIRY: Duration = Duration::from_secs(4);
-    let kafka = (TestCluster::builder().brokers(1))
+    let kafka = (TestCluster::builder().steady_broker())
         .setting("producer.id.expiration.ms", &EXPIRY.as_millis().to_string())
         .setting("producer.id.expiration.check.interval.ms", "100");
     let ledger = Ledger::create(kafka.start());
@@ -247,7 +247,7 @@ fn publishing_goes_on_after_the_records_and_the_producers_state_are_gone() {
 
 #[test]
 fn a_strangers_record_stops_the_node_and_never_passes_for_a_result() {
-    let ledger = Ledger::create(TestCluster::kafka(1));
+    let ledger = Ledger::create(TestCluster::steady_broker());
     let mut running = ledger.replica();
     running.publish(1..3, true);
     running.await_published(2);
@@ -261,7 +261,7 @@ fn a_strangers_record_stops_the_node_and_never_passes_for_a_result() {
 
 #[test]
 fn the_setting_that_the_error_names_passes_strangers_records_and_loses_no_result() {
-    let mut ledger = Ledger::create(TestCluster::kafka(1));
+    let mut ledger = Ledger::create(TestCluster::steady_broker());
     let mut running = ledger.replica();
     running.publish(1..3, true);
     running.await_published(2);
@@ -286,7 +286,7 @@ fn the_setting_that_the_error_names_passes_strangers_records_and_loses_no_result
 
 #[test]
 fn a_raised_producer_epoch_stops_the_node() {
-    let ledger = Ledger::create(TestCluster::kafka(1));
+    let ledger = Ledger::create(TestCluster::steady_broker());
     let mut replica = ledger.replica();
     replica.publish(1..3, true);
     replica.await_published(2);

@@ -5,11 +5,11 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_kafka::{
-    Client, Compression, Consumer, ConsumerOptions, Content, Deliveries, OffsetOf, Position,
+    Client, Compression, Consumer, ConsumerOptions, Content, Deliveries, Error, OffsetOf, Position,
     Scratch, Security, TopicPartition,
 };
 use parking_lot::Mutex;
@@ -55,16 +55,25 @@ pub(super) struct KafkaLink {
 }
 
 impl KafkaTarget {
-    pub(super) async fn connect(&self, part: Part) -> Result<KafkaLink> {
-        let link = self.try_connect(part).await;
+    /// Waits for brokers that stall, but not for an address that has never answered.
+    pub(super) async fn connect(&self, part: Part, patience: Duration) -> Result<KafkaLink> {
+        let client = Client::secured([&self.brokers], &self.security)?;
+        let deadline = Instant::now() + patience;
+        let is_stall = |error: &anyhow::Error| {
+            matches!(error.downcast_ref(), Some(Error::Unreachable { .. }))
+                && client.metadata().brokers().len() > 0
+        };
+        let mut link = self.try_connect(&client, part).await;
+        while link.as_ref().is_err_and(is_stall) && Instant::now() < deadline {
+            link = self.try_connect(&client, part).await;
+        }
         link.with_context(|| format!("cannot use the ledger's topics at {}", self.brokers))
     }
 
-    async fn try_connect(&self, part: Part) -> Result<KafkaLink> {
-        let client = Client::secured([&self.brokers], &self.security)?;
+    async fn try_connect(&self, client: &Client, part: Part) -> Result<KafkaLink> {
         let compression = if self.compress { Compression::Lz4 } else { Compression::None };
-        let mut producer = Producer::new(&client, compression).await?;
-        let (consumer, deliveries) = Consumer::start(&client, ConsumerOptions::default());
+        let mut producer = Producer::new(client, compression).await?;
+        let (consumer, deliveries) = Consumer::start(client, ConsumerOptions::default());
         let mut by_results_partition = HashMap::with_capacity(ROUTES);
         for stream in Stream::ALL {
             let [inputs, results] = [stream.name(), stream.results_topic()]

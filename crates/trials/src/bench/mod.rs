@@ -56,7 +56,8 @@ pub struct Bench {
     pub batch_interval: Duration,
     /// Sending stops once an event has waited this long. That bounds the backlog.
     pub max_wait: Duration,
-    /// After sending, the run ends once no result has come for this long.
+    /// After sending, the run ends once no result has come for this long. Before sending, brokers
+    /// that have answered once may be silent for as long.
     pub patience: Duration,
     /// Sending stops as soon as the rate can no longer be held.
     pub stop_early: bool,
@@ -89,7 +90,7 @@ impl Bench {
         let mut tasks = JoinSet::new();
         let traffic = match &self.target {
             Target::Kafka(target) => {
-                let link = target.connect(plan.part).await?;
+                let link = target.connect(plan.part, self.patience).await?;
                 let traffic = self.traffic(&plan, kafka::route)?;
                 link.start(&traffic, &mut tasks);
                 traffic

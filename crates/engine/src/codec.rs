@@ -1,14 +1,19 @@
 //! The integers and byte strings that batches and messages are made of.
 
-use ledgerline_api::erased::StreamId;
+use ledgerline_api::erased::{SLOTS, StreamId, slot_of};
 
-use crate::transaction::is_stored_key;
 use crate::{Partition, Ticket};
 
 /// Bytes that are not what their place in a batch or message calls for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Malformed(pub(crate) &'static str);
+
+/// Whether the bytes have the form of a stored key, so that they have an owner.
+#[inline]
+pub(crate) fn is_stored_key(bytes: &[u8]) -> bool {
+    (3..1 << 15).contains(&bytes.len()) && slot_of(bytes) < SLOTS
+}
 
 /// Appends values in the forms that [`Reader`] reads.
 pub(crate) trait Put {

@@ -3,10 +3,7 @@
 
 use std::hint::black_box;
 
-use crate::index::Index;
-
-/// A row's place in a generation. Cells are numbered in the order in which they were added.
-pub(crate) type CellId = u32;
+use crate::index::{CellId, Index};
 
 const INDEX_BYTES_PER_CELL: usize = 16;
 const CELLS_PER_BLOCK: usize = 8192;

@@ -3,23 +3,24 @@
 //! It is far larger than the CPU's caches, so a lookup is mostly a wait for memory. Unlike a stock
 //! hash table it can be asked to load a place without searching it, and many such loads overlap.
 
-use crate::generation::CellId;
+/// A row's place in a generation. Cells are numbered in the order in which they were added.
+pub(crate) type CellId = u32;
 
 /// It is split so that no one step of its growth is a noticeable pause.
-const PARTS: usize = 64;
+const SECTIONS: usize = 64;
 const LEAST_PLACES: usize = 8;
 
 pub(crate) struct Index {
-    parts: Vec<Part>,
+    sections: Vec<Section>,
 }
 
 /// Open addressing with linear probing, at most two thirds full.
-struct Part {
+struct Section {
     places: Vec<Entry>,
     used: usize,
 }
 
-/// Carries enough of the hash for a part to grow without looking at any key.
+/// Carries enough of the hash for a section to grow without looking at any key.
 #[derive(Clone, Copy)]
 struct Entry {
     hash: u32,
@@ -30,29 +31,29 @@ const VACANT: Entry = Entry { hash: 0, cell: CellId::MAX };
 
 impl Index {
     pub fn with_room_for(cells: usize) -> Index {
-        let part = |_| Part::with_places(LEAST_PLACES.max(2 * cells / PARTS));
-        Index { parts: (0..PARTS).map(part).collect() }
+        let section = |_| Section::with_places(LEAST_PLACES.max(2 * cells / SECTIONS));
+        Index { sections: (0..SECTIONS).map(section).collect() }
     }
 
     /// Loads the place where a search for this hash starts, and returns something from it.
     #[inline]
     pub fn touch(&self, hash: u64) -> u32 {
-        let part = &self.parts[part_of(hash)];
-        part.places[part.start(hash as u32)].cell
+        let section = &self.sections[section_of(hash)];
+        section.places[section.start(hash as u32)].cell
     }
 
     /// The cells whose keys may have this hash. Nearly always there is one at most.
     #[inline]
     pub fn candidates(&self, hash: u64) -> impl Iterator<Item = CellId> {
-        let (part, hash) = (&self.parts[part_of(hash)], hash as u32);
-        let mut place = part.start(hash);
+        let (section, hash) = (&self.sections[section_of(hash)], hash as u32);
+        let mut place = section.start(hash);
         std::iter::from_fn(move || {
             loop {
-                let entry = part.places[place];
+                let entry = section.places[place];
                 if entry.cell == VACANT.cell {
                     return None;
                 }
-                place = part.after(place);
+                place = section.after(place);
                 if entry.hash == hash {
                     return Some(entry.cell);
                 }
@@ -63,22 +64,22 @@ impl Index {
     #[inline]
     pub fn insert(&mut self, hash: u64, cell: CellId) {
         assert_ne!(cell, VACANT.cell);
-        let part = &mut self.parts[part_of(hash)];
-        if 3 * (part.used + 1) > 2 * part.places.len() {
-            part.grow();
+        let section = &mut self.sections[section_of(hash)];
+        if 3 * (section.used + 1) > 2 * section.places.len() {
+            section.grow();
         }
-        part.insert(Entry { hash: hash as u32, cell });
+        section.insert(Entry { hash: hash as u32, cell });
     }
 }
 
 #[inline]
-fn part_of(hash: u64) -> usize {
-    (hash >> 32) as usize % PARTS
+fn section_of(hash: u64) -> usize {
+    (hash >> 32) as usize % SECTIONS
 }
 
-impl Part {
-    fn with_places(places: usize) -> Part {
-        Part { places: vec![VACANT; places], used: 0 }
+impl Section {
+    fn with_places(places: usize) -> Section {
+        Section { places: vec![VACANT; places], used: 0 }
     }
 
     /// Places rise with hashes, so growing reads and writes memory in order.
@@ -104,10 +105,8 @@ impl Part {
 
     #[cold]
     fn grow(&mut self) {
-        let old = std::mem::replace(self, Part::with_places(2 * self.places.len()));
-        old.places
-            .into_iter()
-            .filter(|entry| entry.cell != VACANT.cell)
-            .for_each(|e| self.insert(e));
+        let old = std::mem::replace(self, Section::with_places(2 * self.places.len()));
+        let entries = old.places.into_iter().filter(|entry| entry.cell != VACANT.cell);
+        entries.for_each(|entry| self.insert(entry));
     }
 }

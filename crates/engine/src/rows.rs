@@ -21,7 +21,8 @@ use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
-use crate::generation::{CellId, Generation};
+use crate::generation::Generation;
+use crate::index::CellId;
 use crate::{Epoch, Fetch, Fetched, Output, Setup};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
@@ -64,7 +65,8 @@ impl Rows {
         Rows { seed: *ledger, open, closing: None, sealed, fetch, fetching, expiring, stamped }
     }
 
-    /// Finds or makes each key's cell, which is good for this epoch. Epochs reserve in order, each ending with [`Rows::fetch_reserved`].
+    /// Finds or makes each key's cell, which is good for this epoch. Epochs reserve in order, each
+    /// ending with [`Rows::fetch_reserved`].
     pub fn reserve(
         &mut self,
         keys: &[&[u8]],
@@ -205,7 +207,7 @@ impl Rows {
 
     /// Whether the store is so far behind the complete checkpoints that no more epochs may reserve.
     /// That is this node's own trouble, so it only falls behind, and holds up nobody else.
-    pub fn await_store(&self, context: &Context) -> bool {
+    pub fn must_await_store(&self, context: &Context) -> bool {
         let unstored = self.sealed.iter().filter(|(at, _)| *at <= context.complete).count();
         unstored >= MOST_UNSTORED
             || (unstored > 0 && self.bytes_after(Epoch(0)) > context.settings().unsaved_bytes)

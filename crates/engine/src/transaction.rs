@@ -2,7 +2,7 @@
 
 use ledgerline_api::erased::StreamId;
 
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Put, Reader, is_stored_key};
 
 /// A declared key.
 #[derive(Clone, Copy)]
@@ -27,13 +27,6 @@ impl<'a> Key<'a> {
         }
         Ok(Key { bytes, writes: head & 1 == 1 })
     }
-}
-
-/// Whether the bytes have the form of a stored key, so that they have an owner.
-#[inline]
-pub(crate) fn is_stored_key(bytes: &[u8]) -> bool {
-    use ledgerline_api::erased::{SLOTS, slot_of};
-    (3..1 << 15).contains(&bytes.len()) && slot_of(bytes) < SLOTS
 }
 
 /// What to run on the declared rows.

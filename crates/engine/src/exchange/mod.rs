@@ -162,17 +162,13 @@ impl Exchange {
         for (node, digests) in std::mem::take(&mut self.digests) {
             context.mesh(MeshCommand::Send(node, Message::Digests(digests)));
         }
-        while let Some(entry) =
-            self.promised.first_entry().filter(|e| e.key().epoch <= context.done)
-        {
-            entry.remove();
-        }
+        self.promised.retain(|name, _| name.epoch > context.done);
         self.guesses.retain(|name, _| name.epoch > context.done);
         let oldest = context.done.minus(COMPARED_EPOCHS);
         while let Some(entry) = self.seen.first_entry().filter(|entry| entry.key().epoch < oldest) {
             entry.remove();
         }
-        while let Some(entry) = self.kept.first_entry().filter(|e| *e.key() <= context.complete) {
+        while let Some(entry) = self.kept.first_entry().filter(|it| *it.key() <= context.complete) {
             self.kept_bytes -= entry.remove();
         }
     }

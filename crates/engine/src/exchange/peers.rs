@@ -116,14 +116,14 @@ impl Peers {
     }
 
     /// The best replica of `shard` to ask, if any is past sending its data for `epoch`.
-    pub fn that_sent(&self, shard: ShardId, epoch: Epoch) -> Option<NodeId> {
+    pub fn best_to_ask(&self, shard: ShardId, epoch: Epoch) -> Option<NodeId> {
         let peer = |node: &NodeId| self.peers[self.index(*node)];
         let nodes = (0..self.replicas as u8).map(|replica| NodeId { shard, replica });
         let past = nodes.filter(|node| peer(node).sent >= epoch);
         past.max_by_key(|node| (peer(node).missed_since.is_none(), peer(node).sent))
     }
 
-    pub fn heard_from(&self, shard: ShardId) -> bool {
+    pub fn has_heard_from(&self, shard: ShardId) -> bool {
         let first = self.index(NodeId { shard, replica: 0 });
         self.peers[first..][..self.replicas].iter().any(|peer| peer.heard_at.is_some())
     }
@@ -139,7 +139,8 @@ impl Peers {
             peer.progress.complete >= context.complete
                 && peer.heard_at.is_some_and(|at| context.now < at + self.interval * TURNS_TRUSTED)
         });
-        self.most_unsaved_bytes = trusted.map(|p| p.progress.unsaved_bytes).max().unwrap_or(0);
+        self.most_unsaved_bytes =
+            trusted.map(|peer| peer.progress.unsaved_bytes).max().unwrap_or(0);
     }
 
     fn index(&self, node: NodeId) -> usize {

@@ -38,7 +38,7 @@ impl Exchange {
             if sender == context.shard() || matches!(content, Some(Content::Arrived(_))) {
                 continue;
             }
-            let ask_at = match (content, self.peers.that_sent(sender, name.epoch)) {
+            let ask_at = match (content, self.peers.best_to_ask(sender, name.epoch)) {
                 (Some(Content::Offered(_, ask_at)), _) => *ask_at,
                 (_, Some(_)) => context.now,
                 _ if name.epoch <= self.dropped_from_relays => context.now,
@@ -106,7 +106,7 @@ impl Exchange {
         }
         let mut asks: BTreeMap<NodeId, Vec<Name>> = BTreeMap::new();
         let now = context.now;
-        for (&name, wanted) in self.wanted.iter_mut().filter(|(_, w)| w.ask_at <= now) {
+        for (&name, wanted) in self.wanted.iter_mut().filter(|(_, it)| it.ask_at <= now) {
             let sender = name.sender(context.layout());
             // A replica that is catching up asks for everything, so one copy must usually do.
             let only = match self.seen.get(&name).map(|seen| &seen.content) {
@@ -115,7 +115,7 @@ impl Exchange {
                     self.peers.note_missed(partner_of(by, context), now);
                     Some(by)
                 }
-                _ => self.peers.that_sent(sender, name.epoch),
+                _ => self.peers.best_to_ask(sender, name.epoch),
             };
             if let Some(silent) = std::mem::replace(&mut wanted.asked_only, only) {
                 self.peers.note_missed(silent, now);
@@ -130,7 +130,7 @@ impl Exchange {
             wanted.ask_at = context.now + context.settings().ask_after * backoff;
             wanted.times_asked = wanted.times_asked.saturating_add(1);
         }
-        self.ask_at = self.wanted.values().map(|w| w.ask_at).min().unwrap_or(Duration::MAX);
+        self.ask_at = self.wanted.values().map(|it| it.ask_at).min().unwrap_or(Duration::MAX);
         for (node, names) in asks {
             context.mesh(MeshCommand::Send(node, Message::Want(names)));
         }

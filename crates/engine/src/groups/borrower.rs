@@ -1,10 +1,9 @@
-//! What an executor waits for: its events and rows before it runs, and afterwards, where the
-//! [short cut](super::shortcut) is taken, the owners' word on which rows to forward.
+//! What an executor waits for: its events, the rows that are lent, and then any that are forwarded.
 
 use bytes::Bytes;
 
-use super::executor::{self, Borrowing, Worked};
-use super::plan::{Plan, Work};
+use super::executor::{self, Borrowing};
+use super::plan::Work;
 use super::shortcut;
 use crate::context::Urgency;
 use crate::exchange::Gather;
@@ -54,44 +53,5 @@ impl Borrower {
             executor::execute(setup, epoch, &self.work, &borrowing)
         });
         Ok(None)
-    }
-}
-
-/// An executor that owes the next epoch some of its rows.
-pub(super) struct Holder {
-    /// The lenders whose rows may change. Each sends a request, even an empty one.
-    owners: Vec<ShardId>,
-    requests: Option<Gather>,
-    worked: Option<Worked>,
-}
-
-impl Holder {
-    /// `None` if the plan leaves this shard nothing to forward.
-    pub fn after(plan: &Plan) -> Option<Holder> {
-        let returned_to = plan.work.lenders.iter().filter(|(_, returns)| *returns);
-        let owners: Vec<_> = returned_to.map(|&(owner, _)| owner).collect();
-        let owes_rows = plan.shortcut && !owners.is_empty();
-        owes_rows.then_some(Holder { owners, requests: None, worked: None })
-    }
-
-    /// The epoch that the rows are for has opened.
-    pub fn await_requests(&mut self, epoch: Epoch, shard: &mut Shard) {
-        let to = shard.context.shard().0;
-        let name = |from: &ShardId| Name { epoch, step: Step::Redirect, from: from.0, to };
-        self.requests = Some(shard.gather(self.owners.iter().map(name)));
-    }
-
-    pub fn hold(&mut self, worked: Worked) {
-        self.worked = Some(worked);
-    }
-
-    /// Forwards once it has both run and heard from all owners, and says whether it did.
-    pub fn forward(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Stop> {
-        let Some(worked) = &self.worked else { return Ok(false) };
-        let Some(requests) = shard.exchange.collect(&mut self.requests) else { return Ok(false) };
-        let requests = self.owners.iter().copied().zip(requests);
-        let (this, shards) = (shard.context.shard(), shard.context.layout().shards);
-        let forwards = shortcut::forward((epoch, this), worked, requests, shards)?;
-        forwards.into_iter().try_for_each(|data| shard.send(data)).map(|()| true)
     }
 }

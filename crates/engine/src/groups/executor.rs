@@ -7,7 +7,7 @@ use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::Effects;
 
-use super::plan::{Row, Use, Work};
+use super::plan::{RowRef, Use, Work};
 use super::shortcut::LoanReader;
 use crate::codec::{Malformed, Put, Reader};
 use crate::job::Product;
@@ -130,9 +130,9 @@ impl Executor<'_> {
         for _ in 0..self.uses.count()? {
             let Use { row, writes } = Use::read(&mut self.uses)?;
             let number = match row {
-                Row::Again(number) if number < rows.len() => number,
-                Row::Again(_) => return Err(NOT_LENT),
-                Row::NextFrom(lender) => {
+                RowRef::Again(number) if number < rows.len() => number,
+                RowRef::Again(_) => return Err(NOT_LENT),
+                RowRef::NextFrom(lender) => {
                     let value = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
                     let value = value.map(|value| store(values, None, value));
                     loans[lender].1.push(rows.len() as u32);

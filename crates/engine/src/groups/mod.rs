@@ -11,8 +11,9 @@
 
 mod borrower;
 mod conflicts;
+mod errand;
 mod executor;
-
+mod holder;
 mod owner;
 mod plan;
 mod planner;
@@ -22,20 +23,21 @@ mod shortcut;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use self::borrower::{Borrower, Holder};
+use self::borrower::Borrower;
+use self::errand::Errand;
 pub(crate) use self::executor::Worked;
+use self::holder::Holder;
 use self::owner::Owner;
-use self::plan::{Plan, Route};
+use self::plan::Plan;
 pub(crate) use self::planner::Planned;
 use self::planning::Planning;
 pub(crate) use self::planning::send as send_plan;
 use crate::boundary::Boundary;
-use crate::codec::{Malformed, Reader};
+use crate::codec::Malformed;
 use crate::exchange::Gather;
-use crate::home::{Declared, Outcomes};
+use crate::home::Declared;
 use crate::shard::Shard;
-use crate::transaction::Transaction;
-use crate::{Data, Epoch, LaneId, Name, Step, Stop};
+use crate::{Epoch, LaneId, Name, Step, Stop};
 
 pub(crate) struct Groups {
     epochs: BTreeMap<Epoch, Duties>,
@@ -55,16 +57,6 @@ struct Duties {
     lanes: BTreeMap<LaneId, Errand>,
     /// As an executor, until all that it needs is here.
     borrower: Option<Borrower>,
-}
-
-/// One batch's trip to its executors and back. Its route can come before it is declared here, if a
-/// sibling declared it first.
-#[derive(Default)]
-struct Errand {
-    declared: Option<Arc<Declared>>,
-    route: Option<Route>,
-    executor_of: Vec<u16>,
-    outcomes: Option<Gather>,
 }
 
 impl Groups {
@@ -206,43 +198,5 @@ impl Duties {
         }
         self.borrower = Borrower::new(epoch, plan.work, shard);
         Ok(())
-    }
-}
-
-impl Errand {
-    fn advance(&mut self, epoch: Epoch, lane: LaneId, shard: &mut Shard) -> Result<(), Stop> {
-        if let Some(declared) = self.declared.take_if(|_| self.route.is_some())
-            && let Some(route) = self.route.take()
-        {
-            for (executor, body) in route.executors.iter().zip(self.split(&declared, &route)?) {
-                let name = Name { epoch, step: Step::Events, from: lane.0, to: executor.0 };
-                shard.send(Data::new(name, body))?;
-            }
-            let name = |from| Name { epoch, step: Step::Outcomes, from, to: lane.0 };
-            self.outcomes = Some(shard.gather(route.executors.iter().map(|shard| name(shard.0))));
-        }
-        if let Some(bodies) = shard.exchange.collect(&mut self.outcomes) {
-            let outcomes = Outcomes { bodies, body_of: std::mem::take(&mut self.executor_of) };
-            shard.home.handle_outcomes(epoch, lane, outcomes, &mut shard.context);
-        }
-        Ok(())
-    }
-
-    /// Deals a batch's transactions out to the route's executors.
-    fn split(&mut self, declared: &Declared, route: &Route) -> Result<Vec<Vec<u8>>, Malformed> {
-        let share_bytes = declared.transactions.len() / route.executors.len().max(1);
-        let mut bodies: Vec<_> =
-            route.executors.iter().map(|_| Vec::with_capacity(share_bytes)).collect();
-        let mut transactions = Reader(&declared.transactions);
-        let mut executor_of = Reader(&route.executor_of);
-        self.executor_of.reserve(declared.count);
-        for _ in 0..declared.count {
-            let executor: u16 = executor_of.number()?;
-            let body = bodies.get_mut(usize::from(executor));
-            let body = body.ok_or(Malformed("a route names no executor"))?;
-            Transaction::read(&mut transactions)?.write(body);
-            self.executor_of.push(executor);
-        }
-        Ok(bodies)
     }
 }

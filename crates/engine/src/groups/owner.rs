@@ -12,7 +12,7 @@ use super::plan::{Loan, Plan};
 use super::shortcut::{Away, Redirected};
 use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
-use crate::generation::CellId;
+use crate::index::CellId;
 use crate::shard::Shard;
 use crate::{Data, Epoch, Name, ShardId, Step, Stop};
 
@@ -139,7 +139,9 @@ impl Owner {
         }
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
         let is_known = self.planned.contains_key(&epoch) || self.guessed.contains_key(&epoch);
-        if !is_known || shard.context.is_beyond_era(epoch) || shard.rows.await_store(&shard.context)
+        if !is_known
+            || shard.context.is_beyond_era(epoch)
+            || shard.rows.must_await_store(&shard.context)
         {
             return Ok(false);
         }

@@ -54,12 +54,13 @@ pub(super) struct Work {
 /// Tells an executor which row a declared key stands for, so that it needs no keys.
 #[derive(Clone, Copy)]
 pub(super) struct Use {
-    pub row: Row,
+    pub row: RowRef,
     pub writes: bool,
 }
 
+/// How an executor finds a row.
 #[derive(Clone, Copy)]
-pub(super) enum Row {
+pub(super) enum RowRef {
     /// The next row from the lender with this index. Rows are numbered in order of first use.
     NextFrom(usize),
     /// The row with this number.
@@ -70,8 +71,8 @@ impl Use {
     #[inline]
     pub fn write(self, out: &mut Vec<u8>) {
         let row = match self.row {
-            Row::NextFrom(lender) => lender << 1,
-            Row::Again(number) => number << 1 | 1,
+            RowRef::NextFrom(lender) => lender << 1,
+            RowRef::Again(number) => number << 1 | 1,
         };
         out.put_count(row << 1 | usize::from(self.writes));
     }
@@ -79,7 +80,8 @@ impl Use {
     #[inline]
     pub fn read(reader: &mut Reader) -> Result<Use, Malformed> {
         let bits: usize = reader.number()?;
-        let row = if bits & 2 == 0 { Row::NextFrom(bits >> 2) } else { Row::Again(bits >> 2) };
+        let row =
+            if bits & 2 == 0 { RowRef::NextFrom(bits >> 2) } else { RowRef::Again(bits >> 2) };
         Ok(Use { row, writes: bits & 1 == 1 })
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::conflicts::{Conflicts, Packing};
-use super::plan::{Loan, Plan, Route, Row, Use, Work};
+use super::plan::{Loan, Plan, Route, RowRef, Use, Work};
 use super::shortcut;
 use crate::codec::{Malformed, Put};
 use crate::{Data, Epoch, LaneId, Layout, Name, Setup, ShardId, Step};
@@ -86,56 +86,56 @@ impl Planner<'_> {
 
     /// Tells an executor what to run, and the owners what to lend to it.
     fn assign(&mut self, executor: u16) {
-        let mut borrowing = Borrowing::new(executor, self.layout);
+        let mut assignment = Assignment::new(executor, self.layout);
         let mut lanes = Vec::new();
         for (lane, transactions) in self.layout.all_lanes().zip(&self.conflicts.lanes) {
             let mut count = 0;
             for transaction in transactions.clone() {
                 if self.packing.executor_of[transaction] == executor {
                     count += 1;
-                    self.borrow_rows(transaction, &mut borrowing);
+                    self.borrow_rows(transaction, &mut assignment);
                 }
             }
             lanes.extend((count > 0).then_some((lane, count)));
         }
         let executor = self.shards[usize::from(executor)];
         let mut lenders = Vec::new();
-        for (&owner, (keys, returns)) in borrowing.lenders.seen.iter().zip(borrowing.loans) {
+        for (&owner, (keys, returns)) in assignment.lenders.seen.iter().zip(assignment.loans) {
             lenders.push((ShardId(owner), returns));
             let loan = Loan { executor, returns, keys: keys.into() };
             self.plans[usize::from(owner)].loans.push(loan);
         }
-        let work = Work { lanes, lenders, uses: borrowing.uses.into() };
+        let work = Work { lanes, lenders, uses: assignment.uses.into() };
         self.plans[usize::from(executor.0)].work = work;
     }
 
     #[inline]
-    fn borrow_rows(&mut self, transaction: usize, borrowing: &mut Borrowing) {
+    fn borrow_rows(&mut self, transaction: usize, assignment: &mut Assignment) {
         let keys = self.conflicts.keys_of(transaction);
-        borrowing.uses.put_count(keys.len());
+        assignment.uses.put_count(keys.len());
         for &(row, writes) in keys {
             let (lent_to, number) = &mut self.numbers[row as usize];
-            if *lent_to == borrowing.executor {
-                Use { row: Row::Again(*number as usize), writes }.write(&mut borrowing.uses);
+            if *lent_to == assignment.executor {
+                Use { row: RowRef::Again(*number as usize), writes }.write(&mut assignment.uses);
                 continue;
             }
-            (*lent_to, *number) = (borrowing.executor, borrowing.rows);
-            borrowing.rows += 1;
+            (*lent_to, *number) = (assignment.executor, assignment.rows);
+            assignment.rows += 1;
             let row = &self.conflicts.rows[row as usize];
-            let lender = borrowing.lenders.index_of(self.layout.owner_of(row.key).0);
-            if lender == borrowing.loans.len() {
-                borrowing.loans.push(Default::default());
+            let lender = assignment.lenders.index_of(self.layout.owner_of(row.key).0);
+            if lender == assignment.loans.len() {
+                assignment.loans.push(Default::default());
             }
-            let (loan_keys, returns) = &mut borrowing.loans[lender];
+            let (loan_keys, returns) = &mut assignment.loans[lender];
             loan_keys.put_bytes(row.key);
             *returns |= row.written;
-            Use { row: Row::NextFrom(lender), writes }.write(&mut borrowing.uses);
+            Use { row: RowRef::NextFrom(lender), writes }.write(&mut assignment.uses);
         }
     }
 }
 
 /// What one executor borrows, while that is being worked out.
-struct Borrowing {
+struct Assignment {
     executor: u16,
     rows: u32,
     lenders: FirstSeen,
@@ -144,10 +144,10 @@ struct Borrowing {
     uses: Vec<u8>,
 }
 
-impl Borrowing {
-    fn new(executor: u16, layout: &Layout) -> Borrowing {
+impl Assignment {
+    fn new(executor: u16, layout: &Layout) -> Assignment {
         let lenders = FirstSeen::new(layout.shards.into());
-        Borrowing { executor, rows: 0, lenders, loans: Vec::new(), uses: Vec::new() }
+        Assignment { executor, rows: 0, lenders, loans: Vec::new(), uses: Vec::new() }
     }
 }
 

@@ -15,7 +15,7 @@ use hashbrown::HashTable;
 
 use super::executor::Worked;
 use crate::codec::{Malformed, Put, Reader};
-use crate::generation::CellId;
+use crate::index::CellId;
 use crate::{Data, Epoch, Name, Setup, ShardId, Step};
 
 /// Smaller epochs come back soon enough, and are spared the messages.

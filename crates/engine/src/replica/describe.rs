@@ -18,7 +18,7 @@ impl Replica {
             stored: self.saving.stored,
             caught_up: context.begun <= context.done.plus(2 * context.settings().epochs_in_flight)
                 && self.lanes.iter().all(|lane| lane.reached_end)
-                && others.all(|shard| exchange.peers.heard_from(shard)),
+                && others.all(|shard| exchange.peers.has_heard_from(shard)),
             holding: self.pace().holding,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
@@ -35,7 +35,7 @@ impl Replica {
         let batches = unlogged.map(|lane| Wait::Batch(lane.id()));
         let data = exchange.wanted(epoch);
         let data = data.map(|name| Wait::Data(name.step, name.sender(context.layout())));
-        let store = rows.await_store(context).then_some(Wait::Ingestion);
+        let store = rows.must_await_store(context).then_some(Wait::Ingestion);
         let fetch = (!rows.are_fetched(epoch)).then_some(Wait::Rows);
         batches.chain(data).chain(store).chain(fetch).take(8).collect()
     }

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use ledgerline_api::erased::table_of;
 
 use super::Replica;
+use crate::codec::is_stored_key;
 use crate::groups;
 use crate::home::Declared;
 use crate::job::Product;
 use crate::lane::Lane;
 use crate::shard::Shard;
-use crate::transaction::is_stored_key;
 use crate::{
     Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Read, ShardId,
     Stop,

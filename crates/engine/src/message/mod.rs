@@ -3,6 +3,8 @@
 //! Only [`Message::Data`] decides anything, and it is the same from every replica of its sender.
 //! The rest are hints that keep the ledger moving.
 
+mod wire;
+
 use std::fmt;
 
 use bytes::Bytes;
@@ -33,13 +35,6 @@ pub enum Step {
     Outcomes,
 }
 
-impl Step {
-    const ALL: [Step; 8] = {
-        use Step::*;
-        [Declare, Plan, Events, Lend, Redirect, Forward, Return, Outcomes]
-    };
-}
-
 /// Names the data that one shard owes another. Names sort by epoch first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name {
@@ -68,22 +63,6 @@ impl Name {
             Step::Outcomes => layout.home_of(LaneId(self.to)),
             _ => ShardId(self.to),
         }
-    }
-
-    fn write(&self, out: &mut Vec<u8>) {
-        out.put_number(self.epoch.0);
-        out.push(self.step as u8);
-        out.put_number(self.from.into());
-        out.put_number(self.to.into());
-    }
-
-    fn read(reader: &mut Reader) -> Result<Name, Malformed> {
-        Ok(Name {
-            epoch: Epoch(reader.number()?),
-            step: reader.one_of(Step::ALL)?,
-            from: reader.number()?,
-            to: reader.number()?,
-        })
     }
 }
 
@@ -238,115 +217,4 @@ pub enum Message {
     Replies(Vec<Reply>),
     /// Replicas disagreed, for this reason: stop.
     Diverged(String),
-}
-
-impl Message {
-    /// Appends the message's head to `out`, and returns the bytes that follow it, so that a large
-    /// body is not copied. The transport adds the length and a checksum.
-    pub fn encode(&self, out: &mut Vec<u8>) -> Bytes {
-        match self {
-            Message::Data(data) | Message::Guess(data) => {
-                out.push(if matches!(self, Message::Data(_)) { 0 } else { 14 });
-                data.name.write(out);
-                out.put_fixed(data.digest);
-                return data.body.clone();
-            }
-            Message::Digests(digests) => put_list(out, 1, digests, |out, (name, digest)| {
-                name.write(out);
-                out.put_fixed(*digest);
-            }),
-            Message::Offer(name, digest, bytes) => {
-                out.push(12);
-                name.write(out);
-                out.put_fixed(*digest);
-                out.put_number((*bytes).into());
-            }
-            Message::Want(names) => put_list(out, 2, names, |out, name| name.write(out)),
-            Message::Progress(Progress { done, begun, complete, unsaved_bytes }) => {
-                put_numbers(out, 3, [done.0, begun.0, complete.0, *unsaved_bytes]);
-            }
-            Message::Begun(epoch) => put_numbers(out, 4, [epoch.0]),
-            Message::Appending(lane, epoch) => put_numbers(out, 5, [lane.0.into(), epoch.0]),
-            Message::Published(counts) => put_list(out, 6, counts, |out, (partition, count)| {
-                out.put_partition(*partition);
-                out.put_number(*count);
-            }),
-            Message::Read(read) => {
-                out.push(7);
-                read.write(out);
-            }
-            Message::WantCheckpoint(epoch) => put_numbers(out, 8, [epoch.0]),
-            Message::EndEra => out.push(13),
-            Message::Cover => out.push(15),
-            Message::Replies(replies) => put_list(out, 9, replies, |out, reply| {
-                out.put_fixed(reply.number);
-                out.put_bytes(&reply.body);
-            }),
-            Message::Bundle(Bundle { epoch, hop, data }) => {
-                put_numbers(out, 11, [epoch.0, *hop as u64]);
-                out.put_list(data, |out, data| {
-                    data.name.write(out);
-                    out.put_fixed(data.digest);
-                    out.put_bytes(&data.body);
-                });
-            }
-            Message::Diverged(reason) => {
-                out.push(10);
-                out.put_bytes(reason.as_bytes());
-            }
-        }
-        Bytes::new()
-    }
-
-    /// Reads a head and the bytes that follow it.
-    pub fn decode(bytes: &Bytes) -> Result<Message, Malformed> {
-        let reader = &mut Reader(bytes);
-        let message = match reader.byte()? {
-            kind @ (0 | 14) => {
-                let (name, digest) = (Name::read(reader)?, reader.fixed()?);
-                let data = Data { name, digest, body: bytes.slice_ref(reader.0) };
-                return Ok(if kind == 0 { Message::Data(data) } else { Message::Guess(data) });
-            }
-            1 => Message::Digests(reader.list(|item| Ok((Name::read(item)?, item.fixed()?)))?),
-            2 => Message::Want(reader.list(Name::read)?),
-            3 => Message::Progress(Progress {
-                done: Epoch(reader.number()?),
-                begun: Epoch(reader.number()?),
-                complete: Epoch(reader.number()?),
-                unsaved_bytes: reader.number()?,
-            }),
-            4 => Message::Begun(Epoch(reader.number()?)),
-            5 => Message::Appending(LaneId(reader.number()?), Epoch(reader.number()?)),
-            6 => Message::Published(reader.list(|item| Ok((item.partition()?, item.number()?)))?),
-            7 => Message::Read(Read::decode(reader)?),
-            8 => Message::WantCheckpoint(Epoch(reader.number()?)),
-            9 => Message::Replies(reader.list(|item| {
-                Ok(Reply { number: item.fixed()?, body: bytes.slice_ref(item.bytes()?) })
-            })?),
-            10 => Message::Diverged(String::from_utf8_lossy(reader.bytes()?).into_owned()),
-            11 => Message::Bundle(Bundle {
-                epoch: Epoch(reader.number()?),
-                hop: reader.one_of([Hop::Spread, Hop::Collect, Hop::Deliver])?,
-                data: reader.list(|item| {
-                    let (name, digest) = (Name::read(item)?, item.fixed()?);
-                    Ok(Data { name, digest, body: bytes.slice_ref(item.bytes()?) })
-                })?,
-            }),
-            12 => Message::Offer(Name::read(reader)?, reader.fixed()?, reader.number()?),
-            13 => Message::EndEra,
-            15 => Message::Cover,
-            _ => return Err(Malformed("unknown kind of message")),
-        };
-        if reader.is_empty() { Ok(message) } else { Err(Malformed("bytes follow its end")) }
-    }
-}
-
-fn put_list<T>(out: &mut Vec<u8>, kind: u8, items: &[T], put: impl FnMut(&mut Vec<u8>, &T)) {
-    out.push(kind);
-    out.put_list(items, put);
-}
-
-fn put_numbers<const N: usize>(out: &mut Vec<u8>, kind: u8, numbers: [u64; N]) {
-    out.push(kind);
-    numbers.into_iter().for_each(|number| out.put_number(number));
 }

@@ -1,0 +1,48 @@
+//! An executor's part in the [short cut](super::shortcut): once it has run, it waits for the owners'
+//! word on which of its rows the next epoch needs, and forwards those.
+
+use super::executor::Worked;
+use super::plan::Plan;
+use super::shortcut;
+use crate::exchange::Gather;
+use crate::shard::Shard;
+use crate::{Epoch, Name, ShardId, Step, Stop};
+
+/// An executor that owes the next epoch some of its rows.
+pub(super) struct Holder {
+    /// The lenders whose rows may change. Each sends a request, even an empty one.
+    owners: Vec<ShardId>,
+    requests: Option<Gather>,
+    worked: Option<Worked>,
+}
+
+impl Holder {
+    /// `None` if the plan leaves this shard nothing to forward.
+    pub fn after(plan: &Plan) -> Option<Holder> {
+        let returned_to = plan.work.lenders.iter().filter(|(_, returns)| *returns);
+        let owners: Vec<_> = returned_to.map(|&(owner, _)| owner).collect();
+        let owes_rows = plan.shortcut && !owners.is_empty();
+        owes_rows.then_some(Holder { owners, requests: None, worked: None })
+    }
+
+    /// The epoch that the rows are for has opened.
+    pub fn await_requests(&mut self, epoch: Epoch, shard: &mut Shard) {
+        let to = shard.context.shard().0;
+        let name = |from: &ShardId| Name { epoch, step: Step::Redirect, from: from.0, to };
+        self.requests = Some(shard.gather(self.owners.iter().map(name)));
+    }
+
+    pub fn hold(&mut self, worked: Worked) {
+        self.worked = Some(worked);
+    }
+
+    /// Forwards once it has both run and heard from all owners, and says whether it did.
+    pub fn forward(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Stop> {
+        let Some(worked) = &self.worked else { return Ok(false) };
+        let Some(requests) = shard.exchange.collect(&mut self.requests) else { return Ok(false) };
+        let requests = self.owners.iter().copied().zip(requests);
+        let (this, shards) = (shard.context.shard(), shard.context.layout().shards);
+        let forwards = shortcut::forward((epoch, this), worked, requests, shards)?;
+        forwards.into_iter().try_for_each(|data| shard.send(data)).map(|()| true)
+    }
+}

@@ -15,6 +15,7 @@
 
 mod application;
 mod dice;
+mod fault;
 mod history;
 mod model;
 mod scenario;
@@ -25,5 +26,6 @@ mod workload;
 mod world;
 
 pub use application::Flaw;
-pub use scenario::{Change, Fault, Scenario};
+pub use fault::Fault;
+pub use scenario::{Change, Scenario};
 pub use verdict::{Coverage, Failure, Promise, Summary};

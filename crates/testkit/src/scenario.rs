@@ -11,59 +11,7 @@ use crate::dice::{Dice, millis};
 use crate::verdict::{Failure, Summary};
 use crate::workload::Workload;
 use crate::world::World;
-use crate::{Flaw, world};
-
-/// Something that goes wrong now and then during a run's storm.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    /// A process dies, and starts again later on its own disk, an old one or an empty one.
-    Crash,
-    /// So do all replicas of a shard.
-    CrashShard,
-    /// So do all nodes.
-    CrashAll,
-    /// Every node and broker loses power, and with it what was not synced.
-    Blackout,
-    /// A process stands still.
-    Pause,
-    /// A second process runs under a node's name.
-    Twin,
-    /// Some machines cannot reach the others, in one direction or both.
-    Split,
-    /// One machine cannot reach Kafka.
-    KafkaCut,
-    /// A lane of the order log takes no appends.
-    LaneStall,
-    /// A record that does not belong there is written to the order log.
-    StrayRecord,
-    /// A source partition loses its tail and reuses the offsets.
-    SourceLoss,
-    /// Results partitions get new leaders, perhaps after a broker has come back empty.
-    NewLeaders,
-    /// The brokers lose power, and results partitions their tails.
-    ResultsLoss,
-    /// The object store is down, for one machine or all.
-    StoreOutage,
-}
-
-impl Fault {
-    const ALL: [Fault; 14] = [
-        Fault::Crash,
-        Fault::CrashShard,
-        Fault::CrashAll,
-        Fault::Blackout,
-        Fault::Pause,
-        Fault::Twin,
-        Fault::Split,
-        Fault::KafkaCut,
-        Fault::LaneStall,
-        Fault::StrayRecord,
-        Fault::SourceLoss,
-        Fault::NewLeaders,
-        Fault::ResultsLoss,
-        Fault::StoreOutage,
-    ];
-}
+use crate::{Fault, Flaw, world};
 
 /// A change to a running ledger. It may leave the layout as it is.
 #[derive(Clone, Copy, Debug)]
@@ -115,8 +63,7 @@ pub struct Scenario {
     /// How many partitions each stream starts with.
     pub(crate) partitions: Vec<u32>,
     pub(crate) brokers: usize,
-    pub(crate) is_failover: bool,
-    pub(crate) fan_out_groups: Option<usize>,
+    pub(crate) course: Course,
     /// Each process takes one of these at its start, as nodes may differ in their settings.
     pub(crate) settings: Vec<(Settings, publisher::Settings)>,
     pub(crate) workload: Workload,
@@ -124,6 +71,14 @@ pub struct Scenario {
     pub(crate) storm_events: u64,
     pub(crate) storm_faults: u64,
     pub(crate) latencies: Latencies,
+}
+
+/// What a run does before it finishes as all do.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Course {
+    Storm,
+    Failover,
+    FanOut { groups: usize },
 }
 
 /// The longest that things take when nothing is wrong.
@@ -173,8 +128,7 @@ impl Scenario {
             lifetime: None,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
-            is_failover: false,
-            fan_out_groups: None,
+            course: Course::Storm,
             brokers: dice.pick(&[1, 3]),
             settings: (0..dice.pick(&[1, 1, 3]))
                 .map(|_| (draw_settings(dice), draw_publisher_settings(dice)))
@@ -199,7 +153,7 @@ impl Scenario {
         let [mesh, kafka, job, fetch, store] = [1, 8, 1, 2, 100].map(millis);
         let settings = Settings { checkpoint_interval: millis(2_000), ..Settings::default() };
         Scenario {
-            is_failover: true,
+            course: Course::Failover,
             storm: Duration::ZERO,
             settings: vec![(settings, usual_publisher_settings())],
             latencies: Latencies { mesh, kafka, job, fetch, store },
@@ -211,8 +165,7 @@ impl Scenario {
     /// each of this many executors. It fills in [`Summary::busiest_node_messages`].
     pub fn fan_out(shards: u16, executors: usize) -> Scenario {
         Scenario {
-            is_failover: false,
-            fan_out_groups: Some(executors),
+            course: Course::FanOut { groups: executors },
             lanes: 8,
             partitions: vec![8],
             events_per_executor: 1,

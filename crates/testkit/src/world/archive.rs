@@ -12,7 +12,8 @@ use ledgerline_engine::{Checkpoint, Epoch, Input, LaneState, Part, Partition, Re
 use ledgerline_engine::{ShardId, publisher};
 
 use super::World;
-use super::process::{MachineId, ProcessId};
+use super::machine::MachineId;
+use super::process::ProcessId;
 use crate::dice::millis;
 use crate::model::{Tables, money};
 use crate::verdict::{Verdict, check};

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::World;
+use super::machine::{Machine, MachineId};
 use super::network::Split;
-use super::process::{Machine, MachineId};
 use crate::Fault;
 use crate::dice::millis;
 

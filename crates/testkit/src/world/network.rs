@@ -7,7 +7,8 @@ use bytes::Bytes;
 use ledgerline_engine::{Data, Input, MeshCommand, Message, Name, NodeId, Step};
 
 use super::World;
-use super::process::{MachineId, ProcessId};
+use super::machine::MachineId;
+use super::process::ProcessId;
 use crate::dice::millis;
 use crate::verdict::{Verdict, broken, check};
 

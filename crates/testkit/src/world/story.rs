@@ -1,6 +1,6 @@
 //! The course of a run.
 //!
-//! 1. A storm: traffic under faults, and perhaps changes. The ledger may stall, and must only stay right.
+//! 1. A storm: traffic under faults, and perhaps changes. The ledger may stall, but never err.
 //! 2. Some replicas stay out of action. The others must finish the storm's work, and more.
 //! 3. All come back. They must catch up, answer every ticket, take a snapshot and come to rest.
 //! 4. All that was ever answered is compared with the serial run.
@@ -13,8 +13,8 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Checkpoint, Epoch, Partition, Position};
 
 use super::{PRODUCER_EXPIRY, World};
-use crate::Scenario;
 use crate::dice::millis;
+use crate::scenario::Course;
 use crate::script::{Access, Key, Step};
 use crate::verdict::{Coverage, Summary, Verdict, broken, check};
 
@@ -26,17 +26,7 @@ const REST: Duration = millis(1_500);
 
 impl World<'_> {
     pub fn run(mut self) -> Verdict<Summary> {
-        let ran = catch_unwind(AssertUnwindSafe(|| {
-            self.create_ledger();
-            match self.scenario {
-                Scenario { flaw: Some(_), .. } => self.expect_halt(),
-                Scenario { is_failover: true, .. } => self.fail_over().and_then(|()| self.finish()),
-                Scenario { fan_out_groups: Some(groups), .. } => {
-                    self.count_fan_out(*groups).and_then(|()| self.finish())
-                }
-                _ => self.weather_storm().and_then(|()| self.finish()),
-            }
-        }));
+        let ran = catch_unwind(AssertUnwindSafe(|| self.take_course()));
         let verdict = ran.unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
@@ -54,6 +44,19 @@ impl World<'_> {
             busiest_node_messages: self.tally.busiest(),
             coverage: self.coverage,
         })
+    }
+
+    fn take_course(&mut self) -> Verdict {
+        self.create_ledger();
+        if self.scenario.flaw.is_some() {
+            return self.expect_halt();
+        }
+        match self.scenario.course {
+            Course::Storm => self.weather_storm()?,
+            Course::Failover => self.fail_over()?,
+            Course::FanOut { groups } => self.count_fan_out(groups)?,
+        }
+        self.finish()
     }
 
     fn create_ledger(&mut self) {

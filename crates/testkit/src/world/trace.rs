@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_engine::{Input, LogCommand, MeshCommand, Message, Output, publisher};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::process::MachineId;
+use super::machine::MachineId;
 
 const LINE_CHARACTERS: usize = 240;
 

@@ -1,28 +1,28 @@
 //! A ledger under load and faults, held to its promises from outside.
 //!
-//! Clients use the ledger through every door that it has, and keep a [`Record`] of what they send
+//! Clients use the ledger in every way that it offers, and keep a [`Record`] of what they send
 //! and see. Meanwhile faults strike: those of a seeded [`schedule`] on a cluster that the trial
 //! starts, or anybody's on a cluster elsewhere. When all is mended, the topics are read back and
 //! the record is [checked](check) against them and against a serial run.
 
 mod check;
 mod clients;
+mod play;
 mod record;
 mod schedule;
 mod stage;
 mod topics;
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use ledgerline_kafka::{Security, TopicPartition};
-use rand::SeedableRng;
-use rand::rngs::Xoshiro256PlusPlus;
 use tokio::runtime::Handle;
 
 pub use self::check::{Sources, Verdict, check};
 use self::clients::Clients;
+use self::play::Play;
 pub use self::record::{Export, Fate, Key, Partition, Read, Record, Seen, Sent};
 pub use self::schedule::{Fault, Round, schedule};
 pub use self::stage::Shape;
@@ -32,13 +32,7 @@ use crate::load::{Accounts, Load};
 use crate::model::Model;
 use crate::verify::Promise;
 
-const WARMUP: Duration = Duration::from_secs(3);
-const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
 const NEWS_INTERVAL: Duration = Duration::from_secs(5);
-/// The disks are copied every so many rounds, so an old disk may be of any age up to that.
-const ROUNDS_PER_DISK_COPY: usize = 8;
-/// About how long an undisturbed change of small tables takes.
-const LATEST_FAULT_IN_CHANGE_MS: u64 = 3_000;
 
 /// The load of a trial, and its bounds. Its methods block, and tell their progress to `news`.
 #[derive(Clone, Debug)]
@@ -162,80 +156,5 @@ impl Trial {
         let record = clients.finish()?;
         let partitions = topics::read(ledger, self.patience)?;
         check(&record, &partitions, sources, Model::load(&self.tables)?)
-    }
-}
-
-/// The rounds of a trial on its own cluster.
-struct Play<'a> {
-    trial: &'a Trial,
-    shape: &'a Shape,
-    stage: &'a mut Stage,
-    clients: &'a mut Clients,
-    news: &'a dyn Fn(String),
-}
-
-impl Play<'_> {
-    fn all(&mut self, rounds: &[Round]) -> Result<()> {
-        self.wait(WARMUP)?;
-        let mut recovered = true;
-        for (number, round) in rounds.iter().enumerate() {
-            if number % ROUNDS_PER_DISK_COPY == 0 {
-                self.stage.copy_disks()?;
-            }
-            self.round(round, recovered).with_context(|| format!("in round {}", number + 1))?;
-            recovered = round.respite.is_none();
-        }
-        self.recover()?;
-        self.clients.end_load()?;
-        self.expect_results("after the load")
-    }
-
-    /// A fault need be masked only if it is alone, and finds the cluster `recovered`.
-    fn round(&mut self, round: &Round, recovered: bool) -> Result<()> {
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(round.seed);
-        if self.shape.changes {
-            self.stage.begin_change()?;
-            self.tell("changing the layout".into());
-            self.wait(Duration::from_millis(round.seed % LATEST_FAULT_IN_CHANGE_MS))?;
-        }
-        for (index, &fault) in round.faults.iter().enumerate() {
-            let victim = self.stage.strike(fault, &mut random)?;
-            self.tell(format!("{fault}: {victim}"));
-            self.wait(round.hold)?;
-            if recovered && index == 0 && fault.is_masked(self.shape) {
-                self.expect_results(&format!("during {fault} of {victim}"))?;
-            }
-        }
-        self.tell("mending".into());
-        self.stage.repair()?;
-        match round.respite {
-            Some(respite) => self.wait(respite),
-            None => self.recover(),
-        }
-    }
-
-    fn recover(&mut self) -> Result<()> {
-        self.expect_results("after all was mended")?;
-        self.stage.finish_change()?;
-        self.stage.await_recovery()?;
-        self.tell(format!("recovered; {}", self.clients));
-        Ok(())
-    }
-
-    fn expect_results(&mut self, when: &str) -> Result<()> {
-        self.trial.expect_results(self.clients, when, || self.stage.supervise())
-    }
-
-    fn wait(&mut self, time: Duration) -> Result<()> {
-        let started = Instant::now();
-        while started.elapsed() < time {
-            std::thread::sleep(SUPERVISION_INTERVAL);
-            self.stage.supervise()?;
-        }
-        self.clients.check()
-    }
-
-    fn tell(&self, what: String) {
-        (self.news)(format!("{:6.1} s  {what}", self.clients.elapsed().as_secs_f64()));
     }
 }

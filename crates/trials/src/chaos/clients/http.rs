@@ -61,7 +61,7 @@ impl Node {
 
     pub async fn read(self, shared: Arc<Shared>) -> Result<()> {
         while shared.rest(REST).await {
-            let mut keys: Vec<_> = shared.draws.lock().1.iter().flat_map(keys_of).collect();
+            let mut keys: Vec<_> = shared.draws.lock().recent.iter().flat_map(keys_of).collect();
             keys.extend(CURRENCIES.map(Key::FxPosition));
             let request = json!({"rows": keys.iter().map(Key::json).collect::<Vec<_>>()});
             let start = shared.now();

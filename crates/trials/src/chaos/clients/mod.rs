@@ -38,7 +38,7 @@ struct Shared {
     ledger: Ledger,
     started: Instant,
     record: Mutex<Record>,
-    draws: Mutex<(Generator, VecDeque<Draft>)>,
+    draws: Mutex<Draws>,
     /// Records for the producer to send, or to send again.
     outbox: Mutex<VecDeque<Outgoing>>,
     /// The probes that have no result yet.
@@ -49,13 +49,18 @@ struct Shared {
     closed: CancellationToken,
 }
 
+struct Draws {
+    generator: Generator,
+    recent: VecDeque<Draft>,
+}
+
 impl Shared {
     fn now(&self) -> Duration {
         self.started.elapsed()
     }
 
     fn draw(&self, count: usize) -> Vec<Draft> {
-        let (generator, recent) = &mut *self.draws.lock();
+        let Draws { generator, recent } = &mut *self.draws.lock();
         let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let drafts: Vec<_> = (0..count).map(|_| generator.next(time_ms)).collect();
         recent.extend(drafts.iter().rev().take(RECENT_EVENTS));
@@ -86,7 +91,7 @@ impl Clients {
             ledger: ledger.clone(),
             started: Instant::now(),
             record: Mutex::default(),
-            draws: Mutex::new((generator, VecDeque::new())),
+            draws: Mutex::new(Draws { generator, recent: VecDeque::new() }),
             outbox: Mutex::default(),
             probes: Mutex::default(),
             exports_begun: AtomicU64::new(0),

@@ -4,20 +4,19 @@
 //! [`Link`]. No process outlives the stage, however the trial ends.
 
 mod changes;
+mod config;
 mod disks;
 mod faults;
 mod network;
 mod node;
 
-use std::fmt::Write;
 use std::fs;
-use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_kafka::Client;
-use ledgerline_local::{BUCKET, Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, shut_down};
+use ledgerline_local::{Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, shut_down};
 use tokio::runtime::Handle;
 
 use self::changes::Applying;
@@ -31,8 +30,6 @@ const SERVER_PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this many events a second, brokers need their full tuning.
 const SMALL_SERVERS_RATE: u64 = 30_000;
-/// Frequent checkpoints put more of them in the way of faults.
-const USUAL_TUNING: [&str; 3] = ["checkpoint_interval_ms = 2000", "memory_mib = 1024", "cores = 2"];
 
 /// The layout of a cluster.
 #[derive(Clone, Debug)]
@@ -212,47 +209,6 @@ impl Stage {
             to_brokers: Link::open_to_brokers(&broker_ports, &self.runtime)?,
             to_store: Link::open(self.servers.s3.port, &self.runtime)?,
         })
-    }
-
-    fn config_file(&self) -> PathBuf {
-        self.trial.dir.join("ledgerline.toml")
-    }
-
-    /// The configuration of a process that runs as the node of that index, or else that of clients.
-    fn config(&self, own: Option<(usize, &Process)>) -> String {
-        let links = own.map(|(index, _)| &self.nodes[index]);
-        let store = loopback(links.map_or(self.servers.s3.port, |node| node.to_store.port));
-        let brokers = self.servers.brokers.iter().enumerate().map(|(index, broker)| {
-            loopback(links.map_or(broker.port, |node| node.to_brokers[index].port))
-        });
-        let mut text = format!(
-            "[store]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
-             [kafka]\nbrokers = {:?}\nreplication = {}\nsync_inputs = {}\n[tuning]\n{}\n",
-            brokers.collect::<Vec<_>>(),
-            self.shape.brokers.min(3),
-            self.shape.sync_inputs,
-            self.tuning().join("\n"),
-        );
-        for (index, Node { shard, process, .. }) in self.nodes.iter().enumerate() {
-            let (process, mesh_port) = match own {
-                Some((own, process)) if own == index => (process, process.mesh_port),
-                _ => (process, links.map_or(process.mesh_port, |node| node.to_peers[index].port)),
-            };
-            let (name, dir) = (process.name(), process.dir.file_name().unwrap_or_default());
-            let (mesh, http) = (loopback(mesh_port), loopback(process.http_port));
-            let shard = (shard + self.shard_shift) % self.shape.shards;
-            _ = writeln!(text, "[[nodes]]\nname = '{name}'\nshard = {shard}\ndir = {dir:?}");
-            _ = writeln!(text, "mesh = '{mesh}'\nhttp = '{http}'");
-        }
-        text
-    }
-
-    fn tuning(&self) -> Vec<&str> {
-        let name = |line: &str| line.split('=').next().map(|name| name.trim().to_owned());
-        let given = self.shape.tuning.iter().map(String::as_str);
-        let usual = USUAL_TUNING.into_iter();
-        let usual = usual.filter(|usual| given.clone().all(|line| name(line) != name(usual)));
-        usual.chain(given.clone()).collect()
     }
 }
 

@@ -2,19 +2,18 @@
 //!
 //! An answer counts from the moment a replica gives it out, whether or not it reaches a client.
 
+mod serial;
+
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_api::Application;
 use ledgerline_engine::{Epoch, Partition, ReadAnswer, Results};
 use serde::Deserialize;
 
-use crate::model::{Model, Tables};
 use crate::script::Content;
 use crate::times::Times;
-use crate::verdict::{Coverage, Verdict, broken, check};
+use crate::verdict::{Verdict, broken, check};
 
 /// A point in the serial order: after this epoch's events of a lower position.
 type Point = (Epoch, u64);
@@ -197,78 +196,6 @@ impl History {
         }
     }
 
-    /// Runs all events one at a time, and compares every result, read and checkpoint with that run.
-    pub fn check_serial<'a>(
-        &self,
-        mut model: Model,
-        checkpoints: impl Iterator<Item = (Epoch, &'a Tables)>,
-        version_of: impl Fn(Epoch) -> Arc<Application>,
-        coverage: &mut Coverage,
-    ) -> Verdict {
-        let mut moments = Vec::new();
-        moments.extend(checkpoints.map(|(e, tables)| ((e, u64::MAX), Moment::Checkpoint(tables))));
-        let reads = self.answers.iter();
-        moments.extend(reads.map(|(q, a)| ((a.epoch, a.position), Moment::Read(&q.keys, a))));
-        for (id, event) in self.events.iter().enumerate() {
-            let Some((json, fields)) = &event.result else { continue };
-            moments.push(((fields.epoch, fields.position), Moment::Event(id, json, fields)));
-        }
-        // The sort is stable, so a read stays before an event of the same position.
-        moments.sort_by_key(|(point, _)| *point);
-
-        let (mut last_point, mut last_ids) = (None, BTreeMap::new());
-        for (point, moment) in moments {
-            let expired = model.enter_epoch(self.times.of(point.0)?, version_of(point.0));
-            (0..expired).for_each(|_| coverage.note("rows expired"));
-            match moment {
-                Moment::Checkpoint(tables) => {
-                    check!(
-                        model.equals(tables),
-                        Atomic,
-                        "checkpoint {} is not the serial run",
-                        point.0
-                    );
-                }
-                Moment::Read(keys, answer) => {
-                    let rows: Vec<_> =
-                        keys.iter().map(|key| model.stored.get(&key[..]).cloned()).collect();
-                    check!(
-                        answer.rows == rows,
-                        Atomic,
-                        "the read at {point:?} is not the serial run"
-                    );
-                }
-                Moment::Event(id, json, fields) => {
-                    let event = &self.events[id];
-                    check!(
-                        last_point.replace(point) < Some(point),
-                        Serial,
-                        "two events ran at {point:?}"
-                    );
-                    let last_id = last_ids.insert(event.partition, id);
-                    check!(
-                        last_id < Some(id),
-                        InputOrder,
-                        "event {id} ran after event {last_id:?}"
-                    );
-                    let outcome = model.run(&event.content);
-                    coverage.note(outcome.map_or_else(|reason| reason, |_| "applied"));
-                    let status = if outcome.is_ok() { "applied" } else { "rejected" };
-                    let got = (fields.status.as_str(), fields.seen, fields.reason.as_deref());
-                    let agrees = got == (status, outcome.ok(), outcome.err());
-                    check!(
-                        agrees,
-                        Serial,
-                        "{} should be {outcome:?}: {:?}",
-                        text(json),
-                        event.content
-                    );
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Once all is done, every event that has a result must have had it published.
     pub fn check_all_published(&self) -> Verdict {
         let results = self.events.iter().filter(|event| event.result.is_some()).count();
@@ -276,12 +203,6 @@ impl History {
         check!(results == published, ExactlyOnce, "{published} of {results} results are published");
         Ok(())
     }
-}
-
-enum Moment<'a> {
-    Checkpoint(&'a Tables),
-    Read(&'a [Vec<u8>], &'a ReadAnswer),
-    Event(usize, &'a [u8], &'a Fields),
 }
 
 fn parse(json: &[u8]) -> Verdict<Fields> {

@@ -1,0 +1,95 @@
+//! The serial run: all events one at a time, with every read and checkpoint in its place among them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_api::Application;
+use ledgerline_engine::{Epoch, ReadAnswer};
+
+use super::{Event, Fields, History, Point, text};
+use crate::model::{Model, Tables};
+use crate::verdict::{Coverage, Verdict, check};
+
+enum Moment<'a> {
+    Checkpoint(&'a Tables),
+    Read(&'a [Vec<u8>], &'a ReadAnswer),
+    Event(usize, &'a [u8], &'a Fields),
+}
+
+impl History {
+    /// Compares every result, read and checkpoint with the serial run.
+    pub fn check_serial<'a>(
+        &'a self,
+        mut model: Model,
+        checkpoints: impl Iterator<Item = (Epoch, &'a Tables)>,
+        version_of: impl Fn(Epoch) -> Arc<Application>,
+        coverage: &mut Coverage,
+    ) -> Verdict {
+        let (mut last_point, mut last_ids) = (None, BTreeMap::new());
+        for (point, moment) in self.moments(checkpoints) {
+            let epoch = point.0;
+            let expired = model.enter_epoch(self.times.of(epoch)?, version_of(epoch));
+            (0..expired).for_each(|_| coverage.note("rows expired"));
+            match moment {
+                Moment::Checkpoint(tables) => {
+                    let agrees = model.equals(tables);
+                    check!(agrees, Atomic, "checkpoint {epoch} is not the serial run");
+                }
+                Moment::Read(keys, answer) => {
+                    let rows: Vec<_> =
+                        keys.iter().map(|key| model.stored.get(&key[..]).cloned()).collect();
+                    let agrees = answer.rows == rows;
+                    check!(agrees, Atomic, "the read at {point:?} is not the serial run");
+                }
+                Moment::Event(id, json, fields) => {
+                    let event = &self.events[id];
+                    let is_alone = last_point.replace(point) < Some(point);
+                    check!(is_alone, Serial, "two events ran at {point:?}");
+                    let last_id = last_ids.insert(event.partition, id);
+                    let is_in_turn = last_id < Some(id);
+                    check!(is_in_turn, InputOrder, "event {id} ran after event {last_id:?}");
+                    check_result(event, json, fields, &mut model, coverage)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// All that was answered or saved, in the order that it claims.
+    fn moments<'a>(
+        &'a self,
+        checkpoints: impl Iterator<Item = (Epoch, &'a Tables)>,
+    ) -> Vec<(Point, Moment<'a>)> {
+        let mut moments = Vec::new();
+        for (epoch, tables) in checkpoints {
+            moments.push(((epoch, u64::MAX), Moment::Checkpoint(tables)));
+        }
+        for (question, answer) in &self.answers {
+            moments.push(((answer.epoch, answer.position), Moment::Read(&question.keys, answer)));
+        }
+        for (id, event) in self.events.iter().enumerate() {
+            let Some((json, fields)) = &event.result else { continue };
+            moments.push(((fields.epoch, fields.position), Moment::Event(id, json, fields)));
+        }
+        // The sort is stable, so a read stays before an event of the same position.
+        moments.sort_by_key(|(point, _)| *point);
+        moments
+    }
+}
+
+/// Runs the event in the model, which must give the result that the ledger gave.
+fn check_result(
+    event: &Event,
+    json: &[u8],
+    fields: &Fields,
+    model: &mut Model,
+    coverage: &mut Coverage,
+) -> Verdict {
+    let outcome = model.run(&event.content);
+    coverage.note(outcome.map_or_else(|reason| reason, |_| "applied"));
+    let status = if outcome.is_ok() { "applied" } else { "rejected" };
+    let got = (fields.status.as_str(), fields.seen, fields.reason.as_deref());
+    let agrees = got == (status, outcome.ok(), outcome.err());
+    check!(agrees, Serial, "{} should be {outcome:?}: {:?}", text(json), event.content);
+    Ok(())
+}

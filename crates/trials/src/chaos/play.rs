@@ -1,0 +1,92 @@
+//! The rounds of a trial on its own cluster: strike, wait, mend, and expect results.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use super::clients::Clients;
+use super::stage::Stage;
+use super::{Round, Shape, Trial};
+
+const WARMUP: Duration = Duration::from_secs(3);
+const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
+/// The disks are copied every so many rounds, so an old disk may be of any age up to that.
+const ROUNDS_PER_DISK_COPY: usize = 8;
+/// About how long an undisturbed change of small tables takes.
+const LATEST_FAULT_IN_CHANGE_MS: u64 = 3_000;
+
+pub(super) struct Play<'a> {
+    pub trial: &'a Trial,
+    pub shape: &'a Shape,
+    pub stage: &'a mut Stage,
+    pub clients: &'a mut Clients,
+    pub news: &'a dyn Fn(String),
+}
+
+impl Play<'_> {
+    pub fn all(&mut self, rounds: &[Round]) -> Result<()> {
+        self.wait(WARMUP)?;
+        let mut recovered = true;
+        for (number, round) in rounds.iter().enumerate() {
+            if number % ROUNDS_PER_DISK_COPY == 0 {
+                self.stage.copy_disks()?;
+            }
+            self.round(round, recovered).with_context(|| format!("in round {}", number + 1))?;
+            recovered = round.respite.is_none();
+        }
+        self.recover()?;
+        self.clients.end_load()?;
+        self.expect_results("after the load")
+    }
+
+    /// A fault need be masked only if it is alone, and finds the cluster `recovered`.
+    fn round(&mut self, round: &Round, recovered: bool) -> Result<()> {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(round.seed);
+        if self.shape.changes {
+            self.stage.begin_change()?;
+            self.tell("changing the layout".into());
+            self.wait(Duration::from_millis(round.seed % LATEST_FAULT_IN_CHANGE_MS))?;
+        }
+        for (index, &fault) in round.faults.iter().enumerate() {
+            let victim = self.stage.strike(fault, &mut random)?;
+            self.tell(format!("{fault}: {victim}"));
+            self.wait(round.hold)?;
+            if recovered && index == 0 && fault.is_masked(self.shape) {
+                self.expect_results(&format!("during {fault} of {victim}"))?;
+            }
+        }
+        self.tell("mending".into());
+        self.stage.repair()?;
+        match round.respite {
+            Some(respite) => self.wait(respite),
+            None => self.recover(),
+        }
+    }
+
+    fn recover(&mut self) -> Result<()> {
+        self.expect_results("after all was mended")?;
+        self.stage.finish_change()?;
+        self.stage.await_recovery()?;
+        self.tell(format!("recovered; {}", self.clients));
+        Ok(())
+    }
+
+    fn expect_results(&mut self, when: &str) -> Result<()> {
+        self.trial.expect_results(self.clients, when, || self.stage.supervise())
+    }
+
+    fn wait(&mut self, time: Duration) -> Result<()> {
+        let started = Instant::now();
+        while started.elapsed() < time {
+            std::thread::sleep(SUPERVISION_INTERVAL);
+            self.stage.supervise()?;
+        }
+        self.clients.check()
+    }
+
+    fn tell(&self, what: String) {
+        (self.news)(format!("{:6.1} s  {what}", self.clients.elapsed().as_secs_f64()));
+    }
+}

@@ -1,0 +1,55 @@
+//! The configuration files: one for clients, and one for each process, which names its links.
+
+use std::fmt::Write;
+use std::path::PathBuf;
+
+use ledgerline_local::BUCKET;
+
+use super::node::{Node, Process};
+use super::{Stage, loopback};
+
+/// Frequent checkpoints put more of them in the way of faults.
+const USUAL_TUNING: [&str; 3] = ["checkpoint_interval_ms = 2000", "memory_mib = 1024", "cores = 2"];
+
+impl Stage {
+    pub(super) fn config_file(&self) -> PathBuf {
+        self.trial.dir.join("ledgerline.toml")
+    }
+
+    /// The configuration of a process that runs as the node of that index, or else that of clients.
+    pub(super) fn config(&self, own: Option<(usize, &Process)>) -> String {
+        let links = own.map(|(index, _)| &self.nodes[index]);
+        let store = loopback(links.map_or(self.servers.s3.port, |node| node.to_store.port));
+        let brokers = self.servers.brokers.iter().enumerate().map(|(index, broker)| {
+            loopback(links.map_or(broker.port, |node| node.to_brokers[index].port))
+        });
+        let mut text = format!(
+            "[store]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
+             [kafka]\nbrokers = {:?}\nreplication = {}\nsync_inputs = {}\n[tuning]\n{}\n",
+            brokers.collect::<Vec<_>>(),
+            self.shape.brokers.min(3),
+            self.shape.sync_inputs,
+            self.tuning().join("\n"),
+        );
+        for (index, Node { shard, process, .. }) in self.nodes.iter().enumerate() {
+            let (process, mesh_port) = match own {
+                Some((own, process)) if own == index => (process, process.mesh_port),
+                _ => (process, links.map_or(process.mesh_port, |node| node.to_peers[index].port)),
+            };
+            let (name, dir) = (process.name(), process.dir.file_name().unwrap_or_default());
+            let (mesh, http) = (loopback(mesh_port), loopback(process.http_port));
+            let shard = (shard + self.shard_shift) % self.shape.shards;
+            _ = writeln!(text, "[[nodes]]\nname = '{name}'\nshard = {shard}\ndir = {dir:?}");
+            _ = writeln!(text, "mesh = '{mesh}'\nhttp = '{http}'");
+        }
+        text
+    }
+
+    fn tuning(&self) -> Vec<&str> {
+        let name = |line: &str| line.split('=').next().map(|name| name.trim().to_owned());
+        let given = self.shape.tuning.iter().map(String::as_str);
+        let usual = USUAL_TUNING.into_iter();
+        let usual = usual.filter(|usual| given.clone().all(|line| name(line) != name(usual)));
+        usual.chain(given.clone()).collect()
+    }
+}

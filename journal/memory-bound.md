@@ -43,4 +43,8 @@ At 6,000, a backlog of 20 s at 200,000 events/s was gone by second 34 to 36 of t
 With 1,536, the nodes took at most 1,268 through an export and a resize from 2 to 4 shards and back, at 100,000 events/s. The
 export's own process took 471. `chaos --changes --seed 71 --rate 10000` passed at that commit, with every fault.
 
+**Reads that waited** were missed. In an outage of the archive a node grew by 8 MiB a minute, which is what eight clients' tries of
+1,000 keys come to. Each lane kept 4,096 reads, whatever their size. Dropping a read when its client gives up would take a new
+message, which could be lost. So the oldest go once they fill a sixty-fourth of the memory, and the same trial is then flat.
+
 **The wrong guess** was that the cache held most of it. At the peak it had a third of its share.

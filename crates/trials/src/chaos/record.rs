@@ -138,7 +138,10 @@ impl Key {
     }
 
     fn find_row(&self, model: &Model) -> Option<Value> {
-        let account = |id: &u64, Account { currency, balance }| json!({"id": id, "currency": format!("{currency:?}"), "balance": balance});
+        let account = |id: &u64, Account { currency, balance }| {
+            let currency = format!("{currency:?}");
+            json!({"id": id, "currency": currency, "balance": balance})
+        };
         Some(match self {
             Key::Wallet(id) => account(id, model.wallet(*id)?),
             Key::Merchant(id) => account(id, model.merchant(*id)?),

@@ -6,6 +6,7 @@ use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
+use crate::index::NextIndex;
 use crate::{Epoch, LaneId, Layout, Partition, Position, Results};
 
 /// All that is needed to resume after an epoch, apart from the tables.
@@ -88,7 +89,7 @@ impl LaneState {
     }
 }
 
-/// One shard's share of a checkpoint. It is the same on all of the shard's replicas.
+/// One shard's share of a checkpoint. Its content is the same on all of the shard's replicas.
 ///
 /// Cloning is cheap. Dropping the last clone frees much memory, so do it off the engine's thread.
 #[derive(Clone)]
@@ -105,6 +106,9 @@ pub struct Part {
     pub lanes: Vec<LaneState>,
     /// Those lanes' results since `previous`, by epoch. Empty if the ledger publishes none.
     pub results: Vec<Results>,
+    /// The shard's other replicas that this one has not heard from of late, which need not be given
+    /// time to upload. It is only a hint.
+    pub silent_replicas: Vec<u8>,
     pub(crate) rows: Arc<Generation>,
 }
 
@@ -117,13 +121,19 @@ impl Part {
         lanes: Vec<LaneState>,
         changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> Part {
-        let mut rows = Generation::with_room_for(0);
+        let mut rows = Generation::new(NextIndex::default().take(0));
         for (key, row) in changes {
             let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
             rows.set(cell, row);
         }
         let (time, rows) = (LedgerTime::START, Arc::new(rows));
-        Part { epoch, previous, time, ends_era: false, lanes, results: Vec::new(), rows }
+        let (results, silent_replicas) = Default::default();
+        Part { epoch, previous, time, ends_era: false, lanes, results, silent_replicas, rows }
+    }
+
+    /// No more rows than this were written since `previous`.
+    pub fn most_rows(&self) -> usize {
+        self.rows.cells()
     }
 
     /// Each row written since `previous`, once, with its last value; `None` if it was deleted.

@@ -37,8 +37,7 @@ enum State {
 }
 
 impl Generation {
-    pub fn with_room_for(cells: usize) -> Generation {
-        let index = Index::with_room_for(cells);
+    pub fn new(index: Index) -> Generation {
         Generation { index, cells: Vec::new(), count: 0, arena: Arena::default() }
     }
 

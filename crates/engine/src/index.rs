@@ -29,12 +29,30 @@ struct Entry {
 
 const VACANT: Entry = Entry { hash: 0, cell: CellId::MAX };
 
-impl Index {
-    pub fn with_room_for(cells: usize) -> Index {
-        let section = |_| Section::with_places(LEAST_PLACES.max(2 * cells / SECTIONS));
-        Index { sections: (0..SECTIONS).map(section).collect() }
+/// The next generation's index. Clearing so much memory at once would hold up an epoch.
+#[derive(Default)]
+pub(crate) struct NextIndex {
+    sections: Vec<Section>,
+}
+
+impl NextIndex {
+    /// Makes one more section, if any is missing, for an index of about so many cells.
+    pub fn prepare(&mut self, cells: usize) {
+        if self.sections.len() < SECTIONS {
+            // Sections that fill up evenly must not all grow at the same moment.
+            let least_places = LEAST_PLACES + LEAST_PLACES * self.sections.len() / SECTIONS;
+            self.sections.push(Section::with_places(least_places.max(2 * cells / SECTIONS)));
+        }
     }
 
+    /// Makes whatever is still missing, and begins anew.
+    pub fn take(&mut self, cells: usize) -> Index {
+        (self.sections.len()..SECTIONS).for_each(|_| self.prepare(cells));
+        Index { sections: std::mem::take(&mut self.sections) }
+    }
+}
+
+impl Index {
     /// Loads the place where a search for this hash starts, and returns something from it.
     #[inline]
     pub fn touch(&self, hash: u64) -> u32 {

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
 use crate::generation::Generation;
-use crate::index::CellId;
+use crate::index::{CellId, NextIndex};
 use crate::{Epoch, Fetch, Fetched, Output, Setup};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
@@ -38,6 +38,9 @@ pub(crate) struct Rows {
     seed: u64,
     open: Generation,
     closing: Option<Closing>,
+    next_index: NextIndex,
+    /// How many cells the last generation came to, and so about how many the next will.
+    usual_cells: usize,
     /// Oldest first, each with its checkpoint.
     sealed: VecDeque<(Epoch, Arc<Generation>)>,
     /// Keys that have a cell and are not yet asked for.
@@ -61,8 +64,18 @@ impl Rows {
     pub fn new(Setup { application, ledger, .. }: &Setup) -> Rows {
         let (sealed, fetch, fetching, stamped) = Default::default();
         let expiring = application.expiring_tables().next().map(|_| application.clone());
-        let open = Generation::with_room_for(0);
-        Rows { seed: *ledger, open, closing: None, sealed, fetch, fetching, expiring, stamped }
+        Rows {
+            seed: *ledger,
+            open: Generation::new(NextIndex::default().take(0)),
+            closing: None,
+            next_index: NextIndex::default(),
+            usual_cells: 0,
+            sealed,
+            fetch,
+            fetching,
+            expiring,
+            stamped,
+        }
     }
 
     /// Finds or makes each key's cell, which is good for this epoch. Epochs reserve in order, each
@@ -170,11 +183,19 @@ impl Rows {
         rows.set(cell, Some(&self.stamped));
     }
 
+    /// Does a little of what the next checkpoint will need. It is called once an epoch.
+    pub fn prepare_for_checkpoint(&mut self) {
+        if self.open.cells() > self.usual_cells / 2 && self.usual_cells > 0 {
+            self.next_index.prepare(self.usual_cells.max(self.open.cells()));
+        }
+    }
+
     /// A checkpoint's epoch has all its cells. Says whether later epochs may now reserve, which
     /// they can't while an earlier checkpoint is still closing.
     pub fn close(&mut self, checkpoint: Epoch) -> bool {
         let closing = self.closing.get_or_insert_with(|| {
-            let next = Generation::with_room_for(self.open.cells());
+            self.usual_cells = self.open.cells();
+            let next = Generation::new(self.next_index.take(self.usual_cells));
             let rows = std::mem::replace(&mut self.open, next);
             Closing { checkpoint, rows, carried: Vec::new() }
         });

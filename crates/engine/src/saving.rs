@@ -47,13 +47,16 @@ impl Saving {
         self.stuck_since = (complete > epoch).then_some(now);
         self.results_bytes += results.iter().map(|results| results.bytes() as u64).sum::<u64>();
         self.results.extend(results);
+        shard.rows.prepare_for_checkpoint();
         if let Some(rows) = shard.rows.sealed_at(epoch) {
             let previous = std::mem::replace(&mut self.passed, epoch);
             let results = std::mem::take(&mut self.results);
             let results_bytes = std::mem::take(&mut self.results_bytes);
             self.incomplete.extend((epoch > complete).then_some((epoch, results_bytes)));
             let ends_era = shard.context.last == Some(epoch);
-            let part = Part { epoch, previous, time, ends_era, lanes, results, rows };
+            let silent_replicas = shard.exchange.peers.silent_siblings(&shard.context);
+            let part =
+                Part { epoch, previous, time, ends_era, lanes, results, silent_replicas, rows };
             shard.context.output(Output::Save(part));
         }
     }

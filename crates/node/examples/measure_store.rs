@@ -27,7 +27,8 @@ const CORES: usize = 8;
 const FETCH_THREADS: usize = 4;
 const FETCH_KEYS: usize = 512;
 const PART_ROWS: u64 = 20_000_000;
-const CHECKPOINT_EVENTS: u64 = 2_500_000;
+/// About what the standard load comes to with 40 million wallets in four shards.
+const WALLETS_PER_CHECKPOINT_EVENT: u64 = 20;
 
 fn main() -> Result<()> {
     let mut arguments = std::env::args().skip(1);
@@ -61,11 +62,11 @@ fn main() -> Result<()> {
     let first = first.expect("the ledger never changes").epoch;
     timed("warm", rows, || store.wait_until_warm());
     measure_fetches(&store, wallets, "restored", 4000);
-    let writer = store.writer();
+    let (writer, events) = (store.writer(), wallets / WALLETS_PER_CHECKPOINT_EVENT);
     for count in 1..=checkpoints {
-        let rows = changes(wallets, entries + (count - 1) * CHECKPOINT_EVENTS);
-        let delta = timed("sort, per event", CHECKPOINT_EVENTS, || rows.sorted());
-        timed("ingest, per event", CHECKPOINT_EVENTS, || {
+        let rows = changes(wallets, entries + (count - 1) * events);
+        let delta = timed("sort, per event", events, || rows.sorted());
+        timed("ingest, per event", events, || {
             delta.tables().try_for_each(|table| writer.change(table, || delta.rows_of(table)))?;
             writer.commit(first.plus(count)).map(|()| store.wait_until_warm())
         })?;
@@ -74,7 +75,9 @@ fn main() -> Result<()> {
     store.report().tables.iter().for_each(|table| println!("{table:?}"));
     drop((writer, store));
     let store = timed("reopen", 1, open)?;
-    measure_fetches(&store, wallets, "RocksDB alone", 1000);
+    measure_fetches(&store, wallets, "RocksDB alone", 100);
+    let epoch = store.epoch().expect("it was restored");
+    timed("warm again", rows, || store.writer().commit(epoch).map(|()| store.wait_until_warm()))?;
     Ok(())
 }
 
@@ -102,16 +105,14 @@ async fn fill(archive: &Archive, identity: &Identity, sizes: &[(u8, u64)]) -> Re
     Ok(())
 }
 
-/// Row `number` of a table. Entries have keys of 36 random characters.
+/// Row `number` of a table. Entries have keys of 17 bytes.
 fn key(table: u8, number: u64) -> Vec<u8> {
     let mut key = Vec::with_capacity(39);
     key.push(table);
     key.extend(((number % u64::from(SLOTS)) as u16).to_be_bytes());
     let scattered = xxh3_128(&number.to_le_bytes());
     match table {
-        ENTRIES => key.extend(
-            (0..36).map(|at| b"0123456789abcdef"[(scattered.rotate_left(at * 4) & 15) as usize]),
-        ),
+        ENTRIES => key.extend(scattered.to_be_bytes().iter().chain(&[0])),
         _ => key.extend((scattered as u64 >> 11).to_be_bytes()),
     }
     key
@@ -151,7 +152,7 @@ fn skewed(count: u64) -> u64 {
 
 fn changes(wallets: u64, first_entry: u64) -> Rows {
     let mut numbers = Vec::new();
-    for event in 0..CHECKPOINT_EVENTS {
+    for event in 0..wallets / WALLETS_PER_CHECKPOINT_EVENT {
         let payer = skewed(wallets);
         let (table, count) =
             if event % 3 == 0 { (WALLETS, wallets) } else { (MERCHANTS, wallets / 20) };

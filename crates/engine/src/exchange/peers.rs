@@ -128,6 +128,17 @@ impl Peers {
         self.peers[first..][..self.replicas].iter().any(|peer| peer.heard_at.is_some())
     }
 
+    /// This shard's other replicas that have missed their last turn to tell of their progress.
+    pub fn silent_siblings(&self, context: &Context) -> Vec<u8> {
+        let own = context.setup.node;
+        let is_silent = |&replica: &u8| {
+            let heard_at = self.peers[self.index(NodeId { replica, ..own })].heard_at;
+            replica != own.replica
+                && heard_at.is_none_or(|at| at + self.interval * 2 <= context.now)
+        };
+        (0..self.replicas as u8).filter(is_silent).collect()
+    }
+
     /// The most that any live peer must keep until another checkpoint is complete.
     pub fn most_unsaved_bytes(&self) -> u64 {
         self.most_unsaved_bytes

@@ -5,6 +5,7 @@ use ledgerline_api::erased::{KEY_PREFIX_BYTES, SLOTS, TableId, slot_of, table_of
 use xxhash_rust::xxh3::Xxh3;
 
 use super::row_file::{Row, leading_bytes, put_row, rows_in, take_row};
+use crate::Pace;
 
 /// The rows that one shard changed between two checkpoints, in key order.
 pub struct Delta {
@@ -17,6 +18,11 @@ pub struct Delta {
 impl Delta {
     /// Copies and sorts `changes`, whose keys are distinct. The order they come in has no effect.
     pub fn new<'a>(changes: impl IntoIterator<Item = Row<'a>>) -> Self {
+        Self::paced(changes, &Pace::default())
+    }
+
+    pub(super) fn paced<'a>(changes: impl IntoIterator<Item = Row<'a>>, pace: &Pace) -> Self {
+        let mut pacer = pace.pass(0.5);
         let mut tables: Vec<Vec<Vec<u8>>> = Vec::new();
         let mut rows = 0;
         for (key, value) in changes {
@@ -26,12 +32,14 @@ impl Delta {
             }
             put_row(&mut tables[table][usize::from(slot_of(key))], key, value);
             rows += 1;
+            pacer.count(1);
         }
         let mut sorter = SlotSorter::default();
         let mut hasher = Xxh3::new();
         for bucket in tables.iter_mut().flatten().filter(|bucket| !bucket.is_empty()) {
             assert!(sorter.sort(bucket).is_none(), "a checkpoint changes each key once");
             hasher.update(bucket);
+            pacer.count(sorter.entries.len());
         }
         Self { tables, rows, digest: hasher.digest() }
     }
@@ -55,6 +63,11 @@ impl Delta {
     /// The number of rows.
     pub fn len(&self) -> usize {
         self.rows
+    }
+
+    /// About the size of the rows.
+    pub fn bytes(&self) -> u64 {
+        self.tables.iter().flatten().map(|slot| slot.len() as u64).sum()
     }
 
     /// Whether nothing changed.

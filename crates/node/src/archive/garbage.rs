@@ -21,7 +21,6 @@ use ledgerline_engine::{Epoch, ShardId};
 use super::layer::{Catalog, LayerName, ROWS, parse_slots};
 use super::manifest::manifest_path;
 use super::objects::Listed;
-use super::part::PartRecord;
 use super::pin::Pin;
 use super::{Archive, DATA, LAYERS, MANIFESTS, Manifest, PARTS, PINS, Result};
 
@@ -151,12 +150,8 @@ impl Archive {
         }
         self.objects.delete(deleted.iter().map(LayerName::index_path).collect()).await?;
         catalog.layers.retain(|name| !deleted.contains(name));
+        self.awaited.lock().retain(|part, _| catalog.layers.contains(part));
         Ok(())
-    }
-
-    async fn has_released_results(&self, part: &LayerName) -> Result<bool> {
-        let record: Option<PartRecord> = self.objects.find(&part.index_path()).await?;
-        Ok(record.iter().flat_map(|it| &it.results).all(|segment| self.is_released(segment)))
     }
 
     async fn are_garbage(

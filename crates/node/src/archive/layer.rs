@@ -14,9 +14,10 @@ use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_engine::Epoch;
 use serde::{Deserialize, Serialize};
 
-use super::objects::{Objects, Task, block_on, spawn};
+use super::objects::Objects;
 use super::part::PartRecord;
 use super::row_file::{RowFile, RowFileWriter};
+use super::uploads::Uploads;
 use super::{DATA, LAYERS, PARTS, Result};
 
 /// The extension of a row file.
@@ -144,17 +145,16 @@ impl Objects {
 
 /// Uploads one table's rows, given in key order, while it encodes the next ones. It blocks.
 pub(crate) struct LayerWriter {
-    objects: Objects,
     name: LayerName,
     writer: RowFileWriter,
     files: Vec<RowFile>,
-    upload: Option<Task<Result<()>>>,
+    pub(super) uploads: Uploads,
 }
 
 impl LayerWriter {
     pub(super) fn new(objects: &Objects, name: LayerName) -> Self {
         let (writer, files) = Default::default();
-        Self { objects: objects.clone(), name, writer, files, upload: None }
+        Self { name, writer, files, uploads: Uploads::new(objects) }
     }
 
     #[inline]
@@ -163,18 +163,22 @@ impl LayerWriter {
         if self.writer.is_full() { self.end_file() } else { Ok(()) }
     }
 
-    pub(super) fn finish(mut self) -> Result<Vec<RowFile>> {
+    /// Returns the table's files, which may still be on their way, and is ready for another table.
+    pub(super) fn end_table(&mut self) -> Result<Vec<RowFile>> {
         self.end_file()?;
-        self.upload.take().map_or(Ok(()), block_on)?;
-        Ok(self.files)
+        self.writer = RowFileWriter::default();
+        Ok(std::mem::take(&mut self.files))
+    }
+
+    pub(super) fn finish(mut self) -> Result<Vec<RowFile>> {
+        let files = self.end_table()?;
+        self.uploads.finish().map(|()| files)
     }
 
     fn end_file(&mut self) -> Result<()> {
         let file = self.writer.take_file(|checksum| self.name.file_path(checksum, ROWS));
         let Some((file, bytes)) = file else { return Ok(()) };
-        self.upload.take().map_or(Ok(()), block_on)?;
-        let (objects, path) = (self.objects.clone(), file.path.clone());
-        self.upload = Some(spawn(async move { objects.upload(&path, bytes).await }));
+        self.uploads.send(file.path.clone(), bytes)?;
         self.files.push(file);
         Ok(())
     }

@@ -1,8 +1,8 @@
 //! Merging layers, so that chains stay short without big tables being rewritten all the time.
 //!
-//! Each table is on its own schedule. Every few checkpoints its deltas are merged, and they take an
-//! older layer with them only when they have outgrown it. So a small table gets a new base every
-//! time, while a huge one that is only added to gets one when it has doubled, and each of its rows
+//! Each table is on its own schedule. Every so many checkpoints its deltas are merged, and they take
+//! an older layer with them only when they have outgrown it. So a small table gets a new base every
+//! time, while a huge one that is only added to gets one when it has about tripled, and each of its rows
 //! is rewritten a logarithmic number of times.
 
 use std::ops::ControlFlow;
@@ -21,13 +21,19 @@ use super::{Archive, MANIFESTS, Manifest, Result, document};
 const DELTAS_PER_MERGE: usize = 8;
 /// Each further replica waits this many more, so that it merges only if the others do not.
 const DELTAS_PER_REPLICA: usize = 4;
-/// A layer other than a base is merged once the newer ones are this many times its size.
-const GROWTH: u64 = 3;
+/// Merging saves a reader requests, which count for little beside deltas of this size or more.
+const LARGE_DELTA_BYTES: u64 = 2 << 20;
+/// So it waits for this many times as many of those.
+const LARGE_DELTAS_FACTOR: usize = 4;
+/// A layer is merged once the newer ones are this many times its size.
+const GROWTH: f64 = 5.0;
+/// A base is merged sooner, as the rows that it has lost to newer layers are most of the waste.
+const BASE_GROWTH: f64 = 1.75;
 /// A layer up to this size is always merged.
 const SMALL_BYTES: u64 = 1 << 20;
 /// Another replica's merge is taken to be running if it wrote a file this recently.
 const RUNNING_WITHIN: Duration = Duration::from_secs(30);
-const PACE_BYTES: u64 = 1 << 20;
+const PACE_BYTES: u64 = 64 << 10;
 
 /// What a call to [`Archive::merge_layers`] wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -49,7 +55,7 @@ impl Archive {
     /// Writes the bases and other layers that are due for a node's shard, up to the checkpoint
     /// `newest`. Any replica may call it after any checkpoint; most calls find nothing due.
     ///
-    /// It blocks, and works on the calling thread. After each MiB or so of rows it calls `pace`
+    /// It blocks, and works on the calling thread. After each 64 KiB or so of rows it calls `pace`
     /// with their size, which can sleep to spread the work, or give it up.
     pub fn merge_layers(
         &self,
@@ -65,7 +71,7 @@ impl Archive {
         let mut merged = Merged::default();
         let catalog = block_on(self.objects.catalog(&slots))?;
         let mut wants_bases = self.wants_bases.load(Relaxed);
-        if !wants_bases && !has_unmerged_deltas(&catalog, newest, due) {
+        if !wants_bases && !block_on(self.is_merge_due(&catalog, newest, due))? {
             return Ok(merged);
         }
         let running = block_on(self.running_merges(&catalog, newest, node))?;
@@ -87,6 +93,22 @@ impl Archive {
         self.wants_bases.fetch_and(!wants_bases, Relaxed);
         block_on(pin.release());
         Ok(merged)
+    }
+
+    /// Whether a merge may be due, judging by names and by the newest delta's size.
+    async fn is_merge_due(&self, catalog: &Catalog, newest: &Manifest, due: usize) -> Result<bool> {
+        let deltas = catalog.layers.iter().filter(|name| name.table.is_none());
+        let unmerged = (0..=u8::MAX).take(newest.tables.len()).map(TableId).map(|table| {
+            let is_merged =
+                |it: &&LayerName| it.is_superseded(table, &catalog.layers, newest.epoch());
+            deltas.clone().filter(|it| !is_merged(it)).count()
+        });
+        let unmerged = unmerged.max().unwrap_or(0);
+        let last = deltas.max_by_key(|name| name.to).filter(|_| unmerged >= due);
+        let Some(last) = last else { return Ok(false) };
+        let files = self.objects.files_of(last).await?;
+        let bytes: u64 = files.iter().map(|(_, file)| file.bytes).sum();
+        Ok(bytes < LARGE_DELTA_BYTES || unmerged >= due * LARGE_DELTAS_FACTOR)
     }
 
     /// Layers that have fresh files and no index yet.
@@ -124,6 +146,7 @@ impl Archive {
             attempt: rand::random(),
         };
         let mut writer = LayerWriter::new(&self.objects, name.clone());
+        writer.uploads.spreads = true;
         let (started, mut unpaced_bytes) = (Instant::now(), 0);
         for piece in chain.pieces() {
             let mut rows = self.read(&piece);
@@ -156,16 +179,6 @@ impl Archive {
     }
 }
 
-/// Whether a merge may be due, judging by names alone.
-fn has_unmerged_deltas(catalog: &Catalog, newest: &Manifest, due: usize) -> bool {
-    (0..=u8::MAX).take(newest.tables.len()).map(TableId).any(|table| {
-        let deltas = catalog.layers.iter().filter(|name| name.table.is_none());
-        let unmerged =
-            deltas.filter(|it| !it.is_superseded(table, &catalog.layers, newest.epoch()));
-        unmerged.count() >= due
-    })
-}
-
 /// The end of a chain that should become one layer, if any.
 fn choose(mut chain: Chain, running: &[LayerName], due: usize) -> Option<Chain> {
     let rivals =
@@ -178,8 +191,9 @@ fn choose(mut chain: Chain, running: &[LayerName], due: usize) -> Option<Chain> 
     }
     let (mut first, mut newer_bytes) = (0, 0);
     for (index, layer) in chain.layers.iter().enumerate().rev() {
-        let growth = if layer.name.from.is_none() { 1 } else { GROWTH };
-        if is_delta(layer) || layer.bytes <= SMALL_BYTES || newer_bytes >= growth * layer.bytes {
+        let growth = if layer.name.from.is_none() { BASE_GROWTH } else { GROWTH };
+        let is_outgrown = newer_bytes as f64 >= growth * layer.bytes as f64;
+        if is_delta(layer) || layer.bytes <= SMALL_BYTES || is_outgrown {
             first = index;
         }
         newer_bytes += layer.bytes;

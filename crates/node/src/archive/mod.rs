@@ -20,6 +20,7 @@
 //! [`Archive::collect_garbage`]. The way back is [`Archive::newest_manifest`], [`Archive::plan`]
 //! and [`Archive::read`].
 
+mod columns;
 mod delta;
 mod document;
 mod eras;
@@ -40,8 +41,9 @@ mod results;
 mod row_file;
 mod rows;
 mod staging;
+mod uploads;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -54,6 +56,7 @@ pub use self::eras::{Proposal, Verdict};
 pub use self::error::{ArchiveError, Result};
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
+use self::layer::LayerName;
 pub use self::lineage::{Lineage, Stamp};
 pub use self::manifest::Manifest;
 pub use self::merge::Merged;
@@ -65,6 +68,7 @@ pub use self::row_file::Row;
 pub(crate) use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
 pub(crate) use self::staging::StagedTable;
+use crate::Pace;
 use crate::config::StoreConfig;
 
 const IDENTITY: &str = "ledger.json";
@@ -85,15 +89,24 @@ pub struct Archive {
     objects: Objects,
     /// How many of each partition's results may be collected.
     released: Arc<Mutex<BTreeMap<Partition, u64>>>,
+    /// For parts that stay only for their results: a count that must be released before they go.
+    awaited: Arc<Mutex<HashMap<LayerName, (Partition, u64)>>>,
     /// Whether the next merge is to give every table a new base.
     wants_bases: Arc<AtomicBool>,
+    /// For uploading parts.
+    pace: Pace,
 }
 
 impl Archive {
     /// Opens the store, without making a request. A missing folder is created.
     pub fn open(config: &StoreConfig) -> Result<Self> {
-        let (released, wants_bases) = Default::default();
-        Ok(Self { objects: Objects::open(config)?, released, wants_bases })
+        let (released, awaited, wants_bases, pace) = Default::default();
+        Ok(Self { objects: Objects::open(config)?, released, awaited, wants_bases, pace })
+    }
+
+    /// This archive, slowed so that [`Archive::upload_part`] keeps a pace. A result counts as a row.
+    pub fn paced(&self, pace: Pace) -> Self {
+        Self { pace, ..self.clone() }
     }
 
     /// Where the store is, for messages.

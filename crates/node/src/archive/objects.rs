@@ -15,12 +15,13 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use super::location::{self, Location};
+use super::uploads::Spread;
 use super::{ArchiveError, Result, folder};
 use crate::config::StoreConfig;
 
@@ -153,9 +154,16 @@ impl Objects {
     }
 
     /// As [`Self::put`], taking turns with other large files.
-    pub async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
+    pub async fn upload(&self, path: &str, bytes: Bytes, spread: Option<Spread>) -> Result<()> {
         let _turn = self.uploads.acquire().await;
-        self.put(path, bytes).await
+        let mut options = PutOptions::default();
+        if let Some(spread) = spread {
+            options.extensions.insert(spread);
+        }
+        let put = self.request(path, |store, path| async move {
+            store.put_opts(&path, bytes.into(), options).await
+        });
+        put.await.map(drop).map_err(|error| self.unavailable("write", path, error))
     }
 
     /// Writes an object unless there is one, and returns what it then holds.

@@ -13,10 +13,14 @@ use serde::{Deserialize, Serialize};
 
 use super::layer::{LayerName, LayerWriter};
 use super::manifest::manifest_path;
-use super::objects::{Objects, REQUESTS_AT_ONCE, block_on, spawn_blocking};
+use super::objects::{REQUESTS_AT_ONCE, block_on, spawn_blocking};
 use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
 use super::{Archive, ArchiveError, Delta, Manifest, PARTS, Result, document};
+use crate::Pace;
+
+/// Hashing a result takes this share of a row's time, besides the whole that writing it takes.
+const DIGEST_SHARE: f64 = 0.2;
 
 /// One shard's share of a checkpoint, ready for the archive. Cloning is cheap.
 #[derive(Clone)]
@@ -38,13 +42,18 @@ pub struct SortedPart {
 impl SortedPart {
     /// Sorts a part's rows, which keeps a core busy for a while.
     pub fn new(part: &Part) -> Self {
+        Self::paced(part, &Pace::default())
+    }
+
+    /// As [`SortedPart::new`], at a pace.
+    pub fn paced(part: &Part, pace: &Pace) -> Self {
         Self {
             epoch: part.epoch,
             previous: part.previous,
             ends_era: part.ends_era,
             lanes: part.lanes.clone(),
             results: part.results.clone(),
-            delta: Arc::new(Delta::new(part.changes())),
+            delta: Arc::new(Delta::paced(part.changes(), pace)),
         }
     }
 }
@@ -99,20 +108,19 @@ impl Archive {
         };
         let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part);
         let path = name.index_path();
-        let results = part.results.clone();
+        let (results, pacer) = (part.results.clone(), self.pace.pass(DIGEST_SHARE));
         let summary = Summary {
             previous: part.previous,
             lanes: part.lanes.clone(),
             rows_digest: part.delta.digest(),
-            results_digest: spawn_blocking(move || digest_results(&results)).await,
+            results_digest: spawn_blocking(move || digest_results(&results, pacer)).await,
         };
         let first: PartRecord = match self.objects.find(&path).await? {
             Some(first) => first,
             None if is_complete => return Ok(true),
             None => {
-                let (objects, part, summary) =
-                    (self.objects.clone(), part.clone(), summary.clone());
-                let first = spawn_blocking(move || write(&objects, &name, &part, summary)).await?;
+                let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
+                let first = spawn_blocking(move || write(&this, &name, &part, summary)).await?;
                 self.objects.decode(&path, &first)?
             }
         };
@@ -162,18 +170,23 @@ fn part_name(manifest: &Manifest, shard: ShardId, part: &SortedPart) -> LayerNam
 
 /// Writes the files and then the document, and returns the document that won.
 fn write(
-    objects: &Objects,
+    Archive { objects, pace, .. }: &Archive,
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,
 ) -> Result<Bytes> {
+    let (mut writer, mut pacer) = (LayerWriter::new(objects, name.clone()), pace.pass(1.0));
+    writer.uploads.spreads = pace.is_leisurely();
+    let results = write_results(&mut writer.uploads, name, &part.results, &mut pacer)?;
     let mut files = Vec::new();
     for table in part.delta.tables() {
-        let mut writer = LayerWriter::new(objects, name.clone());
-        part.delta.rows_of(table).try_for_each(|(key, value)| writer.push(key, value))?;
-        files.extend(writer.finish()?.into_iter().map(|file| (table.0, file)));
+        for (key, value) in part.delta.rows_of(table) {
+            writer.push(key, value)?;
+            pacer.count(1);
+        }
+        files.extend(writer.end_table()?.into_iter().map(|file| (table.0, file)));
     }
-    let results = write_results(objects, name, &part.results)?;
+    writer.uploads.finish()?;
     let record = document::encode(&PartRecord { summary, files, results });
     block_on(objects.create(&name.index_path(), record))
 }

@@ -5,6 +5,7 @@
 //! where each lies, which results it holds, and its checksum.
 
 use std::cmp::Reverse;
+use std::io::{self, Write};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -15,9 +16,11 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;
 
 use super::layer::LayerName;
-use super::objects::{Objects, REQUESTS_AT_ONCE, block_on, spawn_blocking};
+use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::part::PartRecord;
+use super::uploads::Uploads;
 use super::{Archive, ArchiveError, PARTS, RELEASED, Result, document};
+use crate::pace::Pacer;
 
 const SEGMENT_BYTES: usize = 4 << 20;
 const FILE_BYTES: usize = 16 << 20;
@@ -92,8 +95,20 @@ impl Archive {
         Ok(())
     }
 
-    pub(super) fn is_released(&self, segment: &ResultsSegment) -> bool {
-        self.released.lock().get(&segment.partition).is_some_and(|&n| n >= segment.counts.end)
+    /// Whether a part's results may all go. Hundreds of parts wait for that, and are asked about
+    /// after every checkpoint, so one is read again only once what it waited for has come.
+    pub(super) async fn has_released_results(&self, part: &LayerName) -> Result<bool> {
+        let is_held = |&(partition, end): &(Partition, u64)| {
+            self.released.lock().get(&partition).is_none_or(|&count| count < end)
+        };
+        if self.awaited.lock().get(part).is_some_and(is_held) {
+            return Ok(false);
+        }
+        let record: Option<PartRecord> = self.objects.find(&part.index_path()).await?;
+        let segments = record.iter().flat_map(|it| &it.results);
+        let held = segments.map(|segment| (segment.partition, segment.counts.end)).find(is_held);
+        self.awaited.lock().extend(held.map(|held| (part.clone(), held)));
+        Ok(held.is_none())
     }
 
     async fn read_segment(&self, segment: ResultsSegment) -> Result<Vec<Results>> {
@@ -114,60 +129,64 @@ impl ResultsSegment {
     }
 }
 
-pub(super) fn digest_results(results: &[Results]) -> u64 {
+pub(super) fn digest_results(results: &[Results], mut pacer: Pacer) -> u64 {
     let (mut hasher, mut encoded) = (Xxh3::new(), Vec::new());
     for results in results {
         encoded.clear();
         results.encode(&mut encoded);
         hasher.update(&encoded);
+        pacer.count(results.count as usize);
     }
     hasher.digest()
 }
 
 /// Uploads a part's results. It blocks.
 pub(super) fn write_results(
-    objects: &Objects,
+    uploads: &mut Uploads,
     name: &LayerName,
     results: &[Results],
+    pacer: &mut Pacer,
 ) -> Result<Vec<ResultsSegment>> {
     let mut sorted: Vec<&Results> = results.iter().collect();
     sorted.sort_by_key(|results| (results.partition, results.first));
     let mut rest = sorted.as_slice();
-    let (mut segments, mut raw) = (Vec::new(), Vec::new());
+    let mut segments = Vec::new();
     while !rest.is_empty() {
         let (mut file, first_segment) = (Vec::new(), segments.len());
         while !rest.is_empty() && file.len() < FILE_BYTES {
-            segments.push(take_segment(&mut rest, &mut raw, &mut file));
+            let segment = take_segment(&mut rest, &mut file, pacer);
+            segments.push(segment.expect("any bytes can be compressed"));
         }
         let path = name.file_path(xxh3_64(&file), "results");
-        block_on(objects.upload(&path, Bytes::from(file)))?;
+        uploads.send(path.clone(), Bytes::from(file))?;
         segments[first_segment..].iter_mut().for_each(|segment| segment.path.clone_from(&path));
     }
     Ok(segments)
 }
 
 /// Moves one segment's worth of `rest` to the end of `file`, which has no path yet.
-fn take_segment(rest: &mut &[&Results], raw: &mut Vec<u8>, file: &mut Vec<u8>) -> ResultsSegment {
+fn take_segment(
+    rest: &mut &[&Results],
+    file: &mut Vec<u8>,
+    pacer: &mut Pacer,
+) -> io::Result<ResultsSegment> {
     let (partition, mut counts) = (rest[0].partition, rest[0].first..rest[0].first);
-    raw.clear();
-    while let Some((results, later)) = rest.split_first()
-        && (results.partition, results.first) == (partition, counts.end)
-        && raw.len() < SEGMENT_BYTES
-    {
-        results.encode(raw);
-        (counts.end, *rest) = (results.end(), later);
-    }
-    let stored = compress(raw).expect("any bytes can be compressed");
-    let range = file.len() as u64..(file.len() + stored.len()) as u64;
-    file.extend_from_slice(&stored);
-    let checksum = xxh3_64(&stored);
-    ResultsSegment { partition, counts, path: String::new(), range, raw_bytes: raw.len(), checksum }
-}
-
-/// Short matches in random ids are chance, and cost both time and bytes. What repeats is close by.
-fn compress(raw: &[u8]) -> std::io::Result<Vec<u8>> {
-    let mut compressor = zstd::bulk::Compressor::new(1)?;
+    let (start, mut raw_bytes, mut encoded) = (file.len(), 0, Vec::new());
+    let mut compressor = zstd::Encoder::new(&mut *file, 1)?;
+    // Short matches in random ids are chance, and cost both time and bytes. What repeats is close by.
     compressor.set_parameter(CParameter::MinMatch(7))?;
     compressor.set_parameter(CParameter::HashLog(12))?;
-    compressor.compress(raw)
+    while let Some((results, later)) = rest.split_first()
+        && (results.partition, results.first) == (partition, counts.end)
+        && raw_bytes < SEGMENT_BYTES
+    {
+        encoded.clear();
+        results.encode(&mut encoded);
+        compressor.write_all(&encoded)?;
+        pacer.count(results.count as usize);
+        (counts.end, *rest, raw_bytes) = (results.end(), later, raw_bytes + encoded.len());
+    }
+    compressor.finish()?;
+    let (range, checksum) = (start as u64..file.len() as u64, xxh3_64(&file[start..]));
+    Ok(ResultsSegment { partition, counts, path: String::new(), range, raw_bytes, checksum })
 }

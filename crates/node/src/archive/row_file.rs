@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! file   = block* entry* magic               one index entry per block
-//! block  = row*, LZ4-compressed if its stored length is less than its raw length
+//! block  = row*, compressed if its stored length is less than its raw length
 //! row    = varint(key length) varint(0 if deleted, else value length + 1) key value
 //! entry  = first slot u16, last slot u16, stored length u32, raw length u32, checksum u64
 //! magic  = "LLROWS" version u16
@@ -11,6 +11,8 @@
 //! Integers are little-endian and checksums are XXH3. The index vouches for each block, and the
 //! [`RowFile`] that refers to the file vouches for the index, so a damaged, truncated or swapped
 //! file is always noticed.
+//!
+//! Version 2 compresses [by columns](super::columns). Version 1, which is only read, used LZ4.
 
 use std::ops::Range;
 
@@ -19,7 +21,10 @@ use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-const MAGIC: &[u8; 8] = b"LLROWS\x01\x00";
+use super::columns::{Packer, unpack};
+
+const MAGIC: &[u8; 8] = b"LLROWS\x02\x00";
+const LZ4_MAGIC: &[u8; 8] = b"LLROWS\x01\x00";
 const ENTRY_BYTES: usize = 20;
 const BLOCK_BYTES: usize = 128 << 10;
 /// A block ends with the row that fills it, and no row comes near this size.
@@ -71,7 +76,7 @@ fn put_varint(out: &mut Vec<u8>, mut number: usize) {
 }
 
 #[inline]
-fn take_varint(input: &mut &[u8]) -> Option<usize> {
+pub(super) fn take_varint(input: &mut &[u8]) -> Option<usize> {
     let mut number = 0;
     for shift in [0, 7, 14, 21] {
         let byte = *input.split_off_first()?;
@@ -115,7 +120,9 @@ impl RowFile {
         if xxh3_64(index) != self.index_checksum {
             return Err("its index fails its checksum");
         }
-        let entries = index.strip_suffix(MAGIC).ok_or("it has an unknown format version")?;
+        let is_lz4 = index.ends_with(LZ4_MAGIC);
+        let entries = index.strip_suffix(if is_lz4 { LZ4_MAGIC } else { MAGIC });
+        let entries = entries.ok_or("it has an unknown format version")?;
         let mut offset = 0;
         let mut blocks = Vec::with_capacity(entries.len() / ENTRY_BYTES);
         for mut entry in entries.chunks_exact(ENTRY_BYTES) {
@@ -127,7 +134,7 @@ impl RowFile {
             }
             let range = offset..offset + u64::from(stored_bytes);
             offset = range.end;
-            blocks.push(Block { slots, range, raw_bytes, checksum: entry.get_u64_le() });
+            blocks.push(Block { slots, range, raw_bytes, checksum: entry.get_u64_le(), is_lz4 });
         }
         if offset != self.index_range().start {
             return Err("its blocks do not add up to its length");
@@ -143,6 +150,7 @@ pub(super) struct Block {
     pub range: Range<u64>,
     raw_bytes: u32,
     checksum: u64,
+    is_lz4: bool,
 }
 
 impl Block {
@@ -152,12 +160,15 @@ impl Block {
             return Err("a block fails its checksum");
         }
         raw.resize(self.raw_bytes as usize, 0);
-        if stored.len() == raw.len() {
+        let is_whole = if stored.len() == raw.len() {
             raw.copy_from_slice(stored);
-        } else if lz4_flex::block::decompress_into(stored, raw).ok() != Some(raw.len()) {
-            return Err("a block cannot be decompressed");
-        }
-        Ok(())
+            true
+        } else if self.is_lz4 {
+            lz4_flex::block::decompress_into(stored, raw).ok() == Some(raw.len())
+        } else {
+            unpack(stored, raw).is_some()
+        };
+        if is_whole { Ok(()) } else { Err("a block cannot be decompressed") }
     }
 }
 
@@ -170,7 +181,7 @@ pub(super) struct RowFileWriter {
     block: Vec<u8>,
     block_first_slot: u16,
     last_slot: u16,
-    compressed: Vec<u8>,
+    packer: Packer,
     blocks_until_try: u32,
 }
 
@@ -220,10 +231,8 @@ impl RowFileWriter {
         if self.file.is_empty() {
             self.file_first_slot = self.block_first_slot;
         }
-        let stored = match self.compress() {
-            Some(bytes) => &self.compressed[..bytes],
-            None => &self.block,
-        };
+        let packed = self.compress();
+        let stored = packed.as_ref().unwrap_or(&self.block);
         self.index.put_u16_le(self.block_first_slot);
         self.index.put_u16_le(self.last_slot);
         self.index.put_u32_le(stored.len() as u32);
@@ -233,18 +242,17 @@ impl RowFileWriter {
         self.block.clear();
     }
 
-    /// Compressing costs more than all else that is done to a row, so it has to save a quarter.
-    fn compress(&mut self) -> Option<usize> {
+    /// Compressing costs more than all else that is done to a row, so it has to save an eighth.
+    fn compress(&mut self) -> Option<Vec<u8>> {
         if self.blocks_until_try > 0 {
             self.blocks_until_try -= 1;
             return None;
         }
-        self.compressed.resize(lz4_flex::block::get_maximum_output_size(self.block.len()), 0);
-        let bytes = lz4_flex::block::compress_into(&self.block, &mut self.compressed).ok();
-        let bytes = bytes.filter(|&bytes| bytes * 4 <= self.block.len() * 3);
-        if bytes.is_none() {
+        let packed = self.packer.pack(&self.block);
+        if packed.len() * 8 > self.block.len() * 7 {
             self.blocks_until_try = BLOCKS_BETWEEN_TRIES;
+            return None;
         }
-        bytes
+        Some(packed)
     }
 }

@@ -1,4 +1,8 @@
 //! Taking the engine's parts to the archive and then into the store, one after the other.
+//!
+//! Every node has its part at the same moment, and a core that is taken delays epochs everywhere.
+//! So each step is [paced](Pace) to fill a share of the time between checkpoints, and of a shard's
+//! replicas only one begins at once.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -19,22 +23,43 @@ use super::failure::{Failure, persist};
 use super::tidy::{self, Retire, Stored};
 use crate::archive::{Archive, ArchiveError, Retention, SortedPart, Stamp};
 use crate::store::{Store, StoreError, Writer};
-use crate::{Inputs, background};
+use crate::{Inputs, Pace, background};
 
-/// How long a replica gives the one before it to upload, plus so much for each row.
+/// How long a replica gives the one before it to upload, besides the time that its pace takes.
 const TURN: Duration = Duration::from_millis(300);
-const TURN_PER_ROW: Duration = Duration::from_nanos(500);
+const TURN_PER_ROW: Duration = Duration::from_nanos(300);
 /// Peers tell of a completion at once. Polling is for when its finder died, so it slows down.
 const FIRST_POLL: Duration = Duration::from_millis(500);
 const SLOWEST_POLL: Duration = Duration::from_secs(5);
 /// The engine lets go of a part soon after it is stored. Holding it for longer makes the freeing ours.
 const HOLD_STORED_PART: Duration = Duration::from_millis(100);
-/// A small checkpoint is no burden to the disk, and is stored at once.
-const LONGEST_TIME_PER_ROW: Duration = Duration::from_micros(5);
+/// A crash replays what is not yet uploaded, so the first two steps are the shorter ones.
+const SORTING: Step = Step { share: 0.12, most_per_row: Duration::from_nanos(400) };
+const UPLOADING: Step = Step { share: 0.25, most_per_row: Duration::from_nanos(700) };
+/// Written at once, a checkpoint would also hold up the order log's fsyncs on a shared disk.
+const INGESTING: Step = Step { share: 0.5, most_per_row: Duration::from_micros(5) };
 /// Bounds the wait for a large checkpoint that follows a quiet time.
-const LONGEST_INGEST: Duration = Duration::from_secs(5);
+const LONGEST_GAP: Duration = Duration::from_secs(10);
 /// A node that must stop does not wait out an outage first.
 const HALT_WITHIN: Duration = Duration::from_secs(10);
+
+/// How long one step of saving may take.
+struct Step {
+    /// Of the time since the checkpoint before.
+    share: f64,
+    /// A small checkpoint is no burden, and is soon saved.
+    most_per_row: Duration,
+}
+
+impl Step {
+    fn time(&self, gap: Duration, rows: usize) -> Duration {
+        gap.min(LONGEST_GAP).mul_f64(self.share).min(self.most_per_row.mul_f64(rows as f64))
+    }
+
+    fn pace(&self, gap: Duration, rows: usize, hurry: &CancellationToken) -> Pace {
+        Pace::new(self.time(gap, rows).div_f64(rows.max(1) as f64), hurry.clone())
+    }
+}
 
 /// What a [`Checkpointer`] works with.
 pub struct Setup {
@@ -57,7 +82,7 @@ pub struct Setup {
 /// Saves one replica's checkpoints. It stops when dropped, and none of its methods block.
 pub struct Checkpointer {
     /// Bounded by the engine, which counts a part against its memory until it is stored.
-    parts: mpsc::UnboundedSender<Part>,
+    parts: mpsc::UnboundedSender<(Part, Instant)>,
     complete: watch::Sender<Epoch>,
     _tasks: JoinSet<()>,
 }
@@ -93,7 +118,7 @@ impl Checkpointer {
     /// Handles [`Output::Save`](ledgerline_engine::Output::Save).
     pub fn save(&self, part: Part) {
         // This fails only after an error that is already stopping the node.
-        let _ = self.parts.send(part);
+        let _ = self.parts.send((part, Instant::now()));
     }
 
     /// Handles [`Output::Complete`](ledgerline_engine::Output::Complete).
@@ -134,7 +159,9 @@ struct Uploaded {
     part: Part,
     sorted: SortedPart,
     stamp: Stamp,
-    /// Cancelled once the next part has come, or the replica has ended.
+    /// The time between the part before and this one.
+    gap: Duration,
+    /// Cancelled once the next part is waiting, or the replica has ended.
     hurry: CancellationToken,
 }
 
@@ -149,51 +176,68 @@ struct Uploader {
 impl Uploader {
     async fn run(
         mut self,
-        mut parts: mpsc::UnboundedReceiver<Part>,
+        mut parts: mpsc::UnboundedReceiver<(Part, Instant)>,
         to_ingest: mpsc::UnboundedSender<Uploaded>,
     ) -> Result<(), Failure> {
-        let mut hurry_on_drop = None;
-        while let Some(part) = parts.recv().await {
+        let (mut last_at, mut hurry_on_drop) = (Instant::now(), None);
+        while let Some((mut part, at)) = parts.recv().await {
+            let gap = at - std::mem::replace(&mut last_at, at);
+            // Events wait for an era's last part, and a replica that has another waiting is behind.
+            let gap = if part.ends_era || !parts.is_empty() { Duration::ZERO } else { gap };
             let hurry = CancellationToken::new();
-            drop(hurry_on_drop.replace(hurry.clone().drop_guard()));
-            let (mut sorted, mut part) =
-                background::run("sort", || (SortedPart::new(&part), part)).await;
-            self.complete(&sorted).await?;
+            let hurry_if_dropped = hurry.clone().drop_guard();
+            let mut sorted = self.complete(&part, gap, &hurry).await?;
             self.inputs.send(Input::CheckpointComplete(part.epoch));
             // The archive has the results now, and the store can take seconds over the rows.
-            (part.results, sorted.results) = Default::default();
+            let results = [&mut part.results, &mut sorted.results].map(std::mem::take);
+            background::spawn("free", move || drop(results));
             let newest = persist("storing a checkpoint", || self.archive.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
-            let _ = to_ingest.send(Uploaded { part, sorted, stamp, hurry });
+            drop(hurry_on_drop.replace(hurry_if_dropped));
+            let _ = to_ingest.send(Uploaded { part, sorted, stamp, gap, hurry });
         }
         Ok(())
     }
 
     /// Returns once the part's checkpoint is complete. A replica that did not upload still compares
     /// its part with the archive's first, so rows that diverged never reach its disk.
-    async fn complete(&mut self, part: &SortedPart) -> Result<(), Failure> {
+    async fn complete(
+        &mut self,
+        part: &Part,
+        gap: Duration,
+        hurry: &CancellationToken,
+    ) -> Result<SortedPart, Failure> {
         const STEP: &str = "uploading a checkpoint";
-        self.hears_of_completion(part.epoch, self.wait_for_turn(part)).await;
+        let (place, rows) = (self.place(part), part.most_rows());
+        let results: usize = part.results.iter().map(|results| results.count as usize).sum();
+        if place > 0 {
+            self.hears_of_completion(part.epoch, SORTING.time(gap, rows)).await;
+        }
+        let (unsorted, pace) = (part.clone(), SORTING.pace(gap, rows, hurry));
+        let sorted = background::run("sort", move || SortedPart::paced(&unsorted, &pace)).await;
+        let rows = sorted.delta.len() + results;
+        let turn = TURN + TURN_PER_ROW.mul_f64(rows as f64) + UPLOADING.time(gap, rows);
+        self.hears_of_completion(part.epoch, turn * place).await;
         persist(STEP, || self.archive.check_not_halted()).await?;
-        let mut poll = FIRST_POLL;
+        let archive = self.archive.paced(UPLOADING.pace(gap, rows, hurry));
+        let (shard, mut poll) = (self.node.shard, FIRST_POLL);
         // Uploading again moves no rows, and writes the manifest if its finder died first.
-        while !persist(STEP, || self.archive.upload_part(self.node.shard, part)).await?
+        while !persist(STEP, || archive.upload_part(shard, &sorted)).await?
             && !self.hears_of_completion(part.epoch, poll).await
         {
             poll = SLOWEST_POLL.min(poll * 2);
         }
-        Ok(())
+        Ok(sorted)
     }
 
-    /// The replicas take turns at going first, so that most parts are uploaded once. Events wait
-    /// for an era's last part, so for that they race.
-    fn wait_for_turn(&self, part: &SortedPart) -> Duration {
-        if part.ends_era {
-            return Duration::ZERO;
-        }
+    /// How many live replicas go first. They take turns at it, so that most parts are uploaded
+    /// once. Events wait for an era's last part, so for that they race.
+    fn place(&self, part: &Part) -> u32 {
         let shuffle = xxh3_64(&part.epoch.0.to_le_bytes()) >> 1;
-        let place = (shuffle + u64::from(self.node.replica)) % u64::from(self.replicas);
-        (TURN + TURN_PER_ROW.mul_f64(part.delta.len() as f64)) * place as u32
+        let rank = |replica: u8| (shuffle + u64::from(replica)) % u64::from(self.replicas);
+        let live = (0..self.replicas).filter(|replica| !part.silent_replicas.contains(replica));
+        let earlier = live.filter(|&replica| rank(replica) < rank(self.node.replica));
+        if part.ends_era { 0 } else { earlier.count() as u32 }
     }
 
     async fn hears_of_completion(&mut self, epoch: Epoch, within: Duration) -> bool {
@@ -208,17 +252,17 @@ async fn ingest_all(
     stored: watch::Sender<Stored>,
     inputs: Inputs,
 ) -> Result<(), Failure> {
-    let (mut last_begun_at, mut last_stored_at) = (Instant::now(), Instant::now());
-    while let Some(Uploaded { part, sorted, stamp, hurry }) = parts.recv().await {
-        let gap = std::mem::replace(&mut last_begun_at, Instant::now()).elapsed();
-        let writer = writer.paced(time_per_row(gap, sorted.delta.len()), hurry);
+    let mut last_stored_at = Instant::now();
+    while let Some(Uploaded { part, sorted, stamp, gap, hurry }) = parts.recv().await {
+        let writer = writer.paced(INGESTING.pace(gap, sorted.delta.len(), &hurry));
         let left = Arc::new(Mutex::new(sorted.delta.tables().collect()));
         let time = part.time;
         let attempt = || {
             let (writer, sorted, left) = (writer.clone(), sorted.clone(), left.clone());
             background::run("ingest", move || ingest(&writer, &sorted, stamp, time, &left))
         };
-        let bytes = persist("storing a checkpoint", attempt).await?;
+        persist("storing a checkpoint", attempt).await?;
+        let bytes = sorted.delta.bytes();
         tracing::debug!(epoch = %part.epoch, rows = sorted.delta.len(), bytes, "stored a checkpoint");
         inputs.send(Input::CheckpointStored(part.epoch));
         let interval = std::mem::replace(&mut last_stored_at, Instant::now()).elapsed();
@@ -232,21 +276,15 @@ async fn ingest_all(
     Ok(())
 }
 
-/// Spreads a checkpoint's writes over half of the gap since the one before. Written at once, they
-/// hold up the order log's fsyncs on a shared disk.
-fn time_per_row(gap: Duration, rows: usize) -> Duration {
-    (gap / 2).min(LONGEST_INGEST).div_f64(rows.max(1) as f64).min(LONGEST_TIME_PER_ROW)
-}
-
-/// Puts a complete checkpoint's rows into the store, and returns their size. `left` names the
-/// tables that are still to do, so that retries on a full disk don't fill it further.
+/// Puts a complete checkpoint's rows into the store. `left` names the tables that are still to do,
+/// so that retries on a full disk don't fill it further.
 fn ingest(
     writer: &Writer,
     part: &SortedPart,
     stamp: Stamp,
     time: LedgerTime,
     left: &Mutex<Vec<TableId>>,
-) -> Result<u64, StoreError> {
+) -> Result<(), StoreError> {
     let (store, delta) = (writer.store(), &part.delta);
     writer.check_follows(part.previous)?;
     writer.begin(stamp)?;
@@ -258,6 +296,5 @@ fn ingest(
         Ok(())
     })?;
     writer.expire(time)?;
-    writer.commit(part.epoch)?;
-    Ok(delta.rows().map(|(key, value)| (key.len() + value.map_or(0, <[u8]>::len)) as u64).sum())
+    writer.commit(part.epoch)
 }

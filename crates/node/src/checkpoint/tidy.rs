@@ -16,7 +16,7 @@ use crate::archive::{Archive, ArchiveError, Retention};
 use crate::background;
 
 /// A row is merged a few times in its life, so merging may run this much faster than rows change.
-const MERGE_SPEED_FACTOR: f64 = 6.0;
+const MERGE_SPEED_FACTOR: f64 = 4.0;
 const LEAST_MERGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 
 /// Called with the oldest checkpoint that is kept: nothing needs the order log before it. It runs

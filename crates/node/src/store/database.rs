@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
 use rocksdb::{
@@ -16,10 +17,13 @@ use super::cache::Size;
 use super::expiry::Expiry;
 use super::folder::{Damage, Folder};
 
-/// The cache answers most lookups, so a table may have many sorted runs, and is rewritten seldom.
-const SORTED_RUNS: i32 = 10;
+/// While the cache answers its lookups, a table may have this many sorted runs, and is rewritten
+/// seldom. Each store draws its own number, so that a shard's replicas don't compact together.
+const SORTED_RUNS: Range<i32> = 17..21;
+/// A lookup that does reach RocksDB asks every run.
+const SORTED_RUNS_IF_MUCH_READ: i32 = 10;
 /// A sorted run of several files needs a level of its own, also while compaction lags.
-const LEVELS: i32 = 32;
+const LEVELS: i32 = 40;
 /// The size at which files are cut.
 pub(super) const FILE_BYTES: u64 = 128 << 20;
 /// RocksDB takes between a twentieth of this and all of it, as its backlog demands.
@@ -36,6 +40,9 @@ pub(super) struct Database {
     /// Each table's column family.
     families: Vec<String>,
     file_options: Options,
+    sorted_runs: i32,
+    /// Whether each table is kept to fewer.
+    is_compacted_early: Box<[AtomicBool]>,
 }
 
 /// The stored keys of some slots of a table: from the first bound up to the second.
@@ -78,21 +85,22 @@ impl Database {
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
+        let sorted_runs = rand::random_range(SORTED_RUNS);
+        let table_options = || table_options(&file_options, sorted_runs);
         let described = || {
             (0..=u8::MAX)
                 .map(TableId)
                 .zip(&families)
-                .map(|(table, name)| {
-                    (name, with_expiry(table_options(&file_options), table, expiry))
-                })
-                .chain(found.iter().map(|name| (name, table_options(&file_options))))
+                .map(|(table, name)| (name, with_expiry(table_options(), table, expiry)))
+                .chain(found.iter().map(|name| (name, table_options())))
         };
         // Only with paranoid checks does RocksDB refuse missing and truncated files. But with them
         // one failed compaction fails every later ingestion; without, it is just tried again.
         drop(DB::open_cf_with_opts(&options, path, described())?);
         options.set_paranoid_checks(false);
         let database = DB::open_cf_with_opts(&options, path, described())?;
-        Ok(Database { database, families, file_options })
+        let is_compacted_early = families.iter().map(|_| AtomicBool::new(false)).collect();
+        Ok(Database { database, families, file_options, sorted_runs, is_compacted_early })
     }
 
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
@@ -132,6 +140,18 @@ impl Database {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.database.ingest_external_file_cf_opts(self.family(table), &options, files.into())
+    }
+
+    /// Sets whether a table is kept to few sorted runs.
+    pub fn compact_early(&self, table: TableId, is_early: bool) -> Result<(), Error> {
+        let was_early = &self.is_compacted_early[usize::from(table.0)];
+        if was_early.load(Relaxed) != is_early {
+            let runs = if is_early { SORTED_RUNS_IF_MUCH_READ } else { self.sorted_runs };
+            let option = ("level0_file_num_compaction_trigger", &*runs.to_string());
+            self.database.set_options_cf(self.family(table), &[option])?;
+            was_early.store(is_early, Relaxed);
+        }
+        Ok(())
     }
 
     /// What a table would take in the cache if none of its files overwrote another's rows.
@@ -190,21 +210,20 @@ fn file_options(cache_bytes: usize) -> Options {
     blocks.set_pin_top_level_index_and_filter(true);
     let mut options = Options::default();
     options.set_block_based_table_factory(&blocks);
-    options.set_compression_type(DBCompressionType::None);
+    // RocksDB gives each row a dozen bytes that are nearly always the same.
+    options.set_compression_type(DBCompressionType::Lz4);
     options
 }
 
-fn table_options(file_options: &Options) -> Options {
+fn table_options(file_options: &Options, sorted_runs: i32) -> Options {
     let mut universal = UniversalCompactOptions::default();
     universal.set_max_size_amplification_percent(100);
     let mut options = file_options.clone();
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_universal_compaction_options(&universal);
     options.set_num_levels(LEVELS);
-    options.set_level_zero_file_num_compaction_trigger(SORTED_RUNS);
+    options.set_level_zero_file_num_compaction_trigger(sorted_runs);
     options.set_target_file_size_base(FILE_BYTES);
-    // Only the oldest run lives long enough to repay compressing it.
-    options.set_bottommost_compression_type(DBCompressionType::Lz4);
     // Nothing goes through the memtable, whose size also sets how much free disk RocksDB waits for
     // before it resumes after a full disk.
     options.set_write_buffer_size(1 << 20);

@@ -17,6 +17,11 @@ use super::error::Result;
 use super::expiry::Expiry;
 use super::folder::Folder;
 
+/// Asking a few more sorted runs for one key costs about as much as compacting this many rows.
+const ROWS_PER_MISS: u64 = 8;
+/// Less work than this is not worth a change of mind.
+const LEAST_WEIGHED_ROWS: u64 = 50_000;
+
 pub(super) struct Tables {
     pub slots: Range<u16>,
     pub cache: Cache,
@@ -26,6 +31,8 @@ pub(super) struct Tables {
     pub expiry: Expiry,
     pub fetched_keys: AtomicU64,
     pub missed_keys: AtomicU64,
+    /// How many keys of each table were missed since it last changed.
+    recent_misses: Box<[AtomicU64]>,
     /// Two threads that shared the memory at once could each hand out the same bytes.
     rebalancing: Mutex<()>,
 }
@@ -40,6 +47,7 @@ impl Tables {
     ) -> Tables {
         Tables {
             cache: Cache::new(database.tables().count(), slots.clone(), cache_bytes),
+            recent_misses: database.tables().map(|_| AtomicU64::new(0)).collect(),
             slots,
             database,
             folder,
@@ -82,6 +90,7 @@ impl Tables {
         misses: &[(TableId, usize, Miss)],
         rows: &mut FoundRows,
     ) -> Result<()> {
+        self.recent_misses[usize::from(misses[0].0.0)].fetch_add(misses.len() as u64, Relaxed);
         // Each value pins its block in RocksDB's cache, so only a few are held at a time.
         for misses in misses.chunks(64) {
             let values = self.database.get(misses[0].0, misses.iter().map(|miss| keys[miss.1]));
@@ -94,6 +103,22 @@ impl Tables {
             }
         }
         Ok(())
+    }
+
+    /// Lets a table that has just had so many rows changed be compacted late, unless its readers
+    /// would lose more by that than compaction gains, or would after a restart.
+    pub fn weigh_compaction(&self, table: TableId, changed_rows: u64) {
+        let misses = self.recent_misses[usize::from(table.0)].swap(0, Relaxed);
+        let is_much_read = misses * ROWS_PER_MISS > changed_rows.max(LEAST_WEIGHED_ROWS);
+        if let Err(error) = self.database.compact_early(table, is_much_read || self.is_huge(table))
+        {
+            tracing::debug!(%error, "a table is compacted as often as before");
+        }
+    }
+
+    /// Whether a table is far larger than the whole cache. A restart does not wait for its filters.
+    pub fn is_huge(&self, table: TableId) -> bool {
+        self.database.disk_bytes(table) > 2 * self.cache.memory_bytes() as u64
     }
 
     /// Gives the live rows of some slots to `each` in key order, until it returns false.

@@ -93,7 +93,7 @@ impl Drop for Warmer {
 fn warm(tables: &Tables, threads: usize, signal: &Signal) -> Result<()> {
     let mut done: Vec<TableId> = Vec::new();
     while let Some(table) = tables.rebalance().into_iter().find(|table| !done.contains(table)) {
-        let is_long = tables.database.disk_bytes(table) > 2 * tables.cache.memory_bytes() as u64;
+        let is_long = tables.is_huge(table);
         signal.update(|state| state.is_long |= is_long);
         // Events run during a long scan, and need their share of the disk.
         let threads = if is_long { threads.div_ceil(2) } else { threads };

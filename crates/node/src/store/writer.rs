@@ -12,13 +12,11 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
 use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_engine::Epoch;
 use parking_lot::RwLockReadGuard;
 use rocksdb::DBRawIterator;
-use tokio_util::sync::CancellationToken;
 
 use super::Store;
 use super::database::FILE_BYTES;
@@ -26,10 +24,11 @@ use super::error::{Result, StoreError};
 use super::folder::Mark;
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
+use crate::Pace;
 use crate::archive::Stamp;
 
-/// A paced writer looks at the clock after this many rows.
-const PACE_ROWS: u32 = 4096;
+/// Writing a row to a file takes this share of its time, and putting it in the cache the rest.
+const FILE_SHARE: f64 = 0.65;
 
 /// The right to change a store. Only the newest has it, so work that outlives a jump does no harm.
 ///
@@ -38,8 +37,7 @@ const PACE_ROWS: u32 = 4096;
 pub struct Writer {
     store: Arc<Store>,
     number: u64,
-    time_per_row: Duration,
-    hurry: CancellationToken,
+    pace: Pace,
 }
 
 impl Store {
@@ -47,16 +45,14 @@ impl Store {
     pub fn writer(self: &Arc<Store>) -> Writer {
         let mut newest = self.newest_writer.write();
         *newest += 1;
-        let (time_per_row, hurry) = Default::default();
-        Writer { store: self.clone(), number: *newest, time_per_row, hurry }
+        Writer { store: self.clone(), number: *newest, pace: Pace::default() }
     }
 }
 
 impl Writer {
-    /// This writer, slowed so that [`Writer::change`] takes about this long for each row, until
-    /// `hurry` is cancelled.
-    pub fn paced(&self, time_per_row: Duration, hurry: CancellationToken) -> Writer {
-        Writer { time_per_row, hurry, ..self.clone() }
+    /// This writer, slowed so that [`Writer::change`] keeps a pace.
+    pub fn paced(&self, pace: Pace) -> Writer {
+        Writer { pace, ..self.clone() }
     }
 
     /// The store that this writes to.
@@ -88,18 +84,18 @@ impl Writer {
     {
         let tables = &self.store.tables;
         let mut files = Files::new(tables, table);
-        let mut due = Instant::now();
-        for (count, (key, value)) in (1u64..).zip(rows()) {
+        let (mut pacer, mut count) = (self.pace.pass(FILE_SHARE), 0);
+        for (key, value) in rows() {
             files.push(key, value)?;
-            if count.is_multiple_of(PACE_ROWS.into()) && !self.hurry.is_cancelled() {
-                due += self.time_per_row * PACE_ROWS;
-                std::thread::sleep(due.saturating_duration_since(Instant::now()));
-            }
+            pacer.count(1);
+            count += 1;
         }
         files.finish()?;
         let _turn = self.turn()?;
         files.ingest()?;
-        tables.cache.change(rows());
+        let mut pacer = self.pace.pass(1.0 - FILE_SHARE);
+        tables.cache.change(rows().inspect(|_| pacer.count(1)));
+        tables.weigh_compaction(table, count);
         Ok(())
     }
 

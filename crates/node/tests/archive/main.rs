@@ -8,3 +8,4 @@ mod garbage;
 mod ledger;
 mod locations;
 mod s3;
+mod sizes;

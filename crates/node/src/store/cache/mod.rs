@@ -197,7 +197,7 @@ impl Cache {
         }
     }
 
-    /// Follows sorted changes that RocksDB has already taken.
+    /// Follows sorted changes that RocksDB has already taken. No slot is held while `rows` runs.
     pub fn change<'a>(&self, rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) {
         let (mut rows, mut group) = (rows.peekable(), Vec::with_capacity(GROUP_KEYS));
         while let Some(&(first, _)) = rows.peek() {

@@ -1,0 +1,165 @@
+//! Compressing a block of rows column by column, without knowing the table's schema.
+//!
+//! Rows are short and their ids random, so little repeats within a stretch of them. But the *n*th
+//! bytes of all keys, or of all values, are mostly alike, and each such column gets a code of its own.
+//!
+//! ```text
+//! block   = one Zstandard frame of: rows u32, lengths, column*, tails
+//! lengths = per row: varint(key length) varint(0 if deleted, else value length + 1)
+//! column  = the nth byte of each key that is so long, for n below 40; then likewise of the values
+//! tails   = per row: the rest of its key, and the rest of its value
+//! ```
+
+use std::io::{self, Write};
+
+use zstd::stream::raw::{CParameter, Encoder};
+use zstd::stream::zio::Writer;
+
+use super::row_file::{rows_in, take_varint};
+
+/// How many of the first bytes of a key, and of a value, lie in columns.
+const WIDTH: usize = 40;
+const COUNT_BYTES: usize = size_of::<u32>();
+/// Fewer bytes than this would not repay a code of their own, and share the next column's.
+const LEAST_CODED_BYTES: usize = 256;
+
+/// How many keys, and how many values, have each length up to [`WIDTH`].
+struct Census([[usize; WIDTH + 1]; 2]);
+
+/// Where the next byte of each column and of the tails goes, or comes from.
+struct Cursors {
+    columns: [[usize; WIDTH]; 2],
+    tails: usize,
+}
+
+impl Census {
+    fn new() -> Census {
+        Census([[0; WIDTH + 1]; 2])
+    }
+
+    #[inline]
+    fn count(&mut self, lengths: [usize; 2]) {
+        self.0.iter_mut().zip(lengths).for_each(|(counts, length)| counts[length.min(WIDTH)] += 1);
+    }
+
+    fn cursors_from(&self, mut offset: usize) -> Cursors {
+        let columns = self.0.each_ref().map(|counts| {
+            let mut longer: usize = counts.iter().sum();
+            std::array::from_fn(|column| {
+                longer -= counts[column];
+                offset += longer;
+                offset - longer
+            })
+        });
+        Cursors { columns, tails: offset }
+    }
+}
+
+/// Reusable buffers for compressing blocks.
+#[derive(Default)]
+pub(super) struct Packer {
+    columns: Vec<u8>,
+    encoder: Option<Encoder<'static>>,
+}
+
+impl Packer {
+    /// Compresses encoded rows.
+    pub fn pack(&mut self, rows: &[u8]) -> Vec<u8> {
+        let starts = self.transpose(rows);
+        self.compress(&starts).expect("any bytes can be compressed")
+    }
+
+    fn transpose(&mut self, encoded: &[u8]) -> Cursors {
+        let out = &mut self.columns;
+        out.clear();
+        out.resize(COUNT_BYTES, 0);
+        let (mut census, mut rows, mut offset) = (Census::new(), 0u32, 0);
+        for (key, value) in rows_in(encoded) {
+            let value_bytes = value.map_or(0, <[u8]>::len);
+            let key_offset = encoded.element_offset(&key[0]).expect("the key is in the block");
+            out.extend(encoded[offset..key_offset].iter().copied());
+            census.count([key.len(), value_bytes]);
+            (rows, offset) = (rows + 1, key_offset + key.len() + value_bytes);
+        }
+        out[..COUNT_BYTES].copy_from_slice(&rows.to_le_bytes());
+        let (starts, mut next) = (census.cursors_from(out.len()), census.cursors_from(out.len()));
+        out.resize(COUNT_BYTES + encoded.len(), 0);
+        let out = out.as_mut_slice();
+        for (key, value) in rows_in(encoded) {
+            for (part, columns) in [key, value.unwrap_or_default()].iter().zip(&mut next.columns) {
+                for (&byte, at) in part.iter().zip(columns) {
+                    out[*at] = byte;
+                    *at += 1;
+                }
+                if let Some(tail) = part.get(WIDTH..) {
+                    out[next.tails..][..tail.len()].copy_from_slice(tail);
+                    next.tails += tail.len();
+                }
+            }
+        }
+        starts
+    }
+
+    /// A flush ends Zstandard's block, and so its code. Short matches in a column are chance.
+    fn compress(&mut self, starts: &Cursors) -> io::Result<Vec<u8>> {
+        let mut encoder = self.encoder.take().map_or_else(|| Encoder::new(1), Ok)?;
+        encoder.set_parameter(CParameter::MinMatch(7))?;
+        encoder.set_parameter(CParameter::HashLog(10))?;
+        encoder.set_pledged_src_size(Some(self.columns.len() as u64))?;
+        let mut zstd = Writer::new(Vec::with_capacity(self.columns.len()), encoder);
+        let mut from = 0;
+        for &start in starts.columns.as_flattened().iter().chain([&starts.tails]) {
+            if start - from >= LEAST_CODED_BYTES && start < self.columns.len() {
+                zstd.write_all(&self.columns[from..start])?;
+                zstd.flush()?;
+                from = start;
+            }
+        }
+        zstd.write_all(&self.columns[from..])?;
+        zstd.finish()?;
+        let (packed, encoder) = zstd.into_inner();
+        self.encoder = Some(encoder);
+        Ok(packed)
+    }
+}
+
+/// Fills `rows` with the encoded rows that were packed. `None` unless they are exactly so long.
+pub(super) fn unpack(packed: &[u8], rows: &mut [u8]) -> Option<()> {
+    let bytes = zstd::bulk::decompress(packed, COUNT_BYTES + rows.len()).ok()?;
+    let (count, body) = bytes.split_first_chunk().filter(|(_, body)| body.len() == rows.len())?;
+    let (mut census, mut rest, mut row_bytes) = (Census::new(), body, 0);
+    for _ in 0..u32::from_le_bytes(*count) {
+        let lengths = take_lengths(&mut rest)?;
+        census.count(lengths);
+        row_bytes += lengths[0] + lengths[1];
+    }
+    if row_bytes != rest.len() {
+        return None;
+    }
+    let (mut headers, mut out) = (&body[..body.len() - rest.len()], rows);
+    let mut next = census.cursors_from(headers.len());
+    while !headers.is_empty() {
+        let header = headers;
+        let lengths = take_lengths(&mut headers)?;
+        let header = &header[..header.len() - headers.len()];
+        out.split_off_mut(..header.len())?.iter_mut().zip(header).for_each(|(to, &it)| *to = it);
+        for (length, columns) in lengths.into_iter().zip(&mut next.columns) {
+            let part = out.split_off_mut(..length)?;
+            for (byte, at) in part.iter_mut().zip(columns) {
+                *byte = body[*at];
+                *at += 1;
+            }
+            if let Some(tail) = part.get_mut(WIDTH..) {
+                tail.copy_from_slice(&body[next.tails..][..tail.len()]);
+                next.tails += tail.len();
+            }
+        }
+    }
+    Some(())
+}
+
+/// The lengths of a row's key and value.
+#[inline]
+fn take_lengths(input: &mut &[u8]) -> Option<[usize; 2]> {
+    Some([take_varint(input)?, take_varint(input)?.saturating_sub(1)])
+}

@@ -1,6 +1,7 @@
 //! The batch reader and writer, against each other and against damaged bytes.
 
-use std::io::Write;
+mod forgery;
+
 use std::ops::ControlFlow::{Break, Continue};
 
 use ledgerline_kafka::{BatchWriter, Batches, Compression, ProducerSequence, Result, Scratch};
@@ -8,13 +9,10 @@ use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
 
+use self::forgery::{GZIP, HEADER_BYTES, SNAPPY, ZSTD, gzip, snappy, with_body, xerial};
+
 /// A key, a value, and the value of the header `h`.
 type Fields = [Option<Vec<u8>>; 3];
-
-const HEADER_BYTES: usize = 61;
-const GZIP: u8 = 1;
-const SNAPPY: u8 = 2;
-const ZSTD: u8 = 4;
 
 fn records() -> impl Strategy<Value = Vec<Fields>> {
     vec(proptest::array::uniform3(option::of(vec(any::<u8>(), 0..200))), 1..80)
@@ -41,36 +39,6 @@ fn read(bytes: &[u8]) -> Result<Vec<Fields>> {
         })?;
     }
     Ok(records)
-}
-
-/// The batch's header over another body, with a length and a checksum to match.
-fn with_body(batch: &[u8], codec: u8, body: &[u8]) -> Vec<u8> {
-    let mut batch = [&batch[..HEADER_BYTES], body].concat();
-    let length = batch.len() as u32 - 12;
-    batch[8..12].copy_from_slice(&length.to_be_bytes());
-    batch[22] = codec;
-    let checksum = crc_fast::crc32_iscsi(&batch[21..]);
-    batch[17..21].copy_from_slice(&checksum.to_be_bytes());
-    batch
-}
-
-fn gzip(body: &[u8]) -> Vec<u8> {
-    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
-    encoder.write_all(body).unwrap();
-    encoder.finish().unwrap()
-}
-
-fn snappy(body: &[u8]) -> Vec<u8> {
-    snap::raw::Encoder::new().compress_vec(body).unwrap()
-}
-
-fn xerial(body: &[u8]) -> Vec<u8> {
-    let mut framed = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01".to_vec();
-    for block in body.chunks(body.len() / 7 + 1).map(snappy) {
-        framed.extend((block.len() as u32).to_be_bytes());
-        framed.extend(block);
-    }
-    framed
 }
 
 fn in_every_codec(records: &[Fields]) -> [Vec<u8>; 6] {
@@ -138,6 +106,31 @@ fn a_batch_that_compaction_emptied_still_moves_the_offset_on() {
     let batch = with_body(&batch, 0, &[]);
     assert!(read(&batch).unwrap().is_empty());
     assert_eq!(Batches::new(&batch).next().unwrap().unwrap().end_offset(), 3);
+}
+
+#[test]
+fn a_record_keeps_its_offset_when_compaction_removes_those_before_it() {
+    let batch = write(&vec![Fields::default(); 3], Compression::None);
+    let record_bytes = (batch.len() - HEADER_BYTES) / 3;
+    let mut header = batch[..HEADER_BYTES].to_vec();
+    header[57..].copy_from_slice(&1_i32.to_be_bytes());
+    let bytes = with_body(&header, 0, &batch[batch.len() - record_bytes..]);
+    let (batch, mut offsets) = (Batches::new(&bytes).next().unwrap().unwrap(), Vec::new());
+    let flow = batch.read(&mut Scratch::default(), 0, |record| {
+        offsets.push(record.offset);
+        Continue(())
+    });
+    assert!(flow.unwrap().is_continue());
+    assert_eq!(offsets, [2]);
+}
+
+#[test]
+fn a_batch_that_lacks_a_part_of_its_records_is_refused_in_every_codec() {
+    let records: Vec<_> = (0..50).map(|fill| [None, Some(vec![fill; 30]), None]).collect();
+    for batch in in_every_codec(&records) {
+        let body = &batch[HEADER_BYTES..];
+        assert!(read(&with_body(&batch, batch[22], &body[..body.len() / 2])).is_err());
+    }
 }
 
 #[test]

@@ -7,8 +7,6 @@ use bytes::{BufMut, Bytes, BytesMut};
 use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use zstd::zstd_safe::{DCtx, ResetDirective};
 
-use super::stream::Stream;
-
 /// A batch that expands to more than this is read as a stream. No larger key or value is kept.
 pub(super) const IN_MEMORY_BYTES: usize = 16 << 20;
 
@@ -17,6 +15,7 @@ const MOST_SNAPPY_EXPANSION: usize = 22;
 
 /// Java's snappy streams start with this, then two versions of four bytes each.
 const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";
+const XERIAL_HEADER_BYTES: usize = 16;
 
 /// How a [`BatchWriter`](crate::BatchWriter) compresses a batch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,35 +33,29 @@ pub fn compress_lz4(records: &[u8], out: &mut BytesMut) {
     encoder.finish().expect("writing to memory cannot fail");
 }
 
-/// Room to decompress batches in. Keep one and reuse it.
+/// Decompresses batches whole, and keeps what is costly to set up.
 #[derive(Default)]
-pub struct Scratch {
-    pub(super) buffer: Vec<u8>,
-    /// Streams whose reader stopped early, oldest first. Without them, reading a batch in pieces
-    /// would decompress it from its start for every piece.
-    pub(super) unfinished: VecDeque<Stream>,
+pub(super) struct Decompressor {
     zstd: Option<DCtx<'static>>,
 }
 
-impl Scratch {
-    /// Gives `None` if the records are too large to hold at once.
-    pub(super) fn decompress(&mut self, codec: i16, input: &[u8]) -> io::Result<Option<&[u8]>> {
-        let out = &mut self.buffer;
+impl Decompressor {
+    /// Replaces `out` with the records. Returns false if they are too large to hold at once.
+    pub fn decompress(&mut self, codec: i16, input: &[u8], out: &mut Vec<u8>) -> io::Result<bool> {
         out.clear();
         out.shrink_to(IN_MEMORY_BYTES);
-        let fits = match codec {
-            1 => read_bounded(flate2::bufread::MultiGzDecoder::new(input), out)?,
-            2 => decompress_snappy(input, out)?,
-            3 => read_bounded(FrameDecoder::new(input), out)?,
+        match codec {
+            1 => read_bounded(flate2::bufread::MultiGzDecoder::new(input), out),
+            2 => decompress_snappy(input, out),
+            3 => read_bounded(FrameDecoder::new(input), out),
             4 => {
                 let context = self.zstd.get_or_insert_with(DCtx::create);
                 let reset = context.reset(ResetDirective::SessionOnly);
                 reset.map_err(|code| io::Error::other(zstd::zstd_safe::get_error_name(code)))?;
-                read_bounded(zstd::stream::read::Decoder::with_context(input, context), out)?
+                read_bounded(zstd::stream::read::Decoder::with_context(input, context), out)
             }
-            _ => return Err(unknown_codec(codec)),
-        };
-        Ok(fits.then_some(out))
+            _ => Err(unknown_codec(codec)),
+        }
     }
 }
 
@@ -71,8 +64,7 @@ pub(super) fn decoder(codec: i16, input: Bytes) -> io::Result<Box<dyn Read + Sen
     Ok(match codec {
         1 => Box::new(flate2::bufread::MultiGzDecoder::new(Cursor::new(input))),
         2 => {
-            let blocks = snappy_blocks(&input).map(|block| Ok(input.slice_ref(block?)));
-            let blocks = blocks.collect::<io::Result<_>>()?;
+            let blocks = snappy_blocks(&input).map(|block| input.slice_ref(block)).collect();
             Box::new(SnappyDecoder { blocks, current: Cursor::default() })
         }
         3 => Box::new(FrameDecoder::new(Cursor::new(input))),
@@ -91,7 +83,6 @@ fn read_bounded(decoder: impl Read, out: &mut Vec<u8>) -> io::Result<bool> {
 
 fn decompress_snappy(input: &[u8], out: &mut Vec<u8>) -> io::Result<bool> {
     for block in snappy_blocks(input) {
-        let block = block?;
         if out.len() + snap::raw::decompress_len(block)? > IN_MEMORY_BYTES {
             return Ok(false);
         }
@@ -100,21 +91,19 @@ fn decompress_snappy(input: &[u8], out: &mut Vec<u8>) -> io::Result<bool> {
     Ok(true)
 }
 
-/// librdkafka writes one raw block; Java writes a header and then blocks with their lengths.
-fn snappy_blocks(input: &[u8]) -> impl Iterator<Item = io::Result<&[u8]>> {
-    let framed = input.strip_prefix(XERIAL_MAGIC);
-    let mut rest = framed.and_then(|framed| framed.get(8..)).unwrap_or_default();
+/// librdkafka writes one raw block. Java writes a header and then blocks with their lengths, and
+/// reads any number of such streams in a row. A last block that is not whole is left out.
+fn snappy_blocks(input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let is_framed = input.starts_with(XERIAL_MAGIC);
+    let mut rest = if is_framed { input } else { &[] };
     let framed_blocks = std::iter::from_fn(move || {
-        let blocks = Some(std::mem::take(&mut rest)).filter(|blocks| !blocks.is_empty())?;
-        let split = (blocks.split_first_chunk())
-            .and_then(|(length, tail)| tail.split_at_checked(u32::from_be_bytes(*length) as usize));
-        let Some((block, tail)) = split else {
-            return Some(Err(io::ErrorKind::UnexpectedEof.into()));
-        };
-        rest = tail;
-        Some(Ok(block))
+        while rest.starts_with(XERIAL_MAGIC) {
+            rest = rest.get(XERIAL_HEADER_BYTES..)?;
+        }
+        let length = u32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
+        rest.split_off(..length as usize)
     });
-    framed.is_none().then_some(Ok(input)).into_iter().chain(framed_blocks)
+    (!is_framed).then_some(input).into_iter().chain(framed_blocks)
 }
 
 fn append_snappy_block(block: &[u8], out: &mut Vec<u8>) -> io::Result<()> {

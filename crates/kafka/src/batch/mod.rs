@@ -10,8 +10,8 @@ mod stream;
 mod varint;
 mod writer;
 
-pub use compression::{Compression, Scratch};
-pub use reader::{Batch, Batches, Record};
+pub use compression::Compression;
+pub use reader::{Batch, Batches, Record, Scratch};
 pub use writer::{BatchWriter, ProducerSequence};
 
 const MAGIC: u8 = 2;

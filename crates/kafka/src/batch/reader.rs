@@ -1,14 +1,29 @@
 //! Reads record batches in place. No input, however malformed, makes it panic.
+//!
+//! A batch that cannot be read blocks its partition for good. So whatever oddity brokers are known
+//! to accept is accepted here too, as long as the batch's checksum is right.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 
+use super::compression::Decompressor;
 use super::stream::{Sizes, Stream};
-use super::{HEADER_BYTES, MAGIC, Scratch, at, attribute, checksum, varint};
+use super::{HEADER_BYTES, MAGIC, at, attribute, checksum, varint};
 use crate::{Error, Result};
 
 /// How many half-read batches a [`Scratch`] keeps. Each holds a decoder's window.
 const MOST_UNFINISHED: usize = 8;
 const MISMATCH: &str = "its records do not match its header";
+
+/// Room to decompress batches in. Keep one and reuse it.
+#[derive(Default)]
+pub struct Scratch {
+    buffer: Vec<u8>,
+    decompressor: Decompressor,
+    /// Streams whose reader stopped early, oldest first. Without them, reading a batch in pieces
+    /// would decompress it from its start for every piece.
+    unfinished: VecDeque<Stream>,
+}
 
 /// The whole batches in some fetched bytes. Brokers cut a response at a byte limit, so a partial
 /// batch at the end is normal, and is left out.
@@ -113,7 +128,11 @@ impl<'a> Batch<'a> {
             _ if count == 0 => Some(&[][..]),
             0 => Some(body),
             _ if unfinished.is_some() => None,
-            codec => scratch.decompress(codec, body).map_err(|error| self.damaged(error))?,
+            // After an error, a stream finds out whether any record is affected.
+            codec => match scratch.decompressor.decompress(codec, body, &mut scratch.buffer) {
+                Ok(true) => Some(&scratch.buffer[..]),
+                Ok(false) | Err(_) => None,
+            },
         };
         let Some(mut rest) = records else {
             let stream = unfinished.and_then(|index| scratch.unfinished.remove(index));
@@ -157,8 +176,7 @@ impl<'a> Batch<'a> {
                 return Ok(Break(()));
             }
         }
-        let is_at_end = stream.is_at_end().map_err(damaged)?;
-        if is_at_end { Ok(Continue(())) } else { Err(self.damaged(MISMATCH)) }
+        if stream.is_at_end() { Ok(Continue(())) } else { Err(self.damaged(MISMATCH)) }
     }
 
     #[inline]
@@ -166,7 +184,12 @@ impl<'a> Batch<'a> {
         let size_bytes = body.len() as u64;
         let _attributes = body.split_off_first()?;
         let _timestamp_delta = varint::take(&mut body)?;
-        let offset = self.base_offset().checked_add(varint::take(&mut body)?)?;
+        let offset_delta = varint::take(&mut body)?;
+        // Brokers number records by counting them, and do not check those of an uncompressed batch.
+        let offset = match self.has_gaps() {
+            true => self.base_offset().checked_add(offset_delta)?,
+            false => *next_offset,
+        };
         if !(*next_offset..self.end_offset()).contains(&offset) {
             return None;
         }
@@ -180,6 +203,12 @@ impl<'a> Batch<'a> {
             size_bytes,
             headers: body,
         })
+    }
+
+    /// Whether compaction has removed any of its records.
+    #[inline]
+    fn has_gaps(&self) -> bool {
+        self.i32(at::RECORD_COUNT) - 1 != self.i32(at::LAST_OFFSET_DELTA)
     }
 
     pub(crate) fn verify(&self) -> Result<()> {

@@ -58,8 +58,9 @@ impl Stream {
         Ok(Sizes { record_bytes, skipped_value_bytes })
     }
 
-    pub fn is_at_end(&mut self) -> io::Result<bool> {
-        Ok(self.input.fill_buf()?.is_empty())
+    /// Bytes that the codec cannot read are no records. Brokers let them follow the last one.
+    pub fn is_at_end(&mut self) -> bool {
+        !self.input.fill_buf().is_ok_and(|rest| !rest.is_empty())
     }
 }
 

@@ -1,6 +1,9 @@
 //! The client against real brokers, with librdkafka as the other party.
 
 mod faults;
+#[path = "../forgery/mod.rs"]
+mod forgery;
+mod odd_batches;
 mod secured;
 mod stock_clients;
 
@@ -24,14 +27,18 @@ fn batch(values: &[&str]) -> bytes::Bytes {
     writer.finish(None, Compression::None)
 }
 
-/// Appends, trying again while the partition is between leaders.
 async fn append(client: &Client, partition: &TopicPartition, values: &[&str]) {
+    append_batch(client, partition, batch(values)).await;
+}
+
+/// Tries again while the partition is between leaders.
+async fn append_batch(client: &Client, partition: &TopicPartition, batch: bytes::Bytes) {
     let attempt = || async {
-        client.connect_to_leader(partition).await?.produce_one(partition, batch(values)).await
+        client.connect_to_leader(partition).await?.produce_one(partition, batch.clone()).await
     };
     let appended = async {
         while let Err(error) = attempt().await {
-            assert!(error.is_retriable(), "{error}");
+            assert!(error.is_retriable(), "{partition}: {error}");
             client.refreshed().await;
         }
     };

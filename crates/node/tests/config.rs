@@ -2,7 +2,7 @@
 
 use ledgerline_node::config::Config;
 
-fn config(tuning: &str, hosts: &[&str]) -> Config {
+fn load(tuning: &str, hosts: &[&str]) -> anyhow::Result<Config> {
     let mut text = format!("[store]\nurl = 'a'\n[kafka]\nbrokers = ['b:1']\n[tuning]\n{tuning}\n");
     for (shard, host) in hosts.iter().enumerate() {
         text += &format!("[[nodes]]\nname = 'n{shard}'\nshard = {shard}\ndir = 'n{shard}'\n");
@@ -10,7 +10,11 @@ fn config(tuning: &str, hosts: &[&str]) -> Config {
     }
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, text).unwrap();
-    Config::load(file.path()).unwrap()
+    Config::load(file.path())
+}
+
+fn config(tuning: &str, hosts: &[&str]) -> Config {
+    load(tuning, hosts).unwrap()
 }
 
 fn memories(config: &Config) -> Vec<u64> {
@@ -32,4 +36,14 @@ fn nodes_on_one_machine_share_what_one_alone_would_take() {
 #[test]
 fn a_memory_that_is_set_is_each_nodes_own() {
     assert_eq!(memories(&config("memory_mib = 700", &["same"; 3])), [700 << 20; 3]);
+}
+
+#[test]
+fn tuning_that_no_ledger_could_run_with_is_refused_by_its_line_and_field() {
+    let mistakes =
+        [("events_per_executor", 0), ("cores", 0), ("cores", 100_000), ("memory_mib", 63)];
+    for (field, value) in mistakes {
+        let error = load(&format!("{field} = {value}"), &["host"]).unwrap_err().to_string();
+        assert!(error.contains(&format!("line 6, field `{field}`: give")), "{error}");
+    }
 }

@@ -20,20 +20,7 @@ impl Config {
         self.check_nodes()?;
         let is_flat = self.store.more.iter().all(|location| location.more.is_empty());
         require(is_flat, "more", 0, || "list every location as [[store.more]]".into())?;
-        let Tuning { memory_mib, cores, epochs_in_flight, .. } = self.tuning;
-        require(
-            memory_mib.is_none_or(|mib| (64..1 << 30).contains(&mib)),
-            "memory_mib",
-            0,
-            || "give at least 64, in MiB".into(),
-        )?;
-        require(cores != Some(0), "cores", 0, || "give at least 1".into())?;
-        require(
-            epochs_in_flight.is_none_or(|n| (1..=16).contains(&n)),
-            "epochs_in_flight",
-            0,
-            || "give 1 to 16".into(),
-        )?;
+        self.tuning.check()?;
         let Some(kafka) = &self.kafka else {
             return require(self.nodes.len() == 1, "name", 1, || {
                 "an embedded ledger has one node; add a [kafka] section for a cluster".into()
@@ -68,6 +55,26 @@ impl Config {
             })?;
         }
         Ok(())
+    }
+}
+
+impl Tuning {
+    fn check(&self) -> Result<(), Mistake> {
+        let ranges = [
+            ("memory_mib", self.memory_mib, 64..=(1 << 30) - 1, "at least 64, in MiB"),
+            ("cores", self.cores.map(|cores| cores as u64), 1..=1024, "1 to 1024"),
+            ("epochs_in_flight", self.epochs_in_flight, 1..=16, "1 to 16"),
+            (
+                "events_per_executor",
+                self.events_per_executor.map(u64::from),
+                1..=u64::MAX,
+                "at least 1",
+            ),
+        ];
+        ranges.into_iter().try_for_each(|(field, value, range, advice)| {
+            let is_in_range = value.is_none_or(|value| range.contains(&value));
+            require(is_in_range, field, 0, || format!("give {advice}"))
+        })
     }
 }
 

@@ -1,10 +1,9 @@
-//! `bench` and `merge-reports`: runs of Tallyway's load, and their figures.
+//! `bench`: runs of Tallyway's load, and their figures.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use ledgerline_node::config::Config;
 use ledgerline_node::security::Role;
@@ -15,6 +14,7 @@ use ledgerline_trials::load::{Load, Preset, fresh_seed};
 
 use crate::generate::Size;
 use crate::progress::ProgressLine;
+use crate::reports;
 
 /// After the first run, brokers and nodes are warm.
 const LATER_WARMUP_SECONDS: u64 = 3;
@@ -275,37 +275,8 @@ impl Runs<'_> {
         let report = self.bench.run(plan, move |progress| line.show(progress)).await?;
         println!("{report}");
         self.reports.push(report.clone());
-        json.as_deref().map(|path| save(path, &self.reports)).transpose()?;
+        json.as_deref().map(|path| reports::save(path, &self.reports)).transpose()?;
         report.check()?;
         Ok(report)
     }
-}
-
-#[derive(clap::Args)]
-pub struct MergeReports {
-    /// The --json file of every part of one run
-    #[arg(value_name = "FILE", required = true)]
-    parts: Vec<PathBuf>,
-    /// Writes the merged report to this file
-    #[arg(long, value_name = "FILE")]
-    json: Option<PathBuf>,
-}
-
-impl MergeReports {
-    pub fn run(self) -> Result<()> {
-        let mut parts = Vec::new();
-        for path in &self.parts {
-            let read = || anyhow::Ok(serde_json::from_slice::<Vec<Report>>(&fs::read(path)?)?);
-            parts.extend(read().with_context(|| format!("cannot read {}", path.display()))?);
-        }
-        let report = Report::merge(&parts)?;
-        println!("{report}\nrun {}", report.line());
-        self.json.map(|path| save(&path, std::slice::from_ref(&report))).transpose()?;
-        report.check()
-    }
-}
-
-fn save(path: &Path, reports: &[Report]) -> Result<()> {
-    fs::write(path, serde_json::to_vec(reports)?)
-        .with_context(|| format!("cannot write {}", path.display()))
 }

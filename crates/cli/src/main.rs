@@ -6,6 +6,7 @@ mod chaos;
 mod demo;
 mod generate;
 mod progress;
+mod reports;
 mod verify;
 
 use std::process::ExitCode;
@@ -36,7 +37,7 @@ enum Command {
     /// Sends Tallyway's load on a fixed schedule, and measures the latency of its results
     Bench(Box<bench::BenchCommand>),
     /// Joins the reports of a `bench` run that was split over several machines
-    MergeReports(bench::MergeReports),
+    MergeReports(reports::MergeReports),
     /// Checks a quiet ledger's inputs, results and snapshots against a serial run
     Verify(verify::Verify),
     /// Records what clients send and see under faults, and checks it against every promise

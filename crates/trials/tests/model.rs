@@ -15,7 +15,7 @@ fn vectors() -> PathBuf {
 fn the_model_passes_the_conformance_vectors() {
     let (genesis, end) = (vectors().join("genesis"), vectors().join("final"));
     let mut model = Model::load(&genesis).unwrap();
-    assert_eq!(model.compare(&end).unwrap().differences.len(), 5);
+    assert_eq!(model.compare(end.as_path()).unwrap().differences.len(), 5);
 
     for line in fs::read_to_string(vectors().join("events.jsonl")).unwrap().lines() {
         let vector: Value = serde_json::from_str(line).unwrap();
@@ -24,7 +24,7 @@ fn the_model_passes_the_conformance_vectors() {
         let outcome: Value = serde_json::from_str(&format!("{{{outcome}}}")).unwrap();
         assert_eq!(outcome, vector["expect"], "{}", vector["note"]);
     }
-    assert_eq!(model.compare(&end).unwrap().differences, [""; 0]);
+    assert_eq!(model.compare(end.as_path()).unwrap().differences, [""; 0]);
     assert_eq!(model.totals(), totals_in(&genesis).unwrap());
 }
 

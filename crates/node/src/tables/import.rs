@@ -5,29 +5,23 @@
 //! brings any repeated key together, and uploads it. A load that was interrupted leaves out the
 //! ranges that it had uploaded.
 
-use std::fs::{self, File};
-use std::io::{Read, Seek, Write};
-use std::ops::Range;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, SLOTS, TableSchema, slot_of};
+use ledgerline_api::erased::{LedgerTime, TableSchema};
 use ledgerline_engine::Layout;
-use parking_lot::Mutex;
 
 use super::generate::Recipe;
+use super::spill::{Spill, SpilledRange};
 use super::{Format, ReadRow, csv, cut_slots, parquet_reader, progress_bar, workers};
-use crate::archive::{
-    Archive, SlotSorter, StagedTable, StartingTables, block_on, put_row, rows_in,
-};
+use crate::archive::{Archive, SlotSorter, StagedTable, StartingTables, block_on, rows_in};
 
 /// A range is about this large, unless one slot alone is larger.
 const RANGE_BYTES: u64 = 24 << 20;
-/// How much each thread gathers before it writes to the temporary files.
-const BUFFER_BYTES: usize = 16 << 20;
 
 /// Checks the table files in `folder` and writes them to the archive. A table without a file is
 /// empty, as all are without a folder. It blocks.
@@ -176,7 +170,7 @@ impl TableFile<'_> {
     ) -> Result<()> {
         let slots = range.slots.clone();
         let mut writer = staged.writer(&slots);
-        for mut rows in range.read_by_slot().with_context(cannot_spill)? {
+        for mut rows in range.read_by_slot()? {
             if let Some(key) = sorter.sort(&mut rows) {
                 return Err(self.locate_repeat(&key).unwrap_or_else(|error| error));
             }
@@ -204,74 +198,4 @@ impl TableFile<'_> {
             fields.join(","),
         ))
     }
-}
-
-/// One table's rows in temporary files, which vanish even if the process is killed.
-struct Spill {
-    ranges: Vec<SpilledRange>,
-    /// `None` for a slot that is loaded already.
-    range_of_slot: Vec<Option<usize>>,
-}
-
-struct SpilledRange {
-    /// All of one shard.
-    slots: Range<u16>,
-    file: Mutex<File>,
-}
-
-/// One thread's rows that are not yet in the files, by range.
-#[derive(Default)]
-struct Buffer {
-    ranges: Vec<Vec<u8>>,
-    bytes: usize,
-}
-
-impl Spill {
-    fn new(ranges: Vec<Range<u16>>) -> Result<Self> {
-        let mut spill = Self { ranges: Vec::new(), range_of_slot: vec![None; SLOTS.into()] };
-        for slots in ranges {
-            spill.range_of_slot[slots.start.into()..slots.end.into()]
-                .fill(Some(spill.ranges.len()));
-            let file = tempfile::tempfile().with_context(cannot_spill)?.into();
-            spill.ranges.push(SpilledRange { slots, file });
-        }
-        Ok(spill)
-    }
-
-    fn add(&self, buffer: &mut Buffer, ReadRow { key, value, .. }: ReadRow) -> Result<()> {
-        buffer.ranges.resize_with(self.ranges.len(), Vec::new);
-        let Some(range) = self.range_of_slot[usize::from(slot_of(key))] else { return Ok(()) };
-        put_row(&mut buffer.ranges[range], key, Some(value));
-        buffer.bytes += key.len() + value.len();
-        if buffer.bytes >= BUFFER_BYTES { self.flush(buffer) } else { Ok(()) }
-    }
-
-    fn flush(&self, buffer: &mut Buffer) -> Result<()> {
-        for (range, rows) in self.ranges.iter().zip(&mut buffer.ranges) {
-            range.file.lock().write_all(rows).with_context(cannot_spill)?;
-            // A file that is itself an export comes in slot order, and fills each range in turn.
-            rows.clear();
-            rows.shrink_to(2 * BUFFER_BYTES / self.ranges.len());
-        }
-        buffer.bytes = 0;
-        Ok(())
-    }
-}
-
-impl SpilledRange {
-    fn read_by_slot(self) -> std::io::Result<Vec<Vec<u8>>> {
-        let (mut file, mut rows) = (self.file.into_inner(), Vec::new());
-        file.rewind()?;
-        file.read_to_end(&mut rows)?;
-        let mut slots = vec![Vec::new(); self.slots.len()];
-        for (key, value) in rows_in(&rows) {
-            put_row(&mut slots[usize::from(slot_of(key) - self.slots.start)], key, value);
-        }
-        Ok(slots)
-    }
-}
-
-fn cannot_spill() -> String {
-    let folder = std::env::temp_dir();
-    format!("cannot use a temporary file in {}; point TMPDIR at a disk with room", folder.display())
 }

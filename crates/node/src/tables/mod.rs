@@ -11,6 +11,7 @@ mod generate;
 mod import;
 mod parquet_reader;
 mod parquet_writer;
+mod spill;
 mod workers;
 
 use std::ops::Range;

@@ -1,45 +1,21 @@
 //! Folders of CSV tables: loading the model from one, and comparing the model with one.
-//!
-//! Files are parsed on all cores, a block at a time, so a snapshot of any size is compared without
-//! being held in memory.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::fs::File;
 use std::hash::{BuildHasher, Hash};
-use std::io::{BufRead, BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::str::{FromStr, Split};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hashbrown::DefaultHashBuilder;
 use parking_lot::Mutex;
-use rayon::iter::{ParallelBridge, ParallelIterator};
 
-use super::{Account, Currency, Entry, EventId, FxPosition, Limit, Model, Reason};
+use super::{Account, Currency, Entry, EventId, FxPosition, Limit, Lines, Model, Reason};
 use crate::Stream;
 use crate::load::{Accounts, RECIPE_FILE};
 
-const BLOCK_BYTES: u64 = 1 << 20;
-
 /// For each currency, the sum of wallet balances, merchant balances and the FX position.
 pub type Totals = BTreeMap<Currency, i128>;
-
-/// Tables as lines of CSV. A folder is one source of them.
-pub trait Lines: Sync {
-    /// Calls `visit` on many threads, with blocks of a table's lines in no particular order.
-    fn scan(
-        &self,
-        table: &str,
-        header: &str,
-        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
-    ) -> Result<()>;
-
-    /// Whether a scan gives only some of a table's lines, so that a missing one means nothing.
-    fn is_sampled(&self, _table: &str) -> bool {
-        false
-    }
-}
 
 /// How a folder of tables compares with the model.
 #[derive(Clone, Debug, Default)]
@@ -292,49 +268,4 @@ impl<Key: Copy + Hash, Row: Copy + Debug + PartialEq> Table<Key, Row> {
         let (key, row) = parsed.ok_or_else(|| anyhow!("{line:?} is not `{}`", self.header))?;
         Ok((line, key, row))
     }
-}
-
-impl Lines for Path {
-    fn scan(
-        &self,
-        table: &str,
-        header: &str,
-        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
-    ) -> Result<()> {
-        ensure!(self.is_dir(), "{} is not a folder of tables", self.display());
-        let path = self.join(table).with_extension("csv");
-        if !path.exists() {
-            let parquet = path.with_extension("parquet");
-            ensure!(!parquet.exists(), "{}: the model reads only CSV", parquet.display());
-            return Ok(());
-        }
-        let scan_file = || {
-            let mut file = BufReader::new(File::open(&path)?);
-            let mut first = String::new();
-            file.read_line(&mut first)?;
-            ensure!(first.trim_end_matches('\n') == header, "the header is not `{header}`");
-            let blocks = std::iter::from_fn(|| next_block(&mut file).transpose());
-            blocks.par_bridge().try_for_each(|block| visit(&block?))
-        };
-        scan_file().with_context(|| format!("cannot read {}", path.display()))
-    }
-}
-
-impl Lines for PathBuf {
-    fn scan(
-        &self,
-        table: &str,
-        header: &str,
-        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
-    ) -> Result<()> {
-        self.as_path().scan(table, header, visit)
-    }
-}
-
-/// The next block of whole lines.
-fn next_block(file: &mut impl BufRead) -> std::io::Result<Option<Vec<u8>>> {
-    let mut block = Vec::with_capacity(BLOCK_BYTES as usize + 256);
-    file.take(BLOCK_BYTES).read_to_end(&mut block)?;
-    file.read_until(b'\n', &mut block)?;
-    Ok((!block.is_empty()).then_some(block))
 }

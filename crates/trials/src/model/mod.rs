@@ -18,6 +18,7 @@ mod entries;
 mod event;
 mod files;
 mod json;
+mod lines;
 
 use std::hint::black_box;
 
@@ -26,7 +27,8 @@ use hashbrown::HashMap;
 pub use self::answer::{Answer, Outcome, Place, Reason};
 use self::entries::Entries;
 pub use self::event::{Currency, Event, EventId, Money};
-pub use self::files::{Comparison, Lines, Totals, totals_in};
+pub use self::files::{Comparison, Totals, totals_in};
+pub use self::lines::Lines;
 use crate::Stream;
 
 const DAY_MS: u64 = 86_400_000;

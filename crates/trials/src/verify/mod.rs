@@ -160,7 +160,7 @@ impl SerialRun {
 
     /// Checks a snapshot that was asked for after every replayed result was seen.
     pub fn check_final(&mut self, snapshot: &Snapshot) -> Result<()> {
-        self.check_final_lines(&snapshot.folder.display(), snapshot.epoch, &snapshot.folder)
+        self.check_final_lines(&snapshot.folder.display(), snapshot.epoch, &*snapshot.folder)
     }
 
     /// As [`check_final`](Self::check_final), for a snapshot that need not be in a folder.
@@ -168,7 +168,7 @@ impl SerialRun {
         &mut self,
         name: &dyn fmt::Display,
         epoch: u64,
-        tables: &impl Lines,
+        tables: &(impl Lines + ?Sized),
     ) -> Result<()> {
         if let Some(last) = self.last_place.filter(|last| last.epoch > epoch) {
             return Promise::Snapshots
@@ -207,14 +207,14 @@ impl SerialRun {
     }
 
     pub(crate) fn compare(&mut self, snapshot: &Snapshot) -> Result<()> {
-        self.compare_lines(&snapshot.folder.display(), snapshot.epoch, &snapshot.folder)
+        self.compare_lines(&snapshot.folder.display(), snapshot.epoch, &*snapshot.folder)
     }
 
     fn compare_lines(
         &mut self,
         name: &dyn fmt::Display,
         epoch: u64,
-        tables: &impl Lines,
+        tables: &(impl Lines + ?Sized),
     ) -> Result<()> {
         let found = self.model.compare(tables)?;
         let name = format!("{name} (epoch {epoch})");

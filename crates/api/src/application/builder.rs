@@ -1,28 +1,17 @@
-//! An application: a name, a version, tables and streams, checked once when it is built.
+//! Defining an application, and the checks that its definition must pass.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{
-    Declaration, Effects, Generator, Payload, StreamId, StreamSchema, TableId, TableSchema,
-};
+use super::Application;
+use crate::erased::{StreamSchema, TableId, TableSchema};
 use crate::event::Json;
 use crate::{Codec, Event, Record, Table, panics};
 
 /// The longest name of an application, table, column or stream.
 const MAX_NAME_BYTES: usize = 100;
-
-/// Everything that the engine needs to run a ledger.
-pub struct Application {
-    name: String,
-    version: u32,
-    tables: Vec<TableSchema>,
-    streams: Vec<StreamSchema>,
-    earlier: Option<Arc<Application>>,
-}
 
 /// An application's definition is unusable. The message says what to change.
 #[derive(thiserror::Error)]
@@ -46,98 +35,6 @@ impl Application {
         let (tables, streams) = Default::default();
         let application = Self { name: name.to_owned(), version, tables, streams, earlier: None };
         ApplicationBuilder { application, problem: None }
-    }
-
-    /// The application's name.
-    pub fn name(&self) -> &str {
-        &self.name
-    }
-
-    /// The application's version.
-    pub fn version(&self) -> u32 {
-        self.version
-    }
-
-    /// This version and those that it [upgrades](ApplicationBuilder::upgrades), newest first.
-    pub fn versions(self: &Arc<Self>) -> impl Iterator<Item = &Arc<Application>> {
-        std::iter::successors(Some(self), |version| version.earlier.as_ref())
-    }
-
-    /// A hash of the name, the version, the tables with their columns and lifetimes, and the streams.
-    pub fn fingerprint(&self) -> u64 {
-        let tables = self
-            .tables
-            .iter()
-            .map(|table| (table.name(), table.key_columns().len(), table.columns()));
-        let streams = self.streams.iter().map(|stream| (&stream.name, stream.partitions));
-        let definition =
-            (&self.name, self.version, Vec::from_iter(tables), Vec::from_iter(streams));
-        let mut bytes =
-            postcard::to_stdvec(&definition).expect("names and numbers can be serialized");
-        for table in &self.tables {
-            if let Some(lifetime) = table.lifetime() {
-                bytes.push(table.id().0);
-                bytes.extend(lifetime.as_millis().to_le_bytes());
-            }
-        }
-        xxh3_64(&bytes)
-    }
-
-    /// The tables whose rows [expire](Table::expires_after).
-    pub fn expiring_tables(&self) -> impl Iterator<Item = TableId> {
-        self.tables.iter().filter(|table| table.lifetime().is_some()).map(TableSchema::id)
-    }
-
-    /// The tables, indexed by [`TableId`].
-    pub fn tables(&self) -> &[TableSchema] {
-        &self.tables
-    }
-
-    /// The streams, indexed by [`StreamId`].
-    pub fn streams(&self) -> &[StreamSchema] {
-        &self.streams
-    }
-
-    /// The table with this name.
-    pub fn table_named(&self, name: &str) -> Option<&TableSchema> {
-        self.tables.iter().find(|table| table.name() == name)
-    }
-
-    /// Lets one of the tables start from a `TABLE.recipe` file, which `generator` turns into rows.
-    #[must_use]
-    pub fn generating<K, R>(mut self, table: Table<K, R>, generator: Generator) -> Self {
-        let schema = self.tables.iter_mut().find(|schema| schema.name() == table.name());
-        schema.expect("only the application's own tables are generated").generator =
-            Some(generator);
-        self
-    }
-
-    /// The stream with this name.
-    pub fn stream_named(&self, name: &str) -> Option<StreamId> {
-        let index = self.streams.iter().position(|stream| stream.name == name)?;
-        u16::try_from(index).ok().map(StreamId)
-    }
-
-    /// Parses an event of one of [`streams`](Self::streams), and replaces `out` with its keys.
-    ///
-    /// No event makes this fail: a bad one, or a panic, leaves a [`Declaration::rejection`].
-    pub fn declare(&self, stream: StreamId, event: Payload<'_>, out: &mut Declaration) {
-        self.streams[usize::from(stream.0)].declare(&self.tables, event, out);
-    }
-
-    /// Runs a [`Declaration::packed`] event, and replaces `out` with what it did.
-    ///
-    /// `row(i)` is the row of the `i`th of the event's `keys` declared keys, or `None` if absent.
-    /// No event makes this fail: whatever goes wrong becomes a rejection without writes.
-    pub fn apply<'r>(
-        &self,
-        stream: StreamId,
-        packed: &[u8],
-        keys: usize,
-        row: &dyn Fn(usize) -> Option<&'r [u8]>,
-        out: &mut Effects,
-    ) {
-        self.streams[usize::from(stream.0)].apply(&self.tables, packed, keys, row, out);
     }
 }
 

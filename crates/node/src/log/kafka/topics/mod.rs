@@ -4,6 +4,7 @@
 //! checks, and a running node keeps watching that no topic is deleted or replaced.
 
 mod brokers;
+mod fetchers;
 mod placement;
 mod settings;
 mod watch;
@@ -21,6 +22,8 @@ use ledgerline_kafka::{
 };
 use tokio::time::{Instant, sleep};
 
+use self::fetchers::SyncingFetchers;
+use self::placement::Wanted;
 use self::settings::Role;
 pub(super) use self::watch::watch;
 use crate::config::KafkaConfig;
@@ -139,9 +142,10 @@ fn lacks_a_leader(error: &anyhow::Error) -> bool {
 async fn try_prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
     let client = config.client()?;
     let names = TopicNames::new(config, application);
+    let (name, lanes, lane_of) = (names.order(), config.lanes, &|index| LaneId(index as u16));
+    let order_log = Wanted { name, role: Role::Order, partitions: lanes.into(), lanes, lane_of };
+    create(&client, config, order_log, &SyncingFetchers::default()).await?;
     let starts = create_streams(&client, config, application, 0).await?;
-    let lane_of = |index| LaneId(index as u16);
-    create(&client, config, names.order(), Role::Order, config.lanes.into(), lane_of).await?;
     check_unused(&client, names.order()).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
     let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
@@ -178,12 +182,15 @@ async fn create_streams(
 ) -> anyhow::Result<Vec<(Partition, Position)>> {
     let (names, mut starts) = (TopicNames::new(config, application), Vec::new());
     let layout = Layout::new(application, 1, 1, config.lanes);
+    let syncing = SyncingFetchers::find(client, names.order()).await;
     for (stream, schema) in names.streams().zip(application.streams()).skip(skipped) {
         let (source, results) = (names.source(stream), names.results(stream));
-        let lane_of = |index| layout.lane_of(Partition { stream, index });
-        let count =
-            create(client, config, source, Role::Source, schema.partitions, lane_of).await?;
-        if create(client, config, results, Role::Results, count, lane_of).await? < count {
+        let (lanes, lane_of) = (config.lanes, &|index| layout.lane_of(Partition { stream, index }));
+        let create = |name, role, partitions| {
+            create(client, config, Wanted { name, role, partitions, lanes, lane_of }, &syncing)
+        };
+        let count = create(source, Role::Source, schema.partitions).await?;
+        if create(results, Role::Results, count).await? < count {
             client.grow_topic(results, count as i32).await?;
         }
         check_unused(client, results).await?;
@@ -217,21 +224,17 @@ pub async fn check(
 async fn create(
     client: &Client,
     config: &KafkaConfig,
-    name: &str,
-    role: Role,
-    partitions: u32,
-    lane_of: impl Fn(u32) -> LaneId,
+    wanted: Wanted<'_>,
+    syncing: &SyncingFetchers,
 ) -> anyhow::Result<u32> {
+    let Wanted { name, role, partitions, .. } = wanted;
     // Looking first lets `init` work where somebody else must create the topics.
     let metadata = client.describe(&[name]).await.context(UNREACHABLE)?;
     if metadata.topic(name).is_err() {
         let brokers: Vec<_> = metadata.brokers().map(|(broker, _)| broker).collect();
-        let copies = usize::from(config.replication);
-        let (for_order, for_others) = placement::divide(&brokers, copies);
-        let brokers = if role == Role::Order { for_order } else { for_others };
         // Keeping replicas in different racks matters more, and Kafka sees to that.
-        let placement = (brokers.len() >= copies && !metadata.has_racks())
-            .then(|| placement::place(partitions, (config.lanes, lane_of), brokers, copies));
+        let placement = wanted.place(&brokers, config.replication.into(), syncing);
+        let placement = placement.filter(|_| !metadata.has_racks());
         let topic = NewTopic {
             name: name.to_owned(),
             partitions: partitions as i32,

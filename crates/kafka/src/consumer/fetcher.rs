@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Content, Cursor, Delivery, Shared};
+use super::{ConsumerOptions, Content, Cursor, Delivery, Shared};
 use crate::{
     BrokerId, Connection, Error, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Result,
     TopicPartition,
@@ -168,10 +168,24 @@ impl Fetcher {
                 permit.send(deliveries);
             }
         }
-        if !backlog && started.elapsed() < options.pace {
-            sleep_until(started + options.pace).await;
+        if !backlog {
+            self.rest(started).await;
         }
         Ok(())
+    }
+
+    async fn rest(&self, last_fetch: Instant) {
+        let ConsumerOptions { pace, eager_pace, .. } = self.shared.options;
+        loop {
+            let now = Instant::now();
+            let wanted = self.shared.state.lock().wanted.clone().filter(|times| now < times.end);
+            let eager = wanted.map(|times| times.start.max(last_fetch + eager_pace));
+            let next_fetch = eager.into_iter().fold(last_fetch + pace, Instant::min);
+            if next_fetch <= now {
+                return;
+            }
+            sleep_until(next_fetch).await;
+        }
     }
 
     fn advance(&self, cursor: &mut Cursor, outcome: Result<FetchOutcome>) -> Option<Content> {

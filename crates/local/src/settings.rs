@@ -77,8 +77,11 @@ log.flush.scheduler.interval.ms=100
 background.threads=2
 ";
 
-/// A stock producer sends a request for each partition, which is more than three threads can pass on.
-const BROKER_WITH_MANY_CORES: &str = "num.network.threads=8\n";
+const BROKER_WITH_MANY_CORES: &str = "\
+# librdkafka sends a request for each partition, and each waits until the one before is copied.
+num.network.threads=8
+num.replica.fetchers=6
+";
 
 const SMALL_SERVER: &str = "\
 num.io.threads=4

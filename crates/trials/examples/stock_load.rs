@@ -1,6 +1,6 @@
 //! The standard load through librdkafka with its usual settings, as a check on `bench`.
 //!
-//! `stock_load BROKERS WALLETS RATE WARMUP_SECONDS SECONDS`
+//! `stock_load BROKERS WALLETS RATE WARMUP_SECONDS SECONDS [PRODUCER_SETTING=VALUE]...`
 //!
 //! librdkafka sends one request for each partition, and compresses nothing, so brokers have more to
 //! do than under `bench`. Nothing else may send events meanwhile.
@@ -15,8 +15,8 @@ use ledgerline_trials::Stream;
 use ledgerline_trials::load::{Accounts, Generator, Load, fresh_seed};
 use parking_lot::Mutex;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
-use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
+use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
+use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
 /// Each has a producer and a consumer, and every fourth partition.
 const CLIENTS: u32 = 4;
@@ -24,10 +24,12 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 struct Run {
     config: ClientConfig,
+    producer_settings: Vec<(String, String)>,
     accounts: Accounts,
     seed: u64,
     rate: u64,
     events: u64,
+    warmup: Duration,
     start: Instant,
     start_ms: u64,
     /// By stream and partition, when each unanswered event was due.
@@ -35,17 +37,42 @@ struct Run {
     is_sent: AtomicBool,
 }
 
+/// How long after it was due Kafka acknowledged each measured event, in microseconds.
+struct Acknowledgements {
+    start: Instant,
+    warmup: Duration,
+    latencies: Mutex<Vec<u32>>,
+}
+
+impl ClientContext for Acknowledgements {}
+
+impl ProducerContext for Acknowledgements {
+    /// When the event was due, in microseconds from the start.
+    type DeliveryOpaque = usize;
+
+    fn delivery(&self, _: &DeliveryResult<'_>, due: usize) {
+        let due = Duration::from_micros(due as u64);
+        if due >= self.warmup {
+            self.latencies.lock().push((self.start.elapsed() - due).as_micros() as u32);
+        }
+    }
+}
+
 fn main() -> Result<()> {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let (settings, arguments): (Vec<_>, Vec<_>) =
+        std::env::args().skip(1).partition(|word| word.contains('='));
+    let settings = settings.iter().filter_map(|word| word.split_once('='));
     let numbers = arguments.iter().skip(1).map(|word| word.parse());
     let &[wallets, rate, warmup, seconds] = &*numbers.collect::<Result<Vec<u64>, _>>()? else {
-        bail!("give BROKERS WALLETS RATE WARMUP_SECONDS SECONDS");
+        bail!("give BROKERS WALLETS RATE WARMUP_SECONDS SECONDS [PRODUCER_SETTING=VALUE]...");
     };
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", &arguments[0]);
     let queues = |stream: &Stream| (0..stream.partitions()).map(|_| Mutex::default()).collect();
     let run = &Run {
         config,
+        producer_settings: settings.map(|(name, value)| (name.into(), value.into())).collect(),
+        warmup: Duration::from_secs(warmup),
         accounts: Accounts::new(wallets)?,
         seed: fresh_seed(),
         rate,
@@ -57,11 +84,12 @@ fn main() -> Result<()> {
     };
     let consumers = (0..CLIENTS).map(|client| run.subscribe(client)).collect::<Result<Vec<_>>>()?;
     let mut by_second = vec![Vec::new(); (warmup + seconds) as usize];
-    scope(|threads| {
+    let acknowledged = scope(|threads| {
         let reading: Vec<_> =
             consumers.iter().map(|it| threads.spawn(|| run.consume(it))).collect();
         let sending: Vec<_> = (0..CLIENTS).map(|it| threads.spawn(move || run.send(it))).collect();
-        let sent = sending.into_iter().try_for_each(|thread| thread.join().expect("it ends"));
+        let sent = sending.into_iter().map(|thread| thread.join().expect("it ends"));
+        let sent: Result<Vec<_>> = sent.collect();
         run.is_sent.store(true, Relaxed);
         for thread in reading {
             for (all, some) in by_second.iter_mut().zip(thread.join().expect("it ends")?) {
@@ -70,6 +98,8 @@ fn main() -> Result<()> {
         }
         sent
     })?;
+    let [p50, p99] = [0.5, 0.99].map(|share| quantile_ms(&mut acknowledged.concat(), share));
+    println!("until Kafka acknowledged: p50_ms={p50:.1} p99_ms={p99:.1}");
     let measured = &mut by_second[warmup as usize..];
     let worst = measured.iter_mut().map(|it| quantile_ms(it, 0.99)).fold(0.0, f64::max);
     let mut all = measured.concat();
@@ -88,16 +118,18 @@ fn quantile_ms(microseconds: &mut [u32], share: f64) -> f64 {
 }
 
 impl Run {
-    fn send(&self, client: u32) -> Result<()> {
+    fn send(&self, client: u32) -> Result<Vec<u32>> {
         let mut config = self.config.clone();
-        let producer: BaseProducer = config.set("enable.idempotence", "true").create()?;
+        config.set("enable.idempotence", "true").extend(self.producer_settings.clone());
+        let (start, warmup, latencies) = (self.start, self.warmup, Mutex::default());
+        let producer: ThreadedProducer<_> =
+            config.create_with_context(Acknowledgements { start, warmup, latencies })?;
         let mut generator = Generator::new(self.accounts, Load::STANDARD, self.seed)?;
         let (mut json, mut now) = (Vec::new(), Instant::now());
         for number in 0..self.events {
             let due = Duration::from_nanos(number * 1_000_000_000 / self.rate);
             while now < self.start + due {
                 sleep(Duration::from_millis(1));
-                producer.poll(Duration::ZERO);
                 now = Instant::now();
             }
             let draft = generator.next(self.start_ms + due.as_millis() as u64);
@@ -105,14 +137,17 @@ impl Run {
                 json.clear();
                 draft.write_json(&mut json);
                 self.awaited[draft.stream as usize][draft.partition as usize].lock().push_back(due);
-                let record = || BaseRecord::<(), _>::to(draft.stream.name()).payload(&json);
+                let (topic, opaque) = (draft.stream.name(), due.as_micros() as usize);
+                let record =
+                    || BaseRecord::<(), _, _>::with_opaque_to(topic, opaque).payload(&json);
                 while producer.send(record().partition(draft.partition as i32)).is_err() {
                     ensure!(self.start.elapsed() < due + PATIENCE, "Kafka takes no more events");
-                    producer.poll(Duration::from_millis(1));
+                    sleep(Duration::from_millis(1));
                 }
             }
         }
-        Ok(producer.flush(PATIENCE)?)
+        producer.flush(PATIENCE)?;
+        Ok(std::mem::take(&mut producer.context().latencies.lock()))
     }
 
     fn subscribe(&self, client: u32) -> Result<BaseConsumer> {

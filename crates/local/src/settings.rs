@@ -148,6 +148,7 @@ pub(crate) fn properties(server: &Server) -> Result<String> {
             data_dir(server)
         ),
     };
+    if matches!(server.role, Role::Broker{..}) { text += &std::env::var("LL_BROKER").unwrap_or_default().replace(' ', "\n"); text.push('\n'); } // TEMP
     for setting in &server.settings {
         text += setting;
         text.push('\n');
@@ -209,7 +210,8 @@ pub(crate) fn java_options(server: &Server) -> Vec<&'static str> {
     match (&server.role, server.size) {
         // Every epoch waits for every broker, and so for each pause of each of them.
         (Role::Broker { .. }, Size::Full) if cores() >= MANY_CORES => {
-            options.extend(["-XX:+UseZGC", "-Xms1536m", "-Xmx1536m", "-XX:+AlwaysPreTouch"]);
+            if std::env::var("LL_JAVA").is_err() { options.push("-XX:+UseZGC") }
+            options.extend(["-Xms1536m", "-Xmx1536m", "-XX:+AlwaysPreTouch"]);
         }
         (Role::Broker { .. }, Size::Full) => {
             options.extend(short_pauses);
@@ -222,5 +224,6 @@ pub(crate) fn java_options(server: &Server) -> Vec<&'static str> {
         }
         (Role::Controller { .. }, _) | (_, Size::Small) => options.extend(quick_start),
     }
+    if matches!(server.role, Role::Broker{..}) { options.extend(std::env::var("LL_JAVA").unwrap_or_default().leak().split_whitespace()); } // TEMP
     options
 }

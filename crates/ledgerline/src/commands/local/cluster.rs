@@ -180,7 +180,7 @@ impl Cluster {
                 replication: self.shape.brokers.min(3) as u8,
                 lanes: self.shape.lanes,
                 sync_inputs: self.shape.sync_inputs,
-                fetch_interval_ms: has_spare_cores.then_some(SHORT_FETCH_INTERVAL_MS),
+                fetch_interval_ms: has_spare_cores.then_some(std::env::var("LL_FETCH").map_or(SHORT_FETCH_INTERVAL_MS, |v| v.parse().unwrap())),
                 tls: secured.as_ref().map(TestFiles::client),
                 sasl: secured.as_ref().map(|files| SaslConfig {
                     mechanism: Mechanism::ScramSha256,

@@ -82,7 +82,7 @@ impl Service for Node {
 
     fn prepare(&self) -> Result<Command> {
         let mut command = this_executable()?;
-        command.env("TOKIO_WORKER_THREADS", self.io_threads.to_string());
+        command.env("TOKIO_WORKER_THREADS", std::env::var("LL_IO").unwrap_or(self.io_threads.to_string()));
         Ok(command)
     }
 

@@ -1,7 +1,7 @@
 #!/bin/bash
 # one.sh NAME: env LL_*, UP, PIN, NICE
 export RUST_BACKTRACE=0
-B=${B:-$PWD/target/release}; W=/var/tmp/trial; D=$W/c; WAL=${WAL:-4000000}; mkdir -p $W
+B=${B:-$PWD/target/release}; W=${W:-/var/tmp/trial}; D=$W/c; WAL=${WAL:-4000000}; mkdir -p $W
 [ -d $W/t$WAL ] || $B/ledgerline generate --wallets $WAL --out $W/t$WAL >/dev/null 2>&1
 $B/ledgerline local up --dir $D --shards ${S:-4} --replicas 2 --brokers 3 --port-base 15000 --from $W/t$WAL $UP >$W/up.log 2>&1 || tail -3 $W/up.log
 pids() { python3 -c "import json;print(*[p['pid'] for p in json.load(open('$D/cluster.json'))['processes'] if p['role']=='$1'])"; }

@@ -168,10 +168,24 @@ impl Fetcher {
                 permit.send(deliveries);
             }
         }
-        if !backlog && started.elapsed() < options.pace {
-            sleep_until(started + options.pace).await;
+        if !backlog {
+            self.rest(started).await;
         }
         Ok(())
+    }
+
+    async fn rest(&self, last_fetch: Instant) {
+        loop {
+            let (options, now) = (self.shared.options, Instant::now());
+            let next_fetch = match &self.shared.state.lock().wanted {
+                Some(wanted) if now < wanted.end => wanted.start.max(last_fetch + options.pace),
+                _ => last_fetch + options.idle_pace,
+            };
+            if next_fetch <= now || now >= last_fetch + options.idle_pace {
+                return;
+            }
+            sleep_until(next_fetch.min(last_fetch + options.idle_pace)).await;
+        }
     }
 
     fn advance(&self, cursor: &mut Cursor, outcome: Result<FetchOutcome>) -> Option<Content> {

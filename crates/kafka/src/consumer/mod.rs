@@ -6,6 +6,7 @@
 mod fetcher;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ pub struct ConsumerOptions {
     /// The least time between two fetches from one broker, unless there is a backlog. A request
     /// costs a broker far more than a record does, so this trades latency for its CPU.
     pub pace: Duration,
+    /// The same, while no records are [wanted soon](Consumer::want_between).
+    pub idle_pace: Duration,
     /// The most that one fetch brings from one partition, unless a single batch is larger.
     pub partition_bytes: usize,
     /// The most that one fetch brings in all, unless a single batch is larger.
@@ -30,7 +33,8 @@ pub struct ConsumerOptions {
 
 impl Default for ConsumerOptions {
     fn default() -> Self {
-        Self { pace: Duration::from_millis(5), partition_bytes: 1 << 20, total_bytes: 8 << 20 }
+        let pace = Duration::from_millis(5);
+        Self { pace, idle_pace: pace, partition_bytes: 1 << 20, total_bytes: 8 << 20 }
     }
 }
 
@@ -94,6 +98,7 @@ struct Shared {
 struct State {
     cursors: BTreeMap<TopicPartition, Cursor>,
     assignments: u64,
+    wanted: Option<Range<Instant>>,
 }
 
 struct Cursor {
@@ -140,6 +145,11 @@ impl Consumer {
             cursor.paused = paused;
         }
         self.shared.changed.send_replace(());
+    }
+
+    /// Says when records will next be wanted. Unless there is a backlog, no fetch begins before then.
+    pub fn want_between(&self, times: Range<Instant>) {
+        self.shared.state.lock().wanted = Some(times);
     }
 
     fn insert(&self, partition: &TopicPartition, topic_id: Option<TopicId>, position: Position) {

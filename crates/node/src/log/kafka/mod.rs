@@ -129,7 +129,10 @@ impl Log for KafkaLog {
             LogCommand::Follow { partition, from } => self.wishes.follow(partition, from),
             LogCommand::Pause(partition) => self.wishes.pause(partition),
             LogCommand::ReadLog { lane, offset } => self.reader.read(lane, offset),
-            LogCommand::Append { lane, batch } => self.appenders[&lane].append(batch),
+            LogCommand::Append { lane, batch } => {
+                self.appenders[&lane].append(batch);
+                self.wishes.note_cut();
+            }
             LogCommand::Publish { results, leading } => self.publishing.publish(results, leading),
             LogCommand::PublishedElsewhere(counts) => self.publishing.published_elsewhere(counts),
         }
@@ -189,7 +192,7 @@ fn start_sources(
     layout: Layout,
     tasks: &mut Tasks,
 ) -> Arc<Wishes> {
-    let wishes = Arc::<Wishes>::default();
+    let wishes = Arc::new(sources.wishes());
     let caught_up = move |partition| reader.is_caught_up(layout.lane_of(partition));
     tasks.spawn(sources.run(wishes.clone(), caught_up));
     wishes

@@ -58,7 +58,8 @@ impl Reader {
         inputs: Inputs,
         tasks: &mut Tasks,
     ) -> Arc<Self> {
-        let options = ConsumerOptions { pace: Duration::ZERO, ..ConsumerOptions::default() };
+        let (pace, idle_pace) = (Duration::ZERO, Duration::ZERO);
+        let options = ConsumerOptions { pace, idle_pace, ..ConsumerOptions::default() };
         let (consumer, deliveries) = Consumer::start(client, options);
         let (lanes, read_ahead_bytes) = (Mutex::default(), budget.read_ahead_bytes());
         let reader = Arc::new(Self {

@@ -5,6 +5,7 @@
 //! leader epoch, so they come after everything read before, though they reuse its offsets.
 
 mod cutter;
+mod rhythm;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,8 +19,10 @@ use ledgerline_kafka::{
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use self::cutter::Cutter;
+use self::rhythm::Rhythm;
 use super::topics::Topics;
 use crate::Inputs;
 use crate::config::{Budget, KafkaConfig};
@@ -32,12 +35,15 @@ const NEAR_RECORDS: i64 = 4096;
 /// How often a position must be refused, with its lane read to the end, before that is believed.
 /// Refusals come about four times a second.
 const REFUSALS: u32 = 12;
+/// The time between the fetches of a replica that cuts no batches.
+const STANDBY_PACE: Duration = Duration::from_millis(20);
 
 /// What the replica wants of its sources.
-#[derive(Default)]
 pub struct Wishes {
     pending: Mutex<BTreeMap<Partition, Wish>>,
     changed: Notify,
+    rhythm: Mutex<Rhythm>,
+    consumer: Consumer,
 }
 
 #[derive(Default)]
@@ -55,6 +61,12 @@ impl Wishes {
     pub fn pause(&self, partition: Partition) {
         self.pending.lock().entry(partition).or_default().paused = true;
         self.changed.notify_one();
+    }
+
+    /// The replica has just cut a batch.
+    pub fn note_cut(&self) {
+        let next = self.rhythm.lock().cut(Instant::now());
+        next.into_iter().for_each(|times| self.consumer.want_between(times));
     }
 }
 
@@ -94,6 +106,11 @@ impl Sources {
     ) -> Self {
         let mut options = budget.sources();
         options.pace = config.fetch_interval_ms.map_or(options.pace, Duration::from_millis);
+        options.idle_pace = if std::env::var("LL_RHYTHM").is_ok() {
+            options.pace.max(STANDBY_PACE)
+        } else {
+            options.pace
+        }; // TEMP
         let (consumer, deliveries) = Consumer::start(client, options);
         let (client, (followed, scratch, sent_bytes)) = (client.clone(), Default::default());
         Self {
@@ -107,6 +124,12 @@ impl Sources {
             scratch,
             sent_bytes,
         }
+    }
+
+    /// The way for the replica to steer this reader.
+    pub fn wishes(&self) -> Wishes {
+        let (pending, changed, rhythm) = Default::default();
+        Wishes { pending, changed, rhythm, consumer: self.consumer.clone() }
     }
 
     /// Reads what is wished for. `caught_up` says whether the replica has read a partition's lane

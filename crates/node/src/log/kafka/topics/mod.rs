@@ -4,6 +4,7 @@
 //! checks, and a running node keeps watching that no topic is deleted or replaced.
 
 mod brokers;
+mod fetchers;
 mod placement;
 mod settings;
 mod watch;
@@ -21,6 +22,7 @@ use ledgerline_kafka::{
 };
 use tokio::time::{Instant, sleep};
 
+use self::fetchers::SyncingFetchers;
 use self::settings::Role;
 pub(super) use self::watch::watch;
 use crate::config::KafkaConfig;
@@ -139,9 +141,10 @@ fn lacks_a_leader(error: &anyhow::Error) -> bool {
 async fn try_prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
     let client = config.client()?;
     let names = TopicNames::new(config, application);
+    let (lanes, lane_of) = (config.lanes.into(), |index| LaneId(index as u16));
+    let topic = (names.order(), Role::Order, lanes);
+    create(&client, config, topic, lane_of, &SyncingFetchers::default()).await?;
     let starts = create_streams(&client, config, application, 0).await?;
-    let lane_of = |index| LaneId(index as u16);
-    create(&client, config, names.order(), Role::Order, config.lanes.into(), lane_of).await?;
     check_unused(&client, names.order()).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
     let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
@@ -178,12 +181,13 @@ async fn create_streams(
 ) -> anyhow::Result<Vec<(Partition, Position)>> {
     let (names, mut starts) = (TopicNames::new(config, application), Vec::new());
     let layout = Layout::new(application, 1, 1, config.lanes);
+    let syncing = SyncingFetchers::find(client, names.order()).await;
     for (stream, schema) in names.streams().zip(application.streams()).skip(skipped) {
         let (source, results) = (names.source(stream), names.results(stream));
         let lane_of = |index| layout.lane_of(Partition { stream, index });
-        let count =
-            create(client, config, source, Role::Source, schema.partitions, lane_of).await?;
-        if create(client, config, results, Role::Results, count, lane_of).await? < count {
+        let create = |topic| create(client, config, topic, lane_of, &syncing);
+        let count = create((source, Role::Source, schema.partitions)).await?;
+        if create((results, Role::Results, count)).await? < count {
             client.grow_topic(results, count as i32).await?;
         }
         check_unused(client, results).await?;
@@ -217,10 +221,9 @@ pub async fn check(
 async fn create(
     client: &Client,
     config: &KafkaConfig,
-    name: &str,
-    role: Role,
-    partitions: u32,
+    (name, role, partitions): (&str, Role, u32),
     lane_of: impl Fn(u32) -> LaneId,
+    syncing: &SyncingFetchers,
 ) -> anyhow::Result<u32> {
     // Looking first lets `init` work where somebody else must create the topics.
     let metadata = client.describe(&[name]).await.context(UNREACHABLE)?;
@@ -230,8 +233,13 @@ async fn create(
         let (for_order, for_others) = placement::divide(&brokers, copies);
         let brokers = if role == Role::Order { for_order } else { for_others };
         // Keeping replicas in different racks matters more, and Kafka sees to that.
-        let placement = (brokers.len() >= copies && !metadata.has_racks())
-            .then(|| placement::place(partitions, (config.lanes, lane_of), brokers, copies));
+        let placement = (brokers.len() >= copies && !metadata.has_racks()).then(|| {
+            let mut leaders = placement::leaders(partitions, (config.lanes, &lane_of), brokers);
+            syncing.avoid(name, &mut leaders, brokers);
+            let replicas =
+                |(leader, index)| placement::replicas(leader, lane_of(index), brokers, copies);
+            leaders.into_iter().zip(0..).map(replicas).collect()
+        });
         let topic = NewTopic {
             name: name.to_owned(),
             partitions: partitions as i32,

@@ -19,25 +19,32 @@ pub(super) fn divide(brokers: &[BrokerId], copies: usize) -> (&[BrokerId], &[Bro
     (order, others)
 }
 
-/// Each partition's replicas, its leader first. `lane_of` must deal the partitions out in turn.
-pub(super) fn place(
+/// Each partition's leader. `lane_of` must deal the partitions out in turn.
+pub(super) fn leaders(
     partitions: u32,
     (lanes, lane_of): (u16, impl Fn(u32) -> LaneId),
     brokers: &[BrokerId],
-    copies: usize,
-) -> Vec<Vec<BrokerId>> {
+) -> Vec<BrokerId> {
     let (lanes, per_lane) = (usize::from(lanes), partitions.div_ceil(lanes.into()) as usize);
-    let replicas_of = |partition: u32| {
-        let lane = usize::from(lane_of(partition).0);
-        let place = lane * per_lane + partition as usize / lanes;
-        let leader = (2 * place + 1) * brokers.len() / (2 * per_lane * lanes);
-        let mut replicas: Vec<_> =
-            brokers.iter().cycle().skip(leader).take(copies).copied().collect();
-        // When a leader fails, its lanes then go to different brokers.
-        replicas[1..].rotate_left(lane % (copies - 1).max(1));
-        replicas
+    let leader_of = |partition: u32| {
+        let place = usize::from(lane_of(partition).0) * per_lane + partition as usize / lanes;
+        brokers[(2 * place + 1) * brokers.len() / (2 * per_lane * lanes)]
     };
-    (0..partitions).map(replicas_of).collect()
+    (0..partitions).map(leader_of).collect()
+}
+
+/// A partition's replicas, its leader first.
+pub(super) fn replicas(
+    leader: BrokerId,
+    lane: LaneId,
+    brokers: &[BrokerId],
+    copies: usize,
+) -> Vec<BrokerId> {
+    let from_leader = brokers.iter().copied().cycle().skip_while(|&broker| broker != leader);
+    let mut replicas: Vec<_> = from_leader.take(copies).collect();
+    // When a leader fails, its lanes then go to different brokers.
+    replicas[1..].rotate_left(usize::from(lane.0) % (copies - 1).max(1));
+    replicas
 }
 
 #[cfg(test)]
@@ -48,13 +55,13 @@ mod tests {
     fn leaders_are_spread_evenly_and_a_lane_has_few() {
         for count in 3..=16 {
             let brokers: Vec<_> = (0..count).collect();
-            let placed = place(64, (8, |index| LaneId(index as u16 % 8)), &brokers, 3);
+            let placed = leaders(64, (8, |index| LaneId(index as u16 % 8)), &brokers);
             for broker in &brokers {
-                let led = placed.iter().filter(|replicas| replicas[0] == *broker).count();
+                let led = placed.iter().filter(|&leader| leader == broker).count();
                 assert!(led.abs_diff(64 / brokers.len()) <= 1, "{led} of 64 on {count} brokers");
             }
             for lane in 0..8 {
-                let mut leaders: Vec<_> = placed[lane..].iter().step_by(8).map(|r| r[0]).collect();
+                let mut leaders: Vec<_> = placed[lane..].iter().step_by(8).collect();
                 leaders.dedup();
                 assert!(leaders.len() <= brokers.len().div_ceil(8) + 1);
             }

@@ -54,7 +54,14 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
         rule("unclean.leader.election.enable", &false, OnlyThat, "an election can lose records"),
         rule("cleanup.policy", &"delete", OnlyThat, "compaction can remove records"),
     ];
-    let synced = || rule("flush.messages", &std::env::var("LL_FLUSH").unwrap_or("1".into()), OnlyThat, "a power cut can lose records");
+    let synced = || {
+        rule(
+            "flush.messages",
+            &std::env::var("LL_FLUSH").unwrap_or("1".into()),
+            OnlyThat,
+            "a power cut can lose records",
+        )
+    };
     let retained = |harm| rule("retention.ms", &(168 * HOUR_MS), UnlimitedOrAtLeast(HOUR_MS), harm);
     let stamped = |accepts, harm| rule("message.timestamp.type", &"LogAppendTime", accepts, harm);
     match role {

@@ -10,8 +10,8 @@ ticks() { for p in $(pids $1); do cat /proc/$p/stat; done | awk '{s+=$14+$15} EN
 steal() { awk 'NR==1{print $9}' /proc/stat; }
 stock() { local b=$(ticks broker) n=$(ticks node) s=$(steal) T=$(($2+$3)); r=$(timeout 120 $B/examples/stock_load 127.0.0.1:15000 $WAL "$@" 2>&1 | grep -oE 'p(50|99)_ms=[0-9]+' | cut -d= -f2 | xargs printf 'ack %s/%s e2e %s/%s'); echo -n " | $r b$((($(ticks broker)-b)/T/10)) n$((($(ticks node)-n)/T/10)) s$((($(steal)-s)/T/10))"; }
 echo -n "$1:"
-stock 100000 0 16 >/dev/null
-stock 250000 3 10
-stock 250000 1 8 linger.ms=10 compression.type=lz4
-$B/ledgerline bench --config $D/ledgerline.toml --wallets $WAL --rate 250000 --seconds 8 --warmup 1 2>&1 | grep '^run ' | grep -oE 'p(50|99)_ms=[0-9]+' | head -2 | cut -d= -f2 | xargs printf ' | bench %s/%s\n'
-$B/ledgerline local down --dir $D >/dev/null; rm -rf $D; sync; sleep 2
+stock 250000 10 8 4
+stock 250000 1 8 4
+stock 250000 1 6 1
+$B/ledgerline bench --config $D/ledgerline.toml --wallets $WAL --rate 250000 --seconds 6 --warmup 1 2>&1 | grep '^run ' | grep -oE 'p(50|99)_ms=[0-9]+' | head -2 | cut -d= -f2 | xargs printf ' | bench %s/%s\n'
+kill -9 $(pids node) $(pids broker); $B/ledgerline local down --dir $D >/dev/null; rm -rf $D; sync; sleep 2

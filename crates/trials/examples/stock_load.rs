@@ -1,6 +1,6 @@
 //! The standard load through librdkafka with its usual settings, as a check on `bench`.
 //!
-//! `stock_load BROKERS WALLETS RATE WARMUP_SECONDS SECONDS [PRODUCER_SETTING=VALUE]...`
+//! `stock_load BROKERS WALLETS RATE WARMUP_SECONDS SECONDS PRODUCERS [PRODUCER_SETTING=VALUE]...`
 //!
 //! librdkafka sends one request for each partition, and compresses nothing, so brokers have more to
 //! do than under `bench`. Nothing else may send events meanwhile.
@@ -18,12 +18,14 @@ use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::{BaseRecord, DeliveryResult, Producer, ProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
-/// Each has a producer and a consumer, and every fourth partition.
-const CLIENTS: u32 = 4;
+/// Each reads every fourth partition.
+const CONSUMERS: u32 = 4;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 struct Run {
     config: ClientConfig,
+    /// They take the partitions in turn.
+    producers: u32,
     producer_settings: Vec<(String, String)>,
     accounts: Accounts,
     seed: u64,
@@ -63,14 +65,15 @@ fn main() -> Result<()> {
         std::env::args().skip(1).partition(|word| word.contains('='));
     let settings = settings.iter().filter_map(|word| word.split_once('='));
     let numbers = arguments.iter().skip(1).map(|word| word.parse());
-    let &[wallets, rate, warmup, seconds] = &*numbers.collect::<Result<Vec<u64>, _>>()? else {
-        bail!("give BROKERS WALLETS RATE WARMUP_SECONDS SECONDS [PRODUCER_SETTING=VALUE]...");
+    let &[wallets, rate, warmup, seconds, producers] = &*numbers.collect::<Result<Vec<u64>, _>>()? else {
+        bail!("give BROKERS WALLETS RATE WARMUP_SECONDS SECONDS PRODUCERS [PRODUCER_SETTING=VALUE]...");
     };
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", &arguments[0]);
     let queues = |stream: &Stream| (0..stream.partitions()).map(|_| Mutex::default()).collect();
     let run = &Run {
         config,
+        producers: producers.try_into()?,
         producer_settings: settings.map(|(name, value)| (name.into(), value.into())).collect(),
         warmup: Duration::from_secs(warmup),
         accounts: Accounts::new(wallets)?,
@@ -82,12 +85,12 @@ fn main() -> Result<()> {
         awaited: Stream::ALL.iter().map(queues).collect(),
         is_sent: AtomicBool::new(false),
     };
-    let consumers = (0..CLIENTS).map(|client| run.subscribe(client)).collect::<Result<Vec<_>>>()?;
+    let consumers = (0..CONSUMERS).map(|client| run.subscribe(client)).collect::<Result<Vec<_>>>()?;
     let mut by_second = vec![Vec::new(); (warmup + seconds) as usize];
     let acknowledged = scope(|threads| {
         let reading: Vec<_> =
             consumers.iter().map(|it| threads.spawn(|| run.consume(it))).collect();
-        let sending: Vec<_> = (0..CLIENTS).map(|it| threads.spawn(move || run.send(it))).collect();
+        let sending: Vec<_> = (0..run.producers).map(|it| threads.spawn(move || run.send(it))).collect();
         let sent = sending.into_iter().map(|thread| thread.join().expect("it ends"));
         let sent: Result<Vec<_>> = sent.collect();
         run.is_sent.store(true, Relaxed);
@@ -133,7 +136,7 @@ impl Run {
                 now = Instant::now();
             }
             let draft = generator.next(self.start_ms + due.as_millis() as u64);
-            if draft.partition % CLIENTS == client {
+            if draft.partition % self.producers == client {
                 json.clear();
                 draft.write_json(&mut json);
                 self.awaited[draft.stream as usize][draft.partition as usize].lock().push_back(due);
@@ -156,7 +159,7 @@ impl Run {
         let consumer: BaseConsumer = config.create()?;
         let mut assignment = TopicPartitionList::new();
         for stream in Stream::ALL {
-            for index in (client..stream.partitions()).step_by(CLIENTS as usize) {
+            for index in (client..stream.partitions()).step_by(CONSUMERS as usize) {
                 let (topic, index) = (stream.results_topic(), index as i32);
                 let (_, end) = consumer.fetch_watermarks(topic, index, PATIENCE)?;
                 assignment.add_partition_offset(topic, index, Offset::Offset(end))?;

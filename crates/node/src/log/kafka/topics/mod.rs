@@ -235,6 +235,7 @@ async fn create(
         // Keeping replicas in different racks matters more, and Kafka sees to that.
         let placement = (brokers.len() >= copies && !metadata.has_racks()).then(|| {
             let mut leaders = placement::leaders(partitions, (config.lanes, &lane_of), brokers);
+            if role == Role::Source && std::env::var("LL_DEAL").is_ok() { leaders = brokers.iter().copied().cycle().take(partitions as usize).collect(); } // TEMP
             syncing.avoid(name, &mut leaders, brokers);
             let replicas =
                 |(leader, index)| placement::replicas(leader, lane_of(index), brokers, copies);

@@ -21,6 +21,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 ## Logs and the network
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
+- [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [exactly-once-results](exactly-once-results.md): the broker's duplicate check as a conditional append.
 - [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.

@@ -19,11 +19,11 @@ use super::folder::{Damage, Folder};
 
 /// While the cache answers its lookups, a table may have this many sorted runs, and is rewritten
 /// seldom. Each store draws its own number, so that a shard's replicas don't compact together.
-const SORTED_RUNS: Range<i32> = 17..21;
-/// A lookup that does reach RocksDB asks every run.
-const SORTED_RUNS_IF_MUCH_READ: i32 = 10;
+const LATE_SORTED_RUNS: Range<u32> = 17..21;
+/// For a table whose lookups reach RocksDB, where each asks every run.
+const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
 /// A sorted run of several files needs a level of its own, also while compaction lags.
-const LEVELS: i32 = 40;
+const LEVELS: i32 = 48;
 /// The size at which files are cut.
 pub(super) const FILE_BYTES: u64 = 128 << 20;
 /// RocksDB takes between a twentieth of this and all of it, as its backlog demands.
@@ -35,13 +35,23 @@ const LEAST_CACHE_BYTES: usize = 1 << 20;
 /// What RocksDB adds to each key that it counts.
 const KEY_TRAILER_BYTES: usize = 8;
 
+/// When a table is compacted.
+#[derive(Clone, Copy)]
+struct Compaction {
+    sorted_runs: u32,
+    /// Runs still count while they are being merged, so without this every two new ones would be.
+    least_merged: u32,
+    /// The whole table is rewritten once the newer runs are this large beside the oldest.
+    waste_percent: u32,
+}
+
 pub(super) struct Database {
     database: DB,
     /// Each table's column family.
     families: Vec<String>,
     file_options: Options,
-    sorted_runs: i32,
-    /// Whether each table is kept to fewer.
+    late: Compaction,
+    /// Whether each table follows [`EARLY`] instead.
     is_compacted_early: Box<[AtomicBool]>,
 }
 
@@ -85,8 +95,9 @@ impl Database {
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
-        let sorted_runs = rand::random_range(SORTED_RUNS);
-        let table_options = || table_options(&file_options, sorted_runs);
+        let sorted_runs = rand::random_range(LATE_SORTED_RUNS);
+        let late = Compaction { sorted_runs, least_merged: 12, waste_percent: 200 };
+        let table_options = || table_options(&file_options, late);
         let described = || {
             (0..=u8::MAX)
                 .map(TableId)
@@ -100,7 +111,7 @@ impl Database {
         options.set_paranoid_checks(false);
         let database = DB::open_cf_with_opts(&options, path, described())?;
         let is_compacted_early = families.iter().map(|_| AtomicBool::new(false)).collect();
-        Ok(Database { database, families, file_options, sorted_runs, is_compacted_early })
+        Ok(Database { database, families, file_options, late, is_compacted_early })
     }
 
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
@@ -146,9 +157,16 @@ impl Database {
     pub fn compact_early(&self, table: TableId, is_early: bool) -> Result<(), Error> {
         let was_early = &self.is_compacted_early[usize::from(table.0)];
         if was_early.load(Relaxed) != is_early {
-            let runs = if is_early { SORTED_RUNS_IF_MUCH_READ } else { self.sorted_runs };
-            let option = ("level0_file_num_compaction_trigger", &*runs.to_string());
-            self.database.set_options_cf(self.family(table), &[option])?;
+            let Compaction { sorted_runs, least_merged, waste_percent } =
+                if is_early { EARLY } else { self.late };
+            let universal = format!(
+                "{{min_merge_width={least_merged};max_size_amplification_percent={waste_percent};}}"
+            );
+            let options = [
+                ("level0_file_num_compaction_trigger", &*sorted_runs.to_string()),
+                ("compaction_options_universal", &universal),
+            ];
+            self.database.set_options_cf(self.family(table), &options)?;
             was_early.store(is_early, Relaxed);
         }
         Ok(())
@@ -215,14 +233,15 @@ fn file_options(cache_bytes: usize) -> Options {
     options
 }
 
-fn table_options(file_options: &Options, sorted_runs: i32) -> Options {
+fn table_options(file_options: &Options, compaction: Compaction) -> Options {
     let mut universal = UniversalCompactOptions::default();
-    universal.set_max_size_amplification_percent(100);
+    universal.set_max_size_amplification_percent(compaction.waste_percent as i32);
+    universal.set_min_merge_width(compaction.least_merged as i32);
     let mut options = file_options.clone();
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_universal_compaction_options(&universal);
     options.set_num_levels(LEVELS);
-    options.set_level_zero_file_num_compaction_trigger(sorted_runs);
+    options.set_level_zero_file_num_compaction_trigger(compaction.sorted_runs as i32);
     options.set_target_file_size_base(FILE_BYTES);
     // Nothing goes through the memtable, whose size also sets how much free disk RocksDB waits for
     // before it resumes after a full disk.

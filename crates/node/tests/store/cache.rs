@@ -273,3 +273,18 @@ fn a_writer_can_change_nothing_once_there_is_a_newer_one() {
     assert_eq!(rig.store.epoch(), Some(Epoch(0)));
     rig.restart().misses(&[key(0, 1)]);
 }
+
+#[test]
+fn a_table_that_is_far_larger_than_the_cache_is_kept_to_few_files() {
+    let mut rig = Rig::new(0);
+    // Fewer than any table may have while it is cached.
+    for _ in 0..14 {
+        rig.put(&keys(0, 0..1000), 10);
+    }
+    let sorted_files = || {
+        let files = std::fs::read_dir(rig.folder.path().join("tables")).unwrap().flatten();
+        files.filter(|file| file.path().extension().is_some_and(|it| it == "sst")).count()
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(crate::ledger::wait_until(|| sorted_files() < 10));
+}

@@ -32,6 +32,8 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [checkpoint-completion](checkpoint-completion.md): the manifest, and not the log, marks a checkpoint complete.
 - [archive-layers](archive-layers.md): layers that refer to nothing, and collection without locks.
 - [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.
+- [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work, so that epochs are not late after it.
+- [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.

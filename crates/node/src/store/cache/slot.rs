@@ -1,7 +1,7 @@
 //! What the cache knows about one slot of one table, and how it gives way when memory runs short.
 
 use std::hint::black_box;
-use std::ops::BitXor;
+use std::ops::{BitXor, Range};
 
 use super::filter::{Filter, LEAST_BITS_PER_ROW};
 use super::rows::{Records, Rows, Size};
@@ -9,6 +9,10 @@ use super::{GROUP_KEYS, key_hash};
 
 /// Bounds the hashes that a scan holds before it can size a filter.
 const MAX_FILTERED_ROWS: usize = 16 << 20;
+
+/// The room that a rebuild leaves. Slots fill evenly, so with the same room they would all need
+/// their next rebuild, and its fresh memory, at one checkpoint.
+const ROOM_PERCENT: Range<usize> = 18..48;
 
 /// The memory that a slot may take now.
 #[derive(Clone, Copy)]
@@ -182,7 +186,7 @@ impl Slot {
             self.stored = needed;
             self.coverage = filtered(needed.rows, self.rows.hashes(), limit);
         }
-        let roomy_bytes = needed.packed_bytes() + needed.packed_bytes() / 3;
+        let roomy_bytes = needed.packed_bytes() * (100 + rand::random_range(ROOM_PERCENT)) / 100;
         let (bytes, evict_bytes) = if self.is_whole() {
             (roomy_bytes.min(limit.share_bytes.max(needed.snug_bytes())), 0)
         } else {

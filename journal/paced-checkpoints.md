@@ -1,0 +1,42 @@
+# A checkpoint that events hardly notice
+
+**Problem.** On separate machines the dozen epochs after a checkpoint were 15 to 30 ms late, and that was the p99. Reading the code
+showed four things that every node did at that moment.
+
+| what | now |
+| --- | --- |
+| The engine's thread cleared the next generation's index, about 24 MB | It clears a sixty-fourth after each epoch, ahead of need. |
+| Both replicas sorted, at full speed | The one that will not upload begins when the other has finished. |
+| Sorting, encoding and updating the cache each held a core for tenths of a second | Each keeps a pace, and rests about every half millisecond while it is ahead. |
+| Files of up to 16 MiB went to S3 at the network's full speed | Each is sent in pieces of 128 KiB, over as long as it took to make. |
+
+Sorting gets 12% of the time between checkpoints, uploading 25% and storing 50%, and less if the checkpoint is small. A replica no longer
+gives a turn at uploading to a sibling that has been silent for two seconds.
+
+## What it gained
+
+Runs one after the other told nothing, as other load on the machine moved the p99 between 55 and 150 ms. So the two commits ran side by
+side, each on 4 cores of a 32-core Xeon VM, and then changed places: 2 shards of 2 with a broker, 2M wallets, 50,000 events/s and
+`checkpoint_mib = 100`. These are the median ms from an epoch's beginning to its answer, over nine checkpoints, in both runs.
+
+| epochs after a checkpoint | 1 | 2-3 | 4-7 | 8-15 | 16-31 | 32-63 | 128-255 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before (`1c4d35e`) | 10.3, 12.6 | 12.5, 11.9 | 11.7, 12.7 | 13.7, 12.7 | 14.0, 13.3 | 11.7, 9.0 | 5.0, 4.6 |
+| after (`099222e`, and a setting of RocksDB's) | 5.3, 7.9 | 4.4, 7.7 | 4.6, 6.9 | 4.4, 6.1 | 6.9, 10.1 | 6.4, 8.8 | 3.7, 4.7 |
+
+Over all epochs the p99 went from 39, 28 and 33 to 24, 23 and 28, in three such runs. That of whole events, with Kafka, went from 82
+to 55 in the first, but from 71 to 89 in the second, where one stall of 128 ms came near the first checkpoint. Run one after the other,
+the new code had the worse p99 more often than not, on a machine that we could not keep quiet. So this awaits separate machines.
+The four changes were not timed apart, and loopback cannot show what the paced uploads gain.
+
+**What is left** is a smaller hump during the upload, and one as the checkpoint is stored. A profile of that moment showed slots of the
+cache being rebuilt, fresh memory being touched, and the S3 server answering the collector on the same cores. All slots used to be rebuilt
+at one checkpoint, so each now gets its own amount of room. One noisy run showed no gain from that.
+
+**The cost** is that a large checkpoint completes about a second later, so a crash replays that much more. And a node holds its results
+and rows for longer, which raised its peak by about 120 MiB of 2,100 where memory was ample.
+
+## Options that were reasoned away
+
+- **The system's idle priority** gives way at once, but starves on a busy machine, and a thread cannot leave it without privileges.
+- **Smaller files** would shorten the bursts without a client of our own. But every node lists them after every checkpoint.

@@ -275,16 +275,16 @@ fn a_writer_can_change_nothing_once_there_is_a_newer_one() {
 }
 
 #[test]
-fn a_table_that_is_far_larger_than_the_cache_is_kept_to_few_files() {
+fn a_table_that_is_far_larger_than_the_cache_is_kept_to_few_sorted_runs() {
     let mut rig = Rig::new(0);
-    // Fewer than any table may have while it is cached.
-    for _ in 0..14 {
+    // Files are not counted, as RocksDB may delete those that it has merged only much later.
+    let live_bytes = |rig: &Rig| rig.store.report().tables[0].disk_bytes;
+    rig.put(&keys(0, 0..1000), 10);
+    let run_bytes = live_bytes(&rig);
+    // In all, fewer than any table may have while it is cached.
+    for _ in 0..13 {
         rig.put(&keys(0, 0..1000), 10);
     }
-    let sorted_files = || {
-        let files = std::fs::read_dir(rig.folder.path().join("tables")).unwrap().flatten();
-        files.filter(|file| file.path().extension().is_some_and(|it| it == "sst")).count()
-    };
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(crate::ledger::wait_until(|| sorted_files() < 10));
+    runtime.block_on(crate::ledger::wait_until(|| live_bytes(&rig) < 10 * run_bytes));
 }

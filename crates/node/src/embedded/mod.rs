@@ -101,13 +101,15 @@ impl EmbeddedLedger {
     ) -> Result<(Node, Config, SocketAddr)> {
         let found = folder.read_config()?;
         let mut wanted = found.clone().unwrap_or_else(first_config);
-        let listener =
-            node::listen(options.listen.as_ref().unwrap_or(&wanted.nodes[0].http)).await?;
+        let named = options.listen.as_ref().unwrap_or(&wanted.nodes[0].http);
+        let listener = node::listen(named).await?;
         let address = listener.local_addr()?;
         wanted.security.allow_insecure_network |= options.allow_insecure_network;
         let checked = wanted.security.check_http(address);
         checked.map_err(|error| anyhow!("{error}, as --allow-insecure-network does"))?;
-        wanted.nodes[0].http = address.to_string();
+        // The name stays, as requests may bear it. The port may have been left to the system.
+        let host = named.rsplit_once(':').map_or(named.as_str(), |(host, _)| host);
+        wanted.nodes[0].http = format!("{host}:{}", address.port());
         wanted.tuning.memory_mib = options.memory_mib.or(wanted.tuning.memory_mib);
         // An unchanged file keeps its comments, and needs no room on a full disk.
         if found.as_ref().map(toml::to_string).transpose()? != Some(toml::to_string(&wanted)?) {

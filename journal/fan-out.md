@@ -50,3 +50,11 @@ for the slowest executor. A test holds the growth from 128 to 512 nodes, and fro
   does one whose loans are 400 ms late. The counts above end before the dead replica comes back.
 - A home answers each node that has an HTTP client waiting. The counted events come from Kafka.
 - Every node still connects to every other, and tells 32 of them of its progress each second.
+
+## The archive, when every node tidies at once
+
+With 32 shards on one 32-core Xeon VM, at 50,000 events/s, a usual second's p99 was 45 ms and the one after each checkpoint 190 to 340.
+Sampling all processes showed the S3 server taking ten cores for half a second: every node was listing what every shard had written.
+Nodes now wait a time of their own, of up to 5 s, before they tidy. The p99 was 244, 218 and 239 before, and 87 and 107 after, on a machine that
+did other work too. Running the server at idle priority gave 78, but would starve checkpoints on a busy machine; `nice 10` gave 146 and 99.
+The listing still grows with the square of the shards.

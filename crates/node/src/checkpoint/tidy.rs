@@ -8,8 +8,10 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use ledgerline_engine::{Checkpoint, NodeId};
-use tokio::sync::watch;
+use tokio::sync::watch::{self, error::RecvError};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 use crate::archive::{Archive, ArchiveError, Retention};
@@ -18,6 +20,7 @@ use crate::background;
 /// A row is merged a few times in its life, so merging may run this much faster than rows change.
 const MERGE_SPEED_FACTOR: f64 = 4.0;
 const LEAST_MERGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+const LONGEST_SPREAD: Duration = Duration::from_secs(5);
 
 /// Called with the oldest checkpoint that is kept: nothing needs the order log before it. It runs
 /// on the runtime, and must not block.
@@ -37,7 +40,7 @@ pub(super) async fn merge(
 ) -> Result<(), Failure> {
     let stopped = CancellationToken::new();
     let _stop_on_drop = stopped.clone().drop_guard();
-    while stores.changed().await.is_ok() {
+    while next_turn(&mut stores, node).await.is_ok() {
         let Some(newest) = unless_passing(archive.newest_manifest().await)? else { continue };
         let (archive, pace) = (archive.clone(), pace(stores.clone(), stopped.clone()));
         let merged = background::run("merge", move || archive.merge_layers(node, &newest, pace));
@@ -73,7 +76,7 @@ pub(super) async fn collect(
     mut stores: watch::Receiver<Stored>,
 ) -> Result<(), Failure> {
     let mut retired = None;
-    while stores.changed().await.is_ok() {
+    while next_turn(&mut stores, node).await.is_ok() {
         let collected = unless_passing(archive.collect_garbage(node.shard, retention).await)?;
         if let Some(oldest) = collected.map(|collected| collected.oldest)
             && retired < Some(oldest.epoch())
@@ -82,6 +85,16 @@ pub(super) async fn collect(
             retire(&oldest.checkpoint);
         }
     }
+    Ok(())
+}
+
+/// Waits for the next checkpoint, and then for a time of this node's own. Tidying lists what every
+/// shard has written, so all nodes at once would swamp the archive.
+async fn next_turn(stores: &mut watch::Receiver<Stored>, node: NodeId) -> Result<(), RecvError> {
+    stores.changed().await?;
+    let spread = (stores.borrow().interval / 2).min(LONGEST_SPREAD);
+    let place = xxh3_64(node.to_string().as_bytes()) as u8;
+    sleep(spread * u32::from(place) / 256).await;
     Ok(())
 }
 

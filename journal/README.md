@@ -55,5 +55,6 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [whose-repeat](whose-repeat.md): how the independent check tells a producer's repeat from the ledger's.
 - [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.
 - [load-batching](load-batching.md): the load goes to Kafka every 10 ms, compressed.
+- [busy-hosts](busy-hosts.md): measuring on VMs that lose time to their hosts, and sending brokers fewer requests.
 - [one-machine-tuning](one-machine-tuning.md): brokers and nodes that share one disk.
 - [one-shared-disk](one-shared-disk.md): what made the order log's fsyncs wait, and pacing the disk.

@@ -8,8 +8,8 @@ from pathlib import Path
 
 from confluent_kafka.admin import ConfigResource
 
-from clients import export
-from faults import wait_until
+from clients import export, request
+from faults import one_of_each_shard, wait_until
 from model import TOPICS
 
 
@@ -86,6 +86,16 @@ def copy_ledger(cluster, clients):
     clients.record.snapshots.append(copy._replace(start=0, epoch=int(re.search(r"epoch (\d+)", said)[1])))
 
 
+def write_bases(cluster, _clients):
+    """Every shard writes new bases while the archive is tidied. Then all nodes have to restore from what is left."""
+    for node in one_of_each_shard(cluster):
+        status, body = request(node["http"], "POST", "/v1/bases")
+        if status not in range(200, 300):
+            raise RuntimeError(f"{node['name']} was asked for bases, and answered {status} {body[:200]}")
+    time.sleep(cluster.random.uniform(4, 12))
+    cluster.strike(cluster.every("node"), wipe=True)
+
+
 def unsynced_topics(admin, sync_inputs):
     """The topics that brokers are promised to fsync, and are not told to."""
     topics = ["tallyway.order-log", *(TOPICS if sync_inputs else ())]
@@ -99,4 +109,5 @@ OPERATIONS = {
     "huge-record": send_huge_record,
     "foreign-result": forge_result,
     "copy-ledger": copy_ledger,
+    "new-bases": write_bases,
 }

@@ -53,6 +53,8 @@ the nodes from about 8.0 cores to 7.4, and was never timed apart from the dealin
 **`bench` gained nothing, and may have lost a little. One librdkafka producer for all 64 partitions still misses 150 ms.** It needs
 more connections, that is, more producers or more brokers; [docs/kafka.md](../docs/kafka.md#producers) says so.
 
+With 40M wallets for 60 s, verified, four producers then saw 50 / 85 on a Xeon VM, and Kafka's share was 19 / 42.
+
 ## Wrong guesses
 
 - We expected a cheaper collector or fewer threads to help, as the brokers used 9 to 10 cores. A producer that is waiting sends its

@@ -1,7 +1,7 @@
 //! What every command needs from its process: logging, file descriptors, a runtime, an exit code.
 
 use std::any::Any;
-use std::io::IsTerminal;
+use std::io::{self, IsTerminal, Write};
 use std::panic::{self, AssertUnwindSafe};
 use std::process::ExitCode;
 
@@ -34,13 +34,17 @@ pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
             ExitCode::FAILURE
         }
         Err(error) => {
-            eprintln!("error: {error}");
-            for cause in error.chain().skip(1) {
-                eprintln!("  caused by: {cause}");
-            }
+            // The error may be that the disk is full, and `eprintln!` panics if it cannot write.
+            let _ = report(&error);
             ExitCode::FAILURE
         }
     }
+}
+
+fn report(error: &anyhow::Error) -> io::Result<()> {
+    let mut out = io::stderr().lock();
+    writeln!(out, "error: {error}")?;
+    error.chain().skip(1).try_for_each(|cause| writeln!(out, "  caused by: {cause}"))
 }
 
 /// Resolves at the next SIGTERM or Ctrl-C. From its first poll on, neither ends the process.
@@ -65,10 +69,10 @@ async fn until_pipe_breaks(
         let text = payload.downcast_ref::<String>().map_or("", String::as_str);
         text.starts_with("failed printing to std") && text.contains("Broken pipe")
     }
-    let report = panic::take_hook();
+    let usual_hook = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         if !is_broken_pipe(info.payload()) {
-            report(info);
+            usual_hook(info);
         }
     }));
     match AssertUnwindSafe(command).catch_unwind().await {
@@ -83,8 +87,8 @@ fn start_logging(as_json: bool) {
         .unwrap_or_else(|_| EnvFilter::new("info,object_store=warn"));
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
         .with_target(false)
         // Logs may share a full disk with the ledger, and failing to report that would panic.
         .log_internal_errors(false);

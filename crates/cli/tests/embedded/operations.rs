@@ -86,3 +86,14 @@ fn json_logs_include_the_error_that_ends_the_process() {
     assert_eq!(line["level"], "ERROR");
     assert!(line["message"].as_str().unwrap().contains("absent.toml"), "{line}");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn an_error_that_a_full_disk_cannot_take_still_ends_the_process_as_an_error() {
+    for format in ["text", "json"] {
+        let mut status = ledgerline();
+        status.env("LEDGERLINE_LOG_FORMAT", format).args(["status", "--config", "absent.toml"]);
+        let full_disk = fs::File::options().write(true).open("/dev/full").unwrap();
+        assert_eq!(status.stderr(full_disk).status().unwrap().code(), Some(1), "as {format}");
+    }
+}

@@ -18,13 +18,13 @@ use crate::codec::{Malformed, Put, Reader};
 use crate::index::CellId;
 use crate::{Data, Epoch, Name, Setup, ShardId, Step};
 
+/// Smaller epochs come back soon enough, and are spared the messages.
+const LEAST_EXECUTORS_WORTH: usize = 3;
+
 /// Whether the epoch after one of this size takes the short cut, unless a checkpoint lies between.
-///
-/// Epochs too small to fill half an executor are spared the messages. Middling ones come back soon
-/// enough too, but a replay runs the same plans with no pause between them, and then it counts.
 pub(super) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
     let layout = &setup.layout;
-    transactions > layout.events_per_executor as usize / 2
+    transactions >= LEAST_EXECUTORS_WORTH * layout.events_per_executor as usize
         && (2..=layout.relay_above_shards).contains(&layout.shards)
         // Only its owner can tell whether a row has expired from one epoch to the next.
         && setup.application.expiring_tables().next().is_none()

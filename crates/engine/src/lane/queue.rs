@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::Head;
 use crate::codec::Reader;
 use crate::context::Context;
 use crate::source::Record;
@@ -111,15 +112,17 @@ impl Queue {
         }
     }
 
-    /// Pauses the reader when the queue is full. It follows only from the log's end, as what lies
-    /// before that is ordered already, and may have been deleted from the source.
-    pub fn steer_reader(&mut self, at_end: bool, context: &mut Context) {
-        if self.bytes >= context.settings().source_buffer_bytes {
+    /// Pauses the reader when the queue is full, or a sibling has taken the lane far ahead. It
+    /// follows only from the log's end, as what lies before that is ordered already, and may have
+    /// been deleted from the source.
+    pub fn steer_reader(&mut self, head: &Head, context: &mut Context) {
+        let is_left_behind = head.epoch > context.window_end();
+        if is_left_behind || self.bytes >= context.settings().source_buffer_bytes {
             if self.reader != ReaderState::Paused {
                 self.reader = ReaderState::Paused;
                 context.log(LogCommand::Pause(self.partition));
             }
-        } else if at_end && self.reader != ReaderState::Following {
+        } else if head.at_end && self.reader != ReaderState::Following {
             self.reader = ReaderState::Following;
             context.log(LogCommand::Follow { partition: self.partition, from: self.tail });
         }

@@ -164,7 +164,7 @@ impl Sequencer {
                 self.repeat_under_way(context);
             }
         }
-        self.queues.values_mut().for_each(|queue| queue.steer_reader(head.at_end, context));
+        self.queues.values_mut().for_each(|queue| queue.steer_reader(head, context));
     }
 
     pub fn is_leading(&self, context: &Context) -> bool {

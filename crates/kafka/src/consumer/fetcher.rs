@@ -23,6 +23,9 @@ const IDLE_WAIT: Duration = Duration::from_millis(100);
 /// The same, while a partition sits out and may want to come back at any moment, or has yet to be
 /// seen at its end, which whoever follows it may be waiting to learn.
 const SHORT_WAIT: Duration = Duration::from_millis(10);
+/// A backlog is fetched in pieces that begin this small, and double while it lasts. Whoever wakes
+/// from a pause may soon find that it needs none of it, and large answers delay a broker's others.
+const FIRST_FETCH_BYTES: usize = 512 << 10;
 const RETRY_AFTER_ELECTION: Duration = Duration::from_millis(30);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
@@ -34,8 +37,7 @@ pub(super) async fn run_all(shared: Arc<Shared>, deliver: mpsc::Sender<Vec<Deliv
         let metadata = updates.borrow_and_update().clone();
         for (broker, _) in metadata.brokers() {
             fetchers.entry(broker).or_insert_with(|| {
-                let (shared, deliver) = (shared.clone(), deliver.clone());
-                let fetcher = Fetcher { shared, deliver, broker, connection: None, round: 0 };
+                let fetcher = Fetcher::new(shared.clone(), deliver.clone(), broker);
                 AbortOnDropHandle::new(tokio::spawn(fetcher.run()))
             });
         }
@@ -70,6 +72,8 @@ struct Fetcher {
     broker: BrokerId,
     connection: Option<Connection>,
     round: usize,
+    /// The most that the next fetch asks for, if the options allow as much.
+    fetch_bytes: usize,
 }
 
 /// What to ask a broker for.
@@ -83,6 +87,10 @@ struct Plan {
 }
 
 impl Fetcher {
+    fn new(shared: Arc<Shared>, deliver: mpsc::Sender<Vec<Delivery>>, broker: BrokerId) -> Self {
+        Self { shared, deliver, broker, connection: None, round: 0, fetch_bytes: FIRST_FETCH_BYTES }
+    }
+
     async fn run(mut self) {
         let mut changed = self.shared.changed.subscribe();
         loop {
@@ -139,7 +147,7 @@ impl Fetcher {
         let limits = FetchLimits {
             wait: if is_unsettled { SHORT_WAIT } else { IDLE_WAIT },
             partition_bytes: options.partition_bytes,
-            total_bytes: options.total_bytes,
+            total_bytes: options.total_bytes.min(self.fetch_bytes),
         };
         let connection = match &self.connection {
             Some(connection) if !connection.is_broken() => connection,
@@ -150,6 +158,9 @@ impl Fetcher {
             matches!(outcome, Ok(FetchOutcome::Records(fetched))
                 if fetched.next != fetched.from && fetched.next.offset < fetched.last_stable_offset)
         });
+
+        self.fetch_bytes =
+            if backlog { self.fetch_bytes.saturating_mul(2) } else { FIRST_FETCH_BYTES };
 
         // Cursors move and deliveries are queued in one step, to keep a partition's in order.
         if let Ok(permit) = self.deliver.reserve().await {

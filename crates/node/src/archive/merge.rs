@@ -52,6 +52,11 @@ impl Archive {
         self.wants_bases.store(true, Relaxed);
     }
 
+    /// Whether that has been asked for, and is not yet done.
+    pub fn wants_bases(&self) -> bool {
+        self.wants_bases.load(Relaxed)
+    }
+
     /// Writes the bases and other layers that are due for a node's shard, up to the checkpoint
     /// `newest`. Any replica may call it after any checkpoint; most calls find nothing due.
     ///
@@ -70,7 +75,7 @@ impl Archive {
         let due = DELTAS_PER_MERGE + DELTAS_PER_REPLICA * usize::from(node.replica);
         let mut merged = Merged::default();
         let catalog = block_on(self.objects.catalog(&slots))?;
-        let mut wants_bases = self.wants_bases.load(Relaxed);
+        let mut wants_bases = self.wants_bases();
         if !wants_bases && !block_on(self.is_merge_due(&catalog, newest, due))? {
             return Ok(merged);
         }

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::{Failure, persist};
-use super::tidy::{self, Retire, Stored};
+use super::tidy::{self, Retire, Stored, Turns};
 use crate::archive::{Archive, ArchiveError, Retention, SortedPart, Stamp};
 use crate::store::{Store, StoreError, Writer};
 use crate::{Inputs, Pace, background};
@@ -108,9 +108,10 @@ impl Checkpointer {
         tasks.spawn(supervise(upload, archive.clone(), inputs.clone()));
         let ingest = ingest_all(store.writer(), uploaded, stored, inputs.clone());
         tasks.spawn(supervise(ingest, archive.clone(), inputs.clone()));
-        let merge = tidy::merge(archive.clone(), node, stores.clone());
+        let turns = Turns::new(stores, node, layout.shards);
+        let merge = tidy::merge(archive.clone(), node, turns.clone());
         tasks.spawn(supervise(merge, archive.clone(), inputs.clone()));
-        let collect = tidy::collect(archive.clone(), node, retention, retire, stores);
+        let collect = tidy::collect(archive.clone(), node, retention, retire, turns);
         tasks.spawn(supervise(collect, archive, inputs));
         Checkpointer { parts, complete, _tasks: tasks }
     }

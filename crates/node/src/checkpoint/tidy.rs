@@ -2,7 +2,7 @@
 //! are merged into longer ones or new bases, and what nothing needs any more is deleted.
 //!
 //! The two run apart, as a base can take many checkpoints' time. Neither is ever waited for, so
-//! after an outage they simply try again at the next checkpoint.
+//! after an outage they simply try again at their next turn.
 
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
@@ -21,6 +21,10 @@ use crate::background;
 const MERGE_SPEED_FACTOR: f64 = 4.0;
 const LEAST_MERGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 const LONGEST_SPREAD: Duration = Duration::from_secs(5);
+/// About how many shards tidy after one checkpoint.
+const SHARDS_AT_ONCE: u16 = 8;
+/// A shard's chains, and the order log, grow by this many checkpoints at most while it waits.
+const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
 
 /// Called with the oldest checkpoint that is kept: nothing needs the order log before it. It runs
 /// on the runtime, and must not block.
@@ -33,16 +37,45 @@ pub(super) struct Stored {
     pub interval: Duration,
 }
 
-pub(super) async fn merge(
-    archive: Archive,
-    node: NodeId,
-    mut stores: watch::Receiver<Stored>,
-) -> Result<(), Failure> {
+/// When a node tidies. That lists what every shard has written, so all nodes at once would swamp the
+/// archive, and so would many shards that each did it after every checkpoint.
+#[derive(Clone)]
+pub(super) struct Turns {
+    stores: watch::Receiver<Stored>,
+    checkpoints_per_turn: u16,
+    checkpoints_left: u16,
+    /// How long after a checkpoint the turn comes, in 256ths of the spread.
+    place: u8,
+}
+
+impl Turns {
+    pub fn new(stores: watch::Receiver<Stored>, node: NodeId, shards: u16) -> Turns {
+        let checkpoints_per_turn = shards.div_ceil(SHARDS_AT_ONCE).min(MOST_CHECKPOINTS_PER_TURN);
+        let checkpoints_left = node.shard.0 % checkpoints_per_turn;
+        let place = xxh3_64(node.to_string().as_bytes()) as u8;
+        Turns { stores, checkpoints_per_turn, checkpoints_left, place }
+    }
+
+    /// Waits for the next turn, or for the first checkpoint at which tidying `is_wanted`.
+    async fn next(&mut self, is_wanted: impl Fn() -> bool) -> Result<(), RecvError> {
+        self.stores.changed().await?;
+        while self.checkpoints_left > 0 && !is_wanted() {
+            self.checkpoints_left -= 1;
+            self.stores.changed().await?;
+        }
+        self.checkpoints_left = self.checkpoints_per_turn - 1;
+        let spread = (self.stores.borrow().interval / 2).min(LONGEST_SPREAD);
+        sleep(spread * u32::from(self.place) / 256).await;
+        Ok(())
+    }
+}
+
+pub(super) async fn merge(archive: Archive, node: NodeId, mut turns: Turns) -> Result<(), Failure> {
     let stopped = CancellationToken::new();
     let _stop_on_drop = stopped.clone().drop_guard();
-    while next_turn(&mut stores, node).await.is_ok() {
+    while turns.next(|| archive.wants_bases()).await.is_ok() {
         let Some(newest) = unless_passing(archive.newest_manifest().await)? else { continue };
-        let (archive, pace) = (archive.clone(), pace(stores.clone(), stopped.clone()));
+        let (archive, pace) = (archive.clone(), pace(turns.stores.clone(), stopped.clone()));
         let merged = background::run("merge", move || archive.merge_layers(node, &newest, pace));
         if let Some(merged) = unless_passing(merged.await)?.filter(|merged| merged.layers > 0) {
             tracing::debug!(merged.layers, merged.bases, merged.bytes, "merged layers");
@@ -73,10 +106,10 @@ pub(super) async fn collect(
     node: NodeId,
     retention: Retention,
     retire: Retire,
-    mut stores: watch::Receiver<Stored>,
+    mut turns: Turns,
 ) -> Result<(), Failure> {
     let mut retired = None;
-    while next_turn(&mut stores, node).await.is_ok() {
+    while turns.next(|| false).await.is_ok() {
         let collected = unless_passing(archive.collect_garbage(node.shard, retention).await)?;
         if let Some(oldest) = collected.map(|collected| collected.oldest)
             && retired < Some(oldest.epoch())
@@ -88,21 +121,11 @@ pub(super) async fn collect(
     Ok(())
 }
 
-/// Waits for the next checkpoint, and then for a time of this node's own. Tidying lists what every
-/// shard has written, so all nodes at once would swamp the archive.
-async fn next_turn(stores: &mut watch::Receiver<Stored>, node: NodeId) -> Result<(), RecvError> {
-    stores.changed().await?;
-    let spread = (stores.borrow().interval / 2).min(LONGEST_SPREAD);
-    let place = xxh3_64(node.to_string().as_bytes()) as u8;
-    sleep(spread * u32::from(place) / 256).await;
-    Ok(())
-}
-
 /// An outage passes, and a missing object is most likely another collector's doing.
 fn unless_passing<T>(outcome: Result<T, ArchiveError>) -> Result<Option<T>, ArchiveError> {
     match outcome {
         Err(error) if error.is_retryable() || error.is_missing() => {
-            tracing::warn!("tidying the archive waits for the next checkpoint: {error}");
+            tracing::warn!("tidying the archive waits for a later checkpoint: {error}");
             Ok(None)
         }
         outcome => outcome.map(Some),

@@ -45,7 +45,7 @@ mod uploads;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use ledgerline_engine::Partition;
 use parking_lot::Mutex;
@@ -93,6 +93,8 @@ pub struct Archive {
     awaited: Arc<Mutex<HashMap<LayerName, (Partition, u64)>>>,
     /// Whether the next merge is to give every table a new base.
     wants_bases: Arc<AtomicBool>,
+    /// The shard whose part was last found missing. It is likely to be late again.
+    late_shard: Arc<AtomicUsize>,
     /// For uploading parts.
     pace: Pace,
 }
@@ -100,8 +102,9 @@ pub struct Archive {
 impl Archive {
     /// Opens the store, without making a request. A missing folder is created.
     pub fn open(config: &StoreConfig) -> Result<Self> {
-        let (released, awaited, wants_bases, pace) = Default::default();
-        Ok(Self { objects: Objects::open(config)?, released, awaited, wants_bases, pace })
+        let objects = Objects::open(config)?;
+        let (released, awaited, wants_bases, late_shard, pace) = Default::default();
+        Ok(Self { objects, released, awaited, wants_bases, late_shard, pace })
     }
 
     /// This archive, slowed so that [`Archive::upload_part`] keeps a pace. A result counts as a row.

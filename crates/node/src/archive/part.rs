@@ -4,7 +4,9 @@
 //! create the part's document wins, and the others compare theirs with it. Every uploader then
 //! looks for all the parts, so the last of them is sure to see them all and write the manifest.
 
+use std::iter;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,6 +23,8 @@ use crate::Pace;
 
 /// Hashing a result takes this share of a row's time, besides the whole that writing it takes.
 const DIGEST_SHARE: f64 = 0.2;
+/// How many parts an uploader must find one by one before it lists them all.
+const PARTS_TRIED: usize = 5;
 
 /// One shard's share of a checkpoint, ready for the archive. Cloning is cheap.
 #[derive(Clone)]
@@ -127,15 +131,19 @@ impl Archive {
         if let Some(what) = first.summary.difference(&summary) {
             return Err(ArchiveError::Diverged { shard, epoch: part.epoch, what });
         }
-        Ok(is_complete || self.complete(newest, part).await?)
+        Ok(is_complete || self.complete(newest, shard, part).await?)
     }
 
-    async fn complete(&self, mut previous: Manifest, part: &SortedPart) -> Result<bool> {
+    async fn complete(
+        &self,
+        mut previous: Manifest,
+        own: ShardId,
+        part: &SortedPart,
+    ) -> Result<bool> {
         let shards = previous.layout.all_shards();
         let paths: Vec<_> =
             shards.map(|shard| part_name(&previous, shard, part).index_path()).collect();
-        let listed = self.objects.list(PARTS).await?;
-        if !paths.iter().all(|path| listed.binary_search_by(|it| it.path.cmp(path)).is_ok()) {
+        if !self.has_all(&paths, own).await? {
             return Ok(false);
         }
         let reads = stream::iter(paths).map(|path| async move { self.objects.find(&path).await });
@@ -160,6 +168,23 @@ impl Archive {
         }
         self.objects.create(&manifest_path(part.epoch), document::encode(&manifest)).await?;
         Ok(true)
+    }
+
+    /// Whether every shard's part is there, and durable. A listing grows with the shards and every
+    /// uploader asks, so a few parts that may well be missing are tried first.
+    async fn has_all(&self, paths: &[String], own: ShardId) -> Result<bool> {
+        let neighbours = (1..paths.len()).map(|step| usize::from(own.0) + step);
+        for shard in iter::once(self.late_shard.load(Relaxed)).chain(neighbours).take(PARTS_TRIED) {
+            if self.objects.get(&paths[shard % paths.len()]).await?.is_none() {
+                self.late_shard.store(shard, Relaxed);
+                return Ok(false);
+            }
+        }
+        let listed = self.objects.list(PARTS).await?;
+        let is_missing = |path: &String| listed.binary_search_by(|it| it.path.cmp(path)).is_err();
+        let late_shard = paths.iter().position(is_missing);
+        late_shard.inspect(|&shard| self.late_shard.store(shard, Relaxed));
+        Ok(late_shard.is_none())
     }
 }
 

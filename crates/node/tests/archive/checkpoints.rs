@@ -8,7 +8,7 @@ use ledgerline_node::archive::{ArchiveError, Delta};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use rand::RngExt;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::ledger::*;
 
@@ -40,6 +40,24 @@ fn a_checkpoint_is_complete_only_once_every_shard_has_uploaded() {
     }
     let newest = wait(ledger.archive.newest_manifest()).unwrap();
     assert_eq!((newest.epoch(), &newest.checkpoint.lanes), (parts[0].1.epoch, &parts[0].1.lanes));
+}
+
+#[test]
+fn the_last_of_many_shards_completes_a_checkpoint_whichever_it_is() {
+    let mut ledger = Ledger::in_folder(20, 10);
+    for _ in 0..10 {
+        let changes = ledger.random_changes(50, 20);
+        let mut parts = ledger.parts(&changes);
+        parts.shuffle(&mut ledger.random);
+        for (index, (shard, part)) in parts.iter().enumerate() {
+            // Another process remembers nothing of which shards were late.
+            let fresh = open_folder(ledger.folder());
+            let archive = if ledger.random.random() { &fresh } else { &ledger.archive };
+            assert_eq!(wait(archive.upload_part(*shard, part)).unwrap(), index == parts.len() - 1);
+        }
+        ledger.checkpoint(changes);
+    }
+    ledger.assert_restores(0..SLOTS, None, ledger.newest());
 }
 
 #[test]

@@ -40,6 +40,30 @@ async fn both_replicas_store_every_checkpoint_in_order_and_old_ones_are_retired(
 }
 
 #[tokio::test]
+async fn one_of_many_shards_still_gets_its_turns_to_merge_collect_and_retire() {
+    const SHARDS: u16 = 24;
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), SHARDS).await;
+    let (replica, mut retired) = (ledger.replica(0).await, 0);
+    for epoch in 1..200 {
+        let empty = SortedPart::new(&Part::of(Epoch(epoch - 1), Epoch(epoch), Vec::new(), []));
+        for shard in (1..SHARDS).map(ShardId) {
+            ledger.archive.upload_part(shard, &empty).await.unwrap();
+        }
+        replica.checkpointer.save(ledger.part(epoch, &Changes::new()));
+        assert_eq!(replica.stored().await.unwrap(), epoch);
+        retired = replica.retired.try_iter().last().unwrap_or(retired);
+        let has_first_delta = std::fs::read_dir(folder.path().join("archive/parts"))
+            .unwrap()
+            .any(|entry| entry.unwrap().file_name().to_str().unwrap().contains("00001_0_0000-"));
+        if retired > 10 && !has_first_delta {
+            return;
+        }
+    }
+    panic!("nothing was merged and collected; the oldest checkpoint is {retired}");
+}
+
+#[tokio::test]
 async fn a_part_enters_the_store_only_once_every_shard_has_uploaded() {
     let folder = tempdir().unwrap();
     let ledger = Ledger::create(folder.path(), 2).await;

@@ -139,6 +139,7 @@ fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
     folder.signal("node-0-1", "STOP");
     assert_succeeds(folder.local("down", ""));
     assert!(folder.nothing_listens());
+    assert_eq!(folder.process("node-0-1")["pid"], Value::Null);
     assert_succeeds(folder.create());
     assert_eq!(folder.transfer("node-0-1", "c"), 700);
 }

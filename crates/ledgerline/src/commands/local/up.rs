@@ -123,6 +123,10 @@ pub fn down(dir: &Path) -> Result<()> {
     let (dir, _lock) = lock(dir)?;
     let cluster = Cluster::open(&dir)?.ok_or_else(|| no_cluster_in(&dir))?;
     cluster.stop(STOP_PATIENCE);
+    // The old ids may soon be other processes'. A full disk is no reason for this command to fail.
+    if let Err(error) = cluster.write_listing() {
+        eprintln!("The listed process ids are out of date: {error:#}");
+    }
     println!("The cluster is down. `local up --dir {}` starts it again.", dir.display());
     Ok(())
 }

@@ -141,3 +141,32 @@ fn a_node_mends_itself_after_rocksdb_could_not_write_its_manifest() {
     assert_eq!(get("/v1/tables/wallets/rows/1")["balance"], sent);
     assert!(process.is_alive());
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_that_starts_on_a_full_disk_waits_for_room() {
+    use std::io::{BufRead, BufReader};
+    use std::process::{Command, Stdio};
+
+    use rustix::process::{Pid, Resource, getrlimit, prlimit};
+
+    let tables = TempDir::new().unwrap();
+    fs::write(tables.path().join("wallets.csv"), "id,currency,balance\n1,USD,7\n").unwrap();
+    let ledger = TestLedger::create(BINARY, 1, 1, tables.path());
+    let node = &ledger.nodes[0];
+    ledger.start();
+    ledger.kill_nodes();
+
+    let mut command = Command::new("prlimit");
+    command.args(["--fsize=0:", BINARY]).args(node.signature()).stderr(Stdio::piped());
+    ledger.kafka.reaper().adopt(&mut command);
+    let mut process = command.spawn().unwrap();
+    let log = BufReader::new(process.stderr.take().unwrap()).lines().map_while(Result::ok);
+    let tries = log.filter(|line| line.contains("opening the store again")).take(2);
+    assert_eq!(tries.count(), 2, "it ended instead");
+
+    prlimit(Some(Pid::from_child(&process)), Resource::Fsize, getrlimit(Resource::Fsize)).unwrap();
+    let balance = || node.request("GET", "/v1/tables/wallets/rows/1", "").unwrap().1;
+    crate::eventually("it serves", || crate::json(&balance())["balance"] == 7);
+    process.kill().and_then(|()| process.wait()).unwrap();
+}

@@ -175,12 +175,14 @@ impl Node {
     }
 
     /// Closes a store that has jammed, so that the next replica starts as after a restart, and says
-    /// whether it did. A disk that still fails then is waited out. Other errors are passed on.
+    /// whether it did. A disk that still fails then is waited out, and so is a cluster's disk that is
+    /// full at the start. Other errors are passed on.
     async fn mend(&self, ledger: &Ledger, outcome: Result<()>, is_mending: bool) -> Result<bool> {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
             Some(StoreError::Jammed { .. }) => {}
             Some(StoreError::Disk { .. }) if is_mending => {}
+            Some(cause) if cause.is_full_disk() && self.config.kafka.is_some() => {}
             _ => return Err(error),
         }
         tracing::warn!("opening the store again: {error:#}");

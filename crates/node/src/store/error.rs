@@ -54,3 +54,11 @@ pub enum StoreError {
     #[error("the store has a newer writer")]
     Superseded,
 }
+
+impl StoreError {
+    /// Whether room on the disk would cure it. RocksDB gives the system's reason only as text.
+    pub fn is_full_disk(&self) -> bool {
+        let StoreError::Disk { reason, .. } = self else { return false };
+        ["No space left", "quota exceeded", "File too large"].iter().any(|it| reason.contains(it))
+    }
+}

@@ -31,12 +31,14 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 
 - [checkpoint-completion](checkpoint-completion.md): the manifest, and not the log, marks a checkpoint complete.
 - [archive-layers](archive-layers.md): layers that refer to nothing, and collection without locks.
+- [archive-listings](archive-listings.md): many shards swamped the S3 server by listing each other's parts.
 - [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.
 - [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work, so that epochs are not late after it.
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
+- [waking-node](waking-node.md): what a node that wakes from a pause asks of the brokers.
 - [returning-node](returning-node.md): a node that returns stays out until it is fast.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
 

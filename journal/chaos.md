@@ -54,3 +54,8 @@ an `OutOfOrderSequenceException`: 600 to 1,100 each in the seven minutes of seed
 RocksDB kept a compaction's "File too large" and failed every later ingestion with it. The binding has no `Resume`, so the
 store now checks its files at the start with paranoid checks, runs without them, and learns of corruption in a compaction
 from RocksDB's log. Left: by RocksDB's source, a failed write to its manifest (other than ENOSPC) still needs a restart.
+
+## Seed 8373414445248361: a panic while saying that the disk is full
+The tests draw a fresh seed each time. This one corrupted a node's disk, and filled it just as the node started again. The node meant to
+stop with an error, but its log was on that disk, and `eprintln!` panics when it cannot write. The seed failed three times in three, and
+passed three times in three with 3dd2ca9. Since cfc91cd such a node does not stop at all, and waits for room as a running one does.

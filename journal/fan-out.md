@@ -57,4 +57,4 @@ With 32 shards on one 32-core Xeon VM, at 50,000 events/s, a usual second's p99 
 Sampling all processes showed the S3 server taking ten cores for half a second: every node was listing what every shard had written.
 Nodes now wait a time of their own, of up to 5 s, before they tidy. The p99 was 244, 218 and 239 before, and 87 and 107 after, on a machine that
 did other work too. Running the server at idle priority gave 78, but would starve checkpoints on a busy machine; `nice 10` gave 146 and 99.
-The listing still grows with the square of the shards.
+That only spread the work out. [Most of it has since gone.](archive-listings.md)

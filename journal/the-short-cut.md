@@ -52,3 +52,18 @@ dozen epochs are still 15 to 30 ms late. The suspect is that all nodes sort and 
 
 We expected this to hold 1,000,000/s. It only moved the wall to Kafka: at that rate a source's broker took 29 ms to
 acknowledge an event at the median and 100 ms at the p99, before Ledgerline had seen it.
+
+## For middling epochs too?
+
+A replay runs the log's epochs with no pause between them, so there the round trip is all that counts. At 250,000/s on one machine they have about
+2,000 events, and get no short cut. On a 32-core Xeon VM with the data in memory, every node was killed with 12 s of input to replay, and then
+again. The live figures are from two runs of 6 s, and none of this was verified.
+
+| the short cut from | the replay, s | live: nodes' CPU, µs an event | p50, ms |
+| --- | --- | --- | --- |
+| **4,500 events** | 5.1, 4.9, 4.9 | 26.1, 26.8 | 26.0, 26.0 |
+| 1,500 | 4.3, 3.9 | | |
+| 750 (`36fb700`) | 4.6, 4.0, 4.4 | 29.5, 29.3 | 27.6, 27.0 |
+
+Half a second of a rare replay is not worth a tenth more CPU all the time, so it stays as it was. About one epoch in seven of a replay also stalls
+for some 5 ms. That is what [a fresh page](fresh-memory.md) costs here, and a new process has many, but we did not prove it.

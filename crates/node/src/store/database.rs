@@ -1,7 +1,7 @@
 //! RocksDB, set up for one way of use: sorted files go in, and single rows and whole slots come out.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -151,6 +151,13 @@ impl Database {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         self.database.ingest_external_file_cf_opts(self.family(table), &options, files.into())
+    }
+
+    /// Moves a file that belongs to no table into RocksDB, durably.
+    pub fn ingest_seal(&self, file: &Path) -> Result<(), Error> {
+        let mut options = IngestExternalFileOptions::default();
+        options.set_move_files(true);
+        self.database.ingest_external_file_opts(&options, vec![file])
     }
 
     /// Sets whether a table is kept to few sorted runs.

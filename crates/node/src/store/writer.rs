@@ -9,7 +9,7 @@
 use std::cmp::Ordering;
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -21,7 +21,7 @@ use rocksdb::DBRawIterator;
 use super::Store;
 use super::database::FILE_BYTES;
 use super::error::{Result, StoreError};
-use super::folder::Mark;
+use super::folder::{Folder, Mark};
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
 use crate::Pace;
@@ -118,11 +118,39 @@ impl Writer {
 
     /// Records, durably, that every table is now as of this checkpoint, and warms the cache.
     pub fn commit(&self, epoch: Epoch) -> Result<()> {
-        let sequence = self.store.tables.database.sequence();
-        self.set_mark(Some(Mark { epoch, sequence, newest: self.store.newest() }))?;
+        let mark = *self.store.mark.lock();
+        let sequence = match mark.filter(|mark| mark.epoch == epoch) {
+            Some(mark) => mark.sequence,
+            None => self.seal()?,
+        };
+        let newest = self.store.newest();
+        self.set_mark(Some(Mark { epoch, sequence, newest }))?;
         self.store.tables.rebalance();
         self.store.warmer.wake();
         Ok(())
+    }
+
+    /// Returns a sequence number that RocksDB has only while it remembers every change so far.
+    ///
+    /// It forgets the end of a damaged manifest without a word, and gives an ingested file a new
+    /// number only if that overlaps another. So a one-row file goes in last, until one does.
+    fn seal(&self) -> Result<u64> {
+        let _turn = self.turn()?;
+        let Tables { database, folder, .. } = &*self.store.tables;
+        let write = |path: &Path| {
+            let mut file = SortedFile::create(path, database.file_options())?;
+            file.push(b"seal", Some(b""))?;
+            file.finish()
+        };
+        let before = database.sequence();
+        while database.sequence() == before {
+            let path = staging_path(folder);
+            let written =
+                write(&path).map_err(|error| folder.disk_error("stage a checkpoint", error));
+            let ingest = |()| database.ingest_seal(&path).map_err(|it| folder.ingestion_error(it));
+            written.and_then(ingest).inspect_err(|_| drop(fs::remove_file(&path)))?;
+        }
+        Ok(database.sequence())
     }
 
     /// Records, durably, that the tables are as of no checkpoint. Every slot must then be replaced.
@@ -198,6 +226,12 @@ impl Load<'_> {
     }
 }
 
+/// A name that no file has had. An ingested file may keep its old name too, and must not be rewritten.
+fn staging_path(folder: &Folder) -> PathBuf {
+    static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
+    folder.staging().join(format!("{}.sst", NEXT_NUMBER.fetch_add(1, Relaxed)))
+}
+
 /// Sorted files in the staging folder, which are deleted with this.
 struct Files<'a> {
     tables: &'a Tables,
@@ -223,10 +257,8 @@ impl<'a> Files<'a> {
 
     #[cold]
     fn begin_file(&mut self) -> Result<&mut SortedFile<'a>> {
-        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
         self.finish()?;
-        let name = format!("{}.sst", NEXT_NUMBER.fetch_add(1, Relaxed));
-        let path = self.tables.folder.staging().join(name);
+        let path = staging_path(&self.tables.folder);
         self.paths.push(path.clone());
         let file = SortedFile::create(&path, self.tables.database.file_options());
         let file = file.map_err(|error| self.failed(error))?;

@@ -13,6 +13,8 @@ use tempfile::{TempDir, tempdir};
 use crate::fixture::*;
 
 const NUMBERS: u64 = 4000;
+/// At about how many places a manifest is damaged.
+const STEPS: usize = 40;
 
 fn filled() -> TempDir {
     let folder = tempdir().unwrap();
@@ -131,4 +133,47 @@ fn rows_of_an_unfinished_first_restore_are_gone_at_the_next_start() {
     drop(writer);
     let store = open(folder.path(), &narrow_identity(), AMPLE_BYTES).unwrap();
     assert!(is_blank(&store));
+}
+
+/// RocksDB takes a manifest that is cut short, or has a garbled length, for an unfinished write, and
+/// opens as it was earlier.
+#[test]
+fn no_damage_to_the_manifest_passes_older_rows_for_the_labelled_ones() {
+    // A first restore overlaps no rows, and neither does a checkpoint that only adds later keys.
+    let added =
+        |number| (0..TABLES).map(move |table| (key_in_slot(table, 0, number), Some(vec![1])));
+    for (checkpoints, is_reopened) in [(1, false), (1, true), (3, false)] {
+        let (folder, identity, mut model) = (tempdir().unwrap(), narrow_identity(), Model::new());
+        let writer = open(folder.path(), &identity, 0).unwrap().writer();
+        for epoch in 1..=checkpoints {
+            write(&writer, epoch, &added(epoch).collect());
+            apply(&mut model, &added(epoch).collect());
+        }
+        drop(writer);
+        if is_reopened {
+            open(folder.path(), &identity, 0).unwrap();
+        }
+        let manifest_bytes = fs::metadata(file_named(folder.path(), "MANIFEST")).unwrap().len();
+        let damages: [fn(&mut Vec<u8>, usize); 2] = [Vec::truncate, |bytes, at| bytes[at] ^= 0x40];
+        for at in (0..manifest_bytes as usize).step_by(manifest_bytes as usize / STEPS) {
+            for damage in damages {
+                let copy = copy_of(folder.path());
+                edit(file_named(copy.path(), "MANIFEST"), |bytes| damage(bytes, at));
+                match open(copy.path(), &identity, 0) {
+                    Ok(store) => _ = check(&store, &model, &Vec::from_iter(model.keys().cloned())),
+                    Err(error) => assert!(matches!(error, StoreError::Corrupt { .. }), "{error}"),
+                }
+            }
+        }
+    }
+}
+
+fn copy_of(folder: &Path) -> TempDir {
+    let copy = tempdir().unwrap();
+    fs::copy(folder.join("label"), copy.path().join("label")).unwrap();
+    fs::create_dir(copy.path().join("tables")).unwrap();
+    for file in fs::read_dir(folder.join("tables")).unwrap().flatten() {
+        fs::copy(file.path(), copy.path().join("tables").join(file.file_name())).unwrap();
+    }
+    copy
 }

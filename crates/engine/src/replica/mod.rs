@@ -52,7 +52,7 @@ pub struct Replica {
     groups: Groups,
     saving: Saving,
     cadence: Cadence,
-    /// A client wants a checkpoint at or after this epoch.
+    /// A client, or a node that is out of room, wants a checkpoint at or after this epoch.
     checkpoint_wanted: Epoch,
     /// Whether the next checkpoint is to be the era's last.
     ends_era: bool,
@@ -201,7 +201,18 @@ impl Replica {
         context.output(Output::Done(trace));
         exchange.settle(context);
         self.saving.handle_done(time, lanes, results, &mut self.shard);
+        // The home that names checkpoints may have more memory, and see no need for one yet.
+        if self.saving.unsaved_bytes(&self.shard) > self.shard.context.settings().unsaved_bytes {
+            self.want_checkpoint(epoch);
+        }
         true
+    }
+
+    fn want_checkpoint(&mut self, epoch: Epoch) {
+        let context = &mut self.shard.context;
+        let home = context.layout().home_of(LaneId(0));
+        context.tell(context.layout().nodes_of(home), Message::WantCheckpoint(epoch));
+        self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
     }
 
     fn keep_time(&mut self) {

@@ -54,11 +54,7 @@ impl Replica {
                 context.tell(context.layout().nodes_of(home), Message::Read(read.clone()));
                 self.queue_read(read);
             }
-            Input::WantCheckpoint(epoch) => {
-                let home = context.layout().home_of(LaneId(0));
-                context.tell(context.layout().nodes_of(home), Message::WantCheckpoint(epoch));
-                self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
-            }
+            Input::WantCheckpoint(epoch) => self.want_checkpoint(epoch),
             Input::EndEra => {
                 let home = context.layout().home_of(LaneId(0));
                 context.tell(context.layout().nodes_of(home), Message::EndEra);

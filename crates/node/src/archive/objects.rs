@@ -195,6 +195,8 @@ impl Objects {
                 |path: &str| std::ptr::eq(location::holding(&self.locations, path), location);
             objects.extend(list.into_iter().filter(|object| is_own(object.location.as_ref())));
         }
+        // S3Proxy lists an unfinished upload as `NAME-UUID`. No extension of ours has a hyphen.
+        objects.retain(|object| object.location.extension().is_none_or(|it| !it.contains('-')));
         self.settle(prefix).await?;
         objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
         let listed = objects.into_iter().map(|object| Listed {

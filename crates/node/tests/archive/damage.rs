@@ -76,3 +76,19 @@ fn an_upload_that_the_disk_refuses_completes_nothing_and_can_be_repeated() {
     ledger.checkpoint(changes);
     ledger.assert_kept_checkpoints_restore();
 }
+
+/// S3Proxy lists an upload under such a name while it lasts, and for ever if it is killed meanwhile.
+#[test]
+fn uploads_that_the_store_lists_unfinished_count_for_nothing() {
+    let mut ledger = Ledger::in_folder(1, 20);
+    ledger.run(5);
+    let (oldest, next) = (ledger.newest().0 - 20, ledger.newest().0 + 10);
+    let base = |table| format!("layers/{oldest:020}_base_0000-4096_{table}_{:016x}", 1);
+    for name in [base(0), base(1), format!("manifests/{next:020}")] {
+        let unfinished = format!("{name}.json-7201c621-f9dc-4dd5-96fb-e23a0d850dd8");
+        std::fs::write(ledger.folder().join(unfinished), "{\"vers").unwrap();
+    }
+    assert_eq!(wait(ledger.archive.newest_manifest()).unwrap().epoch(), ledger.newest());
+    wait(ledger.archive.collect_garbage(ledgerline_engine::ShardId(0), PATIENT)).unwrap();
+    ledger.assert_kept_checkpoints_restore();
+}

@@ -18,10 +18,14 @@ import stalls
 from clients import CODECS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
 from faults import MASKED, UNMASKED, Cluster, wait_until
 from operations import OPERATIONS, unsynced_topics
+from takeovers import TAKEOVERS
+from upkeep import UPKEEP
 from workload import genesis
 
 PATIENCE_S = 120
 FAULTS = MASKED | UNMASKED | OPERATIONS
+# These run only when they are named, so a seed draws what it always drew.
+ON_REQUEST = TAKEOVERS | UPKEEP
 
 
 def start(record, client, *arguments):
@@ -59,12 +63,12 @@ def break_things(cluster, clients, names):
         if "broker" in name and not wait_until(cluster.fully_replicated, PATIENCE_S):
             raise RuntimeError("Kafka did not restore its replicas")
         print(time.strftime("%T"), name, flush=True)
-        if name in OPERATIONS:
-            OPERATIONS[name](cluster, clients)
+        if operation := (OPERATIONS | ON_REQUEST).get(name):
+            operation(cluster, clients)
         else:
             FAULTS[name](cluster)
         time.sleep(cluster.random.uniform(0, 3))
-        if name in MASKED:
+        if name in MASKED | TAKEOVERS:
             expect_results(clients, f"during {name}")
         for process in cluster.died_unasked():
             log = (cluster.folder / process / "output.log").read_text(errors="replace")[-1500:]
@@ -152,15 +156,17 @@ def main():
     parser.add_argument("--shards", type=int, default=2)
     parser.add_argument("--replicas", type=int, default=2, choices=(2, 3))
     parser.add_argument("--sync-inputs", action="store_true")
+    parser.add_argument("--checkpoint-ms", type=int, default=2000, help="the time between checkpoints")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
     parser.add_argument("--port-base", type=int, default=27000)
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, help="default: each once, in the seed's order")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS | ON_REQUEST, help="default: the usual ones, once each")
     options = parser.parse_args()
     folder = options.folder.resolve()
     model.write_tables(genesis(), folder / "tables")
     cluster = Cluster(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
     layout = ("--shards", options.shards, "--replicas", options.replicas, "--port-base", options.port_base)
-    tuning = ("--tune", "memory_mib=1024", "--tune", "cores=2", "--tune", "checkpoint_interval_ms=2000")
+    tuning = ("--tune", "memory_mib=1024", "--tune", "cores=2")
+    tuning += ("--tune", f"checkpoint_interval_ms={options.checkpoint_ms}")
     tuning += tuple(word for line in options.tune for word in ("--tune", line))
     cluster.up("--from", folder / "tables", *layout, *tuning, *["--sync-inputs"] * options.sync_inputs)
     try:

@@ -109,6 +109,11 @@ class Cluster:
                 shutil.copy(Path(process["dir"], "output.log"), self.folder.parent / f"wiped-{process['pid']}.log")
                 shutil.rmtree(process["dir"])
 
+    def wake(self, processes):
+        print("    SIGCONT", *(process["name"] for process in processes), flush=True)
+        for process in processes:
+            os.kill(process["pid"], SIGCONT)
+
     def keep_old_disks(self):
         self.strike(self.every("node"))
         for node in self.every("node"):

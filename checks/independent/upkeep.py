@@ -1,0 +1,86 @@
+"""What a healthy ledger does to its archive and its order log, and what `local down` leaves."""
+
+import json
+import re
+import time
+from pathlib import Path
+
+from confluent_kafka import TopicPartition
+from confluent_kafka.admin import OffsetSpec
+
+from clients import request
+from faults import alive, one_of_each_shard, wait_until
+
+PATIENCE_S = 120
+ORDER_LOG = "tallyway.order-log"
+DELTA_ROWS = re.compile(r"\d+_\d+_\d+-\d+\.\w+\.rows")
+# Table 4 is `entries`. It changes on every shard, and is seldom due a base, as it only grows.
+ENTRIES_BASE = re.compile(r"(\d+)_base_(\d+-\d+)_4_\w+\.json")
+
+
+def objects(cluster, pattern):
+    archive = Path(cluster.every("s3")[0]["dir"], "data/ledgerline/ledger")
+    return {path.name for path in archive.glob(pattern)}
+
+
+def newest_checkpoint(cluster):
+    return max(int(name.removesuffix(".json")) for name in objects(cluster, "manifests/*.json"))
+
+
+def lane_offsets(cluster, which):
+    lanes = cluster.admin.list_topics(ORDER_LOG, timeout=30).topics[ORDER_LOG].partitions
+    answers = cluster.admin.list_offsets({TopicPartition(ORDER_LOG, lane): which for lane in lanes})
+    return {place.partition: answer.result().offset for place, answer in answers.items()}
+
+
+def expect_tidying(cluster, _clients):
+    """The manifests, the rows of deltas and the order log that exist now must all go, as checkpoints follow."""
+
+    def passing():
+        return objects(cluster, "manifests/*.json") | set(filter(DELTA_ROWS.fullmatch, objects(cluster, "data/*/*")))
+
+    def left():
+        time.sleep(0.3)
+        manifests.update(objects(cluster, "manifests/*.json") - old)
+        starts = lane_offsets(cluster, OffsetSpec.earliest())
+        return sorted(old & passing()) + [f"lane {lane}" for lane, end in ends.items() if starts[lane] < end]
+
+    old, ends, manifests, start = passing(), lane_offsets(cluster, OffsetSpec.latest()), set(), time.monotonic()
+    if not wait_until(lambda: not left(), PATIENCE_S):
+        raise RuntimeError(f"after {PATIENCE_S} s and {len(manifests)} checkpoints, these are still kept: {left()[:20]}")
+    print(f"    {len(old)} objects and the log went in {time.monotonic() - start:.0f} s, {len(manifests)} checkpoints")
+
+
+def expect_bases(cluster, _clients):
+    """No shard may wait for its turn. That shows only if checkpoints are far apart."""
+
+    def written():
+        found = filter(None, map(ENTRIES_BASE.fullmatch, objects(cluster, "layers/*") - old))
+        for base in found:
+            epochs.setdefault(base[2], int(base[1]))
+        return len(epochs) >= len(asked)
+
+    old, asked, epochs = objects(cluster, "layers/*"), one_of_each_shard(cluster), {}
+    for node, path in [(node, "/v1/bases") for node in asked] + [(asked[0], "/v1/checkpoints")]:
+        status, body = request(node["http"], "POST", path)
+        if status not in range(200, 300):
+            raise RuntimeError(f"{node['name']} answered {path} with {status} {body[:200]}")
+    # Another checkpoint may complete before a shard has begun.
+    wait_until(written, 5)
+    latest = newest_checkpoint(cluster)
+    if not wait_until(written, PATIENCE_S) or max(epochs.values()) > latest:
+        raise RuntimeError(f"{len(asked)} shards were to write bases by epoch {latest}, and wrote {epochs}")
+    print(f"    the checkpoint is {json.loads(body)['epoch']}, and the bases are at {sorted(set(epochs.values()))}")
+
+
+def down_twice(cluster, _clients):
+    for _ in range(2):
+        cluster.down()
+        listed = json.loads((cluster.folder / "cluster.json").read_text())["processes"]
+        left = [process["name"] for process in listed if process["pid"] is not None]
+        left += [process["name"] for process in cluster.processes if alive(process["pid"])]
+        if left or len(listed) != len(cluster.processes):
+            raise RuntimeError(f"after `local down`, {len(listed)} processes are listed, and {left} run or have a pid")
+
+
+UPKEEP = {"tidying": expect_tidying, "bases-at-once": expect_bases, "down-twice": down_twice}

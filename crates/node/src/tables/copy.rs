@@ -2,13 +2,15 @@
 //!
 //! Rows are already sorted by slot, so they are only merged and cut for the new layout's shards.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
-use ledgerline_api::erased::SLOTS;
+use ledgerline_api::erased::{SLOTS, TableSchema};
 use ledgerline_engine::{Epoch, Layout};
 
-use super::{cut_slots, progress_bar, workers};
-use crate::archive::{Archive, StartingTables, block_on};
+use super::{MAX_RESTARTS, cut_slots, is_missing, progress_bar, workers};
+use crate::archive::{Archive, Plan, StagedTable, StartingTables, block_on};
 
 /// How many ranges a table is cut into. It is fixed, so that an interrupted copy can resume.
 const RANGES: u64 = 256;
@@ -18,6 +20,24 @@ const SMALL_TABLE_BYTES: u64 = 256 << 20;
 /// Writes the rows of the checkpoint `epoch` in `source`, or of its newest, to `archive`, as
 /// [`import`](super::import) writes those of a folder. Also returns the epoch. It blocks.
 pub fn copy_checkpoint(
+    application: &Application,
+    layout: &Layout,
+    source: &Archive,
+    epoch: Option<Epoch>,
+    archive: &Archive,
+) -> Result<(StartingTables, Epoch)> {
+    let copy = || copy_once(application, layout, source, epoch, archive);
+    for _ in 0..MAX_RESTARTS {
+        match copy() {
+            // The newest checkpoint may have been collected before it was pinned.
+            Err(error) if is_missing(&error) && epoch.is_none() => {}
+            outcome => return outcome,
+        }
+    }
+    copy()
+}
+
+fn copy_once(
     application: &Application,
     layout: &Layout,
     source: &Archive,
@@ -41,30 +61,52 @@ pub fn copy_checkpoint(
         "{url} was written by another application or version; \
          run a binary whose newest version is the one that wrote it",
     );
-    let plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
+    let mut plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
     let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
     let mut tables = StartingTables::of(application, layout, manifest.checkpoint.time());
     for table in application.tables() {
-        let pieces: Vec<_> = plan.pieces.iter().filter(|it| it.table == table.id()).collect();
-        let is_small = pieces.iter().map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;
+        let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id());
+        let is_small = pieces.map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;
         let ranges = cut_slots(layout, if is_small { 1 } else { RANGES });
         let staged = archive.staged_table(layout, table.id(), &origin);
-        let missing = staged.missing(&ranges)?;
-        let progress = progress_bar(missing.len() as u64);
-        progress.set_message(format!("copying {}", table.name()));
-        workers::run(workers::cores(), missing.iter(), |(): &mut (), slots| {
-            let mut writer = staged.writer(slots);
-            for piece in pieces.iter().filter_map(|piece| piece.within(slots)) {
-                let mut rows = source.read(&piece);
-                while let Some((key, value)) = rows.next_row()? {
-                    writer.push(key, value)?;
+        for restarts in 0.. {
+            match copy_table(source, &plan, table, &staged, &ranges) {
+                // A pin keeps the checkpoint, but a merge that was under way may replace its layers.
+                Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => {
+                    plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
                 }
+                Err(error) => return Err(error),
+                Ok(()) => break,
             }
-            progress.inc(1);
-            Ok(staged.record(slots, writer)?)
-        })?;
+        }
         tables.add(&staged, &ranges)?;
     }
     block_on(plan.finish());
     Ok((tables, manifest.epoch()))
+}
+
+/// Writes those of a table's ranges that are not staged yet.
+fn copy_table(
+    source: &Archive,
+    plan: &Plan,
+    table: &TableSchema,
+    staged: &StagedTable,
+    ranges: &[Range<u16>],
+) -> Result<()> {
+    let pieces: Vec<_> = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
+    let missing = staged.missing(ranges)?;
+    let progress = progress_bar(missing.len() as u64);
+    progress.set_message(format!("copying {}", table.name()));
+    workers::run(workers::cores(), missing.iter(), |(): &mut (), slots| {
+        let mut writer = staged.writer(slots);
+        for piece in pieces.iter().filter_map(|piece| piece.within(slots)) {
+            let mut rows = source.read(&piece);
+            while let Some((key, value)) = rows.next_row()? {
+                writer.push(key, value)?;
+            }
+        }
+        progress.inc(1);
+        Ok(staged.record(slots, writer)?)
+    })?;
+    Ok(())
 }

@@ -16,13 +16,11 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::parquet_writer::{ParquetFile, RowGroup};
-use super::{Format, csv, progress_bar, workers};
-use crate::archive::{Archive, ArchiveError, Manifest, Piece, Plan, block_on};
+use super::{Format, MAX_RESTARTS, csv, is_missing, progress_bar, workers};
+use crate::archive::{Archive, Manifest, Piece, Plan, block_on};
 
 const SNAPSHOT_FILE: &str = "snapshot.json";
 const CSV_BUFFER_BYTES: usize = 1 << 20;
-/// How often an export, or one of its tables, starts again after files were collected under it.
-const MAX_RESTARTS: usize = 8;
 
 /// The content of `snapshot.json`, which is written last: without it, an export is unfinished.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -99,10 +97,6 @@ pub fn export(
     let snapshot = Snapshot { epoch: manifest.epoch(), application, format, rows };
     seal(&snapshot, out).with_context(|| unwritable(out))?;
     Ok(snapshot)
-}
-
-fn is_missing(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(ArchiveError::is_missing)
 }
 
 /// The newest checkpoint as lines of CSV that never reach a disk. It is kept until this is dropped.

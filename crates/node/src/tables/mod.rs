@@ -25,6 +25,10 @@ pub use self::copy::copy_checkpoint;
 pub use self::export::{CsvStream, Snapshot, export, export_newest};
 pub use self::generate::generate_share;
 pub use self::import::import;
+use crate::archive::ArchiveError;
+
+/// How often an export or a copy, or one of its tables, starts again after files were collected.
+const MAX_RESTARTS: usize = 8;
 
 /// The form of a table's file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -71,4 +75,8 @@ fn progress_bar(length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg:24} [{wide_bar}] {percent:>3}% {eta:>4} left");
     let style = style.expect("the template is valid").progress_chars("=> ");
     ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+fn is_missing(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(ArchiveError::is_missing)
 }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::sync::Arc;
 
+use ledgerline_engine::Checkpoint;
 use ledgerline_node::tables::{self, Format};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use tempfile::tempdir;
@@ -64,4 +65,49 @@ async fn an_export_plans_again_when_a_merge_replaces_its_layers() {
     let mut lines: Vec<_> = text.lines().skip(1).collect();
     lines.sort();
     assert_eq!(lines, (1..=EPOCHS).map(|id| format!("{id},x")).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn a_copy_plans_again_when_a_merge_replaces_its_layers() {
+    let (folder, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let (ledger, mut model) = (Ledger::create(folder.path(), 1).await, Model::new());
+    for epoch in 1..=EPOCHS {
+        // The second table keeps the copy busy, and the third is yet to be read.
+        let large = (0..30).map(|row| (key(1, epoch * 30 + row), Some(noise(50_000))));
+        let changes =
+            large.chain([0, 2].map(|table| (key(table, epoch), Some(noise(1))))).collect();
+        ledger.upload_changes(epoch, &changes).await;
+        apply(&mut model, &changes);
+    }
+    // The merge is made beforehand, and kept out of sight until the copy has planned.
+    let (planned, layers) = (row_files(&ledger.folder), folder.path().join("archive/layers"));
+    let [unmerged, merged] = ["unmerged", "merged"].map(|name| folder.path().join(name));
+    fs::create_dir(&unmerged).unwrap();
+    for index in fs::read_dir(&layers).unwrap().flatten() {
+        fs::copy(index.path(), unmerged.join(index.file_name())).unwrap();
+    }
+    ledger.merge().await;
+    fs::rename(&layers, &merged).and_then(|()| fs::rename(unmerged, &layers)).unwrap();
+
+    let target = Ledger::open(elsewhere.path(), 1);
+    let (from, to) = (ledger.archive.clone(), target.archive.clone());
+    let layout = target.identity.layout.clone();
+    let copy = move || tables::copy_checkpoint(&application("sample"), &layout, &from, None, &to);
+    let copy = std::thread::spawn(copy);
+    wait_until(|| elsewhere.path().join("archive/data").exists()).await;
+    for index in fs::read_dir(merged).unwrap().flatten() {
+        fs::rename(index.path(), layers.join(index.file_name())).unwrap();
+    }
+    planned.iter().try_for_each(fs::remove_file).unwrap();
+
+    let (tables, _) = copy.join().unwrap().unwrap();
+    let genesis = Checkpoint::genesis(&target.identity.layout, []);
+    target.archive.create_ledger(&target.identity, &genesis, &tables).await.unwrap();
+    let store = target.store("copied");
+    target.restore(&store).await;
+    check(&store, &model, &Vec::from_iter(model.keys().cloned()));
+}
+
+fn noise(bytes: usize) -> Vec<u8> {
+    rand::random_iter().take(bytes).collect()
 }

@@ -80,14 +80,19 @@ impl Ledger {
         self.archive.upload_part(ShardId(0), &part).await.unwrap();
     }
 
-    /// Merges what is due, and collects all but the newest checkpoint.
-    pub async fn tidy(&self) {
+    /// Merges what is due for shard 0.
+    pub async fn merge(&self) {
         let (archive, node) = (self.archive.clone(), NodeId { shard: ShardId(0), replica: 0 });
         let newest = archive.newest_manifest().await.unwrap();
         let merge = move || archive.merge_layers(node, &newest, |_| ControlFlow::Continue(()));
         tokio::task::spawn_blocking(merge).await.unwrap().unwrap();
+    }
+
+    /// Merges what is due, and collects all but the newest checkpoint.
+    pub async fn tidy(&self) {
+        self.merge().await;
         let retention = Retention { checkpoints: 1, ..Retention::default() };
-        self.archive.collect_garbage(node.shard, retention).await.unwrap();
+        self.archive.collect_garbage(ShardId(0), retention).await.unwrap();
     }
 
     pub fn store(&self, name: &str) -> Arc<Store> {

@@ -3,22 +3,22 @@
 use std::any::Any;
 use std::io::{self, IsTerminal, Write};
 use std::panic::{self, AssertUnwindSafe};
-use std::process::ExitCode;
 
 use anyhow::Context;
 use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+const FAILURE_EXIT_CODE: i32 = 1;
 /// What a shell reports for a process that a broken pipe has ended.
-const BROKEN_PIPE_EXIT_CODE: u8 = 128 + libc::SIGPIPE as u8;
+const BROKEN_PIPE_EXIT_CODE: i32 = 128 + libc::SIGPIPE;
 
-/// Runs `command` as the whole work of this process, and prints its error if it fails.
+/// Runs `command` as the whole work of this process, prints its error if it fails, and exits.
 ///
 /// Logs go to standard error, filtered by the `LEDGERLINE_LOG` environment variable (`info` by
 /// default), as JSON lines if `LEDGERLINE_LOG_FORMAT` is `json`. Call this instead of
 /// [`main`](crate::main) to offer commands of your own beside [`Command`](crate::Command).
-pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ! {
     let logs_json = std::env::var_os("LEDGERLINE_LOG_FORMAT").is_some_and(|it| it == "json");
     start_logging(logs_json);
     #[cfg(feature = "mimalloc")]
@@ -27,18 +27,21 @@ pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "could not raise the limit on open files");
     }
-    match block_on(until_pipe_breaks(command)) {
+    let code = match block_on(until_pipe_breaks(command)) {
         Ok(code) => code,
         Err(error) if logs_json => {
             tracing::error!("{error:#}");
-            ExitCode::FAILURE
+            FAILURE_EXIT_CODE
         }
         Err(error) => {
             // The error may be that the disk is full, and `eprintln!` panics if it cannot write.
             let _ = report(&error);
-            ExitCode::FAILURE
+            FAILURE_EXIT_CODE
         }
-    }
+    };
+    let _ = io::stdout().flush();
+    // A usual exit has C libraries free their globals, under threads that may still be using them.
+    signal_hook::low_level::exit(code)
 }
 
 fn report(error: &anyhow::Error) -> io::Result<()> {
@@ -64,7 +67,7 @@ pub async fn shutdown_signal() {
 /// skip a command's cleaning up, and would let a broken socket end a node.
 async fn until_pipe_breaks(
     command: impl Future<Output = anyhow::Result<()>>,
-) -> anyhow::Result<ExitCode> {
+) -> anyhow::Result<i32> {
     fn is_broken_pipe(payload: &(dyn Any + Send)) -> bool {
         let text = payload.downcast_ref::<String>().map_or("", String::as_str);
         text.starts_with("failed printing to std") && text.contains("Broken pipe")
@@ -76,8 +79,8 @@ async fn until_pipe_breaks(
         }
     }));
     match AssertUnwindSafe(command).catch_unwind().await {
-        Ok(outcome) => outcome.map(|()| ExitCode::SUCCESS),
-        Err(payload) if is_broken_pipe(&*payload) => Ok(BROKEN_PIPE_EXIT_CODE.into()),
+        Ok(outcome) => outcome.map(|()| 0),
+        Err(payload) if is_broken_pipe(&*payload) => Ok(BROKEN_PIPE_EXIT_CODE),
         Err(payload) => panic::resume_unwind(payload),
     }
 }

@@ -94,7 +94,7 @@ impl Stores {
         background::run("discard", tidy).await;
     }
 
-    /// Closes every store, so that RocksDB is not running when the process tears down its globals.
+    /// Closes every store, so that RocksDB is not running if the process tears down its globals.
     pub async fn close(self: Arc<Self>) {
         let close = move || {
             let _alone = self.tidying.lock();

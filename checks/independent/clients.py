@@ -46,6 +46,7 @@ class Record:
     checkpoints: list = field(default_factory=list)  # As `checkpoints --json` lists them.
     forged: list = field(default_factory=list)  # The topic, partition and offset of each foreign result.
     incidents: list = field(default_factory=list)  # Stalls, crashes and undocumented answers.
+    failed_exports: list = field(default_factory=list)  # Shown and not judged, as an outage may refuse one.
     sources_may_lose: bool = False  # All brokers may lose power, and are not told to fsync the sources.
 
 
@@ -284,3 +285,5 @@ class Clients:
             snapshot = export(self.cluster.binary, self.cluster.config, self.cluster.folder.parent / "snapshot")
             if isinstance(snapshot, Snapshot):
                 self.record.snapshots.append(snapshot)
+            else:
+                self.record.failed_exports.append(f"{time.strftime('%T')} {snapshot.strip()}")

@@ -17,6 +17,7 @@ import model
 import stalls
 from clients import CODECS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
 from faults import MASKED, UNMASKED, Cluster, wait_until
+from mishaps import MISHAPS
 from operations import OPERATIONS, unsynced_topics
 from takeovers import TAKEOVERS
 from upkeep import UPKEEP
@@ -25,7 +26,7 @@ from workload import genesis
 PATIENCE_S = 120
 FAULTS = MASKED | UNMASKED | OPERATIONS
 # These run only when they are named, so a seed draws what it always drew.
-ON_REQUEST = TAKEOVERS | UPKEEP
+ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS
 
 
 def start(record, client, *arguments):
@@ -140,6 +141,8 @@ def report(record, folder, seed):
     print({name: len(items) for name, items in vars(record).items() if name != "sources_may_lose"})
     print(dict(Counter(sent.fate for sent in record.sent)))
     print(dict(Counter(json.loads(m.value).get("reason", "applied") for m in record.results)), flush=True)
+    for complaint in record.failed_exports:
+        print("an export failed:", complaint[:300])
     broken = checks.judge(record)
     for promise, violations in broken.items():
         print(f"BROKEN {promise}:", *violations, sep="\n  ")
@@ -154,7 +157,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rate", type=int, default=2500, help="events a second through Kafka")
     parser.add_argument("--shards", type=int, default=2)
-    parser.add_argument("--replicas", type=int, default=2, choices=(2, 3))
+    parser.add_argument("--replicas", type=int, default=2, choices=(1, 2, 3), help="1 can mask no fault of a node")
     parser.add_argument("--sync-inputs", action="store_true")
     parser.add_argument("--checkpoint-ms", type=int, default=2000, help="the time between checkpoints")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")

@@ -99,7 +99,7 @@ def record_load(ledger, options):
         record = load.run(clients, work, until)
         record.seen_live = list(record.seen_live)
         for part in parts:
-            for name in ("sent", "answers", "snapshots", "incidents"):
+            for name in ("sent", "answers", "snapshots", "failed_exports", "incidents"):
                 getattr(record, name).extend(getattr(part.result(), name))
     return clients
 

@@ -9,6 +9,7 @@ mod database;
 mod error;
 mod expiry;
 mod folder;
+mod manifest;
 mod sorted_file;
 mod tables;
 mod warmer;
@@ -196,6 +197,9 @@ fn open_database(
     cores: usize,
 ) -> Result<(Database, Option<Mark>)> {
     let mark = folder.recover()?;
+    if manifest::has_foreign_record(&folder.tables()) {
+        return Err(folder.corrupt("RocksDB's manifest is garbled"));
+    }
     let opened = Database::open(folder, names, expiry, mark.is_none(), cache_bytes, cores);
     let database = opened.map_err(|error| match error.kind() {
         // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.

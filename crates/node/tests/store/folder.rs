@@ -168,6 +168,22 @@ fn no_damage_to_the_manifest_passes_older_rows_for_the_labelled_ones() {
     }
 }
 
+#[test]
+fn a_manifest_with_a_record_of_any_other_type_is_refused_and_hangs_nothing() {
+    let folder = filled();
+    for kind in [5, 8, 9, 11, 128, 131, 255] {
+        let copy = copy_of(folder.path());
+        edit(file_named(copy.path(), "MANIFEST"), |bytes| {
+            // A record's header ends in its length and its type. This is the second record's.
+            let second = 7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]]));
+            bytes[second + 6] = kind;
+        });
+        let (sender, refused) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(refusal(copy.path(), &narrow_identity())));
+        assert!(refused.recv_timeout(Duration::from_secs(60)).unwrap().contains("are corrupt"));
+    }
+}
+
 fn copy_of(folder: &Path) -> TempDir {
     let copy = tempdir().unwrap();
     fs::copy(folder.join("label"), copy.path().join("label")).unwrap();

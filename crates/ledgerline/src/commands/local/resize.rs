@@ -75,7 +75,7 @@ fn give_up(mut old: Cluster, application: &Arc<Application>) -> Result<Cluster> 
         return finish(old, application);
     }
     Handle::current().block_on(change::cancel(application, &Config::load(&old.config_file())?))?;
-    old.shape.next = None;
+    (old.shape.next, old.shape.ports) = (None, new.shape.ports.clone());
     old.write_nodes()?;
     settle_on(old, &new)
 }

@@ -47,7 +47,7 @@ pub struct Shape {
     pub port_base: u16,
     /// False until `init` has succeeded. Until then the folder holds nothing worth keeping.
     pub created: bool,
-    /// Each node's HTTP and mesh ports, once a resize has changed the usual pattern.
+    /// Each past and present node's HTTP and mesh ports, once a resize has changed the usual pattern.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub ports: BTreeMap<String, [u16; 2]>,
     /// What a resize that is under way aims at.
@@ -68,9 +68,11 @@ impl Shape {
         })
     }
 
-    /// Nodes that stay keep their ports, and new ones get the first that are free.
+    /// A name keeps its ports for ever, as running nodes may remember them. New ones get the first
+    /// that are free.
     pub fn resized(&self, shards: u16, replicas: u16) -> Result<Shape> {
-        let known: BTreeMap<_, _> = self.nodes().map(|(_, name, ports)| (name, ports)).collect();
+        let mut known = self.ports.clone();
+        known.extend(self.nodes().map(|(_, name, ports)| (name, ports)));
         let is_taken = |port| known.values().any(|ports| ports.contains(&port));
         let ports = self.first_node_port()..=u16::MAX;
         let mut free = ports.filter(|&port| !is_taken(port) && port_is_free(port));
@@ -79,7 +81,8 @@ impl Shape {
             let ports = known.get(&name).copied().or_else(|| Some([free.next()?, free.next()?]));
             Ok((name, ports.context("there are no free ports for more nodes")?))
         });
-        Ok(Shape { ports: ports.collect::<Result<_>>()?, ..resized })
+        let ports = ports.chain(known.clone().into_iter().map(Ok)).collect::<Result<_>>()?;
+        Ok(Shape { ports, ..resized })
     }
 
     fn first_node_port(&self) -> u16 {

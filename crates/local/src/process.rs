@@ -5,7 +5,9 @@
 //! which holds the absolute path of its configuration. That also survives a wiped folder.
 
 use std::ffi::OsString;
+use std::fs;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -56,6 +58,11 @@ impl Process {
     pub fn kill(&self) {
         self.signal(Signal::KILL);
         self.wait_for_exit(KILL_PATIENCE);
+        // Its command line goes with its first thread, and its ports and locks only with its last.
+        let deadline = Instant::now() + KILL_PATIENCE;
+        while self.has_threads_left() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL);
+        }
     }
 
     /// Asks it to stop, and kills it if it has not after `patience`.
@@ -64,6 +71,15 @@ impl Process {
         self.resume();
         self.wait_for_exit(patience);
         self.kill();
+    }
+
+    /// Whether it is still ending. Only Linux says.
+    fn has_threads_left(&self) -> bool {
+        let folder = PathBuf::from(format!("/proc/{}", self.pid));
+        let is_ending = fs::read(folder.join("cmdline")).is_ok_and(|line| line.is_empty());
+        let threads = fs::read_dir(folder.join("task")).into_iter().flatten().flatten();
+        let mut states = threads.filter_map(|it| fs::read_to_string(it.path().join("stat")).ok());
+        is_ending && states.any(|stat| !stat.contains(") Z "))
     }
 
     fn wait_for_exit(&self, patience: Duration) {

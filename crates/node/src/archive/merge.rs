@@ -49,12 +49,12 @@ pub struct Merged {
 impl Archive {
     /// Has the next [`merge_layers`](Self::merge_layers) write a base of every table, due or not.
     pub fn ask_for_bases(&self) {
-        self.wants_bases.store(true, Relaxed);
+        self.bases_asked.fetch_add(1, Relaxed);
     }
 
     /// Whether that has been asked for, and is not yet done.
     pub fn wants_bases(&self) -> bool {
-        self.wants_bases.load(Relaxed)
+        self.bases_asked.load(Relaxed) > 0
     }
 
     /// Writes the bases and other layers that are due for a node's shard, up to the checkpoint
@@ -75,7 +75,8 @@ impl Archive {
         let due = DELTAS_PER_MERGE + DELTAS_PER_REPLICA * usize::from(node.replica);
         let mut merged = Merged::default();
         let catalog = block_on(self.objects.catalog(&slots))?;
-        let mut wants_bases = self.wants_bases();
+        let asked = self.bases_asked.load(Relaxed);
+        let mut wants_bases = asked > 0;
         if !wants_bases && !block_on(self.is_merge_due(&catalog, newest, due))? {
             return Ok(merged);
         }
@@ -94,8 +95,10 @@ impl Archive {
                 break;
             }
         }
-        // A request outlasts a merge that failed or was given up.
-        self.wants_bases.fetch_and(!wants_bases, Relaxed);
+        // A request outlasts a merge that failed, was given up, or had begun before it.
+        if wants_bases {
+            let _ = self.bases_asked.compare_exchange(asked, 0, Relaxed, Relaxed);
+        }
         block_on(pin.release());
         Ok(merged)
     }

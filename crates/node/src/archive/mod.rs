@@ -45,7 +45,7 @@ mod uploads;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::AtomicUsize;
 
 use ledgerline_engine::Partition;
 use parking_lot::Mutex;
@@ -91,8 +91,8 @@ pub struct Archive {
     released: Arc<Mutex<BTreeMap<Partition, u64>>>,
     /// For parts that stay only for their results: a count that must be released before they go.
     awaited: Arc<Mutex<HashMap<LayerName, (Partition, u64)>>>,
-    /// Whether the next merge is to give every table a new base.
-    wants_bases: Arc<AtomicBool>,
+    /// How many requests wait for the next merge to give every table a new base.
+    bases_asked: Arc<AtomicUsize>,
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
     /// For uploading parts.
@@ -103,8 +103,8 @@ impl Archive {
     /// Opens the store, without making a request. A missing folder is created.
     pub fn open(config: &StoreConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
-        let (released, awaited, wants_bases, late_shard, pace) = Default::default();
-        Ok(Self { objects, released, awaited, wants_bases, late_shard, pace })
+        let (released, awaited, bases_asked, late_shard, pace) = Default::default();
+        Ok(Self { objects, released, awaited, bases_asked, late_shard, pace })
     }
 
     /// This archive, slowed so that [`Archive::upload_part`] keeps a pace. A result counts as a row.

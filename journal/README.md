@@ -33,6 +33,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [archive-layers](archive-layers.md): layers that refer to nothing, and collection without locks.
 - [archive-listings](archive-listings.md): many shards swamped the S3 server by listing each other's parts.
 - [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.
+- [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work, so that epochs are not late after it.
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.

@@ -5,7 +5,7 @@ used five cores. After each checkpoint, every node listed all shards' parts and 
 also listed all parts to see whether it was the last, and again at each poll. That is work for the square of the shards.
 
 One run each, of 85 s at 50,000 events/s with a million wallets, on a 32-core Xeon (Emerald Rapids) VM with the data in memory. These nodes
-had little memory, and so a checkpoint every 4 s. The runs were not verified; [the benchmarks](../docs/benchmarks.md#one-machine) have some that were.
+had little memory, and so a checkpoint every 4 s. The runs were not verified; [the benchmarks](../docs/benchmarks.md#many-shards) have some that were.
 
 | option | commit | the S3 server's CPU, s | p50 / p99, ms | parts at the end |
 | --- | --- | --- | --- | --- |
@@ -14,6 +14,9 @@ had little memory, and so a checkpoint every 4 s. The runs were not verified; [t
 | an uploader first tries five parts that may be missing | `990e6c3`, with the turns patched out | 382 | 37 / 194 | 384 |
 | **both** | `990e6c3`, all but its form for few shards | **69** | **30 / 94** | 889 |
 | a folder of parts for each shard | not built | | | |
+
+Timed in turn on an EPYC VM with the data on its disk, three times each, the gain was smaller: the median fell from 85-95 ms to 58-67, and the p99 stayed
+near 300 or above. What makes that tail there, we have not found.
 
 **Choice.** Both. An uploader tries the shard that was late last time, and then its own neighbours. One missing part is as good an answer
 as a listing. If it finds all five, it lists as before, so the argument that the last uploader sees every part is unchanged.

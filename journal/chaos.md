@@ -59,3 +59,17 @@ from RocksDB's log. Left: by RocksDB's source, a failed write to its manifest (o
 The tests draw a fresh seed each time. This one corrupted a node's disk, and filled it just as the node started again. The node meant to
 stop with an error, but its log was on that disk, and `eprintln!` panics when it cannot write. The seed failed three times in three, and
 passed three times in three with 3dd2ca9. Since cfc91cd such a node does not stop at all, and waits for room as a running one does.
+
+## Hundreds of short runs
+After that we ran `chaos` many at a time, with fresh seeds and a few faults dealt again and again. Of the first 208, four failed.
+
+- **Seed 4101268032363** gave [wrong rows after a damaged manifest](lost-manifest-tails.md).
+- **Seed 64011409311923** stopped a node over a missing manifest, which was there. We first suspected the server of an inconsistent moment, and wrote
+  a retry. But 25,000 listings and reads during racing writes showed none, so we looked further. S3Proxy lists an upload under way as `NAME-UUID`, and
+  we read names only up to the first dot. Had the server died just then, the name would have stayed for ever. In `manifests/` that keeps every node from
+  starting, and in `layers/` a collector could delete real layers for its sake. The retry would have hidden both. Listings now leave such names
+  out (5002cbd); nothing deletes those files.
+- **Seed 2566150417409** left a node starting for ever. One garbled byte had given a record of RocksDB's manifest a type that only reused logs have, and its
+  reader then returns the same bad record without end. We now look at the records' types first (d1d26e6). Our test that flips one bit had never made such a type.
+- **Seed 65141308828587** passed, and then crashed while exiting. The kernel's log shows a null lock, in a thread that was ending; we take it for OpenSSL's,
+  which `verify`'s librdkafka uses and `exit` frees. The process now ends without running C libraries' clean-up (2c86935). It was seen once, and not reproduced.

@@ -75,3 +75,9 @@ Each run activates a version, goes from 4 to 8 shards of 2 and back, on 18 cores
 The first run had the busier machine, and the changes were not measured apart. The wrong guess was that the switch itself was slow:
 the longest part came before it, in the checkpoints that were meant to prepare it. About thirty requests to the archive still follow
 one another in the pause, so a store that is far away will lengthen it.
+
+## A name that came back at another address
+The independent check shrank a local cluster and grew it again, and the resize hung (seed 602). A node believes its own file about where a peer
+listens, and the era only for names that the file lacks. That lets each node have its own route to a peer, but `local resize` had given a returning name other ports.
+It now keeps a name's ports for ever (3fb8252). On separate machines the rule is only documented. Letting an era's *changed* address win would be
+the better cure, and is not built.

@@ -114,3 +114,7 @@ hop, one replica was killed, paused, split off or cut off from Kafka or the stor
 back. Over 400 seeds at f4645a6, a run's longest wait for a committed result was 70 ms at the median,
 149 ms at the 99th percentile and 170 ms at worst, in simulated time. The worst case is a lane's author
 that can reach its sibling but not Kafka: it announces a batch, and the sibling gives that 100 ms.
+
+## Seed 16053: a small node waited for a large one's checkpoint
+With no traffic left, the order log still grew every 10 s. Lane 0's home calls an early checkpoint by its *own* bound on memory. Another node had
+far less, and held its queued reads back until each regular one. A node that is over its bound now asks for a checkpoint (a6b54bf), and the seed passes.

@@ -17,6 +17,7 @@ These options were reasoned, not built.
 Only complete checkpoints are ingested, so a row that is ahead of the label is one that every restore
 from the label's epoch sets again. Nothing is ever undone. The label also holds RocksDB's sequence
 number, because RocksDB takes a shortened manifest for an unfinished write, and opens as it was earlier.
+That number [was not enough by itself](lost-manifest-tails.md).
 
 A restore or a checkpointer writes through a numbered `Writer`, and only the newest one works.
 

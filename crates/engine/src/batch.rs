@@ -1,7 +1,7 @@
 //! A record of the order log: one lane's share of one epoch.
 //!
 //! ```text
-//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary time | runs | reads
+//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary time | runs | reads | decisions
 //! ```
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Chunk, Epoch, LaneId, Partition, Position, Read};
+use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
 const VERSION: u8 = 1;
@@ -42,6 +42,7 @@ pub(crate) struct Batch {
     pub digest: u64,
     pub runs: Vec<Run>,
     pub reads: Vec<Read>,
+    pub proposals: Vec<Proposal>,
 }
 
 /// A batch's records from one source partition; possibly none, if only the position moved.
@@ -59,6 +60,7 @@ impl Batch {
         header: Header,
         runs: &[Vec<Chunk>],
         reads: &[Read],
+        proposals: &[Proposal],
     ) -> (Bytes, u64) {
         let record_bytes: usize = runs.iter().flatten().map(Chunk::bytes).sum();
         let mut out = Vec::with_capacity(record_bytes + 64 + 40 * runs.len());
@@ -84,6 +86,9 @@ impl Batch {
         }
         out.put_count(reads.len());
         reads.iter().for_each(|read| read.write(&mut out));
+        if !proposals.is_empty() {
+            out.put_list(proposals, |out, proposal| proposal.write(out));
+        }
         let digest = xxh3_64(&out[CONTENT_AT..]);
         out[DIGEST_AT..CONTENT_AT].copy_from_slice(&digest.to_le_bytes());
         (out.into(), digest)
@@ -122,7 +127,9 @@ impl Batch {
             let count = reader.number()?;
             Ok(Run { partition, to, count, records: bytes.slice_ref(reader.bytes()?) })
         })?;
-        let batch = Batch { header, digest, runs, reads: reader.list(Read::decode)? };
+        let reads = reader.list(Read::decode)?;
+        let proposals = if reader.is_empty() { Vec::new() } else { reader.list(Proposal::read)? };
+        let batch = Batch { header, digest, runs, reads, proposals };
         if batch.events() + batch.reads.len() > POSITIONS_PER_LANE {
             return Err(Malformed("it holds too many events"));
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::generation::Generation;
 use crate::index::NextIndex;
-use crate::{Epoch, LaneId, Layout, Partition, Position, Results};
+use crate::{Decision, Epoch, LaneId, Layout, Partition, Position, Results};
 
 /// All that is needed to resume after an epoch, apart from the tables.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,9 +24,7 @@ impl Checkpoint {
         layout: &Layout,
         starts: impl IntoIterator<Item = (Partition, Position)>,
     ) -> Checkpoint {
-        let time = LedgerTime::START;
-        let empty = |lane| LaneState { lane, log_offset: 0, digest: 0, time, sources: Vec::new() };
-        let lanes = layout.all_lanes().map(empty).collect();
+        let lanes = layout.all_lanes().map(LaneState::empty).collect();
         let mut genesis = Checkpoint { epoch: Epoch(0), lanes };
         genesis.add_sources(layout, starts);
         genesis
@@ -64,6 +62,9 @@ pub struct LaneState {
     pub time: LedgerTime,
     /// The lane's partitions, sorted. One that is missing is at its start, with no results.
     pub sources: Vec<SourceState>,
+    /// What operators have decided about those partitions, oldest first and without repeats.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub decisions: Vec<Decision>,
 }
 
 /// How far one source partition has been ordered.
@@ -78,6 +79,12 @@ pub struct SourceState {
 }
 
 impl LaneState {
+    /// A lane before its first batch.
+    pub fn empty(lane: LaneId) -> LaneState {
+        let (time, sources, decisions) = (LedgerTime::START, Vec::new(), Vec::new());
+        LaneState { lane, log_offset: 0, digest: 0, time, sources, decisions }
+    }
+
     pub(crate) fn source_mut(&mut self, partition: Partition) -> &mut SourceState {
         let found = self.sources.binary_search_by_key(&partition, |source| source.partition);
         let index = found.unwrap_or_else(|index| {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use crate::job::Product;
 use crate::{
-    Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output, Settings,
-    Setup, ShardId, Trace,
+    Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output, Reply,
+    Settings, Setup, ShardId, Trace,
 };
 
 pub(crate) struct Context {
@@ -108,6 +108,15 @@ impl Context {
             if node != self.setup.node {
                 self.mesh(MeshCommand::Send(node, message.clone()));
             }
+        }
+    }
+
+    /// Sends replies to the node where their clients wait, which may be this one.
+    pub fn reply(&mut self, node: NodeId, replies: Vec<Reply>) {
+        if node == self.setup.node {
+            self.output(Output::Replies(replies));
+        } else if self.layout().contains(node) {
+            self.mesh(MeshCommand::Send(node, Message::Replies(replies)));
         }
     }
 

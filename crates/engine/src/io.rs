@@ -3,8 +3,8 @@
 use bytes::Bytes;
 
 use crate::{
-    Chunk, Data, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId, Part,
-    Partition, Position, Read, Reply, Results, Trace,
+    Chunk, Data, Decision, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId,
+    Part, Partition, Position, Proposal, Read, Reply, Results, Trace,
 };
 
 /// Something that happened.
@@ -32,6 +32,8 @@ pub enum Input {
     Fetched(Fetched),
     /// A client of this node wants to read. The reply may never come; then ask with a new ticket.
     Read(Read),
+    /// An operator has decided something. The reply may never come; then propose it again.
+    Propose(Proposal),
     /// A client wants a checkpoint at or after this epoch. Repeat it until one is complete.
     WantCheckpoint(Epoch),
     /// The next era is approved for good, so this one must end at the next checkpoint. Repeat it.
@@ -121,6 +123,9 @@ pub enum LogCommand {
     },
     /// A sibling saw these partitions hold this many results. It is only a hint.
     PublishedElsewhere(Vec<(Partition, u64)>),
+    /// One of this shard's lanes now holds this decision. Those from before the replica's start
+    /// are in its checkpoint, and are not said again.
+    Decided(Decision),
 }
 
 /// Work for the mesh. A node never addresses itself.

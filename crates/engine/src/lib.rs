@@ -16,6 +16,7 @@ mod cadence;
 mod checkpoint;
 mod codec;
 mod context;
+mod decision;
 mod exchange;
 mod fetch;
 mod generation;
@@ -41,6 +42,7 @@ mod transaction;
 
 pub use checkpoint::{Checkpoint, LaneState, Part, SourceState};
 pub use codec::Malformed;
+pub use decision::{Decision, Proposal};
 pub use fetch::{Fetch, Fetched};
 pub use ids::{Epoch, LaneId, NodeId, Partition, ShardId, Ticket};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};

@@ -13,7 +13,7 @@ use crate::batch::Batch;
 use crate::context::{Context, Urgency};
 use crate::job::Product;
 use crate::lane::{Cut, Ordered};
-use crate::{Epoch, LaneId, LaneState, LogCommand, MeshCommand, Message, Output, Results};
+use crate::{Epoch, LaneId, LaneState, LogCommand, Results};
 
 pub(crate) struct Home {
     /// For each of this shard's lanes, the last epoch whose answers have left.
@@ -166,11 +166,7 @@ impl Home {
 /// Sends answers on their way, and returns the results that were published.
 fn release(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
     for (node, replies) in answers.replies {
-        if node == context.setup.node {
-            context.output(Output::Replies(replies));
-        } else if context.layout().contains(node) {
-            context.mesh(MeshCommand::Send(node, Message::Replies(replies)));
-        }
+        context.reply(node, replies);
     }
     if !context.settings().publishes || answers.results.is_empty() {
         return Vec::new();

@@ -18,7 +18,7 @@ pub(crate) use self::sequencer::{Cut, Pace, Sequencer};
 use crate::batch::Batch;
 use crate::boundary::Boundary;
 use crate::context::Context;
-use crate::{Epoch, LaneId, LaneState, Layout, LogCommand, Stop};
+use crate::{Epoch, LaneId, LaneState, Layout, LogCommand, Proposal, Reply, Stop};
 
 pub(crate) struct Lane {
     pub sequencer: Sequencer,
@@ -136,6 +136,13 @@ impl Lane {
             first
         });
         let first_results = first_results.collect();
+        for Proposal { ticket, decision } in batch.proposals.iter().cloned() {
+            if !state.decisions.contains(&decision) {
+                state.decisions.push(decision.clone());
+                context.log(LogCommand::Decided(decision));
+            }
+            context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
+        }
         context.learn_begun(*epoch);
         if batch.header.boundary == Boundary::Era {
             context.last = Some(*epoch);

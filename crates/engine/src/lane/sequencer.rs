@@ -20,7 +20,7 @@ use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
 use crate::boundary::Boundary;
 use crate::context::Context;
 use crate::{
-    Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Read, Stop,
+    Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Proposal, Read, Stop,
 };
 
 /// Until a batch has shown how many keys events declare, batches stay this small.
@@ -29,6 +29,9 @@ const FIRST_BATCH_EVENTS: usize = 256;
 /// If the author orders nothing of a partition for this many times the allowed silence, though
 /// this replica holds records of it, the author probably cannot reach that source.
 const PATIENCE_WITH_A_SOURCE: u32 = 40;
+
+/// The most decisions that wait for a batch. Whoever proposed one that is dropped asks again.
+const MOST_PROPOSALS: usize = 256;
 
 /// What the rest of the replica asks of its lanes.
 pub(crate) struct Pace {
@@ -56,6 +59,7 @@ pub(crate) struct Sequencer {
     lane: LaneId,
     queues: BTreeMap<Partition, Queue>,
     reads: Reads,
+    proposals: Vec<Proposal>,
     author: Author,
     clock: Clock,
     /// This replica's batches after the head, each following the one before.
@@ -87,6 +91,7 @@ impl Sequencer {
             lane: state.lane,
             queues: queues.collect(),
             reads: Reads::new(context.settings().read_buffer_bytes),
+            proposals: Vec::new(),
             author: Author::new(state.lane, context),
             clock: Clock::resuming(state.time, context.now),
             under_way: VecDeque::new(),
@@ -108,6 +113,12 @@ impl Sequencer {
 
     pub fn handle_read(&mut self, read: Read) {
         self.reads.push(read);
+    }
+
+    pub fn handle_proposal(&mut self, proposal: Proposal) {
+        if self.proposals.len() < MOST_PROPOSALS {
+            self.proposals.push(proposal);
+        }
     }
 
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
@@ -138,6 +149,7 @@ impl Sequencer {
             self.queue(run.partition).handle_ordered(run.to, context.now);
         }
         self.reads.handle_ordered(&batch.reads);
+        self.proposals.retain(|waiting| !batch.proposals.contains(waiting));
     }
 
     /// Another replica's batch counted, so none of those under way ever will.
@@ -238,7 +250,7 @@ impl Sequencer {
         }
         let has_events = !pace.holding && self.queues.values().any(|queue| !queue.is_empty());
         let has_reads = !pace.holding_reads && !self.reads.is_empty();
-        let wanted_at = match has_events || has_reads {
+        let wanted_at = match has_events || has_reads || !self.proposals.is_empty() {
             true => context.now,
             // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
             // would then come after it, and call for another.
@@ -297,7 +309,9 @@ impl Sequencer {
         let reads =
             if pace.holding_reads { Vec::new() } else { self.take_reads(&mut room, context) };
         let runs = if pace.holding { Vec::new() } else { self.take_runs(room) };
-        let (record, digest) = Batch::encode(context.setup.ledger, header, &runs, &reads);
+        let proposals = std::mem::take(&mut self.proposals);
+        let (record, digest) =
+            Batch::encode(context.setup.ledger, header, &runs, &reads, &proposals);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
         if context.is_guessing() {
             self.cuts.push(Cut { epoch, digest, record: record.clone() });

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, LaneId, Layout, Partition, ShardId, Ticket};
+use crate::{Epoch, LaneId, Layout, Partition, Proposal, ShardId, Ticket};
 
 /// One of the hops of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -209,6 +209,8 @@ pub enum Message {
     Published(Vec<(Partition, u64)>),
     /// To a home: order this read.
     Read(Read),
+    /// To a home: order this decision.
+    Propose(Proposal),
     /// To lane 0's home: a checkpoint at or after this epoch is wanted.
     WantCheckpoint(Epoch),
     /// To lane 0's home: the next era is approved.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::{Bundle, Data, Hop, Message, Name, Progress, Read, Reply, Step};
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, LaneId};
+use crate::{Epoch, LaneId, Proposal};
 
 /// A message's first byte.
 mod kind {
@@ -24,6 +24,7 @@ mod kind {
     pub const END_ERA: u8 = 13;
     pub const GUESS: u8 = 14;
     pub const COVER: u8 = 15;
+    pub const PROPOSE: u8 = 16;
 }
 
 impl Message {
@@ -66,6 +67,10 @@ impl Message {
             Message::Read(read) => {
                 out.push(kind::READ);
                 read.write(out);
+            }
+            Message::Propose(proposal) => {
+                out.push(kind::PROPOSE);
+                proposal.write(out);
             }
             Message::WantCheckpoint(epoch) => put_numbers(out, kind::WANT_CHECKPOINT, [epoch.0]),
             Message::EndEra => out.push(kind::END_ERA),
@@ -121,6 +126,7 @@ impl Message {
                 Message::Published(reader.list(|item| Ok((item.partition()?, item.number()?)))?)
             }
             kind::READ => Message::Read(Read::decode(reader)?),
+            kind::PROPOSE => Message::Propose(Proposal::read(reader)?),
             kind::WANT_CHECKPOINT => Message::WantCheckpoint(Epoch(reader.number()?)),
             kind::REPLIES => Message::Replies(reader.list(|item| {
                 Ok(Reply { number: item.fixed()?, body: bytes.slice_ref(item.bytes()?) })

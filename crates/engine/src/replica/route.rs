@@ -12,8 +12,8 @@ use crate::job::Product;
 use crate::lane::Lane;
 use crate::shard::Shard;
 use crate::{
-    Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Read, ShardId,
-    Stop,
+    Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Proposal, Read,
+    ShardId, Stop,
 };
 
 impl Replica {
@@ -54,6 +54,13 @@ impl Replica {
                 context.tell(context.layout().nodes_of(home), Message::Read(read.clone()));
                 self.queue_read(read);
             }
+            Input::Propose(proposal) if context.layout().knows(proposal.decision.partition()) => {
+                let lane = context.layout().lane_of(proposal.decision.partition());
+                let home = context.layout().nodes_of(context.layout().home_of(lane));
+                context.tell(home, Message::Propose(proposal.clone()));
+                self.queue_proposal(proposal);
+            }
+            Input::Propose(_) => {}
             Input::WantCheckpoint(epoch) => self.want_checkpoint(epoch),
             Input::EndEra => {
                 let home = context.layout().home_of(LaneId(0));
@@ -105,6 +112,7 @@ impl Replica {
             }
             Message::Published(counts) => context.log(LogCommand::PublishedElsewhere(counts)),
             Message::Read(read) => self.queue_read(read),
+            Message::Propose(proposal) => self.queue_proposal(proposal),
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
@@ -165,6 +173,15 @@ impl Replica {
         if self.saving.handle_complete(epoch, &mut self.shard.context) {
             let progress = self.refresh_progress();
             self.shard.exchange.spread_progress(progress, &mut self.shard.context);
+        }
+    }
+
+    fn queue_proposal(&mut self, proposal: Proposal) {
+        let (layout, partition) = (self.shard.context.layout(), proposal.decision.partition());
+        if layout.knows(partition)
+            && let Some(lane) = find(&mut self.lanes, layout.lane_of(partition))
+        {
+            lane.sequencer.handle_proposal(proposal);
         }
     }
 

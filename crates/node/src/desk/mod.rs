@@ -15,7 +15,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Epoch, Input, NodeId, Read, ReadAnswer, Report};
+use ledgerline_engine::{
+    Decision, Epoch, Input, NodeId, Proposal, Read, ReadAnswer, Report, Ticket,
+};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -202,22 +204,34 @@ impl Desk {
 
     /// Reads stored keys at one point of the serial order, later than any result already seen.
     pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
+        let reply = self.ask(|ticket| Input::Read(Read { ticket, keys: keys.to_vec() })).await?;
+        let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
+        answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
+    }
+
+    /// Returns once the order log holds the decision.
+    pub async fn decide(&self, decision: Decision) -> Result<(), Failure> {
+        let propose = |ticket| Input::Propose(Proposal { ticket, decision: decision.clone() });
+        self.ask(propose).await.map(drop).map_err(|failure| match failure {
+            Failure::Unavailable(reason) => Failure::OutcomeUnknown(reason),
+            other => other,
+        })
+    }
+
+    /// Gives the replica a request that is safe to repeat, with a new ticket each time, until any
+    /// of them is answered.
+    async fn ask(&self, request: impl Fn(Ticket) -> Input) -> Result<Bytes, Failure> {
         let mut tries = FuturesUnordered::new();
         for wait_ms in READ_WAITS_MS {
             let ask = |running: &Running| {
                 let claim = self.tickets.claim(running.node, 1, None);
-                running.inputs.send(Input::Read(Read { ticket: claim.first, keys: keys.to_vec() }));
+                running.inputs.send(request(claim.first));
                 claim
             };
             tries.push(self.with_replica(ask).await?.replies());
-            let Ok(Some(Some(replies))) =
-                timeout(Duration::from_millis(wait_ms), tries.next()).await
-            else {
-                continue;
-            };
-            match ReadAnswer::decode(&replies[0]) {
-                Ok(answer) if answer.rows.len() == keys.len() => return Ok(answer),
-                _ => tracing::warn!("the answer to a read was malformed"),
+            let reply = timeout(Duration::from_millis(wait_ms), tries.next()).await;
+            if let Ok(Some(Some(mut replies))) = reply {
+                return Ok(replies.swap_remove(0));
             }
         }
         Err(Failure::Unavailable("the ledger is stalled; `status` says what it waits for".into()))
@@ -264,6 +278,7 @@ impl Desk {
                 (status.era, status.version) = (Some(*era), Some(application.version()));
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
+                status.alerts = log.alerts();
                 status.sources = log.lag();
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 status.store = Some(store.report());

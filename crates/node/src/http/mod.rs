@@ -80,6 +80,7 @@ fn router(api: Arc<Api>, keys: Option<access::Keys>, hosts: Hosts) -> Router {
         .routes(routes!(rows::read_rows))
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::ask_for_bases))
+        .routes(routes!(operations::decide))
         .routes(routes!(operations::look_for_change))
         .routes(routes!(operations::status))
         .routes(routes!(operations::overview))

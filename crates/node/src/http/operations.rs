@@ -4,8 +4,10 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::State;
+use axum::extract::rejection::JsonRejection;
 use axum::http::header;
 use axum::response::IntoResponse;
+use ledgerline_engine::Decision;
 use serde::Serialize;
 use tokio::sync::{Mutex, OnceCell};
 use utoipa::ToSchema;
@@ -81,6 +83,29 @@ pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteC
 pub(super) async fn ask_for_bases(State(api): Shared) -> Result<&'static str, Error> {
     api.desk.ask_for_bases().await?;
     Ok("they will be written\n")
+}
+
+/// Record an operator's decision about a held partition
+///
+/// The commands that release a partition call this, after checking that the decision fits. Use
+/// those, and not this route. Repeating a decision changes nothing.
+#[utoipa::path(
+    post,
+    path = "/v1/decisions",
+    request_body = Object,
+    responses(
+        (status = 200, description = "It is in the order log"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn decide(
+    State(api): Shared,
+    decision: Result<Json<Decision>, JsonRejection>,
+) -> Result<&'static str, Error> {
+    let _room = api.admission.enter()?;
+    let Json(decision) = decision.map_err(|error| Kind::BadRequest.because(error.body_text()))?;
+    api.desk.decide(decision).await?;
+    Ok("it is recorded\n")
 }
 
 /// Look for a change of the layout or version now

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Checkpoint, Epoch, LogCommand, SourceState, Ticket};
 
-use crate::status::SourceLag;
+use crate::status::{Alert, SourceLag};
 
 /// One replica's sources, order log and publisher. It answers through [`Inputs`](crate::Inputs),
 /// and stops when it is dropped. None of its methods may block.
@@ -39,6 +39,11 @@ pub trait Log: Send + Sync {
 
     /// How far the replica is behind each source, if those are kept elsewhere.
     fn lag(&self) -> Vec<SourceLag> {
+        Vec::new()
+    }
+
+    /// What is wrong with single partitions or servers, while the rest of the ledger goes on.
+    fn alerts(&self) -> Vec<Alert> {
         Vec::new()
     }
 

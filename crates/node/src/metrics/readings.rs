@@ -8,7 +8,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::{PREFIX, label};
-use crate::status::{Activity, SourceLag, Status};
+use crate::status::{Activity, Alert, SourceLag, Status};
 
 type Labels = Vec<(&'static str, String)>;
 type Gauges = Family<Labels, Gauge<f64, AtomicU64>>;
@@ -18,6 +18,7 @@ pub(super) fn readings(status: &Status) -> Registry {
     add_state(status, &mut registry);
     add_activity(&status.activity, &mut registry);
     add_sources(&status.sources, &mut registry);
+    add_alerts(&status.alerts, &mut registry);
     let node = Gauges::default();
     let labels = vec![("node", label(&status.name)), ("shard", status.shard.to_string())];
     node.get_or_create(&labels).set(1.0);
@@ -72,6 +73,14 @@ fn add_activity(activity: &Activity, registry: &mut Registry) {
         shares.get_or_create(&labels).set(hot.share);
     }
     registry.register("hot_key_share", "The share of recent events that write a key", shares);
+}
+
+fn add_alerts(alerts: &[Alert], registry: &mut Registry) {
+    let raised = Gauges::default();
+    for Alert { kind, subject, .. } in alerts {
+        raised.get_or_create(&vec![("kind", kind.clone()), ("subject", label(subject))]).set(1.0);
+    }
+    registry.register("alert", "1 for each alert that `status` shows for this node", raised);
 }
 
 fn add_sources(sources: &[SourceLag], registry: &mut Registry) {

@@ -83,6 +83,7 @@ fn remarks(node: &NodeOverview) -> Vec<String> {
     let mut remarks: Vec<String> = node.error.iter().cloned().collect();
     let Some(status) = &node.status else { return remarks };
     remarks.extend(status.problems.iter().cloned());
+    remarks.extend(status.alerts.iter().map(|alert| alert.message.clone()));
     if let Some(Preparation { stage, .. }) = &status.preparation {
         remarks.push(format!("a change of the layout or version is proposed: {stage}"));
     }

@@ -1,6 +1,7 @@
 //! What a node says about itself at `GET /v1/status`, and all nodes together at `/v1/overview`.
 
 mod activity;
+mod alert;
 mod diagnosis;
 mod overview;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::activity::{Activity, HotKey, RecentEpochs, SourceLag};
+pub use self::alert::Alert;
 pub(crate) use self::diagnosis::stall;
 pub use self::overview::{NodeOverview, Overview, Surveyor};
 use crate::mesh::MeshReport;
@@ -52,6 +54,9 @@ pub struct Status {
     pub sources: Vec<SourceLag>,
     /// What needs a person's attention, each with its cure.
     pub problems: Vec<String>,
+    /// What needs attention too, but does not keep the node from serving.
+    #[serde(default)]
+    pub alerts: Vec<Alert>,
     /// Why its last look at the archive failed. It stays ready, as events do not wait for that.
     pub archive_error: Option<String>,
     /// The replica's progress, while there is one.
@@ -83,6 +88,7 @@ impl Status {
             activity: Activity::default(),
             sources: Vec::new(),
             problems: Vec::new(),
+            alerts: Vec::new(),
             archive_error: None,
             engine: None,
             store: None,

@@ -129,11 +129,10 @@ impl Ledger {
             let delta = Delta::new(owned.map(|(key, value)| (&key[..], value.as_deref())));
             let log_offset = epoch.0 as i64;
             let state = |lane| LaneState {
-                lane,
                 log_offset,
                 digest: 7,
-                time: Default::default(),
                 sources: vec![source],
+                ..LaneState::empty(lane)
             };
             let lanes: Vec<_> = self.layout.lanes_of(shard).map(state).collect();
             let results = lanes.iter().map(|_| results.clone()).collect();

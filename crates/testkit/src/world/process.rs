@@ -279,6 +279,7 @@ impl World<'_> {
                 }
                 self.give_publisher(id, publisher::Input::Publish { results, leading });
             }
+            LogCommand::Decided(_) => {}
             LogCommand::PublishedElsewhere(counts) => {
                 self.give_publisher(id, publisher::Input::PublishedElsewhere(counts));
             }

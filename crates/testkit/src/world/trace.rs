@@ -96,6 +96,7 @@ fn describe_input(input: &Input) -> String {
         Input::Fetched(fetched) => format!("Fetched {} rows", fetched.rows().count()),
         Input::Read(read) => format!("Read, ticket {}", read.ticket.number),
         Input::WantCheckpoint(epoch) => format!("WantCheckpoint {epoch}"),
+        Input::Propose(proposal) => format!("{proposal:?}"),
         Input::EndEra => "EndEra".into(),
         Input::CheckpointComplete(epoch) => format!("CheckpointComplete {epoch}"),
         Input::CheckpointStored(epoch) => format!("CheckpointStored {epoch}"),

@@ -55,7 +55,9 @@ impl Log for EmbeddedLog {
             LogCommand::Pause(partition) => self.source(partition.stream).pause(),
             LogCommand::ReadLog { offset, .. } => self.order_log.read(offset as u64),
             LogCommand::Append { batch, .. } => self.order_log.append(batch),
-            LogCommand::Publish { .. } | LogCommand::PublishedElsewhere(_) => {}
+            LogCommand::Publish { .. }
+            | LogCommand::PublishedElsewhere(_)
+            | LogCommand::Decided(_) => {}
         }
     }
 

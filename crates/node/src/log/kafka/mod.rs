@@ -135,6 +135,7 @@ impl Log for KafkaLog {
             }
             LogCommand::Publish { results, leading } => self.publishing.publish(results, leading),
             LogCommand::PublishedElsewhere(counts) => self.publishing.published_elsewhere(counts),
+            LogCommand::Decided(decision) => tracing::info!(?decision, "an operator has decided"),
         }
     }
 

@@ -10,6 +10,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 
+use crate::child::Child;
+
 /// The environment variable that names the cache folder.
 pub const JARS_VARIABLE: &str = "LEDGERLINE_JARS";
 
@@ -93,19 +95,19 @@ impl Jars {
         eprintln!("Fetching {} through Maven into {} (once)", bundle.folder, self.dir.display());
         let staging = tempfile::tempdir_in(&self.dir)?;
         fs::write(staging.path().join("pom.xml"), project_file(bundle))?;
-        let output = Command::new("mvn")
+        let mut maven = Command::new("mvn");
+        maven
             .args(["--batch-mode", "--quiet", "dependency:copy-dependencies"])
             .args(["-DincludeScope=runtime", "-DoutputDirectory=jars"])
             .current_dir(staging.path())
-            .stdin(Stdio::null())
-            .output()
-            .with_context(|| {
-                format!(
-                    "can't run `mvn` to fetch {}; install Maven (`apt install maven`), or set \
+            .stdin(Stdio::null());
+        let output = Child::output(&mut maven).with_context(|| {
+            format!(
+                "can't run `mvn` to fetch {}; install Maven (`apt install maven`), or set \
                      {JARS_VARIABLE} to a folder filled by `ledgerline local fetch` elsewhere",
-                    bundle.folder
-                )
-            })?;
+                bundle.folder
+            )
+        })?;
         ensure!(
             output.status.success(),
             "Maven could not fetch {}; check the network and ~/.m2/settings.xml. It said:\n{}{}",

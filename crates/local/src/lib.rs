@@ -10,6 +10,7 @@
 //! - [`TestCluster`] wraps all of that for tests, with free ports, faults and clean-up.
 //! - [`TestLedger`] adds the nodes of an application.
 
+mod child;
 mod harness;
 mod jars;
 mod ledger;
@@ -22,6 +23,7 @@ mod service;
 mod settings;
 mod write_back;
 
+pub use child::Child;
 pub use harness::{TestCluster, TestClusterBuilder};
 pub use jars::{JARS_VARIABLE, Jars};
 pub use ledger::{TestLedger, TestNode, sorted_rows};

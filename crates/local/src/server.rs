@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use ledgerline_security::{Blocking, TestFiles};
 
+use crate::child::Child;
 use crate::jars::{Jars, KAFKA, S3PROXY};
 use crate::service::Service;
 use crate::{secured, settings};
@@ -24,6 +25,8 @@ pub const BUCKET: &str = "ledgerline";
 
 /// "ledgerline-local" in base 64. It is fixed, so that separate machines need not agree on one.
 const KAFKA_CLUSTER_ID: &str = "bGVkZ2VybGluZS1sb2NhbA";
+/// Java compiles this as it starts, so a machine needs nothing beside Java and the jars.
+const S3_LAUNCHER: &str = "SyncedS3Proxy.java";
 pub(crate) const LOOPBACK: &str = "127.0.0.1";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -46,7 +49,7 @@ pub enum Role {
         /// How many brokers there are. A broker serves once it sees them all.
         brokers: u32,
     },
-    /// S3Proxy, keeping its objects as files.
+    /// S3Proxy, keeping its objects as files, which are synced before it answers.
     S3,
 }
 
@@ -112,13 +115,14 @@ impl Server {
 
     fn format(&self) -> Result<()> {
         let users = self.secured.as_ref().filter(|_| matches!(self.role, Role::Controller { .. }));
-        let output = (self.java()?)
+        let mut command = self.java()?;
+        command
             .args(["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "kafka.tools.StorageTool"])
             .args(["format", "--cluster-id", KAFKA_CLUSTER_ID, "--config"])
             .arg(self.properties_file())
             .args(users.map(secured::format_arguments).transpose()?.into_iter().flatten())
-            .stdin(Stdio::null())
-            .output()
+            .stdin(Stdio::null());
+        let output = Child::output(&mut command)
             .context("can't run `java`; Kafka needs Java 17 or newer")?;
         ensure!(
             output.status.success(),
@@ -187,7 +191,7 @@ impl Service for Server {
 
     fn signature(&self) -> Vec<OsString> {
         let main: &[&str] = match self.role {
-            Role::S3 => &["org.gaul.s3proxy.Main", "--properties"],
+            Role::S3 => &["--properties"],
             _ => &["kafka.Kafka"],
         };
         main.iter().map(OsString::from).chain([self.properties_file().into()]).collect()
@@ -204,6 +208,10 @@ impl Service for Server {
         }
         let mut command = self.java()?;
         command.args(settings::java_options(self));
+        if matches!(self.role, Role::S3) {
+            fs::write(self.dir.join(S3_LAUNCHER), include_str!("SyncedS3Proxy.java"))?;
+            command.arg(S3_LAUNCHER);
+        }
         Ok(command)
     }
 

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 
+use crate::child::Child;
 use crate::ports::port_is_free;
 use crate::process::{Process, Reaper};
 
@@ -155,11 +156,10 @@ fn start(service: &impl Service, lifetime: Lifetime<'_>) -> Result<JoinHandle<St
         Lifetime::Detached => _ = command.process_group(0),
         Lifetime::TiedTo(reaper) => reaper.adopt(&mut command),
     }
-    let mut child = command
-        .spawn()
+    let child = Child::spawn(&mut command)
         .with_context(|| format!("can't run {}", command.get_program().display()))?;
     Ok(thread::spawn(move || match child.wait() {
-        Ok(status) => status.to_string(),
+        Ok(ended) => ended.status.to_string(),
         Err(error) => error.to_string(),
     }))
 }

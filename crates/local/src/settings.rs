@@ -142,9 +142,6 @@ pub(crate) fn properties(server: &Server) -> Result<String> {
             "s3proxy.endpoint=http://{}:{}\n\
              s3proxy.authorization=none\n\
              s3proxy.ignore-unknown-headers=true\n\
-             jclouds.provider=filesystem\n\
-             jclouds.identity=local\n\
-             jclouds.credential=local\n\
              jclouds.filesystem.basedir={}\n",
             server.listen_host(),
             server.port,

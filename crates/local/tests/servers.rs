@@ -45,6 +45,31 @@ fn s3_keeps_objects_across_a_crash() {
     assert!(answer.ends_with("some rows"), "{answer}");
 }
 
+fn ask_s3(cluster: &TestCluster, method: &str, header: &str, body: &str) -> String {
+    let mut socket = TcpStream::connect(cluster.s3_endpoint().replace("http://", "")).unwrap();
+    let head = format!("{method} /{BUCKET}/a/b HTTP/1.0\r\n{header}Content-Length: {}", body.len());
+    write!(socket, "{head}\r\n\r\n{body}").unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).unwrap();
+    answer
+}
+
+#[test]
+fn of_racing_conditional_creates_in_s3_one_wins() {
+    let cluster = &TestCluster::s3();
+    for _ in 0..20 {
+        let create = |body: u8| ask_s3(cluster, "PUT", "If-None-Match: *\r\n", &body.to_string());
+        let statuses: Vec<_> = thread::scope(|threads| {
+            let racing: Vec<_> = (0..8).map(|body| threads.spawn(move || create(body))).collect();
+            racing.into_iter().map(|it| it.join().unwrap()[9..12].to_owned()).collect()
+        });
+        let winner = statuses.iter().position(|status| status == "200").unwrap();
+        assert_eq!(statuses.iter().filter(|&status| status == "412").count(), 7, "{statuses:?}");
+        assert!(ask_s3(cluster, "GET", "", "").ends_with(&format!("\r\n\r\n{winner}")));
+        ask_s3(cluster, "DELETE", "", "");
+    }
+}
+
 #[test]
 fn a_panicking_test_leaves_no_process_and_no_folder() {
     let cluster = TestCluster::s3();

@@ -1,6 +1,6 @@
 //! Keeping the processes that share one disk from delaying the order log's fsyncs.
 //!
-//! Brokers don't sync sources and results, nor the S3 server its objects. Left to the kernel, those
+//! Brokers don't sync results, nor unsynced sources. Left to the kernel, those
 //! go out gigabytes at a time. They also fill the page cache, so that every append needs a page that
 //! was never used, which on a virtual machine can cost more than all else that a broker does. So
 //! they are written out steadily here, and the brokers' then leave memory.

@@ -4,9 +4,10 @@ use std::any::Any;
 use std::io::{self, IsTerminal, Write};
 use std::panic::{self, AssertUnwindSafe};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use futures::FutureExt;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinError;
 use tracing_subscriber::EnvFilter;
 
 const FAILURE_EXIT_CODE: i32 = 1;
@@ -27,7 +28,7 @@ pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ! {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "could not raise the limit on open files");
     }
-    let code = match block_on(until_pipe_breaks(command)) {
+    let code = match block_on(until_printing_fails(command)) {
         Ok(code) => code,
         Err(error) if logs_json => {
             tracing::error!("{error:#}");
@@ -63,25 +64,31 @@ pub async fn shutdown_signal() {
     }
 }
 
-/// Printing panics once the reader has gone, as `head` does. Letting SIGPIPE end the process would
-/// skip a command's cleaning up, and would let a broken socket end a node.
-async fn until_pipe_breaks(
+/// Printing panics if the disk is full, or once the reader has gone, as `head` does. Letting SIGPIPE
+/// end the process would skip a command's cleaning up, and would let a broken socket end a node.
+async fn until_printing_fails(
     command: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<i32> {
-    fn is_broken_pipe(payload: &(dyn Any + Send)) -> bool {
-        let text = payload.downcast_ref::<String>().map_or("", String::as_str);
-        text.starts_with("failed printing to std") && text.contains("Broken pipe")
+    fn printing_failure(payload: &(dyn Any + Send)) -> Option<&str> {
+        payload.downcast_ref::<String>()?.strip_prefix("failed printing to ")
     }
     let usual_hook = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
-        if !is_broken_pipe(info.payload()) {
+        if printing_failure(info.payload()).is_none() {
             usual_hook(info);
         }
     }));
-    match AssertUnwindSafe(command).catch_unwind().await {
-        Ok(outcome) => outcome.map(|()| 0),
-        Err(payload) if is_broken_pipe(&*payload) => Ok(BROKEN_PIPE_EXIT_CODE),
-        Err(payload) => panic::resume_unwind(payload),
+    let payload = match AssertUnwindSafe(command).catch_unwind().await {
+        Ok(Err(error)) if error.downcast_ref().is_some_and(JoinError::is_panic) => {
+            error.downcast::<JoinError>()?.into_panic()
+        }
+        Ok(outcome) => return outcome.map(|()| 0),
+        Err(payload) => payload,
+    };
+    match printing_failure(&*payload) {
+        Some(failure) if failure.contains("Broken pipe") => Ok(BROKEN_PIPE_EXIT_CODE),
+        Some(failure) => bail!("cannot write to {failure}"),
+        None => panic::resume_unwind(payload),
     }
 }
 

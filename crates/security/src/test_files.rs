@@ -55,6 +55,9 @@ impl TestFiles {
             files.write(&format!("{role}.token"), &random_secret()?, 0o600)?;
         }
         files.write(KAFKA_PASSWORD, &random_secret()?, 0o600)?;
+        for folder in std::path::absolute(dir)?.ancestors().take(2) {
+            File::open(folder)?.sync_all()?;
+        }
         Ok(files)
     }
 

@@ -15,7 +15,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use ledgerline_api::Application;
 use ledgerline_engine::{NodeId, Stop};
 use tokio::net::TcpListener;
@@ -66,8 +66,29 @@ struct Ledger {
 
 /// Binds the address of an HTTP API.
 pub async fn listen(address: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| {
-        format!("cannot listen on {address}; stop what uses that port, or name another address")
+    let (host, port) = address.rsplit_once(':').unwrap_or(("", address));
+    let mistake = match port.parse::<u16>() {
+        _ if address.contains('/') => {
+            Some("it is a URL; write HOST:PORT, such as 127.0.0.1:7070".into())
+        }
+        Ok(_) if host.is_empty() => Some(format!(
+            "the host is missing; write 127.0.0.1:{port}, or 0.0.0.0:{port} for every interface"
+        )),
+        Ok(_) => None,
+        Err(_) => {
+            Some("it lacks a port up to 65535; write HOST:PORT, such as 127.0.0.1:7070".into())
+        }
+    };
+    if let Some(mistake) = mistake {
+        bail!("cannot listen on {address}: {mistake}");
+    }
+    TcpListener::bind(address).await.map_err(|error| {
+        let advice = match error.kind() {
+            std::io::ErrorKind::AddrInUse => "stop what uses that port, or name another address",
+            std::io::ErrorKind::PermissionDenied => "name a port that this user may open",
+            _ => "give a name or an IP address of this machine as the host",
+        };
+        anyhow::Error::new(error).context(format!("cannot listen on {address}; {advice}"))
     })
 }
 

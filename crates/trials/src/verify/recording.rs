@@ -16,6 +16,7 @@ use crate::Stream;
 
 const EVENTS: &str = "events.lz4";
 const RESULTS: &str = "results.lz4";
+const UNFINISHED: &str = "unfinished";
 const IN_DOUBT: &str = "in-doubt";
 
 /// Writes one client's history. The files are complete once this is dropped.
@@ -23,20 +24,39 @@ pub struct Recorder {
     folder: PathBuf,
     events: AutoFinishEncoder<File>,
     results: AutoFinishEncoder<File>,
+    /// Fields are dropped in order, so this goes once both files are complete.
+    _unfinished: Marker,
+}
+
+/// A file that stays only if its process is killed.
+struct Marker(PathBuf);
+
+impl Drop for Marker {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
 }
 
 impl Recorder {
     /// Adds a client to the recording in `folder`.
     pub fn create(folder: &Path, stream: Stream) -> Result<Recorder> {
         let client = rand::random::<u64>();
+        let path = |suffix| folder.join(format!("{}.{client:016x}.{suffix}", stream.name()));
+        let marked = fs::create_dir_all(folder).and_then(|()| fs::write(path(UNFINISHED), ""));
+        marked.with_context(|| cannot_record(folder))?;
+        let _unfinished = Marker(path(UNFINISHED));
         let create = |suffix| {
-            fs::create_dir_all(folder)?;
-            let path = folder.join(format!("{}.{client:016x}.{suffix}", stream.name()));
+            let path = path(suffix);
             let frame = FrameInfo::new().block_size(BlockSize::Max64KB).block_checksums(true);
             anyhow::Ok(FrameEncoder::with_frame_info(frame, File::create_new(path)?).auto_finish())
         };
         let create = |suffix| create(suffix).with_context(|| cannot_record(folder));
-        Ok(Recorder { folder: folder.into(), events: create(EVENTS)?, results: create(RESULTS)? })
+        Ok(Recorder {
+            folder: folder.into(),
+            events: create(EVENTS)?,
+            results: create(RESULTS)?,
+            _unfinished,
+        })
     }
 
     /// Records events that are about to be sent, one on each line.
@@ -74,6 +94,10 @@ pub fn histories(folder: &Path) -> Result<Vec<History>> {
     let mut histories = Vec::new();
     for file in fs::read_dir(folder).with_context(|| format!("cannot read {shown}"))? {
         let name = file?.file_name().to_string_lossy().into_owned();
+        ensure!(
+            !name.ends_with(UNFINISHED),
+            "the `bench` that recorded {shown} still runs or was killed, so events may be missing"
+        );
         let Some(client) = name.strip_suffix(EVENTS) else { continue };
         let stream = client.split('.').next().and_then(Stream::named);
         histories.push(History {

@@ -62,7 +62,7 @@ generate_entries() {
 }
 
 create_ledger() {
-  [[ -d $dir/tables ]] || "$binary" \
+  [[ -f $dir/tables/wallets.csv ]] || "$binary" \
     generate --wallets "$wallets" --entries "$entries" --out "$dir/tables" >/dev/null
   local broker generator
   for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/$broker_port"; done

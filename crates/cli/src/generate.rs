@@ -54,7 +54,9 @@ impl Generate {
         let accounts = self.size.accounts()?;
         let (wallets, merchants) = (accounts.wallets(), accounts.merchants());
         if let Some(out) = &self.out {
-            accounts.write_tables(out)?;
+            let draft = tables::Draft::begin(out)?;
+            accounts.write_tables(&draft.dir())?;
+            draft.commit(&[&format!("{}.recipe", tallyway::ENTRIES.name())])?;
             println!("Wrote {wallets} wallets and {merchants} merchants to {}", out.display());
         }
         if let Some(config) = &self.into_config {

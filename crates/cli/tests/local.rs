@@ -153,6 +153,40 @@ fn a_failed_first_start_leaves_nothing_behind() {
 }
 
 #[test]
+fn an_interrupted_up_ends_the_processes_that_it_started_and_no_others() {
+    let folder = Folder::new("1,USD,1000\n2,USD,0\n");
+    let interrupt = |flags: &str, signal: &str, has_begun: &dyn Fn() -> bool| {
+        let mut up = folder.command("up", flags).spawn().unwrap();
+        while !has_begun() {
+            assert!(up.try_wait().unwrap().is_none());
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        let kill = format!("kill -s {signal} {}", up.id());
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+        assert!(!up.wait().unwrap().success());
+    };
+    let processes = || {
+        let lines = fs::read_dir("/proc").unwrap().flatten();
+        let lines = lines.filter_map(|it| fs::read_to_string(it.path().join("cmdline")).ok());
+        lines.filter(|line| line.contains(folder.dir().to_str().unwrap())).count()
+    };
+    let shape = format!("--shards 1 --replicas 2 --brokers 1 --port-base {}", folder.ports.base());
+    for (signal, started) in [("INT", "s3"), ("TERM", "node-0-0")] {
+        interrupt(&shape, signal, &|| folder.dir().join(started).join("output.log").exists());
+        assert_eq!((processes(), fs::read_dir(folder.dir()).unwrap().count()), (0, 0));
+    }
+
+    assert_succeeds(folder.create());
+    let others = processes() - 1;
+    folder.signal("s3", "KILL");
+    while processes() > others {}
+    interrupt("", "INT", &|| processes() > others);
+    assert_eq!(processes(), others);
+    assert_succeeds(folder.local("up", ""));
+    assert_eq!(folder.transfer("node-0-0", "a"), 900);
+}
+
+#[test]
 fn up_touches_nothing_that_is_not_its_own() {
     let folder = Folder::new("");
     let _taken = TcpListener::bind(("127.0.0.1", folder.ports.port(4))).unwrap();

@@ -14,6 +14,7 @@ use ledgerline_node::archive::{Archive, Proposal, Verdict};
 use ledgerline_node::config::{Config, NodeConfig};
 use ledgerline_node::identity::{Era, Identity};
 use ledgerline_node::log::kafka;
+pub use ledgerline_node::log::kafka::Start;
 use ledgerline_node::security::Role;
 use ledgerline_node::status::{Phase, Stage, Status};
 use tokio::time::sleep;
@@ -51,10 +52,12 @@ pub async fn apply_layout(
 
 /// Switches the ledger to a later version that `application` holds, by default its newest, and
 /// returns that version's number once the nodes serve it; `None` if they ran it already.
+/// `start` is required if the source of a stream that it adds holds records.
 pub async fn activate_version(
     application: &Arc<Application>,
     config: &Config,
     version: Option<u32>,
+    start: Option<Start>,
     progress: impl FnMut(&str),
 ) -> Result<Option<u32>> {
     let change = Change::open(application, config).await?;
@@ -82,7 +85,12 @@ pub async fn activate_version(
     let mut proposal = proposal(identity, next);
     if let Some(brokers) = &config.kafka {
         let prepared = kafka::prepare_version(brokers, next, running).await?;
-        (proposal.identity.kafka, proposal.starts) = (Some(prepared.identity), prepared.starts);
+        // A change that is being resumed has its starts already, and producers may have begun.
+        if let Some(resumed) = change.archive.proposal_after(running.era.number).await? {
+            return change.carry_out_as(resumed, &proposal, progress).await.map(|()| Some(version));
+        }
+        proposal.starts = prepared.starts_at(brokers, next, start, &Default::default()).await?;
+        proposal.identity.kafka = Some(prepared.identity);
     }
     change.carry_out(proposal, progress).await.map(|()| Some(version))
 }
@@ -165,8 +173,18 @@ impl<'a> Change<'a> {
         Ok(())
     }
 
-    async fn carry_out(&self, wanted: Proposal, mut progress: impl FnMut(&str)) -> Result<()> {
+    async fn carry_out(&self, wanted: Proposal, progress: impl FnMut(&str)) -> Result<()> {
         let proposal = self.archive.propose(self.running.era.number, wanted.clone()).await?;
+        self.carry_out_as(proposal, &wanted, progress).await
+    }
+
+    /// Sees the stored `proposal` through, if it is the change that is wanted.
+    async fn carry_out_as(
+        &self,
+        proposal: Proposal,
+        wanted: &Proposal,
+        mut progress: impl FnMut(&str),
+    ) -> Result<()> {
         let (next, wanted) = (&proposal.identity, &wanted.identity);
         if (next.fingerprint, &next.layout) != (wanted.fingerprint, &wanted.layout)
             || !next.era.has_members_of(&wanted.era)

@@ -98,6 +98,17 @@ impl TestLedger {
         self.nodes.iter().filter_map(find).for_each(|process| process.kill());
     }
 
+    /// Ends the nodes, and leaves the configuration with an empty store and empty disks, as for a new
+    /// ledger. The old store becomes the folder `old-store`, and the topics stay.
+    pub fn abandon(&self) {
+        self.kill_nodes();
+        let old_store = self.kafka.dir().join("old-store");
+        for dir in self.nodes.iter().map(|node| &node.dir).chain([&old_store]) {
+            _ = fs::remove_dir_all(dir);
+        }
+        fs::rename(self.kafka.dir().join("store"), old_store).expect("the store can be moved");
+    }
+
     /// Exports a CSV snapshot, and returns a function from a table's name to its sorted rows.
     pub fn export(&self) -> impl Fn(&str) -> Vec<String> + use<> {
         let out = tempfile::tempdir_in(self.kafka.dir()).expect("a temporary folder");

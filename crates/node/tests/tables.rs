@@ -275,3 +275,52 @@ fn an_interrupted_load_writes_only_what_is_missing_and_notices_a_changed_file() 
     fs::write(from.path().join("notes.csv"), many_notes(3_001)).unwrap();
     assert_eq!(load().len(), 6);
 }
+
+fn exported_notes(rows: u64, format: Format) -> TempDir {
+    let from = folder_with(&[("notes.csv", many_notes(rows).as_bytes())]);
+    convert(&notebook(), from.path(), format).unwrap().0
+}
+
+#[test]
+fn an_export_that_lacks_a_file_a_row_or_a_byte_is_refused() {
+    let load = |out: &Path| convert(&notebook(), out, Format::Csv).map(|it| it.1.rows["notes"]);
+    let out = exported_notes(2, Format::Csv);
+    let (out, file) = (out.path(), out.path().join("notes.csv"));
+    let whole = fs::read(&file).unwrap();
+    for bytes in (0..whole.len()).rev().take(8).chain([HEADER.len()]) {
+        fs::write(&file, &whole[..bytes]).unwrap();
+        assert!(load(out).unwrap_err().starts_with("notes.csv"), "{bytes} bytes");
+    }
+    assert!(load(out).unwrap_err().contains("has 0 rows, but snapshot.json counts 2"));
+    fs::write(&file, [&whole[..], b"9,added,,,true\n"].concat()).unwrap();
+    assert!(load(out).unwrap_err().contains("has 3 rows, but snapshot.json counts 2"));
+    fs::remove_file(&file).unwrap();
+    assert!(load(out).unwrap_err().contains("no file of the table `notes`"));
+    fs::copy(
+        exported_notes(1, Format::Parquet).path().join("notes.parquet"),
+        file.with_extension("parquet"),
+    )
+    .unwrap();
+    assert!(load(out).unwrap_err().contains("notes.parquet has 1 rows"));
+    fs::remove_file(file.with_extension("parquet")).unwrap();
+
+    fs::write(&file, whole).unwrap();
+    assert_eq!(load(out), Ok(2));
+    fs::rename(out.join("snapshot.json"), out.join(".snapshot.json")).unwrap();
+    assert!(load(out).unwrap_err().contains("unfinished export"));
+    fs::write(out.join("snapshot.json"), "{\"epoch\": 0, \"ro").unwrap();
+    assert!(load(out).unwrap_err().contains("cannot read snapshot.json"));
+}
+
+#[test]
+fn one_writer_at_a_time_drafts_a_folders_tables_and_readers_get_the_earlier_ones_meanwhile() {
+    let out = exported_notes(2, Format::Csv);
+    let draft = tables::Draft::begin(out.path()).unwrap();
+    fs::write(draft.dir().join("notes.csv"), many_notes(3)).unwrap();
+    let second = tables::Draft::begin(out.path()).unwrap_err();
+    assert!(format!("{second:#}").contains("another process is writing tables there"));
+    let rows = || convert(&notebook(), out.path(), Format::Csv).unwrap().1.rows["notes"];
+    assert_eq!(rows(), 2);
+    draft.commit(&[]).unwrap();
+    assert_eq!((rows(), fs::read_dir(out.path()).unwrap().count()), (3, 1));
+}

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ledgerline_node::config::Config;
 
+use crate::change::Start;
 use crate::{Application, change};
 
 /// The least time before a line that only counts nodes.
@@ -43,6 +45,9 @@ pub enum Version {
         /// The version. By default, the newest that this binary holds.
         #[arg(long, value_name = "NUMBER")]
         to: Option<u32>,
+        /// Where the streams that it adds begin. It is required if their sources hold records.
+        #[arg(long, value_name = "WHERE", value_parser = start_of_new_stream())]
+        start: Option<Start>,
     },
     /// Cancels a change that is still being prepared.
     Cancel {
@@ -68,16 +73,21 @@ impl Layout {
 
 impl Version {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
-        let (config, to) = match self {
-            Version::Activate { config, to } => (Config::load(&config)?, to),
+        let (config, to, start) = match self {
+            Version::Activate { config, to, start } => (Config::load(&config)?, to, start),
             Version::Cancel { config } => return cancel(&application, &config).await,
         };
-        match change::activate_version(&application, &config, to, show_progress()).await? {
+        match change::activate_version(&application, &config, to, start, show_progress()).await? {
             Some(version) => println!("The ledger runs version {version}."),
             None => println!("The ledger runs this version already."),
         }
         Ok(())
     }
+}
+
+fn start_of_new_stream() -> impl TypedValueParser<Value = Start> {
+    let start = |word: String| if word == "latest" { Start::Latest } else { Start::Earliest };
+    PossibleValuesParser::new(["earliest", "latest"]).map(start)
 }
 
 async fn cancel(application: &Arc<Application>, config: &Path) -> Result<()> {

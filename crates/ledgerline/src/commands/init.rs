@@ -7,14 +7,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use ledgerline_engine::{Checkpoint, Epoch};
+use ledgerline_engine::Checkpoint;
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::Config;
 use ledgerline_node::identity::Identity;
-use ledgerline_node::log::kafka::{self, TopicNames};
-use ledgerline_node::tables;
+use ledgerline_node::log::kafka::{self, Start, TopicNames};
 
 use super::checkpoints::open_store;
+use super::origin::Origin;
 use crate::Application;
 
 /// The arguments of `init`.
@@ -32,6 +32,9 @@ pub struct Init {
     /// Which of that ledger's checkpoints, as `checkpoints` lists them. By default, the newest.
     #[arg(long, requires = "from_store")]
     epoch: Option<u64>,
+    /// Where to begin in the sources. It is required if any of them holds a record.
+    #[arg(long, value_enum, value_name = "WHERE")]
+    start: Option<Start>,
 }
 
 impl Init {
@@ -58,26 +61,19 @@ impl Init {
             return Ok(());
         }
 
-        let source = self.from_store.as_ref().map(|named| open_store(named, &config.store));
-        let source = source.transpose()?;
-        let prepared = kafka::prepare(brokers, &application).await?;
-        let identity = Identity::draw(&application, &config, Some(prepared.identity));
-        let import = {
-            let (application, layout, archive) =
-                (application.clone(), identity.layout.clone(), archive.clone());
-            move || match source {
-                None => tables::import(&application, &layout, self.from.as_deref(), &archive),
-                Some(source) => {
-                    let epoch = self.epoch.map(Epoch);
-                    let (tables, epoch) =
-                        tables::copy_checkpoint(&application, &layout, &source, epoch, &archive)?;
-                    println!("Copied the tables of {} as of epoch {epoch}", source.url());
-                    Ok(tables)
-                }
-            }
+        let origin = match &self.from_store {
+            Some(named) => Origin::Store(open_store(named, &config.store)?, self.epoch),
+            None => Origin::Folder(self.from),
         };
-        let tables = tokio::task::spawn_blocking(import).await??;
-        let genesis = Checkpoint::genesis(&identity.layout, prepared.starts);
+        let exported = origin.positions(&application).await?;
+        let prepared = kafka::prepare(brokers, &application).await?;
+        let mut starts = prepared.starts_at(brokers, &application, self.start, &exported).await?;
+        let identity = Identity::draw(&application, &config, Some(prepared.identity.clone()));
+        let (tables, loaded) = origin.load(&application, &identity.layout, &archive).await?;
+        if loaded != exported && self.start != Some(Start::Latest) {
+            starts = prepared.starts_at(brokers, &application, self.start, &loaded).await?;
+        }
+        let genesis = Checkpoint::genesis(&identity.layout, starts);
         archive.create_ledger(&identity, &genesis, &tables).await?;
 
         println!("Created the ledger in {}", archive.url());

@@ -6,6 +6,7 @@ mod checkpoints;
 mod init;
 mod local;
 mod node;
+mod origin;
 mod serve;
 mod snapshot;
 mod status;

@@ -16,7 +16,8 @@ pub enum Snapshot {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// The folder for the table files and `snapshot.json`. An earlier export there is replaced.
+        /// The folder for the table files and `snapshot.json`. An earlier export there is replaced
+        /// once this one is whole.
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
         /// The form of the table files.

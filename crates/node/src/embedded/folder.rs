@@ -12,6 +12,8 @@ use crate::folders::{create_durably, lock_patiently};
 use crate::node::ORDER_LOG_FOLDER;
 
 pub(super) const ARCHIVE_FOLDER: &str = "checkpoints";
+/// Exists while starting tables are loaded, so that a restart does not make an empty ledger instead.
+pub(super) const LOADING_FILE: &str = "loading";
 const CONFIG_FILE: &str = "ledgerline.toml";
 const NEXT_CONFIG_FILE: &str = "ledgerline.toml.next";
 
@@ -88,7 +90,7 @@ impl Folder {
         for name in [ARCHIVE_FOLDER, ORDER_LOG_FOLDER] {
             let _ = remove(&self.path.join(name));
         }
-        for name in [NEXT_CONFIG_FILE, CONFIG_FILE] {
+        for name in [LOADING_FILE, NEXT_CONFIG_FILE, CONFIG_FILE] {
             let _ = fs::remove_file(self.path.join(name));
         }
         if !self.existed {

@@ -9,6 +9,7 @@
 
 mod folder;
 
+use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use ledgerline_api::Application;
 use ledgerline_engine::Checkpoint;
 use tokio::task::spawn_blocking;
 
-use self::folder::{ARCHIVE_FOLDER, Folder, remove};
+use self::folder::{ARCHIVE_FOLDER, Folder, LOADING_FILE, remove};
 use crate::archive::Archive;
 use crate::config::{Config, NodeConfig, StoreConfig, Tuning};
 use crate::identity::Identity;
@@ -155,6 +156,15 @@ async fn create(
         folder.display(),
         archive.url(),
     );
+    let loading = folder.join(LOADING_FILE);
+    match &from {
+        Some(_) => File::create(&loading).and_then(|_| File::open(folder)?.sync_all())?,
+        None => ensure!(
+            !loading.exists(),
+            "{} was interrupted while it loaded its starting tables; pass --from again",
+            folder.display(),
+        ),
+    }
     let identity = Identity::draw(&application, config, None);
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
@@ -162,5 +172,8 @@ async fn create(
     let import = move || tables::import(&application, &layout, from.as_deref(), &target);
     let tables = spawn_blocking(import).await??;
     let genesis = Checkpoint::genesis(&identity.layout, []);
-    Ok(archive.create_ledger(&identity, &genesis, &tables).await?)
+    archive.create_ledger(&identity, &genesis, &tables).await?;
+    // Once the ledger exists, nothing looks at this file.
+    let _ = fs::remove_file(loading);
+    Ok(())
 }

@@ -10,7 +10,7 @@ use ledgerline_api::erased::{SLOTS, TableSchema};
 use ledgerline_engine::{Epoch, Layout};
 
 use super::{MAX_RESTARTS, cut_slots, is_missing, progress_bar, workers};
-use crate::archive::{Archive, Plan, StagedTable, StartingTables, block_on};
+use crate::archive::{Archive, Manifest, Plan, StagedTable, StartingTables, block_on};
 
 /// How many ranges a table is cut into. It is fixed, so that an interrupted copy can resume.
 const RANGES: u64 = 256;
@@ -18,14 +18,15 @@ const RANGES: u64 = 256;
 const SMALL_TABLE_BYTES: u64 = 256 << 20;
 
 /// Writes the rows of the checkpoint `epoch` in `source`, or of its newest, to `archive`, as
-/// [`import`](super::import) writes those of a folder. Also returns the epoch. It blocks.
+/// [`import`](super::import) writes those of a folder. Also returns that checkpoint's manifest.
+/// It blocks.
 pub fn copy_checkpoint(
     application: &Application,
     layout: &Layout,
     source: &Archive,
     epoch: Option<Epoch>,
     archive: &Archive,
-) -> Result<(StartingTables, Epoch)> {
+) -> Result<(StartingTables, Manifest)> {
     let copy = || copy_once(application, layout, source, epoch, archive);
     for _ in 0..MAX_RESTARTS {
         match copy() {
@@ -37,16 +38,11 @@ pub fn copy_checkpoint(
     copy()
 }
 
-fn copy_once(
-    application: &Application,
-    layout: &Layout,
-    source: &Archive,
-    epoch: Option<Epoch>,
-    archive: &Archive,
-) -> Result<(StartingTables, Epoch)> {
+/// The manifest of the checkpoint `epoch` in `source`, or of its newest. It blocks.
+pub fn checkpoint_to_copy(source: &Archive, epoch: Option<Epoch>) -> Result<Manifest> {
     let url = source.url();
     block_on(source.identity())?.with_context(|| format!("{url} holds no ledger"))?;
-    let manifest = match epoch {
+    Ok(match epoch {
         None => block_on(source.newest_manifest())?,
         Some(epoch) => {
             let kept = block_on(source.checkpoints())?;
@@ -54,7 +50,18 @@ fn copy_once(
             ensure!(kept.contains(&epoch), "{url} lacks checkpoint {epoch}; name one of: {list}");
             block_on(source.manifest(epoch))?
         }
-    };
+    })
+}
+
+fn copy_once(
+    application: &Application,
+    layout: &Layout,
+    source: &Archive,
+    epoch: Option<Epoch>,
+    archive: &Archive,
+) -> Result<(StartingTables, Manifest)> {
+    let url = source.url();
+    let manifest = checkpoint_to_copy(source, epoch)?;
     let old = block_on(source.identity_in(manifest.era))?;
     ensure!(
         old.fingerprint == application.fingerprint(),
@@ -82,7 +89,7 @@ fn copy_once(
         tables.add(&staged, &ranges)?;
     }
     block_on(plan.finish());
-    Ok((tables, manifest.epoch()))
+    Ok((tables, manifest))
 }
 
 /// Writes those of a table's ranges that are not staged yet.

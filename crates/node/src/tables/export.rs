@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,48 +13,37 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableSchema};
 use ledgerline_engine::Epoch;
 use parking_lot::Mutex;
-use serde::Serialize;
 
 use super::parquet_writer::{ParquetFile, RowGroup};
-use super::{Format, MAX_RESTARTS, csv, is_missing, progress_bar, workers};
+use super::snapshot::{SNAPSHOT_FILE, files_of_export};
+use super::{
+    Draft, Format, MAX_RESTARTS, Snapshot, csv, is_missing, progress_bar, source_positions, workers,
+};
 use crate::archive::{Archive, Manifest, Piece, Plan, block_on};
 
-const SNAPSHOT_FILE: &str = "snapshot.json";
 const CSV_BUFFER_BYTES: usize = 1 << 20;
 
-/// The content of `snapshot.json`, which is written last: without it, an export is unfinished.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Snapshot {
-    /// The tables hold every event up to and including this epoch, and no other.
-    pub epoch: Epoch,
-    /// The application's name.
-    pub application: String,
-    /// The form of the table files.
-    pub format: Format,
-    /// Each table's number of rows.
-    pub rows: BTreeMap<String, u64>,
-}
-
-/// Exports the newest complete checkpoint into the folder `out`, replacing an earlier export.
-/// It blocks.
+/// Exports the newest complete checkpoint into the folder `out`. An earlier export there is replaced
+/// only once this one is whole and synced. It blocks.
 pub fn export_newest(
     application: &Arc<Application>,
     archive: &Archive,
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let mut manifest = block_on(archive.newest_manifest())?;
-    for _ in 0..MAX_RESTARTS {
-        match export(application, archive, &manifest, out, format) {
-            Err(error) if is_missing(&error) => manifest = block_on(archive.newest_manifest())?,
-            outcome => return outcome,
+    // With the folder locked first, a slow export cannot replace a newer one.
+    let (draft, mut restarts) = (Draft::begin(out)?, 0);
+    loop {
+        let manifest = block_on(archive.newest_manifest())?;
+        match write(application, archive, &manifest, (out, &draft), format) {
+            Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => restarts += 1,
+            written => return written.and_then(|snapshot| draft.commit(&[]).map(|()| snapshot)),
         }
     }
-    export(application, archive, &manifest, out, format)
 }
 
-/// Exports one checkpoint into the folder `out`, replacing an earlier export. It has the tables and
-/// columns of the version that runs from that checkpoint on. It blocks.
+/// As [`export_newest`], for one checkpoint. It has the tables and columns of the version that runs
+/// from that checkpoint on.
 pub fn export(
     application: &Arc<Application>,
     archive: &Archive,
@@ -62,7 +51,20 @@ pub fn export(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let application = block_on(archive.identity_in(manifest.era))?.version_in(application)?;
+    let draft = Draft::begin(out)?;
+    let snapshot = write(application, archive, manifest, (out, &draft), format)?;
+    draft.commit(&[]).map(|()| snapshot)
+}
+
+fn write(
+    application: &Arc<Application>,
+    archive: &Archive,
+    manifest: &Manifest,
+    (out, draft): (&Path, &Draft),
+    format: Format,
+) -> Result<Snapshot> {
+    let identity = block_on(archive.identity_in(manifest.era))?;
+    let application = identity.version_in(application)?;
     ensure!(
         application.tables().iter().map(TableSchema::name).eq(&manifest.tables),
         "the ledger at {} has other tables than this binary; run the ledger's own binary",
@@ -70,12 +72,12 @@ pub fn export(
     );
     let mut plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
-    prepare(application, out, format).with_context(|| unwritable(out))?;
+    check_nothing_stale(application, out, format).with_context(|| unwritable(out))?;
     let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
     let mut rows = BTreeMap::new();
     for table in application.tables() {
         progress.set_message(format!("exporting {}", table.name()));
-        let path = format.path(out, table.name());
+        let path = format.path(&draft.dir(), table.name());
         for restarts in 0.. {
             let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
             let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
@@ -85,7 +87,7 @@ pub fn export(
                     plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
                 }
                 written => {
-                    written.with_context(|| unwritable(&path))?;
+                    written.with_context(|| unwritable(out))?;
                     rows.insert(table.name().to_owned(), source.rows.into_inner());
                     break;
                 }
@@ -93,9 +95,11 @@ pub fn export(
         }
     }
     block_on(plan.finish());
+    let sources = source_positions(application, &identity, &manifest.checkpoint);
     let application = application.name().to_owned();
-    let snapshot = Snapshot { epoch: manifest.epoch(), application, format, rows };
-    seal(&snapshot, out).with_context(|| unwritable(out))?;
+    let snapshot = Snapshot { epoch: manifest.epoch(), application, format, rows, sources };
+    let text = serde_json::to_string_pretty(&snapshot)? + "\n";
+    fs::write(draft.dir().join(SNAPSHOT_FILE), text).with_context(|| unwritable(out))?;
     Ok(snapshot)
 }
 
@@ -142,28 +146,19 @@ fn export_threads() -> usize {
     workers::cores().div_ceil(2)
 }
 
-fn prepare(application: &Application, out: &Path, format: Format) -> Result<()> {
-    for other in Format::ALL.into_iter().filter(|&other| other != format) {
-        for path in application.tables().iter().map(|table| other.path(out, table.name())) {
-            ensure!(!path.exists(), "{} would be left stale; name another folder", path.display());
+/// A table's file in the other format is deleted only if an earlier export wrote it.
+fn check_nothing_stale(application: &Application, out: &Path, format: Format) -> Result<()> {
+    let replaced = files_of_export(out);
+    for table in application.tables().iter().map(TableSchema::name) {
+        let others = Format::ALL.into_iter().filter(|&other| other != format);
+        for name in others.map(|other| other.file_name(table)).chain([format!("{table}.recipe")]) {
+            ensure!(
+                replaced.contains(&name) || !out.join(&name).exists(),
+                "its {name} is from no export, and would be left stale; name another folder"
+            );
         }
     }
-    fs::create_dir_all(out)?;
-    match fs::remove_file(out.join(SNAPSHOT_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => Ok(removed.and_then(|()| File::open(out)?.sync_all())?),
-    }
-}
-
-fn seal(snapshot: &Snapshot, out: &Path) -> Result<()> {
-    let unfinished = out.join(format!(".{SNAPSHOT_FILE}"));
-    let mut file = File::create(&unfinished)?;
-    writeln!(file, "{}", serde_json::to_string_pretty(snapshot)?)?;
-    file.sync_all()?;
-    let folder = File::open(out)?;
-    folder.sync_all()?;
-    fs::rename(unfinished, out.join(SNAPSHOT_FILE))?;
-    Ok(folder.sync_all()?)
+    Ok(())
 }
 
 /// One table's rows in the archive.
@@ -182,6 +177,7 @@ impl Source<'_> {
             Format::Csv => self.write_csv(file)?,
             Format::Parquet => self.write_parquet(file)?,
         };
+        // Only a descriptor that was open during a failed write is sure to be told of it.
         Ok(file.sync_all()?)
     }
 

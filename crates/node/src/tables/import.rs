@@ -5,8 +5,9 @@
 //! brings any repeated key together, and uploads it. A load that was interrupted leaves out the
 //! ranges that it had uploaded.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -16,15 +17,20 @@ use ledgerline_api::erased::{LedgerTime, TableSchema};
 use ledgerline_engine::Layout;
 
 use super::generate::Recipe;
+use super::snapshot::{SNAPSHOT_FILE, unfinished};
 use super::spill::{Spill, SpilledRange};
-use super::{Format, ReadRow, csv, cut_slots, parquet_reader, progress_bar, workers};
+use super::{
+    Draft, Format, ReadRow, Snapshot, csv, cut_slots, parquet_reader, progress_bar, workers,
+};
 use crate::archive::{Archive, SlotSorter, StagedTable, StartingTables, block_on, rows_in};
 
 /// A range is about this large, unless one slot alone is larger.
 const RANGE_BYTES: u64 = 24 << 20;
+const DAMAGED_EXPORT: &str = "The export is incomplete or was changed, so copy or export it \
+    again. If you changed it on purpose, correct `rows` in snapshot.json";
 
 /// Checks the table files in `folder` and writes them to the archive. A table without a file is
-/// empty, as all are without a folder. It blocks.
+/// empty, as all are without a folder. An export must be whole. It blocks.
 ///
 /// The store holds no ledger until the outcome is given to [`Archive::create_ledger`].
 /// Temporary files, as large as the largest table, go where `TMPDIR` says.
@@ -39,12 +45,21 @@ pub fn import(
     }
     let mut tables = StartingTables::of(application, layout, LedgerTime::START);
     let Some(folder) = folder else { return Ok(tables) };
-    let files = find_files(application, folder)?;
+    let files = find_whole_files(application, folder)?;
+    let sources = |files: &[TableFile]| -> Result<Vec<String>> {
+        files.iter().map(|file| file.source(application)).collect()
+    };
+    let read = sources(&files)?;
     let progress = progress_bar(files.iter().map(|file| 2 * file.bytes).sum());
-    for file in &files {
-        let staged = archive.staged_table(layout, file.table.id(), &file.source(application)?);
+    for (file, source) in files.iter().zip(&read) {
+        let staged = archive.staged_table(layout, file.table.id(), source);
         file.load(layout, &staged, &mut tables, &progress)?;
     }
+    ensure!(
+        read == sources(&find_whole_files(application, folder)?)?,
+        "the tables in {} changed while they were loaded; load them again",
+        folder.display(),
+    );
     drop(progress);
     for table in application.tables() {
         let path = recipe_path(folder, table);
@@ -61,6 +76,25 @@ pub fn import(
 
 fn recipe_path(folder: &Path, table: &TableSchema) -> PathBuf {
     folder.join(format!("{}.recipe", table.name()))
+}
+
+/// Refuses an export that is unfinished or lacks a file, and notes how many rows each file must have.
+fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
+    let snapshot = Snapshot::of_folder(folder)?;
+    let mut files = find_files(application, folder)?;
+    ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));
+    for (table, rows) in snapshot.map_or_else(BTreeMap::new, |snapshot| snapshot.rows) {
+        match files.iter_mut().find(|file| file.table.name() == table) {
+            Some(file) => file.exported_rows = Some(rows),
+            None => ensure!(
+                rows == 0,
+                "{} has no file of the table `{table}`, but its {SNAPSHOT_FILE} counts {rows} \
+                 rows there. {DAMAGED_EXPORT}",
+                folder.display(),
+            ),
+        }
+    }
+    Ok(files)
 }
 
 /// Refuses a file that looks as if it was meant to be loaded and would not be.
@@ -81,7 +115,7 @@ fn find_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<Tab
                 bail!("{first} and {second} are both the table `{}`; keep one", table.name());
             }
             let bytes = fs::metadata(&path).with_context(|| path.display().to_string())?.len();
-            files.push(TableFile { table, format, path, bytes });
+            files.push(TableFile { table, format, path, bytes, exported_rows: None });
             continue;
         }
         if application.tables().iter().any(|table| recipe_path(folder, table) == path) {
@@ -108,6 +142,8 @@ struct TableFile<'a> {
     format: Format,
     path: PathBuf,
     bytes: u64,
+    /// The number of rows that an export wrote to it.
+    exported_rows: Option<u64>,
 }
 
 impl TableFile<'_> {
@@ -115,7 +151,8 @@ impl TableFile<'_> {
     fn source(&self, application: &Application) -> Result<String> {
         let describe = || {
             let (file, path) = (fs::metadata(&self.path)?, self.path.canonicalize()?);
-            let stamp = (file.len(), file.ino(), file.ctime(), file.ctime_nsec());
+            let stamp =
+                (file.len(), file.ino(), file.ctime(), file.ctime_nsec(), self.exported_rows);
             anyhow::Ok(format!("{} {} {stamp:?}", application.fingerprint(), path.display()))
         };
         describe().with_context(|| self.path.display().to_string())
@@ -139,9 +176,13 @@ impl TableFile<'_> {
             progress.inc(2 * self.bytes);
             return Ok(tables.add(staged, &ranges)?);
         }
-        for mut buffer in self.scan(progress, |buffer, row| spill.add(buffer, row))? {
-            spill.flush(&mut buffer)?;
-        }
+        let mut buffers = self.scan(progress, |(buffer, rows): &mut (_, u64), row| {
+            *rows += 1;
+            spill.add(buffer, row)
+        })?;
+        // A resumed load may not read the file, so nothing is uploaded before this.
+        self.check_whole(buffers.iter().map(|(_, rows)| rows).sum())?;
+        buffers.drain(..).try_for_each(|(mut buffer, _)| spill.flush(&mut buffer))?;
 
         progress.set_message(format!("sorting {}", self.table.name()));
         let share = self.bytes / spill.ranges.len() as u64;
@@ -149,6 +190,26 @@ impl TableFile<'_> {
             self.upload(range, staged, sorter).inspect(|()| progress.inc(share))
         })?;
         Ok(tables.add(staged, &ranges)?)
+    }
+
+    fn check_whole(&self, rows: u64) -> Result<()> {
+        let path = self.path.display();
+        let Some(exported) = self.exported_rows else {
+            tracing::info!("read {rows} rows from {path}; no {SNAPSHOT_FILE} says how many it had");
+            return Ok(());
+        };
+        ensure!(
+            rows == exported,
+            "{path} has {rows} rows, but {SNAPSHOT_FILE} counts {exported}. {DAMAGED_EXPORT}"
+        );
+        // A last row that is cut short may still parse, as a smaller number.
+        let mut last = [0];
+        File::open(&self.path)?.read_exact_at(&mut last, self.bytes.saturating_sub(1))?;
+        ensure!(
+            self.format != Format::Csv || last == *b"\n",
+            "{path} ends in the middle of a line, so it was cut short; copy or export it again"
+        );
+        Ok(())
     }
 
     fn scan<State: Default + Send>(

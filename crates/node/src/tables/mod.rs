@@ -6,11 +6,13 @@
 
 mod copy;
 mod csv;
+mod draft;
 mod export;
 mod generate;
 mod import;
 mod parquet_reader;
 mod parquet_writer;
+mod snapshot;
 mod spill;
 mod workers;
 
@@ -19,19 +21,21 @@ use std::path::{Path, PathBuf};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use ledgerline_engine::Layout;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-pub use self::copy::copy_checkpoint;
-pub use self::export::{CsvStream, Snapshot, export, export_newest};
+pub use self::copy::{checkpoint_to_copy, copy_checkpoint};
+pub use self::draft::Draft;
+pub use self::export::{CsvStream, export, export_newest};
 pub use self::generate::generate_share;
 pub use self::import::import;
+pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};
 use crate::archive::ArchiveError;
 
 /// How often an export or a copy, or one of its tables, starts again after files were collected.
 const MAX_RESTARTS: usize = 8;
 
 /// The form of a table's file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Format {
     /// A header line, then a line for each row.
@@ -45,10 +49,14 @@ impl Format {
     const ALL: [Format; 2] = [Format::Csv, Format::Parquet];
 
     fn path(self, folder: &Path, table: &str) -> PathBuf {
-        folder.join(match self {
+        folder.join(self.file_name(table))
+    }
+
+    fn file_name(self, table: &str) -> String {
+        match self {
             Format::Csv => format!("{table}.csv"),
             Format::Parquet => format!("{table}.parquet"),
-        })
+        }
     }
 }
 

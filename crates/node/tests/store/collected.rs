@@ -46,20 +46,19 @@ async fn an_export_plans_again_when_a_merge_replaces_its_layers() {
         let key = application.tables()[0].key_from_text(&epoch.to_string()).unwrap();
         ledger.upload_changes(epoch, &Changes::from([(key, Some(b"\x01x".into()))])).await;
     }
-    // Once it has planned, an export deletes the old seal. Then it blocks on opening this pipe.
+    // Once it has planned, an export reads the old seal, and so blocks until this pipe is closed.
     let out = tempdir().unwrap();
-    let [seal, table, pipe] = ["snapshot.json", "first.csv", "pipe"].map(|it| out.path().join(it));
-    fs::write(&seal, "").unwrap();
-    mknodat(CWD, &table, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    let [seal, table] = ["snapshot.json", "first.csv"].map(|it| out.path().join(it));
+    mknodat(CWD, &seal, FileType::Fifo, Mode::RWXU, 0).unwrap();
     let (archive, into) = (ledger.archive.clone(), out.path().to_owned());
     let manifest = archive.newest_manifest().await.unwrap();
     let export = move || tables::export(&application, &archive, &manifest, &into, Format::Csv);
     let export = std::thread::spawn(export);
 
-    wait_until(|| !seal.exists()).await;
+    let pipe = File::options().write(true).open(&seal).unwrap();
     merge_and_collect(&ledger).await;
-    fs::rename(&table, &pipe).unwrap();
-    let _both_ends = File::options().read(true).write(true).open(pipe).unwrap();
+    fs::remove_file(seal).unwrap();
+    drop(pipe);
     assert_eq!(export.join().unwrap().unwrap().rows["first"], EPOCHS);
     let text = fs::read_to_string(table).unwrap();
     let mut lines: Vec<_> = text.lines().skip(1).collect();

@@ -45,8 +45,9 @@ pub enum Local {
 
 impl Local {
     pub(crate) async fn run(self, application: Arc<Application>) -> Result<()> {
+        let runtime = tokio::runtime::Handle::current();
         let run = move || match self {
-            Local::Up(up) => up.run(&application),
+            Local::Up(up) => runtime.block_on(up.run(application)),
             Local::Resize(resize) => resize.run(&application),
             Local::Down { dir } => up::down(&dir),
             Local::Fetch => Jars::locate()?.fetch().map(|dir| println!("{}", dir.display())),

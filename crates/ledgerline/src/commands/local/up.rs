@@ -1,14 +1,16 @@
 //! `local up` and `local down`.
 //!
 //! A first start either succeeds or leaves nothing behind. Every later one only repairs.
+//! Ctrl-C or SIGTERM ends the processes that this start began, and no others.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use ledgerline_local::Jars;
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_local::{Child, Jars};
 use ledgerline_node::config::Tuning;
 use ledgerline_security::TestFiles;
 
@@ -16,7 +18,10 @@ use super::cluster::{Cluster, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::this_executable;
 use super::resize;
 use super::shape::ShapeFlags;
-use crate::Application;
+use crate::{Application, shutdown_signal};
+
+/// How long an interrupted start may take to notice that its processes are gone, and to clean up.
+const CLEANING_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Args)]
 pub struct Up {
@@ -34,7 +39,23 @@ pub struct Up {
 }
 
 impl Up {
-    pub fn run(self, application: &Arc<Application>) -> Result<()> {
+    pub async fn run(self, application: Arc<Application>) -> Result<()> {
+        let mut interrupted = std::pin::pin!(shutdown_signal());
+        // The handlers must be in place before the first process starts.
+        ensure!(futures::poll!(&mut interrupted).is_pending(), "interrupted");
+        let mut starting = tokio::task::spawn_blocking(move || self.start(&application));
+        tokio::select! {
+            biased;
+            () = interrupted => {}
+            outcome = &mut starting => return outcome?,
+        }
+        if tokio::task::spawn_blocking(Child::kill_all).await? {
+            let _ = tokio::time::timeout(CLEANING_PATIENCE, starting).await;
+        }
+        bail!("interrupted; every process that this command started has been stopped")
+    }
+
+    fn start(self, application: &Arc<Application>) -> Result<()> {
         let tuning = toml::from_str(&self.tune.join("\n")).context("can't understand --tune")?;
         fs::create_dir_all(&self.dir)
             .with_context(|| format!("can't create {}", self.dir.display()))?;
@@ -88,6 +109,10 @@ impl Up {
         let mut cluster = Cluster::new(dir, self.shape.new_shape()?);
         cluster.check_vacant()?;
         if let Err(error) = self.start_first_time(&mut cluster, tuning) {
+            // If removing is cut short, the next start must not take the remains for a cluster.
+            if std::mem::take(&mut cluster.shape.created) {
+                let _ = cluster.write_shape();
+            }
             cluster.remove().with_context(|| format!("can't clean up after: {error:#}"))?;
             return Err(error.context("the cluster did not start, and has been removed"));
         }
@@ -105,10 +130,13 @@ impl Up {
 
         let mut init = this_executable()?;
         init.arg("init").arg("--config").arg(cluster.config_file()).stdin(Stdio::null());
+        // These brokers are new, so the starting tables include nothing that they hold.
+        init.args(["--start", "earliest"]);
         if let Some(tables) = &self.from {
             init.arg("--from").arg(tables);
         }
-        let status = init.status().context("can't run `init`")?;
+        let status =
+            Child::spawn(&mut init).and_then(Child::wait).context("can't run `init`")?.status;
         ensure!(status.success(), "`init` failed ({status}); its error is above");
         cluster.shape.created = true;
         cluster.write_shape()?;

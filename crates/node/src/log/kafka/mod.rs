@@ -13,6 +13,7 @@ mod lag;
 mod order;
 pub mod results;
 mod sources;
+mod start;
 mod submit;
 mod topics;
 
@@ -33,6 +34,7 @@ use self::lag::{Lag, Monitor};
 use self::order::{Appender, Reader};
 use self::results::{Destinations, Publishing};
 use self::sources::{Sources, Wishes};
+pub use self::start::Start;
 use self::submit::Submitter;
 pub use self::topics::{Prepared, TopicNames, check, prepare, prepare_version};
 use self::topics::{Topics, UNREACHABLE};

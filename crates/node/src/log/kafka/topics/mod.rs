@@ -205,7 +205,8 @@ async fn check_unused(client: &Client, name: &str) -> anyhow::Result<()> {
     ensure!(
         client.offsets(name, OffsetOf::End).await?.iter().all(|end| *end == 0),
         "topic `{name}` has been written to, probably by another ledger, and this one needs it \
-         unused; delete the topic, or give a new ledger another `topic_prefix` under [kafka]",
+         unused. Give a second ledger another `topic_prefix` under [kafka]. To replace the other \
+         ledger, follow \"Starting over\" in docs/operations.md",
     );
     Ok(())
 }
@@ -334,8 +335,8 @@ async fn find(client: &Client, name: &str) -> anyhow::Result<Topic> {
 }
 
 const START_OVER: &str = "If `brokers` under [kafka] names the wrong cluster, correct it. \
-    Otherwise the ledger cannot go on: export its last snapshot, and `init` a new ledger from \
-    that, with an empty store and another `topic_prefix`";
+    Otherwise the ledger cannot go on: `init` a new ledger from its last checkpoint, as \
+    \"Starting over\" in docs/operations.md describes";
 
 fn missing(name: &str) -> String {
     format!("the ledger's topic `{name}` does not exist. {START_OVER}")

@@ -22,6 +22,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
+- [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
 - [exactly-once-results](exactly-once-results.md): the broker's duplicate check as a conditional append.
 - [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.

@@ -12,6 +12,7 @@ Usage: scripts/benchmark.sh [OPTIONS]
   --shards N          [4]
   --replicas N        [2]
   --brokers N         [3]
+  --unsynced-sources  brokers do not fsync the sources, as in the first version
   --embedded          one `serve` process and its HTTP batch API, instead of a cluster
   --cpus LIST         confines the embedded ledger to these CPUs, such as 0-7
   --rate N[,N]        events a second; several are run in turn on one ledger         [250000]
@@ -51,6 +52,7 @@ parse_options() {
   while (($#)); do
     case $1 in
       --embedded) embedded=yes ;;
+      --unsynced-sources) up_arguments+=(--unsynced-sources) ;;
       --search) bench_arguments+=(--search) ;;
       --no-build) build=no ;;
       --build-only) build=only ;;

@@ -19,6 +19,7 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --wallets N         [40000000]
   --entries N         aged entries, of which each machine of --nodes generates a share  [0]
   --versions N        the nodes hold Tallyway as versions 1 to N, for `activate`  [1]
+  --unsynced-sources  brokers do not fsync the sources, so a power cut can lose events
   --tune NAME=VALUE   a line for the [tuning] section; may be repeated
   --kafka NAME=VALUE  a line for the [kafka] section; may be repeated
   --set NAME=VALUE    a setting for the brokers; may be repeated
@@ -58,6 +59,7 @@ while [[ ${1:-} == --* ]]; do
     --brokers | --loaders | --stores | --nodes | --spares) IFS=, read -ra "${1#--}" <<<"$2" ;;
     --host | --replicas | --lanes | --wallets | --entries | --versions | --ports) ;&
     --binary | --jars | --dir | --logs) printf -v "${1#--}" %s "$2" ;;
+    --unsynced-sources) kafka+=$'allow_event_loss_on_power_cut = true\n' && shift && continue ;;
     --tune) tuning+=$2$'\n' ;;
     --kafka) kafka+=$2$'\n' ;;
     --set) broker_settings+=(--set "$2") ;;

@@ -118,7 +118,7 @@ def run(cluster, options):
     work += [(client, number) for client in (clients.post, clients.read) for number in range(4)]
     work += [(clients.transact,), (clients.consume,), (clients.export,)]
     threads = [start(record, *client) for client in work]
-    record.incidents += [f"{topic} is not fsynced" for topic in unsynced_topics(cluster.admin, options.sync_inputs)]
+    record.incidents += [f"{topic} is not fsynced" for topic in unsynced_topics(cluster.admin, not options.unsynced_sources)]
     names = options.faults or cluster.random.sample(list(FAULTS), len(FAULTS))
     try:
         break_things(cluster, clients, names)
@@ -158,7 +158,7 @@ def main():
     parser.add_argument("--rate", type=int, default=2500, help="events a second through Kafka")
     parser.add_argument("--shards", type=int, default=2)
     parser.add_argument("--replicas", type=int, default=2, choices=(1, 2, 3), help="1 can mask no fault of a node")
-    parser.add_argument("--sync-inputs", action="store_true")
+    parser.add_argument("--unsynced-sources", action="store_true")
     parser.add_argument("--checkpoint-ms", type=int, default=2000, help="the time between checkpoints")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
     parser.add_argument("--port-base", type=int, default=27000)
@@ -171,7 +171,7 @@ def main():
     tuning = ("--tune", "memory_mib=1024", "--tune", "cores=2")
     tuning += ("--tune", f"checkpoint_interval_ms={options.checkpoint_ms}")
     tuning += tuple(word for line in options.tune for word in ("--tune", line))
-    cluster.up("--from", folder / "tables", *layout, *tuning, *["--sync-inputs"] * options.sync_inputs)
+    cluster.up("--from", folder / "tables", *layout, *tuning, *["--unsynced-sources"] * options.unsynced_sources)
     try:
         record = run(cluster, options)
     finally:

@@ -1,6 +1,6 @@
 """Finds the events of results whose source records a power cut took.
 
-Without `sync_inputs`, Kafka may lose the tail of a source and use its offsets again. An event in that tail may already
+With unsynced sources, Kafka may lose the tail of a source and use its offsets again. An event in that tail may already
 have run. Its result stands, and only what the clients sent can say which event it was.
 """
 

@@ -36,7 +36,7 @@ class Ledger:
         self.binary, self.config, self.folder = binary, config, folder / "ledger"
         self.brokers = ",".join(settings["kafka"]["brokers"])
         self.addresses = [node["http"] for node in settings["nodes"]]
-        self.sync_inputs = settings["kafka"].get("sync_inputs", False)
+        self.sources_are_synced = not settings["kafka"].get("allow_event_loss_on_power_cut", False)
 
     def connect(self):
         return AdminClient({"bootstrap.servers": self.brokers, "log_level": 0})
@@ -147,11 +147,11 @@ def check(options):
     folder.mkdir(parents=True)
     ledger = Ledger(options.binary.resolve(), options.config.resolve(), folder)
     expect_new(ledger, options.patience)
-    unsynced = unsynced_topics(ledger.connect(), ledger.sync_inputs)
+    unsynced = unsynced_topics(ledger.connect(), ledger.sources_are_synced)
     clients = record_load(ledger, options)
     record = clients.record
     record.incidents += [f"{topic} is not fsynced" for topic in unsynced]
-    record.sources_may_lose = options.power_cuts and not ledger.sync_inputs
+    record.sources_may_lose = options.power_cuts and not ledger.sources_are_synced
     print(time.strftime("%T"), "The load has ended. Everything must be running again.", flush=True)
     settle(ledger, clients, options.patience)
     print(time.strftime("%T"), "The ledger is no longer needed.", flush=True)

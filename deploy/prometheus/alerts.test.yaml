@@ -69,17 +69,23 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: ledgerline_source_lag_seconds{topic="transfers",job="ledgerline",instance="a"}
-        values: 0+0x5 1000x30
-      - series: ledgerline_source_retention_headroom_seconds{topic="transfers",job="ledgerline",instance="a"}
-        values: 3600x5 2600x30
+      - series: ledgerline_alert{kind="input_at_risk",subject="transfers",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="unsafe_topic",subject="transfers",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="unsynced_transactions",subject="transfers",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="source_not_trimmed",subject="transfers",job="ledgerline",instance="a"}
+        values: _x6 1x30
     promql_expr_test:
       - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
           - { labels: '{alertname="LedgerlineInputAboutToExpire"}', value: 1 }
-          - { labels: '{alertname="LedgerlineSourceLagging"}', value: 1 }
+          - { labels: '{alertname="LedgerlineUnsafeTopic"}', value: 1 }
+          - { labels: '{alertname="LedgerlineUnsyncedTransactions"}', value: 1 }
+          - { labels: '{alertname="LedgerlineSourceNotTrimmed"}', value: 1 }
 
   - interval: 1m
     input_series:

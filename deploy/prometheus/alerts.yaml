@@ -41,10 +41,24 @@ groups:
         annotations: { summary: "Events wait in {{ $labels.topic }} for over 30 s." }
 
       - alert: LedgerlineInputAboutToExpire
-        expr: ledgerline_source_retention_headroom_seconds < 3 * ledgerline_source_lag_seconds
-        for: 1m
+        expr: max by (job, subject) (ledgerline_alert{kind="input_at_risk"}) == 1
         labels: { severity: critical }
-        annotations: { summary: "Unread events in {{ $labels.topic }} have used a quarter of their retention." }
+        annotations: { summary: "Unread events in {{ $labels.subject }} have used a quarter of their retention." }
+
+      - alert: LedgerlineUnsafeTopic
+        expr: max by (job, subject) (ledgerline_alert{kind="unsafe_topic"}) == 1
+        labels: { severity: critical }
+        annotations: { summary: "Topic {{ $labels.subject }} has a setting that can lose records." }
+
+      - alert: LedgerlineUnsyncedTransactions
+        expr: max by (job, subject) (ledgerline_alert{kind="unsynced_transactions"}) == 1
+        labels: { severity: warning }
+        annotations: { summary: "A power cut can undo producers' committed transactions." }
+
+      - alert: LedgerlineSourceNotTrimmed
+        expr: max by (job, subject) (ledgerline_alert{kind="source_not_trimmed"}) == 1
+        labels: { severity: warning }
+        annotations: { summary: "Source {{ $labels.subject }} grows without limit." }
 
       - alert: LedgerlineCheckpointsLate
         # An idle ledger needs none.

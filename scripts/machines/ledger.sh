@@ -69,6 +69,6 @@ create_ledger() {
   await_stores
   if curl -fs -o /dev/null "$trial/created"; then return; fi
   for generator in $(generators); do await curl -fs "$trial/generated-$generator"; done
-  "$binary" init --config "$config" --from "$dir/tables" >/dev/null
+  "$binary" init --fix-topics --config "$config" --from "$dir/tables" >/dev/null
   announce created
 }

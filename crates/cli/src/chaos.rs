@@ -57,9 +57,9 @@ struct OwnCluster {
     /// How many Kafka brokers it has
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=8))]
     brokers: u16,
-    /// Makes brokers fsync the sources too
+    /// Does not fsync the sources, so a power loss takes their tails
     #[arg(long)]
-    sync_inputs: bool,
+    unsynced_sources: bool,
     /// A line for the [tuning] section; may be repeated
     #[arg(long, value_name = "NAME=VALUE")]
     tune: Vec<String>,
@@ -136,9 +136,15 @@ impl Chaos {
 
 impl OwnCluster {
     fn run(&self, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
-        let OwnCluster { shards, replicas, brokers, sync_inputs, changes, .. } = *self;
-        let shape =
-            Shape { shards, replicas, brokers, sync_inputs, tuning: self.tune.clone(), changes };
+        let OwnCluster { shards, replicas, brokers, unsynced_sources, changes, .. } = *self;
+        let shape = Shape {
+            shards,
+            replicas,
+            brokers,
+            unsynced_sources,
+            tuning: self.tune.clone(),
+            changes,
+        };
         if let Some(fault) = self.faults.iter().find(|fault| !fault.suits(&shape)) {
             anyhow::bail!("no ledger of this shape survives {fault}; give --brokers 3");
         }
@@ -161,7 +167,11 @@ impl ExistingCluster {
             nodes: config.nodes.iter().map(|node| config.security.url(&node.http)).collect(),
             http: Ledger::http_client(config.security.client(Role::Write)?)?,
         };
-        let sources = if kafka.sync_inputs { Sources::Whole } else { Sources::MayLoseTails };
+        let sources = if kafka.allow_event_loss_on_power_cut {
+            Sources::MayLoseTails
+        } else {
+            Sources::Whole
+        };
         trial.observe(&ledger, sources, Duration::from_secs(self.seconds.into()), runtime, &tell)
     }
 }

@@ -44,10 +44,11 @@ fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
     write_config(dir, "");
     assert_says(init_from(WALLETS).unwrap_err(), "no [kafka] section");
 
-    write_config(dir, &section);
+    write_config(dir, &format!("{section}\nallow_event_loss_on_power_cut = true"));
     assert_says(init_from("id,currency,balance\n7,USD,much\n").unwrap_err(), "wallets.csv");
     assert_says(export().unwrap_err(), "no ledger");
-    assert_says(init_from(WALLETS).unwrap(), "payments.results");
+    let created = init_from(WALLETS).unwrap();
+    assert!(created.contains("payments.results") && !created.contains("never trim"), "{created}");
 
     assert_says(init_from("id,currency,balance\n8,EUR,1\n").unwrap(), "No tables were loaded");
     export().unwrap();
@@ -55,8 +56,10 @@ fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
 
     write_config(dir, &format!("{section}\nlanes = 2"));
     assert_says(run(dir, "init").unwrap_err(), "8 lanes");
-    write_config(dir, &format!("{section}\nsync_inputs = true"));
+    write_config(dir, &format!("{section}\nsync_inputs = false"));
     assert_says(run(dir, "init").unwrap_err(), "--add-config flush.messages=1");
+    assert_says(run(dir, "init --fix-topics").unwrap(), "flush.messages=1 on topic `payments`");
+    run(dir, "init").unwrap();
 }
 
 #[test]

@@ -9,8 +9,13 @@ use kafka_protocol::messages::create_topics_request::{
     CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
 };
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::describe_configs_response::DescribeConfigsResult;
+use kafka_protocol::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, DescribeConfigsRequest, InitProducerIdRequest,
+    CreatePartitionsRequest, CreateTopicsRequest, DescribeConfigsRequest, FindCoordinatorRequest,
+    IncrementalAlterConfigsRequest, InitProducerIdRequest,
 };
 use kafka_protocol::protocol::StrBytes;
 
@@ -22,6 +27,13 @@ use crate::{BrokerId, Client, Error, ErrorCode, Result};
 const CONTROLLER_WAIT: Duration = Duration::from_secs(10);
 const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
+const TRANSACTION_COORDINATOR: i8 = 1;
+
+/// The topic in which Kafka keeps the state of producers' transactions.
+pub const TRANSACTION_STATE_TOPIC: &str = "__transaction_state";
+
+/// The settings of a topic or a broker, by name.
+pub type Settings = BTreeMap<String, String>;
 
 /// A topic to create.
 #[derive(Debug, Clone)]
@@ -98,22 +110,62 @@ impl Client {
     }
 
     /// Every setting of a topic, defaults included.
-    pub async fn topic_settings(&self, topic: &str) -> Result<BTreeMap<String, String>> {
-        let request = describe_request(TOPIC_RESOURCE, topic);
+    pub async fn topic_settings(&self, topic: &str) -> Result<Settings> {
+        let request = describe_request(TOPIC_RESOURCE, &[topic]);
         let describe = || async {
-            read_settings(
-                &format!("topic `{topic}`"),
-                self.ask_any(&request, Duration::ZERO).await?,
-            )
+            let answer = self.ask_any(&request, Duration::ZERO).await?.results.pop();
+            read_settings(&format!("topic `{topic}`"), answer)
         };
         self.retry(describe).await
     }
 
+    /// The settings of those of these topics that exist and may be described, in one try.
+    pub async fn settings_of(&self, topics: &[&str]) -> Result<BTreeMap<String, Settings>> {
+        let request = describe_request(TOPIC_RESOURCE, topics);
+        let answers = self.ask_any(&request, Duration::ZERO).await?.results.into_iter();
+        let read = |answer: DescribeConfigsResult| {
+            Some((answer.resource_name.to_string(), read_settings("a topic", Some(answer)).ok()?))
+        };
+        Ok(answers.filter_map(read).collect())
+    }
+
+    /// Changes some of a topic's settings. Brokers learn of it a moment later.
+    pub async fn alter_topic(&self, topic: &str, settings: &[(String, String)]) -> Result<()> {
+        let settings = settings.iter().map(|(name, value)| {
+            let setting = AlterableConfig::default().with_name(name.clone().into());
+            setting.with_value(Some(value.clone().into()))
+        });
+        let resource = AlterConfigsResource::default()
+            .with_resource_type(TOPIC_RESOURCE)
+            .with_resource_name(topic.to_owned().into())
+            .with_configs(settings.collect());
+        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
+        let subject = &format!("topic `{topic}`");
+        let alter = || async {
+            let answer = self.ask_any(&request, CONTROLLER_WAIT).await?.responses.pop();
+            let answer = answer.ok_or_else(|| Error::unanswered(subject))?;
+            check(subject, answer.error_code, answer.error_message.as_deref())
+        };
+        self.retry(alter).await
+    }
+
+    /// Has Kafka create [`TRANSACTION_STATE_TOPIC`] now, as it would for the first transaction.
+    pub async fn create_transaction_state(&self, transactional_id: &str) -> Result<()> {
+        let request = FindCoordinatorRequest::default()
+            .with_key(transactional_id.to_owned().into())
+            .with_key_type(TRANSACTION_COORDINATOR);
+        let find = || async {
+            let found = self.ask_any(&request, Duration::ZERO).await?;
+            check("a transaction coordinator", found.error_code, found.error_message.as_deref())
+        };
+        self.retry(find).await
+    }
+
     /// Every setting of a live broker that is not a secret.
-    pub async fn broker_settings(&self, broker: BrokerId) -> Result<BTreeMap<String, String>> {
-        let request = describe_request(BROKER_RESOURCE, &broker.to_string());
-        let response = self.connect(broker)?.send(&request, Duration::ZERO).await?;
-        read_settings(&format!("broker {broker}"), response)
+    pub async fn broker_settings(&self, broker: BrokerId) -> Result<Settings> {
+        let request = describe_request(BROKER_RESOURCE, &[&broker.to_string()]);
+        let answer = self.connect(broker)?.send(&request, Duration::ZERO).await?.results.pop();
+        read_settings(&format!("broker {broker}"), answer)
     }
 
     /// A producer id that nobody else has. Its epoch is 0.
@@ -139,19 +191,18 @@ impl Client {
     }
 }
 
-fn describe_request(kind: i8, name: &str) -> DescribeConfigsRequest {
-    let resource = DescribeConfigsResource::default()
-        .with_resource_type(kind)
-        .with_resource_name(StrBytes::from_string(name.to_owned()))
-        .with_configuration_keys(None);
-    DescribeConfigsRequest::default().with_resources(vec![resource])
+fn describe_request(kind: i8, names: &[&str]) -> DescribeConfigsRequest {
+    let resource = |name: &&str| {
+        DescribeConfigsResource::default()
+            .with_resource_type(kind)
+            .with_resource_name(StrBytes::from_string((*name).to_owned()))
+            .with_configuration_keys(None)
+    };
+    DescribeConfigsRequest::default().with_resources(names.iter().map(resource).collect())
 }
 
-fn read_settings(
-    subject: &str,
-    mut response: kafka_protocol::messages::DescribeConfigsResponse,
-) -> Result<BTreeMap<String, String>> {
-    let answer = response.results.pop().ok_or_else(|| Error::unanswered(subject))?;
+fn read_settings(subject: &str, answer: Option<DescribeConfigsResult>) -> Result<Settings> {
+    let answer = answer.ok_or_else(|| Error::unanswered(subject))?;
     check(subject, answer.error_code, answer.error_message.as_deref())?;
     let settings = answer.configs.into_iter();
     Ok(settings.filter_map(|it| Some((it.name.to_string(), it.value?.to_string()))).collect())

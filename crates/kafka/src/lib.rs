@@ -51,7 +51,7 @@ mod produce;
 mod security;
 mod transport;
 
-pub use admin::NewTopic;
+pub use admin::{NewTopic, Settings, TRANSACTION_STATE_TOPIC};
 pub use batch::{Batch, BatchWriter, Batches, Compression, ProducerSequence, Record, Scratch};
 pub use client::Client;
 pub use connection::Connection;

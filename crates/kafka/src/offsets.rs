@@ -20,7 +20,7 @@ use crate::fetch::READ_COMMITTED;
 use crate::metadata::topic_name;
 use crate::{
     Batches, Client, Connection, Error, ErrorCode, FetchLimits, FetchOutcome, FetchPartition,
-    Position, Result, TopicPartition,
+    Position, Result, TopicId, TopicPartition,
 };
 
 /// The replica id of anyone who is not a replica.
@@ -111,43 +111,65 @@ impl Client {
     }
 
     /// Deletes the batches that end at or before `offset`, for good.
+    pub async fn delete_batches(&self, partition: &TopicPartition, offset: i64) -> Result<()> {
+        let delete = || async {
+            let connection = self.connect_to_leader(partition).await?;
+            let topic_id = self.metadata().topic(&partition.topic)?.id;
+            connection.delete_read(partition, topic_id, Position::at(offset)).await
+        };
+        self.retry(delete).await
+    }
+
+    /// Deletes a partition's records before `offset`, for good. On a replicated partition, prefer
+    /// [`Connection::delete_read`].
+    pub async fn delete_records(&self, partition: &TopicPartition, offset: i64) -> Result<()> {
+        let delete =
+            || async { self.connect_to_leader(partition).await?.delete(partition, offset).await };
+        self.retry(delete).await
+    }
+}
+
+impl Connection {
+    /// Deletes, for good, the batches that a reader at `position` has read to their ends.
+    ///
+    /// If the log has lost its tail and reused those offsets, the new records stay. That is decided
+    /// on this connection, which no restart of the broker can leave open.
     ///
     /// A log must not start inside a batch. A deposed leader with an unreplicated tail would be sent
     /// all of that batch, find that it overlaps its own log, and stop replicating the partition.
-    pub async fn delete_batches(&self, partition: &TopicPartition, offset: i64) -> Result<()> {
-        match self.retry(|| self.start_of_batch(partition, offset)).await {
-            Ok(start) => self.delete_records(partition, start).await,
-            Err(error) if error.code() != Some(ErrorCode::OffsetOutOfRange) => Err(error),
-            Err(error) => {
-                let deleted_already = self.offset(partition, OffsetOf::Start).await? > offset;
-                deleted_already.then_some(()).ok_or(error)
-            }
-        }
-    }
-
-    /// Where the batch that holds `offset` starts, or will start.
-    async fn start_of_batch(&self, partition: &TopicPartition, offset: i64) -> Result<i64> {
+    pub async fn delete_read(
+        &self,
+        partition: &TopicPartition,
+        topic_id: TopicId,
+        position: Position,
+    ) -> Result<()> {
         const ONE_BATCH: FetchLimits =
             FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
-        let connection = self.connect_to_leader(partition).await?;
-        let metadata = self.metadata();
+        let offset = match position.leader_epoch {
+            Some(epoch) => self.end_of_epoch(partition, epoch).await?.unwrap_or(0),
+            None => i64::MAX,
+        };
+        let offset = offset.min(position.offset);
+        if offset <= self.offset(partition, OffsetOf::Start).await? {
+            return Ok(());
+        }
+        let leader = self.client.metadata().leader(partition);
         let asked = FetchPartition {
             partition: partition.clone(),
-            topic_id: metadata.topic(&partition.topic)?.id,
-            current_leader_epoch: metadata.leader(partition).map_or(-1, |leader| leader.epoch),
+            topic_id,
+            current_leader_epoch: leader.map_or(-1, |leader| leader.epoch),
             from: Position::at(offset),
         };
-        let outcome = connection.fetch(&[asked], ONE_BATCH).await?.swap_remove(0)?;
+        let outcome = self.fetch(&[asked], ONE_BATCH).await?.swap_remove(0)?;
         let FetchOutcome::Records(fetched) = outcome else {
             return Err(Error::unanswered(partition));
         };
         let first = Batches::new(&fetched.bytes).next().transpose()?;
-        Ok(first.map_or(fetched.high_watermark.min(offset), |batch| batch.base_offset()))
+        let start = first.map_or(fetched.high_watermark, |batch| batch.base_offset());
+        self.delete(partition, start.min(offset)).await
     }
 
-    /// Deletes a partition's records before `offset`, for good. On a replicated partition, prefer
-    /// [`delete_batches`](Self::delete_batches).
-    pub async fn delete_records(&self, partition: &TopicPartition, offset: i64) -> Result<()> {
+    async fn delete(&self, partition: &TopicPartition, offset: i64) -> Result<()> {
         let asked = DeleteRecordsPartition::default().with_partition_index(partition.index);
         let topic = DeleteRecordsTopic::default()
             .with_name(topic_name(&partition.topic))
@@ -155,12 +177,8 @@ impl Client {
         let request = DeleteRecordsRequest::default()
             .with_topics(vec![topic])
             .with_timeout_ms(DELETE_WAIT.as_millis() as i32);
-        let delete = || async {
-            let connection = self.connect_to_leader(partition).await?;
-            let mut response = connection.send(&request, DELETE_WAIT).await?;
-            let answer = response.topics.pop().and_then(|mut topic| topic.partitions.pop());
-            check(partition, answer.ok_or_else(|| Error::unanswered(partition))?.error_code, None)
-        };
-        self.retry(delete).await
+        let mut response = self.send(&request, DELETE_WAIT).await?;
+        let answer = response.topics.pop().and_then(|mut topic| topic.partitions.pop());
+        check(partition, answer.ok_or_else(|| Error::unanswered(partition))?.error_code, None)
     }
 }

@@ -43,6 +43,7 @@ versions! {
     DescribeConfigsRequest = 4,
     FetchRequest = 13,
     FindCoordinatorRequest = 3,
+    IncrementalAlterConfigsRequest = 1,
     InitProducerIdRequest = 4,
     ListOffsetsRequest = 7,
     MetadataRequest = 12,

@@ -84,7 +84,7 @@ pub async fn activate_version(
     };
     let mut proposal = proposal(identity, next);
     if let Some(brokers) = &config.kafka {
-        let prepared = kafka::prepare_version(brokers, next, running).await?;
+        let prepared = kafka::prepare_version(brokers, next, running, &change.archive).await?;
         // A change that is being resumed has its starts already, and producers may have begun.
         if let Some(resumed) = change.archive.proposal_after(running.era.number).await? {
             return change.carry_out_as(resumed, &proposal, progress).await.map(|()| Some(version));

@@ -1,7 +1,7 @@
 //! What makes a ledger this ledger. It is written last of all when the ledger is created, and anew
 //! for each *era*: a stretch of epochs with one layout, one set of nodes and one version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -89,7 +89,7 @@ impl Era {
 }
 
 /// The things in Kafka that belong to a ledger.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KafkaIdentity {
     /// Each topic's id by its name, so that a recreated topic is noticed.
     pub topic_ids: BTreeMap<String, String>,
@@ -97,6 +97,10 @@ pub struct KafkaIdentity {
     pub producer_id: i64,
     /// Its epoch, which must never be raised.
     pub producer_epoch: i16,
+    /// The source topics that this ledger created, and so may trim. The first release kept no
+    /// such record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created_sources: Option<BTreeSet<String>>,
 }
 
 impl Identity {

@@ -16,6 +16,8 @@ fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
     let dir = TempDir::new().unwrap();
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --shards 2 --wallets 2000 --rate 1000 --patience 300".split(' '));
+    // Only unsynced sources lose their tails with the power, which is the harder case.
+    chaos.arg("--unsynced-sources");
     let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert!(output.stdout.starts_with(b"chaos passed"));

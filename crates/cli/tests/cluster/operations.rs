@@ -32,6 +32,11 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     let tables = Path::new(env!("CARGO_MANIFEST_DIR")).join("../tallyway/vectors/genesis");
     let ledger = TestLedger::create(BINARY, 2, 1, &tables);
     ledger.start();
+    let week = [("retention.ms".to_owned(), "604800000".to_owned())];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client =
+        runtime.block_on(async { ledgerline_kafka::Client::new([ledger.kafka.bootstrap()]) });
+    runtime.block_on(client.alter_topic("transfers", &week)).unwrap();
     let metrics = || ledger.nodes[0].request("GET", "/metrics", "").unwrap().1;
     let source = |name: &str| {
         let series = format!("ledgerline_source_{name}{{topic=\"transfers\"}} ");
@@ -52,6 +57,11 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     let status = ledger.succeeds(&["status"]);
     assert!(status.contains("the ledger needs one: start node-1."), "{status}");
     assert!(status.contains(" stalled "), "{status}");
+    assert!(status.contains("--topic transfers --add-config retention.ms=-1"), "{status}");
+    let config = ledger.kafka.dir().join("ledgerline.toml");
+    let text = std::fs::read_to_string(&config).unwrap();
+    let allowing = text.replace("[kafka]", "[kafka]\nallow_event_loss_by_retention = true");
+    std::fs::write(config, allowing).unwrap();
 
     ledger.start();
     eventually("the lag is gone", || source("lag_events") == Some(0.0));

@@ -25,9 +25,15 @@ pub struct BatchWriter {
     /// Empty, or room for the header followed by the records.
     buffer: BytesMut,
     count: i32,
+    clock_error_ms: i64,
 }
 
 impl BatchWriter {
+    /// Shifts the timestamps of later batches, as a producer with a wrong clock would.
+    pub fn set_clock_error_ms(&mut self, error_ms: i64) {
+        self.clock_error_ms = error_ms;
+    }
+
     /// Adds a record.
     #[inline]
     pub fn push(&mut self, key: Option<&[u8]>, value: Option<&[u8]>, headers: &[(&str, &[u8])]) {
@@ -89,7 +95,8 @@ impl BatchWriter {
                 compressed
             }
         };
-        write_header(&mut batch, std::mem::take(&mut self.count), sequence, compression);
+        let count = std::mem::take(&mut self.count);
+        write_header(&mut batch, count, sequence, compression, self.clock_error_ms);
         batch.freeze()
     }
 }
@@ -99,6 +106,7 @@ fn write_header(
     count: i32,
     sequence: Option<ProducerSequence>,
     compression: Compression,
+    clock_error_ms: i64,
 ) {
     let anonymous = ProducerSequence { producer_id: -1, producer_epoch: -1, base_sequence: -1 };
     let sequence = sequence.unwrap_or(anonymous);
@@ -112,8 +120,8 @@ fn write_header(
     header.put_u32(0); // The checksum covers what follows, so it is written last.
     header.put_i16(compression as i16);
     header.put_i32(count - 1);
-    header.put_i64(now_ms as i64);
-    header.put_i64(now_ms as i64);
+    header.put_i64(now_ms as i64 + clock_error_ms);
+    header.put_i64(now_ms as i64 + clock_error_ms);
     header.put_i64(sequence.producer_id);
     header.put_i16(sequence.producer_epoch);
     header.put_i32(sequence.base_sequence);

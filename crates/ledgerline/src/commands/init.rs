@@ -35,6 +35,10 @@ pub struct Init {
     /// Where to begin in the sources. It is required if any of them holds a record.
     #[arg(long, value_enum, value_name = "WHERE")]
     start: Option<Start>,
+    /// First changes the unsafe settings of existing topics, instead of only listing them. Kafka's
+    /// own `__transaction_state` is among them.
+    #[arg(long)]
+    fix_topics: bool,
 }
 
 impl Init {
@@ -47,6 +51,9 @@ impl Init {
             )
         })?;
         let archive = Archive::open(&config.store)?;
+        if self.fix_topics {
+            kafka::fix(brokers, &application).await?.iter().for_each(|it| println!("Set {it}"));
+        }
         if archive.identity().await?.is_some() {
             let identity = archive.current_identity().await?;
             identity.check(&application, &config)?;
@@ -66,7 +73,8 @@ impl Init {
             None => Origin::Folder(self.from),
         };
         let exported = origin.positions(&application).await?;
-        let prepared = kafka::prepare(brokers, &application).await?;
+        let prepared = kafka::prepare(brokers, &application, &archive).await?;
+        let trimmed = kafka::trimmed_sources(brokers, &prepared.identity);
         let mut starts = prepared.starts_at(brokers, &application, self.start, &exported).await?;
         let identity = Identity::draw(&application, &config, Some(prepared.identity.clone()));
         let (tables, loaded) = origin.load(&application, &identity.layout, &archive).await?;
@@ -80,6 +88,9 @@ impl Init {
         let names = TopicNames::new(brokers, &application);
         for stream in names.streams() {
             println!("  events: {}, results: {}", names.source(stream), names.results(stream));
+            if !trimmed.contains(names.source(stream)) {
+                println!("    The source existed already, so the ledger will never trim it.");
+            }
         }
         Ok(())
     }

@@ -11,6 +11,8 @@
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
 //! eras/          each proposed change of the layout or version, and its verdict
+//! creator.json   a random mark, by which the ledger knows the topics that it created
+//! ordered/       how far the sources had been ordered at some earlier times
 //! released/      after a change: how many results each home no longer needs
 //! ```
 //!
@@ -40,6 +42,7 @@ mod plan;
 mod results;
 mod row_file;
 mod rows;
+mod sources;
 mod staging;
 mod uploads;
 

@@ -79,9 +79,24 @@ pub struct KafkaConfig {
     /// How many partitions the order log has. It is fixed when the ledger is created.
     #[serde(default = "default_lanes")]
     pub lanes: u16,
-    /// Makes brokers fsync the sources too, at a cost in latency.
-    #[serde(default)]
-    pub sync_inputs: bool,
+    /// Allows sources that brokers do not fsync. They are faster, but a power cut on all of a
+    /// partition's brokers can lose events that Kafka acknowledged.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_event_loss_on_power_cut: bool,
+    /// Allows sources with a finite `retention.ms` or `retention.bytes`. Kafka can then delete
+    /// events that the ledger has not read, and at once if their timestamps are old.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_event_loss_by_retention: bool,
+    /// How long an event stays in its source after the ledger has ordered it, by default 604800,
+    /// which is a week. The ledger trims only the sources that it created.
+    pub trim_sources_after_seconds: Option<u64>,
+    /// The source topics that `init` created, for a ledger so old that it has no record of that.
+    /// Other ledgers ignore it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub created_sources: Vec<String>,
+    /// Has no effect, as sources are fsynced by default. It lets older files load.
+    #[serde(skip_serializing)]
+    pub sync_inputs: Option<bool>,
     /// The least time between two fetches of sources from one broker, by default 5. A shorter one
     /// trades the brokers' CPU for latency.
     pub fetch_interval_ms: Option<u64>,

@@ -53,7 +53,7 @@ pub struct SourceLag {
     pub topic: String,
     /// Offsets that can be read and have no result yet.
     pub lag_events: u64,
-    /// The age of the oldest of them, by its timestamp. It is 0 until one has waited for two looks.
+    /// How long this node has seen the oldest of them wait. It is 0 until the second look.
     pub lag_ms: u64,
     /// The time until `retention.ms` lets Kafka delete that one, unless it is unlimited.
     pub retention_headroom_ms: Option<u64>,

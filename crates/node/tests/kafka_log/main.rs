@@ -2,6 +2,7 @@
 
 mod lost_answer;
 mod order;
+mod retention;
 mod sources;
 mod stock;
 mod submit;
@@ -73,7 +74,11 @@ impl Ledger {
             replication,
             lanes: 1,
             fetch_interval_ms: None,
-            sync_inputs: false,
+            allow_event_loss_on_power_cut: false,
+            allow_event_loss_by_retention: false,
+            trim_sources_after_seconds: None,
+            created_sources: Vec::new(),
+            sync_inputs: None,
             skip_deleted_input: false,
             foreign_records: Default::default(),
             tls: None,
@@ -98,7 +103,7 @@ impl Ledger {
     }
 
     async fn create(&mut self) -> anyhow::Result<()> {
-        let prepared = kafka::prepare(&self.config, &self.application).await?;
+        let prepared = kafka::prepare(&self.config, &self.application, &self.archive()).await?;
         let identity = Identity {
             ledger: 1,
             application: self.application.name().to_owned(),
@@ -120,10 +125,14 @@ impl Ledger {
         self.names.source(STREAM)
     }
 
+    fn archive(&self) -> Archive {
+        let url = self.kafka.dir().join(&self.config.topic_prefix).display().to_string();
+        Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap()
+    }
+
     async fn try_start(&self) -> anyhow::Result<Node> {
         let (identity, genesis) = self.created.as_ref().unwrap();
-        let url = self.kafka.dir().join(&self.config.topic_prefix).display().to_string();
-        let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() })?;
+        let archive = self.archive();
         let (sender, inputs) = Inputs::new();
         let Self { config, application, .. } = self;
         let config = (config, Budget::new(8 << 30, application, &identity.layout));

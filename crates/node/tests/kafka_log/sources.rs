@@ -201,7 +201,7 @@ async fn deleted_input_does_not_stop_a_replica_that_is_behind_its_lane() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_ledger_starts_at_the_first_record_that_its_source_still_holds() {
     let mut ledger = Ledger::planned(shared_broker(), 1);
-    ledger.create_topic(ledger.source(), 5, &[]).await;
+    ledger.create_topic(ledger.source(), 5, &retention::SAFE_SOURCE).await;
     ledger.producer(&[("linger.ms", "1000")]).send(0, &["a", "b", "c"]);
     ledger.delete_input_before(2).await;
     ledger.create().await.unwrap();

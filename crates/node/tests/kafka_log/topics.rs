@@ -10,11 +10,11 @@ async fn creating_topics_may_be_repeated_and_syncs_what_it_should() {
     ledger.create().await.unwrap();
     assert_eq!((ids(&ledger), first_ids.len()), (first_ids, 3));
 
-    let mut synced = Ledger::planned(shared_broker(), 1);
-    synced.config.sync_inputs = true;
-    synced.create().await.unwrap();
+    let mut unsynced = Ledger::planned(shared_broker(), 1);
+    unsynced.config.allow_event_loss_on_power_cut = true;
+    unsynced.create().await.unwrap();
     for (topic, fsyncs) in
-        [(ledger.names.order(), true), (ledger.source(), false), (synced.source(), true)]
+        [(ledger.names.order(), true), (ledger.source(), true), (unsynced.source(), false)]
     {
         let settings = ledger.client.topic_settings(topic).await.unwrap();
         assert_eq!(settings["flush.messages"] == "1", fsyncs, "{topic}");
@@ -32,12 +32,12 @@ async fn every_unsafe_setting_is_refused_with_its_fix() {
         .await;
     ledger.create_topic(&results, 2, &[("unclean.leader.election.enable", "true")]).await;
     ledger.create_topic(&order, 1, &[("retention.bytes", "1000000")]).await;
-    (ledger.config.replication, ledger.config.lanes, ledger.config.sync_inputs) = (3, 2, true);
+    (ledger.config.replication, ledger.config.lanes) = (3, 2);
 
     let error = ledger.create().await.unwrap_err();
     for (topic, fix) in [
         (&source, "cleanup.policy=delete"),
-        (&source, "retention.ms=604800000"),
+        (&source, "retention.ms=-1"),
         (&source, "flush.messages=1"),
         (&source, "min.insync.replicas=2"),
         (&results, "unclean.leader.election.enable=false"),
@@ -54,8 +54,10 @@ async fn every_unsafe_setting_is_refused_with_its_fix() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_starting_node_makes_the_same_checks() {
-    let mut ledger = Ledger::new().await;
-    ledger.config.sync_inputs = true;
+    let mut ledger = Ledger::planned(shared_broker(), 1);
+    ledger.config.allow_event_loss_on_power_cut = true;
+    ledger.create().await.unwrap();
+    ledger.config.allow_event_loss_on_power_cut = false;
     assert_says(ledger.try_start().await.err().unwrap(), &["--add-config flush.messages=1"]);
     ledger.config.topic_prefix = "other-".into();
     assert_says(ledger.try_start().await.err().unwrap(), &["no topic `other-", "topic_prefix"]);
@@ -135,14 +137,17 @@ async fn preparing_outlasts_the_clients_patience_while_a_source_has_no_leader() 
     let kafka = ledgerline_local::TestCluster::kafka(3);
     let client = ledgerline_kafka::Client::new([kafka.bootstrap()]);
     let name = "transfers".to_owned();
-    let source = ledgerline_kafka::NewTopic { name, partitions: 1, replicas: 1, settings: vec![] };
+    let settings = retention::SAFE_SOURCE.map(|(name, value)| (name.into(), value.into())).into();
+    let source = ledgerline_kafka::NewTopic { name, partitions: 1, replicas: 1, settings };
     client.create_topic_on(&source, Some(vec![vec![2]])).await.unwrap();
     kafka.pause_broker(2);
 
     let brokers: Vec<_> = kafka.bootstrap().split(',').map(String::from).collect();
     let config = toml::from_str(&format!("brokers = {brokers:?}\nreplication = 1")).unwrap();
     let application = tallyway::application();
-    let mut prepared = std::pin::pin!(ledgerline_node::log::kafka::prepare(&config, &application));
+    let url = kafka.dir().join("store").display().to_string();
+    let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap();
+    let mut prepared = std::pin::pin!(kafka::prepare(&config, &application, &archive));
     while !client.describe(&["any"]).await.is_ok_and(|it| it.brokers().len() == 2) {}
     let early = tokio::time::timeout(std::time::Duration::from_secs(15), &mut prepared).await;
     assert!(early.is_err(), "it gave up: {:?}", early.map(Result::err));

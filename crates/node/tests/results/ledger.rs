@@ -199,6 +199,7 @@ async fn create_topic(client: &Client, brokers: usize) -> KafkaIdentity {
     client.create_topic(&topic).await.unwrap();
     let id = client.topic(TOPIC).await.unwrap().id;
     KafkaIdentity {
+        created_sources: None,
         topic_ids: [(TOPIC.to_owned(), id.to_string())].into(),
         producer_id: client.new_producer_id().await.unwrap(),
         producer_epoch: 0,

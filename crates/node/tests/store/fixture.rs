@@ -64,7 +64,7 @@ pub fn narrow_identity() -> Identity {
 }
 
 pub fn in_cluster(identity: Identity) -> Identity {
-    let kafka = KafkaIdentity { topic_ids: BTreeMap::new(), producer_id: 1, producer_epoch: 0 };
+    let kafka = KafkaIdentity { topic_ids: BTreeMap::new(), producer_id: 1, ..Default::default() };
     Identity { kafka: Some(kafka), ..identity }
 }
 

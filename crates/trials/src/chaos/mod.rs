@@ -125,7 +125,7 @@ impl Trial {
         }
         let loses_power =
             rounds.iter().flat_map(|round| &round.faults).any(|fault| fault.cuts_power());
-        let may_lose = loses_power && !shape.sync_inputs;
+        let may_lose = loses_power && shape.unsynced_sources;
         let sources = if may_lose { Sources::MayLoseTails } else { Sources::Whole };
         let verdict = self.judge(clients, &ledger, sources, news);
         stage.supervise().and(verdict)

@@ -179,7 +179,11 @@ impl Cluster {
                 foreign_records: Default::default(),
                 replication: self.shape.brokers.min(3) as u8,
                 lanes: self.shape.lanes,
-                sync_inputs: self.shape.sync_inputs,
+                allow_event_loss_on_power_cut: self.shape.unsynced_sources,
+                allow_event_loss_by_retention: false,
+                trim_sources_after_seconds: None,
+                created_sources: Vec::new(),
+                sync_inputs: None,
                 fetch_interval_ms: has_spare_cores.then_some(SHORT_FETCH_INTERVAL_MS),
                 tls: secured.as_ref().map(TestFiles::client),
                 sasl: secured.as_ref().map(|files| SaslConfig {

@@ -24,9 +24,9 @@ pub struct ShapeFlags {
     /// How many partitions the order log has [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     lanes: Option<u16>,
-    /// Makes brokers fsync the sources too, at a cost in latency
+    /// Does not fsync the sources, so a power cut can lose events that Kafka acknowledged
     #[arg(long)]
-    sync_inputs: bool,
+    unsynced_sources: bool,
     /// Turns on TLS, SASL and tokens, with test certificates in the folder `secrets`
     #[arg(long)]
     secure: bool,
@@ -41,7 +41,8 @@ pub struct Shape {
     pub replicas: u16,
     pub brokers: u16,
     pub lanes: u16,
-    pub sync_inputs: bool,
+    #[serde(default)]
+    pub unsynced_sources: bool,
     #[serde(default)]
     pub secure: bool,
     pub port_base: u16,
@@ -98,7 +99,7 @@ impl ShapeFlags {
             replicas: self.replicas.unwrap_or(2),
             brokers: self.brokers.unwrap_or(3),
             lanes: self.lanes.unwrap_or(4),
-            sync_inputs: self.sync_inputs,
+            unsynced_sources: self.unsynced_sources,
             secure: self.secure,
             port_base: 0,
             created: false,
@@ -133,7 +134,10 @@ impl ShapeFlags {
         same("--brokers", self.brokers, shape.brokers)?;
         same("--lanes", self.lanes, shape.lanes)?;
         same("--port-base", self.port_base, shape.port_base)?;
-        ensure!(shape.sync_inputs || !self.sync_inputs, "it was created without --sync-inputs");
+        ensure!(
+            shape.unsynced_sources || !self.unsynced_sources,
+            "it was created without --unsynced-sources"
+        );
         ensure!(shape.secure || !self.secure, "it was created without --secure");
         Ok(())
     }

@@ -131,7 +131,7 @@ impl Up {
         let mut init = this_executable()?;
         init.arg("init").arg("--config").arg(cluster.config_file()).stdin(Stdio::null());
         // These brokers are new, so the starting tables include nothing that they hold.
-        init.args(["--start", "earliest"]);
+        init.args(["--start", "earliest", "--fix-topics"]);
         if let Some(tables) = &self.from {
             init.arg("--from").arg(tables);
         }

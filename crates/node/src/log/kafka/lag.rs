@@ -3,9 +3,9 @@
 //! It also commits its positions to a consumer group, only so that lag monitors work. Nothing reads
 //! them back, and no failure here holds up the ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use futures::future::try_join_all;
 use ledgerline_api::erased::StreamId;
@@ -17,17 +17,29 @@ use ledgerline_kafka::{
 use parking_lot::Mutex;
 
 use super::order::Reader;
-use super::topics::Topics;
-use crate::status::SourceLag;
+use super::topics::{Audit, Topics};
+use crate::status::{Alert, SourceLag};
 
 const INTERVAL: Duration = Duration::from_secs(5);
+/// An alert is raised once unread events have used one part in this many of a source's retention.
+const RETENTION_PARTS: u64 = 4;
+const MOST_REMEMBERED_ENDS: usize = 1024;
 const ONE_BATCH: FetchLimits =
     FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
 
 /// What the replica tells the [`Monitor`], and what that finds.
 pub struct Lag {
     answered: Mutex<Vec<SourceState>>,
-    found: Mutex<BTreeMap<StreamId, SourceLag>>,
+    found: Mutex<BTreeMap<StreamId, (SourceLag, Option<Alert>)>>,
+}
+
+/// A partition's unread records, as Kafka's retention sees them.
+#[derive(Default)]
+struct Backlog {
+    /// By the timestamp of the first.
+    age_ms: u64,
+    /// An estimate from the size of the first.
+    bytes: u64,
 }
 
 impl Lag {
@@ -41,7 +53,11 @@ impl Lag {
     }
 
     pub fn report(&self) -> Vec<SourceLag> {
-        self.found.lock().values().cloned().collect()
+        self.found.lock().values().map(|(lag, _)| lag.clone()).collect()
+    }
+
+    pub fn alerts(&self) -> Vec<Alert> {
+        self.found.lock().values().filter_map(|(_, alert)| alert.clone()).collect()
     }
 
     /// The offset before which each of these partitions has results.
@@ -59,8 +75,8 @@ pub struct Monitor {
     layout: Layout,
     shard: ShardId,
     connections: BTreeMap<BrokerId, Connection>,
-    /// Where each partition ended at the last look.
-    ends: BTreeMap<Partition, i64>,
+    /// Where each partition ended at earlier looks, as long as that is unread.
+    ends: BTreeMap<Partition, VecDeque<(i64, Instant)>>,
 }
 
 impl Monitor {
@@ -83,12 +99,12 @@ impl Monitor {
     }
 
     /// Never ends. While Kafka is in trouble the last findings stay, and `status` names the trouble.
-    pub async fn run(mut self, lag: Arc<Lag>) -> anyhow::Result<()> {
+    pub async fn run(mut self, lag: Arc<Lag>, audit: Arc<Audit>) -> anyhow::Result<()> {
         let mut has_warned = false;
         loop {
             tokio::time::sleep(INTERVAL).await;
             for stream in self.topics.names.streams() {
-                match self.look_at(stream, &lag).await {
+                match self.look_at(stream, &lag, &audit).await {
                     Ok(found) => lag.found.lock().extend(found.map(|found| (stream, found))),
                     Err(error) => tracing::debug!("cannot measure a source's lag: {error}"),
                 }
@@ -111,7 +127,12 @@ impl Monitor {
         all.filter(|it| self.layout.home_of(self.layout.lane_of(*it)) == self.shard).collect()
     }
 
-    async fn look_at(&mut self, stream: StreamId, lag: &Lag) -> Result<Option<SourceLag>> {
+    async fn look_at(
+        &mut self,
+        stream: StreamId,
+        lag: &Lag,
+        audit: &Audit,
+    ) -> Result<Option<(SourceLag, Option<Alert>)>> {
         let partitions = self.partitions_of(stream);
         if partitions.is_empty() {
             return Ok(None);
@@ -122,23 +143,49 @@ impl Monitor {
             asked.push(self.leader_of(partition).await?.offset(&name, OffsetOf::StableEnd));
         }
         let ends = try_join_all(asked).await?;
-        let (mut lag_events, mut lag_ms) = (0, 0);
+        let topic = self.topics.names.source(stream).to_owned();
+        let [retention_ms, retention_bytes] =
+            ["retention.ms", "retention.bytes"].map(|setting| audit.limit(&topic, setting));
+        let (mut lag_events, mut lag_ms, mut worst) = (0, 0, Backlog::default());
         for ((&partition, end), offset) in partitions.iter().zip(ends).zip(lag.offsets(&partitions))
         {
             lag_events += end.saturating_sub(offset).max(0) as u64;
-            // An age costs a fetch, which a ledger that keeps up is spared.
-            if self.ends.insert(partition, end).is_some_and(|earlier_end| offset < earlier_end) {
-                lag_ms = lag_ms.max(self.age_ms(partition, offset).await?);
+            let waited = self.waited(partition, offset, end);
+            // Only a fetch tells of timestamps and sizes, and a ledger that keeps up is spared it.
+            if (waited.is_some() || offset < end && retention_ms.or(retention_bytes).is_some())
+                && let Some(Backlog { age_ms, bytes }) = self.backlog(partition, offset).await?
+            {
+                lag_ms = lag_ms.max(waited.unwrap_or_default().as_millis() as u64);
+                worst = Backlog { age_ms: worst.age_ms.max(age_ms), bytes: worst.bytes.max(bytes) };
             }
         }
-        let topic = self.topics.names.source(stream).to_owned();
-        let settings = self.client.topic_settings(&topic).await?;
-        let retention_ms = settings.get("retention.ms").and_then(|ms| ms.parse::<u64>().ok());
-        let retention_headroom_ms = retention_ms.map(|ms| ms.saturating_sub(lag_ms));
-        Ok(Some(SourceLag { topic, lag_events, lag_ms, retention_headroom_ms }))
+        let uses = [("ms", worst.age_ms, retention_ms), ("bytes", worst.bytes, retention_bytes)];
+        let alert = uses.into_iter().find_map(|(unit, used, limit)| {
+            let limit = limit.filter(|limit| used > limit / RETENTION_PARTS)?;
+            let message = format!(
+                "unread events of topic `{topic}` have used {used} of its retention.{unit}={limit}, \
+                 and Kafka will delete them at that limit. Set retention.{unit}=-1 on the topic now"
+            );
+            Some(Alert { kind: "input_at_risk".into(), subject: topic.clone(), message })
+        });
+        let retention_headroom_ms = retention_ms.map(|ms| ms.saturating_sub(worst.age_ms));
+        Ok(Some((SourceLag { topic, lag_events, lag_ms, retention_headroom_ms }, alert)))
     }
 
-    async fn age_ms(&mut self, partition: Partition, offset: i64) -> Result<u64> {
+    /// How long ago an earlier look first saw the record at `offset`. Its own timestamp could be
+    /// years old, or in the future.
+    fn waited(&mut self, partition: Partition, offset: i64, end: i64) -> Option<Duration> {
+        let ends = self.ends.entry(partition).or_default();
+        ends.retain(|(earlier, _)| (offset + 1..=end).contains(earlier));
+        let waited = ends.front().map(|(_, seen)| seen.elapsed());
+        if ends.len() >= MOST_REMEMBERED_ENDS {
+            *ends = ends.iter().step_by(2).copied().collect();
+        }
+        ends.push_back((end, Instant::now()));
+        waited
+    }
+
+    async fn backlog(&mut self, partition: Partition, offset: i64) -> Result<Option<Backlog>> {
         let name = self.topics.names.source_partition(partition);
         let asked = FetchPartition {
             topic_id: self.topics.id(&name.topic),
@@ -147,14 +194,21 @@ impl Monitor {
             from: Position::at(offset),
         };
         let outcome = self.leader_of(partition).await?.fetch(&[asked], ONE_BATCH).await?.pop();
-        let Some(Ok(FetchOutcome::Records(fetched))) = outcome else { return Ok(0) };
+        let Some(Ok(FetchOutcome::Records(fetched))) = outcome else { return Ok(None) };
         let batch = Batches::new(&fetched.bytes).next().transpose()?;
         // A transaction's closing marker has no result to wait for.
         let batch =
             batch.filter(|it| !it.is_control() || it.end_offset() < fetched.last_stable_offset);
-        let written_ms = batch.and_then(|batch| u64::try_from(batch.timestamp_ms()).ok());
         let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-        Ok(written_ms.map_or(0, |written_ms| (now_ms as u64).saturating_sub(written_ms)))
+        Ok(batch.map(|batch| {
+            let written_ms = u64::try_from(batch.timestamp_ms()).unwrap_or(u64::MAX);
+            let records = batch.end_offset().abs_diff(batch.base_offset()).max(1);
+            let unread = fetched.high_watermark.abs_diff(batch.base_offset());
+            Backlog {
+                age_ms: (now_ms as u64).saturating_sub(written_ms),
+                bytes: unread.saturating_mul(fetched.bytes.len() as u64) / records,
+            }
+        }))
     }
 
     async fn leader_of(&mut self, partition: Partition) -> Result<Connection> {

@@ -16,6 +16,7 @@ mod sources;
 mod start;
 mod submit;
 mod topics;
+mod trim;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,14 +37,16 @@ use self::results::{Destinations, Publishing};
 use self::sources::{Sources, Wishes};
 pub use self::start::Start;
 use self::submit::Submitter;
-pub use self::topics::{Prepared, TopicNames, check, prepare, prepare_version};
-use self::topics::{Topics, UNREACHABLE};
+use self::topics::{Audit, Topics, UNREACHABLE};
+pub use self::topics::{Prepared, TopicNames, check, fix, prepare, prepare_version};
+use self::trim::Trimmer;
+pub use self::trim::trimmed_sources;
 use super::{Log, Submission, SubmitError};
 use crate::Inputs;
 use crate::archive::Archive;
 use crate::config::{Budget, KafkaConfig};
 use crate::identity::{Identity, KafkaIdentity};
-use crate::status::SourceLag;
+use crate::status::{Alert, SourceLag};
 
 /// The record header in which an event posted over HTTP carries its ticket.
 pub const TICKET_HEADER: &str = "ledgerline-ticket";
@@ -61,6 +64,8 @@ pub struct KafkaLog {
     submitter: Submitter,
     publishing: Publishing,
     lag: Arc<Lag>,
+    audit: Arc<Audit>,
+    trimmer: Arc<Trimmer>,
     /// For each of this shard's lanes, the offset before which nothing is needed.
     retired: watch::Sender<Vec<(LaneId, i64)>>,
     _tasks: AbortOnDropHandle<()>,
@@ -83,6 +88,7 @@ impl KafkaLog {
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
+        let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, archive));
         let results = Destinations {
             topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
             foreign_records: config.foreign_records.clone(),
@@ -103,7 +109,12 @@ impl KafkaLog {
         let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
         let monitor = Monitor::new(&client, &topics, &reader, &identity.layout, shard);
         let lag = Arc::new(Lag::at(checkpoint));
-        tasks.spawn(monitor.run(lag.clone()));
+        let audit = Arc::new(Audit::new(config, topics.clone()));
+        tasks.spawn(audit.clone().run(client.clone()));
+        tasks.spawn(monitor.run(lag.clone(), audit.clone()));
+        if shard == ShardId(0) {
+            tasks.spawn(trimmer.clone().run());
+        }
         let retired = watch::Sender::default();
         tasks.spawn(delete_retired(client.clone(), names, retired.subscribe()));
 
@@ -119,6 +130,8 @@ impl KafkaLog {
             submitter,
             publishing,
             lag,
+            audit,
+            trimmer,
             retired,
             _tasks,
         })
@@ -160,6 +173,10 @@ impl Log for KafkaLog {
 
     fn lag(&self) -> Vec<SourceLag> {
         self.lag.report()
+    }
+
+    fn alerts(&self) -> Vec<Alert> {
+        [self.audit.alerts(), self.lag.alerts(), self.trimmer.alerts()].concat()
     }
 
     fn problem(&self) -> Option<String> {

@@ -31,6 +31,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_BATCH_EVENTS: usize = 3_000;
 /// While this many seconds of load wait for Kafka, no more is drawn.
 const MAX_BACKLOG_SECONDS: u64 = 5;
+/// Partitions take turns at a right clock, a backfill of eight days ago, one of ten years ago, and a
+/// clock that is as far ahead as brokers accept.
+const CLOCK_ERRORS_MINUTES: [i64; 4] = [0, -8 * 1440, -3650 * 1440, 50];
 
 /// A record to be sent.
 #[derive(Clone)]
@@ -145,6 +148,8 @@ async fn send(
     };
     let mut writer = BatchWriter::default();
     let encoded = batches.iter().map(|(partition, batch)| {
+        let turn = partition.1 as usize % CLOCK_ERRORS_MINUTES.len();
+        writer.set_clock_error_ms(CLOCK_ERRORS_MINUTES[turn] * 60_000);
         batch.iter().for_each(|outgoing| writer.push(None, Some(&outgoing.value), &[]));
         (shared.ledger.source(*partition), writer.finish(None, Compression::Lz4))
     });

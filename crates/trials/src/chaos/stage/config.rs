@@ -25,10 +25,11 @@ impl Stage {
         });
         let mut text = format!(
             "[store]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
-             [kafka]\nbrokers = {:?}\nreplication = {}\nsync_inputs = {}\n[tuning]\n{}\n",
+             [kafka]\nbrokers = {:?}\nreplication = {}\nallow_event_loss_on_power_cut = {}\n\
+             [tuning]\n{}\n",
             brokers.collect::<Vec<_>>(),
             self.shape.brokers.min(3),
-            self.shape.sync_inputs,
+            self.shape.unsynced_sources,
             self.tuning().join("\n"),
         );
         for (index, Node { shard, process, .. }) in self.nodes.iter().enumerate() {

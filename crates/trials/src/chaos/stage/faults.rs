@@ -134,7 +134,7 @@ impl Stage {
         let is_unsynced = |folder: &str| {
             let topic = folder.rsplit_once('-').map_or(folder, |(topic, _)| topic);
             let is_source = Stream::named(topic).is_some();
-            topic.ends_with(".results") || (is_source && !self.shape.sync_inputs)
+            topic.ends_with(".results") || (is_source && self.shape.unsynced_sources)
         };
         let mut synced = Vec::new();
         for broker in &self.servers.brokers {

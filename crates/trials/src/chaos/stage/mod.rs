@@ -40,8 +40,8 @@ pub struct Shape {
     pub replicas: u16,
     /// How many Kafka brokers it has.
     pub brokers: u16,
-    /// Whether they fsync the sources.
-    pub sync_inputs: bool,
+    /// Whether they leave the sources unsynced.
+    pub unsynced_sources: bool,
     /// Lines for the `[tuning]` section.
     pub tuning: Vec<String>,
     /// Whether each round of faults strikes during a change of the layout.

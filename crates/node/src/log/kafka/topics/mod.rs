@@ -3,13 +3,14 @@
 //! Kafka is trusted only as far as it is checked. `init` and every starting node run the same
 //! checks, and a running node keeps watching that no topic is deleted or replaced.
 
+mod audit;
 mod brokers;
 mod fetchers;
 mod placement;
 mod settings;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -18,14 +19,17 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{LaneId, Layout, Partition, Position};
 use ledgerline_kafka::{
-    Client, ErrorCode, Metadata, NewTopic, OffsetOf, Topic, TopicId, TopicPartition,
+    Client, ErrorCode, Metadata, NewTopic, OffsetOf, Settings, Topic, TopicId, TopicPartition,
 };
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::audit::Audit;
+pub use self::audit::fix;
 use self::fetchers::SyncingFetchers;
 use self::placement::Wanted;
 use self::settings::Role;
 pub(super) use self::watch::watch;
+use crate::archive::Archive;
 use crate::config::KafkaConfig;
 use crate::identity::{Identity, KafkaIdentity};
 
@@ -107,7 +111,7 @@ pub(super) struct Topics {
 #[derive(Debug)]
 struct Checked {
     id: TopicId,
-    max_batch_bytes: usize,
+    settings: Settings,
 }
 
 /// What a new ledger must remember of Kafka.
@@ -120,10 +124,15 @@ pub struct Prepared {
 }
 
 /// Creates whichever topics a new ledger lacks, and checks them all. It may be repeated.
-pub async fn prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
+pub async fn prepare(
+    config: &KafkaConfig,
+    application: &Application,
+    archive: &Archive,
+) -> anyhow::Result<Prepared> {
+    let mark = archive.creator_mark().await?;
     let deadline = Instant::now() + LEADERLESS_PATIENCE;
     loop {
-        match try_prepare(config, application).await {
+        match try_prepare(config, application, mark).await {
             Err(error) if lacks_a_leader(&error) && Instant::now() < deadline => {
                 tracing::warn!("waiting for a broker: {error:#}");
                 sleep(LEADERLESS_RETRY).await;
@@ -139,18 +148,28 @@ fn lacks_a_leader(error: &anyhow::Error) -> bool {
     matches!(code, Some(InvalidReplicaAssignment | LeaderNotAvailable | NotLeaderOrFollower))
 }
 
-async fn try_prepare(config: &KafkaConfig, application: &Application) -> anyhow::Result<Prepared> {
+async fn try_prepare(
+    config: &KafkaConfig,
+    application: &Application,
+    mark: u32,
+) -> anyhow::Result<Prepared> {
     let client = config.client()?;
     let names = TopicNames::new(config, application);
     let (name, lanes, lane_of) = (names.order(), config.lanes, &|index| LaneId(index as u16));
     let order_log = Wanted { name, role: Role::Order, partitions: lanes.into(), lanes, lane_of };
-    create(&client, config, order_log, &SyncingFetchers::default()).await?;
-    let starts = create_streams(&client, config, application, 0).await?;
+    create(&client, config, order_log, &SyncingFetchers::default(), mark).await?;
+    let starts = create_streams(&client, config, application, 0, mark).await?;
     check_unused(&client, names.order()).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
+    let created_sources = Some(topics.created_with(mark));
     let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
     let producer_id = client.new_producer_id().await?;
-    let identity = KafkaIdentity { topic_ids: topic_ids.collect(), producer_id, producer_epoch: 0 };
+    let identity = KafkaIdentity {
+        topic_ids: topic_ids.collect(),
+        producer_id,
+        producer_epoch: 0,
+        created_sources,
+    };
     Ok(Prepared { identity, starts })
 }
 
@@ -159,14 +178,18 @@ pub async fn prepare_version(
     config: &KafkaConfig,
     application: &Application,
     running: &Identity,
+    archive: &Archive,
 ) -> anyhow::Result<Prepared> {
+    let mark = archive.creator_mark().await?;
     let (client, names) = (config.client()?, TopicNames::new(config, application));
     let mut identity = running.kafka.clone().context("an embedded ledger has no topics")?;
     let known_streams = running.layout.first_lanes.len();
     // Under a wrong prefix, the topics would be made in the wrong place.
     recorded_id(&identity, names.order())?;
-    let starts = create_streams(&client, config, application, known_streams).await?;
-    for (name, topic) in Topics::check(&client, config, &names, None).await?.checked {
+    let starts = create_streams(&client, config, application, known_streams, mark).await?;
+    let topics = Topics::check(&client, config, &names, None).await?;
+    identity.created_sources.iter_mut().for_each(|known| known.extend(topics.created_with(mark)));
+    for (name, topic) in topics.checked {
         let id = identity.topic_ids.entry(name.clone()).or_insert_with(|| topic.id.to_string());
         ensure!(*id == topic.id.to_string(), replaced(&name));
     }
@@ -179,6 +202,7 @@ async fn create_streams(
     config: &KafkaConfig,
     application: &Application,
     skipped: usize,
+    mark: u32,
 ) -> anyhow::Result<Vec<(Partition, Position)>> {
     let (names, mut starts) = (TopicNames::new(config, application), Vec::new());
     let layout = Layout::new(application, 1, 1, config.lanes);
@@ -187,7 +211,13 @@ async fn create_streams(
         let (source, results) = (names.source(stream), names.results(stream));
         let (lanes, lane_of) = (config.lanes, &|index| layout.lane_of(Partition { stream, index }));
         let create = |name, role, partitions| {
-            create(client, config, Wanted { name, role, partitions, lanes, lane_of }, &syncing)
+            create(
+                client,
+                config,
+                Wanted { name, role, partitions, lanes, lane_of },
+                &syncing,
+                mark,
+            )
         };
         let count = create(source, Role::Source, schema.partitions).await?;
         if create(results, Role::Results, count).await? < count {
@@ -227,6 +257,7 @@ async fn create(
     config: &KafkaConfig,
     wanted: Wanted<'_>,
     syncing: &SyncingFetchers,
+    mark: u32,
 ) -> anyhow::Result<u32> {
     let Wanted { name, role, partitions, .. } = wanted;
     // Looking first lets `init` work where somebody else must create the topics.
@@ -236,11 +267,13 @@ async fn create(
         // Keeping replicas in different racks matters more, and Kafka sees to that.
         let placement = wanted.place(&brokers, config.replication.into(), syncing);
         let placement = placement.filter(|_| !metadata.has_racks());
+        let mut settings = settings::for_new_topic(role, config);
+        settings.extend((role == Role::Source).then(|| settings::creator_label(mark)));
         let topic = NewTopic {
             name: name.to_owned(),
             partitions: partitions as i32,
             replicas: config.replication.into(),
-            settings: settings::for_new_topic(role, config),
+            settings,
         };
         client.create_topic_on(&topic, placement).await.map_err(|error| match error.code() {
             Some(ErrorCode::InvalidReplicationFactor) => anyhow!(
@@ -272,14 +305,25 @@ impl Topics {
             ensure!(expected.is_none_or(|id| id == topic.id), replaced(name));
             let actual = client.topic_settings(name).await?;
             let problems = settings::problems(name, role, config, &topic, &actual);
-            let checked =
-                Checked { id: topic.id, max_batch_bytes: settings::max_batch_bytes(&actual) };
+            let checked = Checked { id: topic.id, settings: actual };
             Ok(((name.to_owned(), checked), problems))
         });
         let (checked, problems): (_, Vec<_>) = try_join_all(checks).await?.into_iter().unzip();
         let problems = [problems.concat(), brokers::problems(client).await].concat();
-        ensure!(problems.is_empty(), "Kafka is not safe to use:\n- {}", problems.join("\n- "));
+        ensure!(
+            problems.is_empty(),
+            "Kafka is not safe to use:\n- {}\n`init --fix-topics` runs those kafka-configs.sh \
+             commands for you",
+            problems.join("\n- ")
+        );
         Ok(Topics { names: names.clone(), checked })
+    }
+
+    /// The topics that carry the label of the creator with this mark.
+    fn created_with(&self, mark: u32) -> BTreeSet<String> {
+        let (name, value) = settings::creator_label(mark);
+        let labelled = self.checked.iter().filter(|(_, it)| it.settings.get(&name) == Some(&value));
+        labelled.map(|(topic, _)| topic.clone()).collect()
     }
 
     /// A partition that cannot take or serve records at the moment, if there is one.
@@ -303,7 +347,7 @@ impl Topics {
 
     /// The largest record batch that the topic takes.
     pub fn max_batch_bytes(&self, name: &str) -> usize {
-        self.checked[name].max_batch_bytes
+        settings::max_batch_bytes(&self.checked[name].settings)
     }
 }
 

@@ -1,14 +1,14 @@
 //! The settings that each kind of topic needs. One table both creates and checks them.
 
-use std::collections::BTreeMap;
-
-use ledgerline_kafka::Topic;
+use ledgerline_kafka::{Settings, Topic};
 
 use crate::config::KafkaConfig;
 
 const MIB: i64 = 1 << 20;
 const HOUR_MS: i64 = 3_600_000;
 const MAX_BATCH_BYTES: &str = "max.message.bytes";
+/// Kafka has no labels for topics. This setting means something only on a compacted one.
+const CREATOR_LABEL: &str = "delete.retention.ms";
 
 /// What a topic is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,6 +16,8 @@ pub enum Role {
     Source,
     Results,
     Order,
+    /// Kafka's own topic, which decides whether a transactional producer's events count.
+    TransactionState,
 }
 
 struct Rule {
@@ -59,9 +61,29 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
     let stamped = |accepts, harm| rule("message.timestamp.type", &"LogAppendTime", accepts, harm);
     match role {
         Role::Source => {
-            rules.push(retained("a short outage can lose unread events"));
-            rules.push(rule(MAX_BATCH_BYTES, &(2 * MIB), Anything, ""));
-            rules.extend(config.sync_inputs.then(synced));
+            let unlimited = |name| {
+                let harm = "Kafka can delete events before the ledger reads them (to accept that, \
+                            set `allow_event_loss_by_retention` under [kafka])";
+                let allowed = config.allow_event_loss_by_retention;
+                rule(name, &-1, if allowed { Anything } else { OnlyThat }, harm)
+            };
+            rules.extend([
+                unlimited("retention.ms"),
+                unlimited("retention.bytes"),
+                rule("message.timestamp.type", &"CreateTime", Anything, ""),
+                rule(MAX_BATCH_BYTES, &(2 * MIB), Anything, ""),
+            ]);
+            let harm = "a power cut can lose events that Kafka acknowledged (to accept that, set \
+                        `allow_event_loss_on_power_cut` under [kafka])";
+            rules
+                .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
+        }
+        Role::TransactionState => {
+            let harm = "a power cut can abort a producer's committed transaction, or leave one open \
+                        for ever. That matters only if producers of the sources use transactions";
+            rules.clear();
+            rules
+                .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
         }
         Role::Results => rules.extend([
             retained("brokers can forget the publisher and take a result twice"),
@@ -104,13 +126,53 @@ pub fn for_new_topic(role: Role, config: &KafkaConfig) -> Vec<(String, String)> 
     rules(role, config).into_iter().map(|rule| (rule.name.to_owned(), rule.value)).collect()
 }
 
+/// The setting by which a later `init` knows a source that an interrupted one created.
+pub fn creator_label(mark: u32) -> (String, String) {
+    (CREATOR_LABEL.to_owned(), (25 * HOUR_MS + i64::from(mark)).to_string())
+}
+
+/// The values that would make a topic's unsafe settings safe.
+pub fn fixes(role: Role, config: &KafkaConfig, settings: &Settings) -> Vec<(String, String)> {
+    broken_rules(role, config, settings)
+        .map(|(rule, _)| (rule.name.to_owned(), rule.value))
+        .collect()
+}
+
+fn broken_rules<'a>(
+    role: Role,
+    config: &KafkaConfig,
+    settings: &'a Settings,
+) -> impl Iterator<Item = (Rule, &'a str)> + use<'a> {
+    rules(role, config).into_iter().filter_map(|rule| {
+        let actual = settings.get(rule.name).map_or("nothing", String::as_str);
+        (!rule.is_met_by(actual)).then_some((rule, actual))
+    })
+}
+
+/// Each unsafe setting of a topic, with its fix.
+pub fn unsafe_settings(
+    name: &str,
+    role: Role,
+    config: &KafkaConfig,
+    settings: &Settings,
+) -> Vec<String> {
+    let brokers = config.brokers.join(",");
+    let describe = |(Rule { name: setting, value, harm, .. }, actual)| {
+        format!(
+            "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
+             --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
+        )
+    };
+    broken_rules(role, config, settings).map(describe).collect()
+}
+
 /// Everything that is unsafe about a topic, each with its fix.
 pub fn problems(
     name: &str,
     role: Role,
     config: &KafkaConfig,
     topic: &Topic,
-    settings: &BTreeMap<String, String>,
+    settings: &Settings,
 ) -> Vec<String> {
     let mut problems = Vec::new();
     let (partitions, lanes) = (topic.partitions.len(), usize::from(config.lanes));
@@ -128,20 +190,10 @@ pub fn problems(
             config.replication
         ));
     }
-    for rule in rules(role, config) {
-        let actual = settings.get(rule.name).map_or("nothing", String::as_str);
-        if !rule.is_met_by(actual) {
-            let (Rule { name: setting, value, harm, .. }, brokers) =
-                (rule, config.brokers.join(","));
-            problems.push(format!(
-                "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
-                 --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
-            ));
-        }
-    }
+    problems.extend(unsafe_settings(name, role, config, settings));
     problems
 }
 
-pub fn max_batch_bytes(settings: &BTreeMap<String, String>) -> usize {
+pub fn max_batch_bytes(settings: &Settings) -> usize {
     settings.get(MAX_BATCH_BYTES).and_then(|value| value.parse().ok()).unwrap_or(MIB as usize)
 }

@@ -1,0 +1,58 @@
+//! What the ledger remembers so that it can trim its sources: which topics it created, and when it
+//! had ordered their records.
+//!
+//! Producers choose the records' timestamps, and a node's clock may be wrong. So the only times here
+//! are those at which the checkpoint store says that it wrote an object.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_engine::{Checkpoint, Partition, Position};
+
+use super::{Archive, Result, document};
+
+const CREATOR: &str = "creator.json";
+const ORDERED: &str = "ordered";
+/// It is written only to read the store's clock.
+const CLOCK: &str = "ordered/clock.txt";
+/// S3 rounds its times to seconds.
+const CLOCK_STEP: Duration = Duration::from_secs(1);
+
+type Positions = BTreeMap<Partition, Position>;
+
+impl Archive {
+    /// A number that is drawn once for this store, before its ledger creates any topic.
+    pub async fn creator_mark(&self) -> Result<u32> {
+        let drawn = document::encode(&rand::random::<u32>());
+        self.objects.decode(CREATOR, &self.objects.create(CREATOR, drawn).await?)
+    }
+
+    /// Notes how far the newest complete checkpoint has ordered each source partition, and returns
+    /// the positions of the newest such note that is at least `age` old. Any node may call it.
+    pub async fn ordered_for(&self, age: Duration) -> Result<Positions> {
+        let newest = self.newest_manifest().await?.checkpoint;
+        let (path, current) = (format!("{ORDERED}/{:020}.json", newest.epoch.0), positions(newest));
+        self.objects.create(&path, document::encode(&Vec::from_iter(&current))).await?;
+        self.objects.put(CLOCK, Bytes::from_static(b"now")).await?;
+
+        let mut notes = self.objects.list(ORDERED).await?;
+        let Some(clock) = notes.pop_if(|it| it.path == CLOCK) else { return Ok(Positions::new()) };
+        let age = age.saturating_add(CLOCK_STEP);
+        notes.retain(|note| clock.written.duration_since(note.written).is_ok_and(|it| it >= age));
+        let Some(due) = notes.pop() else { return Ok(Positions::new()) };
+        self.objects.delete(notes.into_iter().map(|note| note.path).collect()).await?;
+        let noted: Vec<(Partition, Position)> =
+            self.objects.find(&due.path).await?.unwrap_or_default();
+        // A store that has lost its newest manifests can hold notes that are ahead of the ledger.
+        let behind_checkpoint = |(partition, position): (Partition, Position)| {
+            Some((partition, position.min(*current.get(&partition)?)))
+        };
+        Ok(noted.into_iter().filter_map(behind_checkpoint).collect())
+    }
+}
+
+fn positions(checkpoint: Checkpoint) -> Positions {
+    let sources = checkpoint.lanes.into_iter().flat_map(|lane| lane.sources);
+    sources.map(|source| (source.partition, source.position)).collect()
+}

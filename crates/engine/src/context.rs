@@ -116,7 +116,16 @@ impl Context {
         if node == self.setup.node {
             self.output(Output::Replies(replies));
         } else if self.layout().contains(node) {
-            self.mesh(MeshCommand::Send(node, Message::Replies(replies)));
+            let (mut message, mut bytes) = (Vec::new(), 0);
+            for reply in replies {
+                if bytes >= self.layout().limits.replies_bytes {
+                    self.tell([node], Message::Replies(std::mem::take(&mut message)));
+                    bytes = 0;
+                }
+                bytes += reply.body.len();
+                message.push(reply);
+            }
+            self.tell([node], Message::Replies(message));
         }
     }
 

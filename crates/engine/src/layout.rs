@@ -6,7 +6,7 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{SLOTS, slot_of};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, LaneId, NodeId, Partition, ShardId};
+use crate::{Epoch, LaneId, Limits, NodeId, Partition, ShardId};
 
 /// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Layout {
     pub events_per_executor: u32,
     /// With more shards than this, data for or from most of them goes through relays.
     pub relay_above_shards: u16,
+    /// The bounds on an epoch's bytes. They belong to the protocol, and are not stored.
+    #[serde(skip)]
+    pub limits: Limits,
 }
 
 impl Default for Layout {
@@ -35,6 +38,7 @@ impl Default for Layout {
             first_lanes: vec![0],
             events_per_executor: 1500,
             relay_above_shards: 48,
+            limits: Limits::default(),
         }
     }
 }

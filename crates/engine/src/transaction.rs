@@ -1,5 +1,7 @@
 //! Transactions and their keys, as they travel between shards.
 
+use std::collections::BTreeMap;
+
 use ledgerline_api::erased::StreamId;
 
 use crate::codec::{Malformed, Put, Reader, is_stored_key};
@@ -59,13 +61,20 @@ impl<'a> Transaction<'a> {
     }
 }
 
-/// Appends the outcome of a read: a count and that many rows.
+/// Appends the outcome of a read: a count and that many rows, each given with its number. A row that
+/// the read names again is only referred to, so an outcome is never much larger than its rows.
 pub(crate) fn put_read_outcome<'a>(
     out: &mut Vec<u8>,
-    rows: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
+    rows: impl ExactSizeIterator<Item = (usize, Option<&'a [u8]>)>,
 ) {
-    let mut outcome = Vec::new();
+    let (mut outcome, mut first_places) = (Vec::new(), BTreeMap::new());
     outcome.put_count(rows.len());
-    rows.for_each(|row| outcome.put_optional(row));
+    for (place, (number, row)) in rows.enumerate() {
+        let first = *first_places.entry(number).or_insert(place);
+        outcome.put_count(place - first);
+        if first == place {
+            outcome.put_optional(row);
+        }
+    }
     out.put_bytes(&outcome);
 }

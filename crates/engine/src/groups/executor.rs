@@ -12,7 +12,7 @@ use super::shortcut::LoanReader;
 use crate::codec::{Malformed, Put, Reader};
 use crate::job::Product;
 use crate::transaction::{Transaction, put_read_outcome};
-use crate::{Data, Epoch, Name, Setup, ShardId, Step};
+use crate::{Data, Epoch, Limits, Name, Setup, ShardId, Step};
 
 const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
@@ -58,6 +58,8 @@ pub(super) fn execute(
         },
         declared: Vec::new(),
         effects: Effects::default(),
+        limits: setup.layout.limits,
+        read_bytes: 0,
     };
     let name = |step, to| Name { epoch, step, from: setup.node.shard.0, to };
     let mut all_outcomes = Vec::new();
@@ -85,6 +87,9 @@ struct Executor<'a> {
     /// For each key of the running transaction, its row's number and whether it may be written.
     declared: Vec<(usize, bool)>,
     effects: Effects,
+    limits: Limits,
+    /// The size of the answers to reads so far.
+    read_bytes: usize,
 }
 
 struct Borrowed {
@@ -102,7 +107,14 @@ impl Executor<'_> {
         } = self;
         let row = |key: usize| rows[declared[key].0].value.clone().map(|place| &values[place]);
         let Transaction::Event(stream, packed) = transaction else {
-            put_read_outcome(outcomes, (0..declared.len()).map(row));
+            let bytes: usize = (0..declared.len()).filter_map(row).map(<[u8]>::len).sum();
+            if self.read_bytes >= self.limits.read_bytes && bytes > self.limits.small_read_bytes() {
+                outcomes.put_bytes(&[]);
+                return Ok(());
+            }
+            let start = outcomes.len();
+            put_read_outcome(outcomes, (0..declared.len()).map(|key| (declared[key].0, row(key))));
+            self.read_bytes += outcomes.len() - start;
             return Ok(());
         };
         if usize::from(stream.0) >= application.streams().len() {

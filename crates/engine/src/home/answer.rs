@@ -69,10 +69,13 @@ pub(super) fn answer(
         }
     }
     for (position, &ticket) in (position..).zip(&declared.reads) {
-        let mut body = Vec::new();
-        body.put_number(epoch.0);
-        body.put_count(position);
-        body.extend_from_slice(next_outcome()?);
+        let (mut body, outcome) = (Vec::new(), next_outcome()?);
+        // A deferred read has no outcome, and its reply has no body.
+        if !outcome.is_empty() {
+            body.put_number(epoch.0);
+            body.put_count(position);
+            body.extend_from_slice(outcome);
+        }
         answers.reply(ticket, body.into());
     }
     Ok(answers)

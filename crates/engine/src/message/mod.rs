@@ -171,14 +171,27 @@ pub struct ReadAnswer {
 }
 
 impl ReadAnswer {
+    /// Whether this body of a read's [`Reply`] says that its epoch had no room for the answer. Then
+    /// ask again, with a new ticket.
+    pub fn is_deferred(body: &[u8]) -> bool {
+        body.is_empty()
+    }
+
     /// Reads the body of a read's [`Reply`].
     pub fn decode(body: &Bytes) -> Result<ReadAnswer, Malformed> {
         let mut reader = Reader(body);
-        Ok(ReadAnswer {
-            epoch: Epoch(reader.number()?),
-            position: reader.number()?,
-            rows: reader.list(|reader| Ok(reader.optional()?.map(|row| body.slice_ref(row))))?,
-        })
+        let (epoch, position) = (Epoch(reader.number()?), reader.number()?);
+        let mut rows: Vec<Option<Bytes>> = Vec::new();
+        for _ in 0..reader.count()? {
+            let row = match reader.number::<usize>()?.checked_sub(1) {
+                None => reader.optional()?.map(|row| body.slice_ref(row)),
+                Some(back) => {
+                    rows.iter().nth_back(back).ok_or(Malformed("a row repeats none"))?.clone()
+                }
+            };
+            rows.push(row);
+        }
+        Ok(ReadAnswer { epoch, position, rows })
     }
 }
 

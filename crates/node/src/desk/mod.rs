@@ -42,6 +42,7 @@ const DRAIN_POLL: Duration = Duration::from_millis(2);
 const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
 const READ_WAITS_MS: [u64; 5] = [500, 1000, 2000, 4000, 8000];
+const NO_ROOM_FOR_READS: &str = "too many large reads are waiting; send fewer at once";
 const NO_ROOM_FOR_RESULTS: &str = "the results are too large to keep; send smaller batches";
 
 /// Why a request got no answer from the ledger.
@@ -204,7 +205,15 @@ impl Desk {
 
     /// Reads stored keys at one point of the serial order, later than any result already seen.
     pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
-        let reply = self.ask(|ticket| Input::Read(Read { ticket, keys: keys.to_vec() })).await?;
+        let deadline = Instant::now() + RESULT_PATIENCE;
+        let request = |ticket| Input::Read(Read { ticket, keys: keys.to_vec() });
+        let mut reply = self.ask(request).await?;
+        while ReadAnswer::is_deferred(&reply) {
+            if Instant::now() > deadline {
+                return Err(Failure::Unavailable(NO_ROOM_FOR_READS.into()));
+            }
+            reply = self.ask(request).await?;
+        }
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
     }

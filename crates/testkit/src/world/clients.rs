@@ -186,6 +186,10 @@ impl World<'_> {
                     self.clients.unreplied.remove(&(number as usize));
                     self.history.resulted(*id, &body)?;
                 }
+                Purpose::Read(..) if ReadAnswer::is_deferred(&body) => {
+                    self.coverage.note("reads deferred");
+                    self.clients.answered_reads.insert(number);
+                }
                 Purpose::Read(reader, question) => {
                     self.coverage.note("reads answered");
                     let Ok(answer) = ReadAnswer::decode(&body) else {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::guard::{Guard, Unfinished};
 use crate::job::Product;
 use crate::{
     Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output, Reply,
@@ -141,10 +142,21 @@ impl Context {
         urgency: Urgency,
         work: impl FnOnce(&Setup) -> Result<Product, Malformed> + Send + 'static,
     ) {
+        self.spawn_guarded(epoch, urgency, |setup, _| Ok(work(setup)?));
+    }
+
+    /// Hands out a job that calls the application.
+    pub fn spawn_guarded(
+        &mut self,
+        epoch: Epoch,
+        urgency: Urgency,
+        work: impl FnOnce(&Setup, &dyn Guard) -> Result<Product, Unfinished> + Send + 'static,
+    ) {
         self.open_epoch(epoch).running_jobs += 1;
         let setup = self.setup.clone();
         let urgent = urgency == Urgency::NextEpochWaits;
-        self.output(Output::Job(Job { epoch, urgent, work: Box::new(move || work(&setup)) }));
+        let work = Box::new(move |guard: &dyn Guard| work(&setup, guard));
+        self.output(Output::Job(Job { epoch, urgent, work }));
     }
 }
 

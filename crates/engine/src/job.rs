@@ -1,6 +1,7 @@
 //! Work that needs none of a replica's state, and so can run beside it.
 
 use crate::groups::{Planned, Worked};
+use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::home::{Answers, Declared};
 use crate::{Data, Epoch, LaneId, Malformed};
 
@@ -8,8 +9,10 @@ use crate::{Data, Epoch, LaneId, Malformed};
 pub struct Job {
     pub(crate) epoch: Epoch,
     pub(crate) urgent: bool,
-    pub(crate) work: Box<dyn FnOnce() -> Result<Product, Malformed> + Send>,
+    pub(crate) work: Work,
 }
+
+type Work = Box<dyn FnOnce(&dyn Guard) -> Result<Product, Unfinished> + Send>;
 
 /// What a [`Job`] computed.
 pub struct Finished {
@@ -37,6 +40,16 @@ impl Job {
 
     /// Does the work.
     pub fn run(self) -> Finished {
-        Finished { epoch: self.epoch, product: (self.work)() }
+        self.run_guarded(&Unguarded).expect("only a guard holds a job")
+    }
+
+    /// Does the work under a guard. `None` if that holds it, and then its epoch never ends here.
+    pub fn run_guarded(self, guard: &dyn Guard) -> Option<Finished> {
+        let product = match (self.work)(guard) {
+            Ok(product) => Ok(product),
+            Err(Unfinished::Malformed(error)) => Err(error),
+            Err(Unfinished::Held) => return None,
+        };
+        Some(Finished { epoch: self.epoch, product })
     }
 }

@@ -14,6 +14,9 @@ use crate::{Epoch, LaneId, ShardId, SourceState, Step};
 pub struct Report {
     /// All duties up to this epoch are done.
     pub done: Epoch,
+    /// For each of its lanes, the last epoch whose answers it has let out.
+    #[serde(default)]
+    pub released: Vec<(LaneId, Epoch)>,
     /// The newest epoch known to have begun anywhere.
     pub begun: Epoch,
     /// The newest checkpoint known to be complete.

@@ -34,7 +34,7 @@ impl<'a> Key<'a> {
 /// What to run on the declared rows.
 #[derive(Clone, Copy)]
 pub(crate) enum Transaction<'a> {
-    /// An event of a stream, in its packed form.
+    /// An event of a stream: its [origin](crate::guard::Origin), and then its packed form.
     Event(StreamId, &'a [u8]),
     /// Its outcome is the rows themselves.
     Read,

@@ -49,8 +49,8 @@ impl Borrower {
         let borrowing =
             Borrowing { bodies, forwards: holders.into_iter().zip(collected).collect() };
         shard.context.trace(epoch).borrowed = Some(shard.context.now);
-        shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
-            executor::execute(setup, epoch, &self.work, &borrowing)
+        shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
+            executor::execute(setup, epoch, &self.work, &borrowing, guard)
         });
         Ok(None)
     }

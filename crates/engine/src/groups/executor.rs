@@ -10,9 +10,10 @@ use ledgerline_api::erased::Effects;
 use super::plan::{RowRef, Use, Work};
 use super::shortcut::LoanReader;
 use crate::codec::{Malformed, Put, Reader};
+use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::job::Product;
 use crate::transaction::{Transaction, put_read_outcome};
-use crate::{Data, Epoch, Limits, Name, Setup, ShardId, Step};
+use crate::{Data, Epoch, LaneId, Limits, Name, Setup, ShardId, Step};
 
 const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
@@ -42,13 +43,15 @@ pub(super) fn execute(
     epoch: Epoch,
     work: &Work,
     Borrowing { bodies, forwards }: &Borrowing,
-) -> Result<Product, Malformed> {
+    guard: &dyn Guard,
+) -> Result<Product, Unfinished> {
     let (events, lent) = bodies.split_at(work.lanes.len());
     let owners = work.lenders.iter().map(|&(owner, _)| owner);
     let lenders = owners.clone().zip(lent).map(|(owner, it)| LoanReader::new(owner, it, forwards));
     let rows_each = work.uses.len() / lent.len().max(1);
     let mut executor = Executor {
         application: &setup.application,
+        guard,
         uses: Reader(&work.uses),
         lenders: lenders.collect::<Result<_, _>>()?,
         worked: Worked {
@@ -67,7 +70,7 @@ pub(super) fn execute(
         let mut transactions = Reader(body);
         let mut outcomes = Vec::with_capacity(body.len());
         for _ in 0..count {
-            executor.run(Transaction::read(&mut transactions)?, &mut outcomes)?;
+            executor.run((epoch, lane), Transaction::read(&mut transactions)?, &mut outcomes)?;
         }
         all_outcomes.push(Data::new(name(Step::Outcomes, lane.0), outcomes));
     }
@@ -81,6 +84,7 @@ pub(super) fn execute(
 
 struct Executor<'a> {
     application: &'a Application,
+    guard: &'a dyn Guard,
     uses: Reader<'a>,
     lenders: Vec<LoanReader<'a>>,
     worked: Worked,
@@ -100,13 +104,23 @@ struct Borrowed {
 
 impl Executor<'_> {
     #[inline]
-    fn run(&mut self, transaction: Transaction, outcomes: &mut Vec<u8>) -> Result<(), Malformed> {
+    fn run(
+        &mut self,
+        batch: (Epoch, LaneId),
+        transaction: Transaction,
+        outcomes: &mut Vec<u8>,
+    ) -> Result<(), Unfinished> {
         self.find_rows()?;
         let Executor {
-            application, worked: Worked { rows, values, .. }, declared, effects, ..
+            application,
+            guard,
+            worked: Worked { rows, values, .. },
+            declared,
+            effects,
+            ..
         } = self;
         let row = |key: usize| rows[declared[key].0].value.clone().map(|place| &values[place]);
-        let Transaction::Event(stream, packed) = transaction else {
+        let Transaction::Event(stream, parcel) = transaction else {
             let bytes: usize = (0..declared.len()).filter_map(row).map(<[u8]>::len).sum();
             if self.read_bytes >= self.limits.read_bytes && bytes > self.limits.small_read_bytes() {
                 outcomes.put_bytes(&[]);
@@ -118,9 +132,20 @@ impl Executor<'_> {
             return Ok(());
         };
         if usize::from(stream.0) >= application.streams().len() {
-            return Err(Malformed("an event is of an unknown stream"));
+            return Err(Malformed("an event is of an unknown stream").into());
         }
-        application.apply(stream, packed, declared.len(), &row, effects);
+        let mut parcel = Reader(parcel);
+        let origin @ Origin { partition, offset, .. } = Origin::read(stream, &mut parcel)?;
+        let (id, event, keys) = (origin.call_id(batch, CallKind::Apply), parcel.0, declared.len());
+        match guard.enter(&Call { id, partition, offset, event, keys, row: &row }) {
+            Ruling::Run => application.apply(stream, event, keys, &row, effects),
+            Ruling::Reject => {
+                outcomes.put_bytes(POISON);
+                return Ok(());
+            }
+            Ruling::Hold => return Err(Unfinished::Held),
+        }
+        guard.leave();
         if effects.writes().any(|(key, _)| !declared[key].1) {
             outcomes.put_bytes(DECLARED_DIFFERENTLY);
             return Ok(());

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, LedgerTime, StreamId};
+use ledgerline_api::erased::{Declaration, LedgerTime, Payload};
 
 use crate::batch::Batch;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
+use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::source::Record;
 use crate::transaction::{Key, Transaction};
 use crate::{Data, Epoch, LaneId, Layout, Name, Partition, Step, Ticket};
@@ -77,7 +78,11 @@ impl<'a> Envelope<'a> {
     }
 }
 
-pub(super) fn declare(application: &Application, batch: &Batch) -> Result<Declared, Malformed> {
+pub(super) fn declare(
+    application: &Application,
+    batch: &Batch,
+    guard: &dyn Guard,
+) -> Result<Declared, Unfinished> {
     let record_bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
     let mut out = Buffers {
         keys: Vec::with_capacity(record_bytes / 2),
@@ -87,11 +92,11 @@ pub(super) fn declare(application: &Application, batch: &Batch) -> Result<Declar
     };
     for run in &batch.runs {
         if usize::from(run.partition.stream.0) >= application.streams().len() {
-            return Err(Malformed("a batch holds events of an unknown stream"));
+            return Err(Malformed("a batch holds events of an unknown stream").into());
         }
         let mut reader = Reader(&run.records);
         for _ in 0..run.count {
-            out.add_event(application, run.partition.stream, Record::read(&mut reader)?);
+            out.add_event(application, guard, batch, run.partition, Record::read(&mut reader)?)?;
         }
     }
     for read in &batch.reads {
@@ -121,14 +126,37 @@ struct Buffers {
     transactions: Vec<u8>,
     envelopes: Vec<u8>,
     declaration: Declaration,
+    events: u32,
+    /// An event's [`Origin`] and packed form.
+    parcel: Vec<u8>,
 }
 
 impl Buffers {
     #[inline]
-    fn add_event(&mut self, application: &Application, stream: StreamId, record: Record) {
-        application.declare(stream, record.payload, &mut self.declaration);
-        let declaration = &self.declaration;
-        let (id, rejection) = (declaration.id().map(str::as_bytes), declaration.rejection());
+    fn add_event(
+        &mut self,
+        application: &Application,
+        guard: &dyn Guard,
+        batch: &Batch,
+        partition: Partition,
+        record: Record,
+    ) -> Result<(), Unfinished> {
+        let origin = Origin { place: self.events, partition, offset: record.offset };
+        self.events += 1;
+        let kind = CallKind::Declare { batch: batch.digest };
+        let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
+        let event = if let Payload::Value(value) = record.payload { value } else { &[] };
+        let call = Call { id, partition, offset: record.offset, event, keys: 0, row: &|_| None };
+        let declaration = &mut self.declaration;
+        let (id, rejection) = match guard.enter(&call) {
+            Ruling::Run => {
+                application.declare(partition.stream, record.payload, declaration);
+                guard.leave();
+                (declaration.id().map(str::as_bytes), declaration.rejection())
+            }
+            Ruling::Reject => (None, Some(POISON)),
+            Ruling::Hold => return Err(Unfinished::Held),
+        };
         Envelope { offset: record.offset, id, ticket: record.ticket, rejection }
             .write(&mut self.envelopes);
         if rejection.is_none() {
@@ -138,7 +166,11 @@ impl Buffers {
             for (bytes, writes) in declaration.keys() {
                 Key { bytes, writes }.write(&mut self.keys);
             }
-            Transaction::Event(stream, declaration.packed()).write(&mut self.transactions);
+            self.parcel.clear();
+            origin.write(&mut self.parcel);
+            self.parcel.extend_from_slice(declaration.packed());
+            Transaction::Event(partition.stream, &self.parcel).write(&mut self.transactions);
         }
+        Ok(())
     }
 }

@@ -56,9 +56,9 @@ impl Home {
         let Cut { epoch, digest, record } = cut;
         if let Entry::Vacant(entry) = self.early.entry((epoch, lane, digest)) {
             entry.insert(None);
-            context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+            context.spawn_guarded(epoch, Urgency::RunsBeside, move |setup, guard| {
                 let batch = Batch::decode(setup.ledger, &record)?.expect("this replica wrote it");
-                let declared = declare::declare(&setup.application, &batch)?;
+                let declared = declare::declare(&setup.application, &batch, guard)?;
                 Ok(Product::DeclaredEarly(lane, digest, declared))
             });
         }
@@ -90,8 +90,8 @@ impl Home {
         if let Some(early) = self.early.remove(&(epoch, lane, digest)) {
             return early;
         }
-        context.spawn(epoch, Urgency::RunsBeside, move |setup| {
-            Ok(Product::Declared(lane, declare::declare(&setup.application, &batch)?))
+        context.spawn_guarded(epoch, Urgency::RunsBeside, move |setup, guard| {
+            Ok(Product::Declared(lane, declare::declare(&setup.application, &batch, guard)?))
         });
         None
     }
@@ -138,6 +138,10 @@ impl Home {
             context.trace(*released).answered = Some(context.now);
             stay.stage = Stage::Released(release(std::mem::take(answers), stay.ours, context));
         }
+    }
+
+    pub fn released(&self) -> impl Iterator<Item = (LaneId, Epoch)> {
+        self.released.iter().map(|(&lane, &epoch)| (lane, epoch))
     }
 
     pub fn is_done_with(&self, epoch: Epoch) -> bool {

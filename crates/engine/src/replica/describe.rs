@@ -7,12 +7,13 @@ use crate::{Report, Wait};
 impl Replica {
     /// Describes the replica's state.
     pub fn report(&self) -> Report {
-        let Shard { context, exchange, .. } = &self.shard;
+        let Shard { context, exchange, home, .. } = &self.shard;
         let mut others = context.layout().all_shards().filter(|&shard| shard != context.shard());
         let leading = self.lanes.iter().filter(|lane| lane.sequencer.is_leading(context));
         let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
         Report {
             done: context.done,
+            released: home.released().collect(),
             begun: context.begun,
             complete: context.complete,
             stored: self.saving.stored,

@@ -1,0 +1,136 @@
+//! Letting the shell watch each call of the application, and stop one that must not be made.
+//!
+//! An application that loops or overflows its stack never returns, so only something outside the
+//! call can tell which event it was on. The engine says so before each call, and does as it is told.
+
+use std::fmt;
+
+use ledgerline_api::erased::StreamId;
+use serde::{Deserialize, Serialize};
+
+use crate::batch::POSITIONS_PER_LANE;
+use crate::codec::{Malformed, Put, Reader};
+use crate::{Epoch, LaneId, Partition};
+
+/// The outcome of an event that gets [`Ruling::Reject`]. Replays must give the same bytes for ever.
+pub(crate) const POISON: &[u8] = br#""status":"rejected","reason":"poison","detail":"the application hung or crashed on this event, and an operator rejected it""#;
+
+/// Names one call of the application, the same on every replica and in every replay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CallId {
+    /// The `epoch` of the event's result.
+    pub epoch: Epoch,
+    /// Its `position`.
+    pub position: u64,
+    /// Which of the event's two calls it is.
+    pub kind: CallKind,
+}
+
+/// What the application is asked to do with an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CallKind {
+    /// Parse it and declare its keys.
+    Declare {
+        /// Its batch's digest. A batch may be declared before it is in the order log, where a rival
+        /// with other events at the same positions can still win.
+        batch: u64,
+    },
+    /// Apply it.
+    Apply,
+}
+
+impl fmt::Display for CallId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.epoch, self.position)
+    }
+}
+
+/// A call that is about to be made, with all that its outcome depends on.
+pub struct Call<'a> {
+    /// Its name.
+    pub id: CallId,
+    /// The event's source partition.
+    pub partition: Partition,
+    /// The event's offset there.
+    pub offset: i64,
+    /// The record's value if it is being declared, and the packed event if it is being applied.
+    pub event: &'a [u8],
+    /// How many keys it has declared so far.
+    pub keys: usize,
+    /// The row of each of them.
+    pub row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
+}
+
+/// What to do about a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ruling {
+    /// Make it.
+    Run,
+    /// Reject the event as `poison` instead. No replica may ever have let an outcome of it out.
+    Reject,
+    /// Give the whole job up, so that nothing that depends on the event happens in this replica.
+    Hold,
+}
+
+/// Watches the calls of one job, on its thread. It is asked twice an event, so it must be cheap.
+pub trait Guard {
+    /// A call is about to be made.
+    fn enter(&self, call: &Call) -> Ruling;
+
+    /// The call that got [`Ruling::Run`] has returned.
+    fn leave(&self);
+}
+
+pub(crate) struct Unguarded;
+
+impl Guard for Unguarded {
+    fn enter(&self, _: &Call) -> Ruling {
+        Ruling::Run
+    }
+
+    fn leave(&self) {}
+}
+
+/// Why a job has no product.
+pub(crate) enum Unfinished {
+    Held,
+    Malformed(Malformed),
+}
+
+impl From<Malformed> for Unfinished {
+    fn from(error: Malformed) -> Unfinished {
+        Unfinished::Malformed(error)
+    }
+}
+
+/// Where an event is from. It travels in front of the packed event, so that an executor can name it.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    /// Its place among its batch's events.
+    pub place: u32,
+    pub partition: Partition,
+    pub offset: i64,
+}
+
+impl Origin {
+    #[inline]
+    pub fn write(self, out: &mut Vec<u8>) {
+        out.put_number(self.place.into());
+        out.put_number(self.partition.index.into());
+        out.put_number(self.offset.cast_unsigned());
+    }
+
+    #[inline]
+    pub fn read(stream: StreamId, reader: &mut Reader) -> Result<Origin, Malformed> {
+        let (place, index) = (reader.number()?, reader.number()?);
+        let offset = reader.number::<u64>()?.cast_signed();
+        Ok(Origin { place, partition: Partition { stream, index }, offset })
+    }
+
+    #[inline]
+    pub fn call_id(self, (epoch, lane): (Epoch, LaneId), kind: CallKind) -> CallId {
+        let position = u64::from(lane.0) * POSITIONS_PER_LANE as u64 + u64::from(self.place);
+        CallId { epoch, position, kind }
+    }
+}

@@ -1,0 +1,209 @@
+//! An operator's calls: creating the log, changing its servers, and recovering from a disaster.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::placement::place;
+use super::{Client, check_servers, no_leader, persist, unexpected};
+use crate::wire::{MAX_NUMBER, Request, Response};
+use crate::{Error, Lane, LogStatus, Member};
+
+/// The shape of a new log.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// How many servers hold each lane: 3 or 5, or 1 for a trial.
+    pub group_size: usize,
+    /// Each lane's lowest offset. Reading from below it gives [`crate::ReadError::Trimmed`].
+    pub bases: Vec<i64>,
+}
+
+/// A lane that goes on from one copy, which may lack committed records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recovered {
+    /// The lane's number.
+    pub lane: Lane,
+    /// The server whose copy was the most up to date.
+    pub from_server: String,
+    /// The last offset that was saved. Any later record is lost, and its offset is used again.
+    pub last_offset: i64,
+    /// The members that did not answer. They are taken in again if they return.
+    pub absent: Vec<String>,
+}
+
+impl Client {
+    /// Creates the lanes that do not exist yet on the configured servers, all of which must run.
+    ///
+    /// It is safe to repeat, and to call from several processes with one configuration. But it
+    /// cannot tell a log that never existed from one whose every disk is lost. So keep a mark
+    /// elsewhere: call this only while the mark is absent, and append only once it is set.
+    pub async fn create(&self, plan: &Plan, wait: Duration) -> Result<(), Error> {
+        let lanes = u16::try_from(plan.bases.len()).ok().filter(|&lanes| lanes > 0);
+        let is_in_range = |&base: &i64| (0..MAX_NUMBER as i64 / 2).contains(&base);
+        let Some(lanes) = lanes.filter(|_| plan.bases.iter().all(is_in_range)) else {
+            let complaint = "an order log needs 1 to 65,535 lanes, with base offsets from 0 up";
+            return Err(Error::Invalid(complaint.to_owned()));
+        };
+        let servers = &self.shared.configured;
+        let groups = assign(&vec![Vec::new(); plan.bases.len()], servers, plan.group_size)?;
+        let attempt = async || {
+            let status = self.status().await;
+            if !status.lanes.is_empty() && status.lanes.len() != plan.bases.len() {
+                return Ok(Err(Error::Invalid(format!(
+                    "the order log exists, with {} lanes and not {lanes}; check the configuration",
+                    status.lanes.len()
+                ))));
+            }
+            let is_whole = |lane: &&crate::LaneSummary| lane.counting >= lane.members.len();
+            let is_done = |lane: Lane| {
+                let summary = status.lanes.get(usize::from(lane));
+                summary.filter(is_whole).is_some_and(|summary| summary.leader.is_some())
+            };
+            let missing: Vec<_> = (0..lanes).filter(|&lane| !is_done(lane)).collect();
+            if missing.is_empty() {
+                return Ok(Ok(()));
+            }
+            // A server that is down may hold a lane that seems not to exist.
+            all_answer(&status)?;
+            let creations = missing.iter().map(async |&lane| {
+                let members = groups[usize::from(lane)].clone();
+                let founder = self.most_up_to_date(&status, lane).await;
+                let founder = founder.unwrap_or_else(|| members[0].name.clone());
+                let base = plan.bases[usize::from(lane)] as u64;
+                self.shared.ask(&founder, Request::Create { lane, lanes, members, base }).await
+            });
+            join_all(creations).await.into_iter().try_for_each(|answer| answer.map(drop))?;
+            Err(format!("not every member of lane {} has joined yet", missing[0]))
+        };
+        persist("create the order log", wait, || attempt()).await?
+    }
+
+    /// Moves the lanes, under load, so that exactly these servers hold them, evenly.
+    ///
+    /// This adds, removes and replaces servers. New ones must be running. Each lane's group keeps
+    /// its assignment and works toward it by itself, so the call is safe to interrupt and repeat.
+    /// Once it has returned, a server that was left out may be stopped.
+    pub async fn set_servers(
+        &self,
+        servers: &[Member],
+        group_size: usize,
+        wait: Duration,
+    ) -> Result<(), Error> {
+        assign(&[], servers, group_size)?;
+        servers.iter().for_each(|server| self.shared.discover(server));
+        // The placement is chosen once, and not again from a log that has moved part of the way.
+        let chosen = Mutex::new(None);
+        let attempt = async || {
+            let known = chosen.lock().clone();
+            let groups = match known {
+                Some(groups) => groups,
+                None => self.choose_groups(servers, group_size).await?,
+            };
+            *chosen.lock() = Some(groups.clone());
+            let moves = (0..).zip(groups).map(|(lane, members)| self.move_lane(lane, members));
+            join_all(moves).await.into_iter().collect::<Result<(), String>>()
+        };
+        persist("change the log servers", wait, || attempt()).await
+    }
+
+    async fn choose_groups(&self, servers: &[Member], size: usize) -> Result<Vec<Vec<Member>>, String> {
+        let status = self.status().await;
+        if status.lanes.is_empty() || status.lanes.iter().any(|lane| lane.leader.is_none()) {
+            return Err(status.problems.join("; "));
+        }
+        let current: Vec<_> = status.lanes.into_iter().map(|lane| lane.members).collect();
+        let groups = assign(&current, servers, size).map_err(|error| error.to_string())?;
+        for server in servers {
+            let mut lanes = groups.iter().zip(&current);
+            if lanes.any(|(next, now)| next.contains(server) && !now.contains(&server.name)) {
+                self.shared.ask(&server.name, Request::Status).await?;
+            }
+        }
+        Ok(groups)
+    }
+
+    async fn move_lane(&self, lane: Lane, members: Vec<Member>) -> Result<(), String> {
+        let report = self.shared.ask_leader(lane, Request::Report { lane, open: false }).await?;
+        let Response::Report(Some(report)) = report else { return Err(no_leader(lane)) };
+        if report.settled && report.assigned == members {
+            return Ok(());
+        }
+        let names: Vec<_> = members.iter().map(|member| member.name.clone()).collect();
+        if report.assigned != members {
+            self.shared.ask_leader(lane, Request::Assign { lane, members }).await?;
+        }
+        Err(format!("lane {lane} is still moving to {}", names.join(", ")))
+    }
+
+    /// Makes every lane that has no majority go on from its most up-to-date copy among the
+    /// servers that answer. **Committed records that no such copy holds are lost.**
+    ///
+    /// Stop the servers that do not answer first, or they may go on as a second log. Lanes that
+    /// have a leader, or can resume by themselves, lose nothing.
+    pub async fn recover_accepting_data_loss(&self, wait: Duration) -> Result<Vec<Recovered>, Error> {
+        let recovered = Mutex::new(Vec::new());
+        let attempt = async || {
+            let status = self.status().await;
+            if status.lanes.is_empty() {
+                return Err(status.problems.join("; "));
+            }
+            let stuck = status.lanes.iter().filter(|summary| summary.leader.is_none());
+            let recoveries = stuck.map(async |summary| {
+                let lane = summary.lane;
+                let from_server = self.most_up_to_date(&status, lane).await.ok_or_else(|| {
+                    format!("no log server that answers holds a copy of lane {lane}")
+                })?;
+                let asked = self.shared.ask(&from_server, Request::RecoverAcceptingDataLoss { lane });
+                let Response::Recovered { end, absent } = asked.await? else {
+                    return Err(unexpected());
+                };
+                let last_offset = end as i64 - 1;
+                recovered.lock().push(Recovered { lane, from_server, last_offset, absent });
+                Err(format!("lane {lane} is electing a leader"))
+            });
+            join_all(recoveries).await.into_iter().collect::<Result<(), String>>()
+        };
+        persist("recover the order log", wait, || attempt()).await?;
+        let mut recovered = recovered.into_inner();
+        recovered.sort_by_key(|recovered| recovered.lane);
+        Ok(recovered)
+    }
+
+    /// The server that the others would leave the founding of the lane's group to.
+    async fn most_up_to_date(&self, status: &LogStatus, lane: Lane) -> Option<String> {
+        let asked = status.copies_of(lane).map(async |(server, copy)| {
+            let answer = self.shared.ask(&server.name, Request::Report { lane, open: false }).await;
+            let Ok(Response::Report(Some(report))) = answer else { return None };
+            let votes = copy.members.iter().any(|member| member.name == server.name);
+            Some((report.last, votes, server.name.clone()))
+        });
+        join_all(asked).await.into_iter().flatten().max().map(|(_, _, name)| name)
+    }
+}
+
+fn all_answer(status: &LogStatus) -> Result<(), String> {
+    status.servers.iter().try_for_each(|report| report.status.as_ref().map(drop).map_err(Clone::clone))
+}
+
+/// Places the lanes on the servers, whatever their order.
+fn assign(
+    current: &[Vec<String>],
+    servers: &[Member],
+    group_size: usize,
+) -> Result<Vec<Vec<Member>>, Error> {
+    check_servers(servers)?;
+    if ![1, 3, 5].contains(&group_size) || group_size > servers.len() {
+        return Err(Error::Invalid(format!(
+            "groups of {group_size} cannot be made from {} log servers; a group has 3 or 5 \
+             servers, or 1 for a trial",
+            servers.len()
+        )));
+    }
+    let mut servers = servers.to_vec();
+    servers.sort();
+    let names: Vec<_> = servers.iter().map(|server| server.name.as_str()).collect();
+    let members = |group: Vec<usize>| group.into_iter().map(|at| servers[at].clone()).collect();
+    Ok(place(current, &names, group_size).into_iter().map(members).collect())
+}

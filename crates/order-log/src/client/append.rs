@@ -1,0 +1,152 @@
+//! Takes one lane's records to its leader, in order and many at a time.
+//!
+//! A record stays queued until it is committed. After a refusal or a change of leader, all that
+//! are queued are offered again from the first.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::{CALL_TIMEOUT, Shared, no_leader};
+use crate::wire::{Channel, Failure, Link, Request};
+use crate::{Lane, MAX_RECORD_BYTES};
+
+const QUEUE_BYTES: usize = 64 << 20;
+const QUEUE_RECORDS: usize = 16_384;
+const WINDOW_BYTES: usize = 8 << 20;
+const WINDOW_RECORDS: usize = 512;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+/// A wait is a problem to report once it has lasted this long.
+const PROBLEM_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Queue {
+    state: Mutex<State>,
+    pushed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    records: VecDeque<Bytes>,
+    bytes: usize,
+    /// Since when the first record has been the first.
+    waiting_since: Option<Instant>,
+    obstacle: Option<String>,
+}
+
+impl Queue {
+    pub fn push(&self, record: Bytes) {
+        if record.len() > MAX_RECORD_BYTES {
+            return tracing::error!("the order log takes no record of {} bytes", record.len());
+        }
+        let mut state = self.state.lock();
+        if state.bytes + record.len() <= QUEUE_BYTES && state.records.len() < QUEUE_RECORDS {
+            state.bytes += record.len();
+            state.records.push_back(record);
+            state.waiting_since.get_or_insert_with(Instant::now);
+            self.pushed.notify_one();
+        }
+    }
+
+    /// Drops the first record, and gives its size.
+    fn pop(&self) -> usize {
+        let mut state = self.state.lock();
+        let bytes = state.records.pop_front().map_or(0, |record| record.len());
+        state.bytes -= bytes;
+        state.waiting_since = (!state.records.is_empty()).then(Instant::now);
+        state.obstacle = None;
+        bytes
+    }
+
+    fn get(&self, position: usize) -> Option<Bytes> {
+        self.state.lock().records.get(position).cloned()
+    }
+
+    pub fn problem(&self, lane: Lane) -> Option<String> {
+        let state = self.state.lock();
+        state.waiting_since.filter(|since| since.elapsed() > PROBLEM_AFTER)?;
+        Some(state.obstacle.clone().unwrap_or_else(|| held_up(lane, "it has not answered")))
+    }
+}
+
+fn held_up(lane: Lane, why: impl std::fmt::Display) -> String {
+    format!(
+        "the leader of lane {lane} of the order log commits nothing ({why}); \
+         look at the log servers' status for a full or slow disk"
+    )
+}
+
+pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) {
+    let mut directory = shared.directory.subscribe();
+    let link_to = |name: &str| shared.peers.link(name, Channel::Records(lane));
+    let mut pause = SHORTEST_PAUSE;
+    loop {
+        let leader = directory.borrow().leader(lane);
+        let link = leader.as_ref().map(|(name, _)| link_to(name));
+        let replaced = async {
+            loop {
+                let (now, holders) = {
+                    let directory = directory.borrow_and_update();
+                    (directory.leader(lane), directory.holders(lane))
+                };
+                if now != leader {
+                    return now;
+                }
+                // Any of them may be the next leader, and should then not have to be dialled.
+                holders.iter().for_each(|name| drop(link_to(name)));
+                _ = directory.changed().await;
+            }
+        };
+        let offered = async {
+            let Some(link) = &link else {
+                queue.state.lock().obstacle = Some(no_leader(lane));
+                return std::future::pending().await;
+            };
+            let failure = offer(link, lane, &queue, &mut pause).await;
+            queue.state.lock().obstacle = Some(held_up(lane, failure));
+            sleep(pause).await;
+            pause = (2 * pause).min(LONGEST_PAUSE);
+        };
+        tokio::select! {
+            () = offered => {}
+            _ = replaced => {
+                pause = SHORTEST_PAUSE;
+                link.iter().for_each(Link::close);
+            }
+        }
+    }
+}
+
+/// Sends the queue from its start, and all that joins it, until something fails.
+async fn offer(link: &Link, lane: Lane, queue: &Queue, pause: &mut Duration) -> Failure {
+    let (mut sent, mut bytes) = (FuturesOrdered::new(), 0);
+    loop {
+        while bytes < WINDOW_BYTES
+            && sent.len() < WINDOW_RECORDS
+            && let Some(record) = queue.get(sent.len())
+        {
+            bytes += record.len();
+            sent.push_back(link.call(Request::Append { lane, record }, CALL_TIMEOUT));
+        }
+        tokio::select! {
+            () = queue.pushed.notified() => {}
+            Some(answer) = sent.next() => {
+                if let Err(failure) = answer {
+                    // The rest must be answered first, or each new offer would add to them.
+                    while sent.next().await.is_some() {}
+                    return failure;
+                }
+                bytes -= queue.pop();
+                *pause = SHORTEST_PAUSE;
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Which servers there are, and who leads each lane.
+//!
+//! The client keeps a request waiting at every server, which the server answers as soon as it
+//! gains or loses a lane. So a new leader is known at once, and without asking the old one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{RETRY_PAUSE, Shared};
+use crate::raft::LeaderId;
+use crate::wire::{Failure, Request, Response, View};
+use crate::{Lane, Member};
+
+/// A server answers within a second even if nothing changes.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Directory {
+    /// Each server's last answer, if it has given any.
+    servers: BTreeMap<String, Option<Result<View, Failure>>>,
+}
+
+impl Directory {
+    fn views(&self) -> impl Iterator<Item = (&String, &View)> {
+        self.servers.iter().filter_map(|(name, last)| Some((name, last.as_ref()?.as_ref().ok()?)))
+    }
+
+    /// Of those that claim the lane, the one that was elected last.
+    pub fn leader(&self, lane: Lane) -> Option<(String, LeaderId)> {
+        let claims = self.views().filter_map(|(name, view)| Some((name, (*view.lanes.get(&lane)?)?)));
+        claims.max_by_key(|&(_, id)| id).map(|(name, id)| (name.clone(), id))
+    }
+
+    /// The servers from which the lane can be read.
+    pub fn holders(&self, lane: Lane) -> Vec<String> {
+        let holding = self.views().filter(|(_, view)| view.lanes.contains_key(&lane));
+        holding.map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn servers_in_groups(&self) -> Vec<Member> {
+        let in_groups = self.views().filter(|(_, view)| !view.lanes.is_empty());
+        in_groups.flat_map(|(_, view)| view.servers.clone()).collect()
+    }
+
+    /// Servers that are set up wrongly. Those that are down matter only if all are.
+    pub fn problems(&self) -> Vec<String> {
+        let is_cut_off = self.views().next().is_none();
+        let failures = self.servers.values().filter_map(|last| last.as_ref()?.as_ref().err());
+        let matters = |failure: &&Failure| is_cut_off || matches!(failure, Failure::Misconfigured(_));
+        failures.filter(matters).map(Failure::to_string).collect()
+    }
+
+    /// Whether the groups have moved on without this server.
+    fn has_forgotten(&self, name: &str) -> bool {
+        let mut in_groups = self.views().filter(|(_, view)| !view.lanes.is_empty()).peekable();
+        in_groups.peek().is_some()
+            && in_groups.all(|(_, view)| view.servers.iter().all(|server| server.name != name))
+    }
+}
+
+impl Shared {
+    /// Watches the server, unless that is being done.
+    pub fn discover(self: &Arc<Self>, server: &Member) {
+        self.peers.learn(server);
+        self.directory.send_if_modified(|directory| {
+            directory.servers.entry(server.name.clone()).or_insert_with(|| {
+                self.spawn(self.clone().watch(server.name.clone()));
+                None
+            });
+            false
+        });
+    }
+
+    async fn watch(self: Arc<Self>, name: String) {
+        let is_configured = self.configured.iter().any(|server| server.name == name);
+        let mut version = 0;
+        loop {
+            let answer = self.peers.call(&name, Request::Watch { version }, WATCH_TIMEOUT).await;
+            let view = answer.and_then(|answer| match answer {
+                Response::View(view) => Ok(view),
+                _ => Err(Failure::unexpected()),
+            });
+            let (last_version, has_failed) = (version, view.is_err());
+            version = view.as_ref().map_or(0, |view| view.version);
+            view.iter().flat_map(|view| &view.servers).for_each(|server| self.discover(server));
+            let mut is_forgotten = false;
+            self.directory.send_if_modified(|directory| {
+                directory.servers.insert(name.clone(), Some(view));
+                is_forgotten = has_failed && !is_configured && directory.has_forgotten(&name);
+                if is_forgotten {
+                    directory.servers.remove(&name);
+                }
+                version != last_version
+            });
+            if has_failed && last_version != 0 {
+                self.peers.disconnect(&name);
+            }
+            if is_forgotten {
+                return;
+            }
+            if has_failed {
+                sleep(2 * RETRY_PAUSE).await;
+            }
+        }
+    }
+}

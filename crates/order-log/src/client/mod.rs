@@ -1,0 +1,183 @@
+//! The order log's client, for nodes and for an operator's commands.
+
+mod admin;
+mod append;
+mod directory;
+mod placement;
+mod read;
+mod status;
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_security::Connector;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+pub use self::admin::{Plan, Recovered};
+use self::append::Queue;
+use self::directory::Directory;
+pub use self::read::{Reader, Records};
+use crate::wire::{Failure, Peers, Request, Response};
+use crate::{Error, Lane, Member};
+
+/// For a request that may wait for a commit.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const TRIM_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How a client finds the log.
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// The ledger's id.
+    pub ledger: u64,
+    /// Some of the log servers. Any one that answers names the rest of its groups.
+    pub servers: Vec<Member>,
+    /// How connections are secured.
+    pub connector: Connector,
+}
+
+/// A client of all lanes. Its tasks end with its last clone and its last [`Reader`].
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    _stop: Arc<DropGuard>,
+}
+
+struct Shared {
+    configured: Vec<Member>,
+    peers: Peers,
+    directory: watch::Sender<Directory>,
+    queues: Mutex<HashMap<Lane, Arc<Queue>>>,
+    runtime: Handle,
+    stopped: CancellationToken,
+}
+
+impl Client {
+    /// Begins to look for the servers. It must be called inside a tokio runtime.
+    pub fn new(config: ClientConfig) -> Client {
+        let shared = Arc::new(Shared {
+            peers: Peers::new(config.ledger, config.connector, &config.servers),
+            configured: config.servers,
+            directory: watch::Sender::default(),
+            queues: Mutex::default(),
+            runtime: Handle::current(),
+            stopped: CancellationToken::new(),
+        });
+        shared.configured.iter().for_each(|server| shared.discover(server));
+        Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared }
+    }
+
+    /// Offers a record to the lane's leader, after those offered before, until it is committed.
+    ///
+    /// It never blocks. After a change of leader the record may be committed twice, or after a
+    /// later one. It is dropped if it is larger than [`crate::MAX_RECORD_BYTES`], or if 64 MiB
+    /// are waiting for the lane already.
+    pub fn append(&self, lane: Lane, record: Bytes) {
+        let mut queues = self.shared.queues.lock();
+        let queue = queues.entry(lane).or_insert_with(|| {
+            let queue = Arc::<Queue>::default();
+            self.shared.spawn(append::deliver(self.shared.clone(), lane, queue.clone()));
+            queue
+        });
+        queue.push(record);
+    }
+
+    /// Reads the lane's committed records, from the first at or after this offset.
+    pub fn read(&self, lane: Lane, from: i64) -> Reader {
+        Reader::start(self.clone(), lane, from.max(0) as u64)
+    }
+
+    /// Lets the servers drop the lane's records below this offset, which must be committed.
+    pub async fn trim(&self, lane: Lane, before: i64) -> Result<(), Error> {
+        let request = Request::Trim { lane, before: before.max(0) as u64 };
+        let what = format!("trim lane {lane} of the order log");
+        persist(&what, TRIM_PATIENCE, || self.shared.ask_leader(lane, request.clone())).await?;
+        Ok(())
+    }
+
+    /// What keeps this client from working just now, each with its remedy.
+    pub fn problems(&self) -> Vec<String> {
+        let mut problems = self.shared.directory.borrow().problems();
+        let queues = self.shared.queues.lock();
+        problems.extend(queues.iter().filter_map(|(&lane, queue)| queue.problem(lane)));
+        problems.sort();
+        problems
+    }
+}
+
+impl Shared {
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    }
+
+    async fn ask(&self, name: &str, request: Request) -> Result<Response, String> {
+        self.peers.call(name, request, CALL_TIMEOUT).await.map_err(|failure| failure.to_string())
+    }
+
+    /// Gives up as soon as another server leads.
+    async fn ask_leader(&self, lane: Lane, request: Request) -> Result<Response, String> {
+        let mut directory = self.directory.subscribe();
+        let leader = directory.borrow().leader(lane).ok_or_else(|| no_leader(lane))?;
+        tokio::select! {
+            answer = self.ask(&leader.0, request) => answer,
+            _ = directory.wait_for(|now| now.leader(lane).as_ref() != Some(&leader)) => {
+                Err(format!("the leader of lane {lane} changed"))
+            }
+        }
+    }
+}
+
+fn no_leader(lane: Lane) -> String {
+    format!(
+        "lane {lane} of the order log has no leader; start its log servers, of which it needs a \
+         majority, and all after a majority has restarted"
+    )
+}
+
+fn unexpected() -> String {
+    Failure::unexpected().to_string()
+}
+
+/// Repeats an attempt until it succeeds or the time is up. The error gives the last obstacle.
+async fn persist<T, F: Future<Output = Result<T, String>>>(
+    what: &str,
+    wait: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T, Error> {
+    let mut obstacle = "the log servers did not answer".to_owned();
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Ok(done) => return done,
+                Err(why) => obstacle = why,
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    };
+    let done = timeout(wait, attempts).await;
+    done.map_err(|_| {
+        Error::Unavailable(format!("could not {what} in {wait:?}: {obstacle}. It is safe to repeat"))
+    })
+}
+
+/// Refuses a list that is empty, or has a name or an address twice.
+pub(crate) fn check_servers(servers: &[Member]) -> Result<(), Error> {
+    let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    let complaint = servers.iter().find_map(|Member { name, address }| {
+        if !names.insert(name) {
+            Some(format!("two log servers are named {name}; give each a name of its own"))
+        } else if !addresses.insert(address) {
+            Some(format!("two log servers have the address {address}; give each its own"))
+        } else {
+            None
+        }
+    });
+    let empty = servers.is_empty().then(|| "name at least one log server".to_owned());
+    complaint.or(empty).map_or(Ok(()), |complaint| Err(Error::Invalid(complaint)))
+}

@@ -1,0 +1,40 @@
+//! The order log: one Raft group for each lane, on openraft, with its [`Server`] and [`Client`].
+//!
+//! Records are opaque bytes, and a record's offset is its Raft index. Offsets rise but have gaps,
+//! because Raft's own entries take some. A record is committed once a majority has fsynced it.
+//!
+//! A server cannot tell an old disk from a restart, so **a Raft id never outlives its process**.
+//! A server that starts is a new member which happens to hold much of the log already. The leader
+//! adds it as a learner and, once it has caught up, swaps it for its former id. If too many ids
+//! are gone for that, the group is founded again on the most up-to-date log, once every member
+//! runs. docs/order-log.md explains the whole design.
+
+mod client;
+mod error;
+mod raft;
+mod server;
+mod status;
+mod store;
+mod wire;
+
+use serde::{Deserialize, Serialize};
+
+pub use client::{Client, ClientConfig, Plan, Reader, Records, Recovered};
+pub use error::{Error, ReadError};
+pub use server::{Server, ServerConfig, Tls, Tuning};
+pub use status::{LaneStatus, LaneSummary, LogStatus, Role, ServerReport, ServerStatus};
+
+/// The size of the largest record.
+pub const MAX_RECORD_BYTES: usize = 16 << 20;
+
+/// A lane's number, from 0.
+pub type Lane = u16;
+
+/// A log server, as others know it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    /// Its name, which no other server of the ledger may have.
+    pub name: String,
+    /// The `host:port` at which nodes and other log servers reach it.
+    pub address: String,
+}

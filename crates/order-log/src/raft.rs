@@ -1,0 +1,133 @@
+//! The types that openraft is instantiated with.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+
+use crate::Member;
+
+openraft::declare_raft_types!(pub(crate) Types: D = Command, R = (), Node = Node);
+
+/// Drawn at random whenever a copy of a lane is opened, and never used again.
+pub(crate) type RaftId = u64;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type LeaderId = alias::LeaderIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type Payload = alias::PayloadOf<Types>;
+pub(crate) type Membership = openraft::Membership<RaftId, Node>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+
+/// No copy has this id.
+pub(crate) const NOBODY: RaftId = 0;
+
+/// A recovery that accepts data loss moves the term to the next multiple of this, so that what
+/// is left of the old group can be told from the new one.
+pub(crate) const TERMS_PER_HISTORY: u64 = 1_000_000_000;
+
+/// What the log holds, apart from Raft's own entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Record(#[serde(with = "record")] Bytes),
+    /// From now on these servers should hold the lane.
+    Assign(Vec<Member>),
+    /// Stands in memory for a record that is only on disk. It cannot be encoded.
+    #[serde(skip)]
+    Evicted,
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Command::Record(record) => write!(f, "a record of {} bytes", record.len()),
+            other => write!(f, "{other:?}"),
+        }
+    }
+}
+
+/// What a membership says about a Raft id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Node {
+    pub member: Member,
+    /// Names the copy on that server's disk. A copy that was wiped or damaged gets a new one.
+    pub disk: u64,
+}
+
+/// All that remains of the trimmed part of a lane.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub meta: SnapshotMeta,
+    /// The lowest offset that can be read.
+    pub first: u64,
+    pub assigned: Vec<Member>,
+    /// How many lanes the log has, so that any one copy tells which others should exist.
+    pub lanes: u16,
+}
+
+impl Snapshot {
+    /// Moves the snapshot past the entry that follows it.
+    pub fn apply(&mut self, entry: &Entry) {
+        self.meta.last_log_id = Some(entry.log_id);
+        match &entry.payload {
+            EntryPayload::Membership(membership) => {
+                self.meta.last_membership =
+                    StoredMembership::new(Some(entry.log_id), membership.clone());
+            }
+            EntryPayload::Normal(Command::Assign(members)) => self.assigned.clone_from(members),
+            _ => {}
+        }
+    }
+
+    /// One past the last index that it covers.
+    pub fn end(&self) -> u64 {
+        end_of(self.meta.last_log_id)
+    }
+}
+
+/// One past this entry's index.
+pub(crate) fn end_of(last: Option<LogId>) -> u64 {
+    last.map_or(0, |id| id.index.saturating_add(1))
+}
+
+pub(crate) fn record_of(payload: &Payload) -> Option<&Bytes> {
+    match payload {
+        EntryPayload::Normal(Command::Record(record)) => Some(record),
+        _ => None,
+    }
+}
+
+pub(crate) fn record_bytes(entries: &[Entry]) -> usize {
+    entries.iter().filter_map(|entry| record_of(&entry.payload)).map(Bytes::len).sum()
+}
+
+/// The voters, of both halves during a change.
+pub(crate) fn voters(membership: &Membership) -> impl Iterator<Item = (RaftId, &Node)> {
+    membership.voter_ids().filter_map(|id| Some((id, membership.get_node(&id)?)))
+}
+
+pub(crate) fn is_majority(voters: &BTreeSet<RaftId>, counts: impl Fn(RaftId) -> bool) -> bool {
+    2 * voters.iter().filter(|&&id| counts(id)).count() > voters.len()
+}
+
+/// Encodes a record as one run of bytes, and refuses one that is too large.
+pub(crate) mod record {
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(record: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(record)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        let record = <&[u8]>::deserialize(deserializer)?;
+        if record.len() > crate::MAX_RECORD_BYTES {
+            return Err(D::Error::custom("the record is too large"));
+        }
+        Ok(Bytes::copy_from_slice(record))
+    }
+}

@@ -1,0 +1,65 @@
+//! What a log server is told at its start.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ledgerline_security::{Acceptor, Connector};
+
+use crate::Member;
+
+/// One log server's settings. Which lanes it holds is not among them: the groups decide that.
+#[derive(Clone)]
+pub struct ServerConfig {
+    /// The ledger's id. Clients and servers of any other are turned away.
+    pub ledger: u64,
+    /// This server's name, which must be among `servers`.
+    pub name: String,
+    /// The folder that holds its copies of the lanes.
+    pub dir: PathBuf,
+    /// The `host:port` to listen on.
+    pub listen: String,
+    /// Where to look for the log servers. The groups know of any that were added later.
+    pub servers: Vec<Member>,
+    /// How connections are secured.
+    pub tls: Tls,
+    /// Times and sizes, whose defaults suit one region.
+    pub tuning: Tuning,
+}
+
+/// Both ends of a log server's connections. The default encrypts nothing.
+#[derive(Clone, Default)]
+pub struct Tls {
+    /// For connections to other log servers.
+    pub connector: Connector,
+    /// For connections from nodes and other log servers. It should demand a certificate.
+    pub acceptor: Acceptor,
+}
+
+/// A log server's times and sizes.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// How often a server asks each of its peers for a sign of life.
+    pub heartbeat: Duration,
+    /// How long a leader may miss heartbeats before an election. It lengthens by itself while
+    /// elections follow one another.
+    pub election_timeout: Duration,
+    /// New records wait while the disk has less free space than this.
+    pub reserve_bytes: u64,
+    /// New records also wait while the server's copies are larger than this. It must be well
+    /// above two segments for each lane, which trimming may leave behind.
+    pub max_bytes: Option<u64>,
+    /// About the size of the largest file. Trimming deletes whole files.
+    pub segment_bytes: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            heartbeat: Duration::from_millis(10),
+            election_timeout: Duration::from_millis(50),
+            reserve_bytes: 256 << 20,
+            max_bytes: None,
+            segment_bytes: 16 << 20,
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! This server's copy of one lane, for as long as it has one Raft id.
+//!
+//! A copy starts *dormant*: no membership has its id, and no Raft runs on it. It *wakes* with the
+//! first Raft message to that id, or when it founds a group. It is *retired* when the server stops
+//! or its group is founded again. To Raft, a retired id has crashed for good, so nothing that the
+//! id promised can be broken by a disk that comes back old.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use openraft::rt::WatchReceiver;
+use openraft::{Config, RaftMetrics, SnapshotPolicy};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OnceCell};
+use tokio_util::sync::CancellationToken;
+
+use super::Shared;
+use super::machine::Machine;
+use super::network::Network;
+use crate::raft::{LeaderId, NOBODY, RaftId, Types};
+use crate::store::{RaftStorage, Store};
+use crate::{Lane, Member};
+
+pub(super) type Raft = openraft::Raft<Types, Machine>;
+
+/// A leader that no majority has answered for this long no longer claims to lead. It is long, so
+/// that overload does not end a leadership. Nothing relies on it for safety, or to notice a crash.
+pub(super) const LEASE: Duration = Duration::from_secs(1);
+
+pub(super) struct LaneCopy {
+    pub lane: Lane,
+    pub id: RaftId,
+    pub store: Arc<Store>,
+    pub machine: Machine,
+    pub standing: Mutex<Standing>,
+    pub retired: CancellationToken,
+    pub fate: Mutex<Fate>,
+    /// Has the keeper look at the copy at once.
+    pub poke: Notify,
+    is_awake: AtomicBool,
+    raft: OnceCell<Raft>,
+}
+
+/// What becomes of a retired copy's files.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fate {
+    Reopen,
+    /// They hold committed entries that the group, after losing data, does not.
+    SetAside,
+    /// The lane has moved to other servers.
+    Delete,
+}
+
+/// What the keeper last found.
+pub(super) struct Standing {
+    pub checked_at: Instant,
+    /// Set while this copy leads and is in touch with a majority.
+    pub leads: Option<LeaderId>,
+    /// The other server that leads, while it answers.
+    pub leader: Option<String>,
+    /// The election timeout, with its back-off.
+    pub patience: Duration,
+    /// The servers in the membership, and those assigned.
+    pub servers: Vec<Member>,
+    /// Why the group cannot resume by itself.
+    pub stuck: Option<String>,
+}
+
+impl LaneCopy {
+    pub fn new(shared: &Shared, lane: Lane, store: Arc<Store>) -> LaneCopy {
+        LaneCopy {
+            lane,
+            id: rand::random_range(NOBODY + 1..=RaftId::MAX),
+            machine: Machine::new(store.clone()),
+            store,
+            standing: Mutex::new(Standing {
+                checked_at: Instant::now(),
+                leads: None,
+                leader: None,
+                patience: shared.config.tuning.election_timeout,
+                servers: Vec::new(),
+                stuck: None,
+            }),
+            retired: shared.stopped.child_token(),
+            fate: Mutex::new(Fate::Reopen),
+            poke: Notify::new(),
+            is_awake: AtomicBool::new(false),
+            raft: OnceCell::new(),
+        }
+    }
+
+    pub fn raft(&self) -> Option<&Raft> {
+        self.raft.get()
+    }
+
+    /// It is true before anything changes in the store.
+    pub fn is_awake(&self) -> bool {
+        self.is_awake.load(SeqCst)
+    }
+
+    /// Starts Raft, unless it runs already.
+    pub async fn wake(&self, shared: &Shared) -> io::Result<&Raft> {
+        self.wake_after(shared, || {}).await
+    }
+
+    /// Like [`wake`](Self::wake). If the copy is still dormant, `prepare` may first change its log.
+    pub async fn wake_after(&self, shared: &Shared, prepare: impl FnOnce()) -> io::Result<&Raft> {
+        let start = async || {
+            if self.retired.is_cancelled() {
+                return Err(io::Error::other("the copy is closed"));
+            }
+            if !self.is_awake.swap(true, SeqCst) {
+                prepare();
+            }
+            // openraft takes all that it finds in the store for durable.
+            self.store.synced().await?;
+            self.machine.committed.send_replace(self.store.snapshot());
+            let (lane, store) = (self.lane, self.store.clone());
+            let network = Network { lane, peers: shared.peers.clone(), store: store.clone() };
+            let storage = RaftStorage { id: self.id, store };
+            let raft = Raft::new(self.id, config(), network, storage, self.machine.clone()).await;
+            self.poke.notify_one();
+            raft.map_err(io::Error::other)
+        };
+        self.raft.get_or_try_init(start).await
+    }
+
+    pub fn retire(&self, fate: Fate) {
+        *self.fate.lock() = fate;
+        self.retired.cancel();
+    }
+
+    /// Stops Raft, also one that is just starting, and closes the files.
+    pub async fn close(&self) {
+        self.retired.cancel();
+        self.store.close();
+        if let Ok(raft) = self.raft.get_or_try_init(async || Err(())).await {
+            _ = raft.shutdown().await;
+        }
+        self.store.closed.cancelled().await;
+    }
+
+    /// Looks at Raft's state. `look` must not wait.
+    pub fn inspect<T>(&self, look: impl FnOnce(&RaftMetrics<Types>) -> T) -> Option<T> {
+        self.raft().map(|raft| look(&raft.metrics().borrow_watched()))
+    }
+
+    /// One past the last entry that this copy knows to be committed.
+    pub fn committed(&self) -> u64 {
+        self.machine.committed.borrow().end()
+    }
+
+    pub fn assigned(&self) -> Vec<Member> {
+        self.machine.committed.borrow().assigned.clone()
+    }
+
+    /// Its leadership, unless the keeper has stopped vouching for it.
+    pub fn leads(&self) -> Option<LeaderId> {
+        let standing = self.standing.lock();
+        standing.leads.filter(|_| standing.checked_at.elapsed() < LEASE)
+    }
+
+    /// Whether a committed membership gives this id a vote, and no longer its predecessor.
+    pub fn counts(&self) -> bool {
+        let committed = self.machine.committed.borrow();
+        let voters = committed.meta.last_membership.membership().get_joint_config();
+        !voters.is_empty() && voters.iter().all(|half| half.contains(&self.id))
+    }
+
+    /// Asks for the entries below `before` to be dropped, as far as they are committed.
+    pub async fn trim(&self, before: u64) {
+        let before = before.min(self.committed());
+        if let Some(raft) = self.raft().filter(|_| before > self.store.snapshot_end()) {
+            self.machine.trim_before.fetch_max(before, Relaxed);
+            _ = raft.trigger().snapshot().await;
+        }
+    }
+}
+
+fn config() -> Arc<Config> {
+    let lease_ms = LEASE.as_millis() as u64;
+    let config = Config {
+        // The keeper starts elections. openraft's own heartbeats only renew the lease.
+        enable_elect: false,
+        heartbeat_interval: lease_ms / 8,
+        heartbeat_min_interval: Some(lease_ms / 16),
+        election_timeout_min: lease_ms - 1,
+        election_timeout_max: lease_ms,
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: 0,
+        max_payload_entries: 512,
+        // Replication then runs beside the leader's own fsync.
+        broadcast_submitted_on_append: Some(true),
+        ..Config::default()
+    };
+    Arc::new(config.validate().expect("these settings are constant"))
+}

@@ -1,0 +1,112 @@
+//! When a follower calls an election, and when it supports another's.
+
+use std::time::{Duration, Instant};
+
+use openraft::raft::TransferLeaderRequest;
+
+use super::Shared;
+use super::copy::{LaneCopy, Raft};
+use super::keeper::CALM_TICK;
+use crate::raft::{NOBODY, RaftId, StoredMembership, voters};
+
+const LONGEST_RETRY: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Follower {
+    /// When it will next ask for pre-votes, and how long it will wait after that.
+    campaign: Option<(Instant, Duration)>,
+}
+
+impl Follower {
+    /// Gives the leader, if it answers, and says how soon to look again.
+    pub async fn step(
+        &mut self,
+        shared: &Shared,
+        copy: &LaneCopy,
+        raft: &Raft,
+        membership: &StoredMembership,
+        patience: Duration,
+    ) -> (Option<String>, Duration) {
+        let tuning = &shared.config.tuning;
+        match judge(shared, copy, patience) {
+            Leadership::Alive(name) => {
+                self.campaign = None;
+                let heard = shared.heartbeats.heard(&name, copy.lane);
+                let leading = heard.beat.filter(|beat| beat.leads.is_some());
+                // Trimming goes with the heartbeats, so it reaches a disk that takes no entries.
+                if let Some(beat) = leading {
+                    copy.trim(beat.first).await;
+                }
+                let is_calm = leading.is_some() && heard.silence < tuning.election_timeout;
+                return (Some(name), if is_calm { CALM_TICK } else { tuning.heartbeat });
+            }
+            Leadership::Undecided(_) => {
+                self.campaign = None;
+                return (None, tuning.heartbeat);
+            }
+            Leadership::Gone => {}
+        }
+        // The voters that still answer take turns, so that they seldom split the vote. The order
+        // differs by lane, so that they share a failed server's lanes.
+        let turn = |id: RaftId| id.rotate_left(u32::from(copy.lane));
+        let ahead = voters(membership.membership()).filter(|(id, node)| {
+            turn(*id) < turn(copy.id)
+                && node.member.name != shared.config.name
+                && shared.heartbeats.live(&node.member.name, copy.lane).is_some_and(|b| b.id == *id)
+        });
+        let first = Instant::now() + tuning.heartbeat * ahead.count() as u32;
+        let (due, retry) = self.campaign.get_or_insert((first, tuning.heartbeat));
+        if Instant::now() >= *due {
+            end_lease(copy, raft).await;
+            _ = raft.trigger().elect(true).await;
+            *due = Instant::now() + retry.mul_f64(rand::random_range(1.0..1.5));
+            *retry = (*retry * 3 / 2).min(LONGEST_RETRY.max(tuning.election_timeout));
+        }
+        (None, due.saturating_duration_since(Instant::now()))
+    }
+}
+
+enum Leadership {
+    /// The leader that this copy follows answers, and says that it leads.
+    Alive(String),
+    /// This candidate, or new leader, has not had time to show itself.
+    Undecided(RaftId),
+    Gone,
+}
+
+fn judge(shared: &Shared, copy: &LaneCopy, patience: Duration) -> Leadership {
+    let (Some(vote), voted_at) = copy.store.vote() else { return Leadership::Gone };
+    let (chosen, is_recent) = (vote.leader_id.node_id, voted_at.elapsed() < patience);
+    let node = copy.inspect(|metrics| metrics.membership_config.get_node(&chosen).cloned());
+    let Some(node) = node.flatten().filter(|_| vote.committed && chosen != copy.id) else {
+        return if is_recent { Leadership::Undecided(chosen) } else { Leadership::Gone };
+    };
+    let heard = shared.heartbeats.heard(&node.member.name, copy.lane);
+    let claims = heard.beat.is_some_and(|beat| beat.leads == Some(vote.leader_id));
+    if heard.silence < patience && (claims || is_recent || !heard.has_answered) {
+        Leadership::Alive(node.member.name)
+    } else if is_recent {
+        Leadership::Undecided(chosen)
+    } else {
+        Leadership::Gone
+    }
+}
+
+/// Whether this copy also misses its leader. It is a little quicker to agree than to campaign,
+/// because its last heartbeat may have come later than the candidate's.
+pub(super) fn supports_election(shared: &Shared, copy: &LaneCopy, candidate: RaftId) -> bool {
+    let patience = copy.standing.lock().patience;
+    match judge(shared, copy, patience * 3 / 5) {
+        Leadership::Alive(_) => false,
+        Leadership::Undecided(chosen) => chosen == candidate,
+        Leadership::Gone => copy.leads().is_none(),
+    }
+}
+
+/// openraft neither votes nor campaigns during its leader's lease, which protects lease reads.
+/// We make none, so the lease can be ended at will. A handover to nobody does that.
+pub(super) async fn end_lease(copy: &LaneCopy, raft: &Raft) {
+    if let Some(vote) = copy.store.vote().0.filter(|vote| vote.leader_id.node_id != copy.id) {
+        _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, NOBODY, None)).await;
+    }
+}

@@ -1,0 +1,200 @@
+//! The task that looks after one lane on one server.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use openraft::rt::WatchReceiver;
+use openraft::{Instant as _, ServerState};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::copy::{Fate, LEASE, LaneCopy, Raft};
+use super::follower::Follower;
+use super::leader::Leader;
+use super::{Shared, membership, resume};
+use crate::raft::{LeaderId, StoredMembership};
+use crate::store::{Store, files};
+use crate::wire::Channel;
+use crate::{Lane, Member};
+
+/// How often a keeper looks at a group in which nothing is changing.
+pub(super) const CALM_TICK: Duration = Duration::from_millis(100);
+const REOPEN_PAUSE: Duration = Duration::from_millis(500);
+/// The election timeout doubles with each new leader in this time, from the third.
+const BACK_OFF_WINDOW: Duration = Duration::from_secs(10);
+const MOST_DOUBLINGS: usize = 4;
+
+/// Opens the lane's copy, and opens it again under a new id whenever it is retired.
+pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
+    let dir = shared.folder.lane(lane);
+    while !shared.stopped.is_cancelled() {
+        let (path, segment_bytes) = (dir.clone(), shared.config.tuning.segment_bytes);
+        let ended = match blocking(move || Store::open(&path, segment_bytes)).await {
+            Ok(store) => run(&shared, Arc::new(LaneCopy::new(&shared, lane, store))).await,
+            Err(error) => Err(error),
+        };
+        let path = dir.clone();
+        let outcome = match ended {
+            Ok(Fate::Reopen) => Ok(()),
+            Ok(Fate::SetAside) => blocking(move || files::set_aside(&path)).await,
+            Ok(Fate::Delete) => {
+                tracing::info!(lane, "the lane has moved to other log servers");
+                if let Err(error) = blocking(move || files::delete(&path)).await {
+                    shared.fail_on_disk(error);
+                }
+                shared.lanes.write().remove(&lane);
+                return;
+            }
+            Err(error) => Err(error),
+        };
+        let Err(error) = outcome else { continue };
+        let is_full =
+            matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        if !is_full && !files::is_damage(&error) {
+            return shared.fail_on_disk(error);
+        }
+        tracing::warn!(lane, "this copy failed, and will be opened again: {error}");
+        shared.stopped.run_until_cancelled(sleep(REOPEN_PAUSE)).await;
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    spawn_blocking(work).await.map_err(io::Error::other)?
+}
+
+async fn run(shared: &Arc<Shared>, copy: Arc<LaneCopy>) -> io::Result<Fate> {
+    let lane = copy.lane;
+    if let Some(damage) = &copy.store.damage {
+        tracing::warn!(lane, "this copy is damaged ({damage}); the group will fill it again");
+    }
+    let publish = |copy| {
+        shared.lanes.write().entry(lane).or_default().copy = copy;
+        shared.publish_view();
+    };
+    publish(Some(copy.clone()));
+    let ended = tokio::select! {
+        biased;
+        () = copy.retired.cancelled() => Ok(()),
+        () = copy.store.closed.cancelled() => Ok(()),
+        ended = steer(shared, &copy) => ended,
+        () = membership::reconcile(shared, &copy) => Ok(()),
+        () = resume::watch_over(shared, &copy) => Ok(()),
+    };
+    publish(None);
+    copy.close().await;
+    copy.store.take_failure().map_or(ended, Err).map(|()| *copy.fate.lock())
+}
+
+/// Acts on every change of role and every piece of news, until Raft fails.
+async fn steer(shared: &Arc<Shared>, copy: &LaneCopy) -> io::Result<()> {
+    let raft = loop {
+        if let Some(raft) = copy.raft() {
+            break raft;
+        }
+        _ = tokio::time::timeout(CALM_TICK, copy.poke.notified()).await;
+    };
+    let (mut changes, mut news) = (raft.server_metrics(), shared.heartbeats.news.subscribe());
+    let mut keeper = Keeper::default();
+    loop {
+        let wait = keeper.step(shared, copy, raft).await?;
+        tokio::select! {
+            () = sleep(wait) => {}
+            _ = news.changed() => {}
+            changed = changes.changed() => changed.map_err(|_| stopped(raft))?,
+        }
+    }
+}
+
+fn stopped(raft: &Raft) -> io::Error {
+    let state = raft.metrics().borrow_watched().running_state.clone();
+    io::Error::other(format!("Raft stopped: {state:?}"))
+}
+
+#[derive(Default)]
+struct Keeper {
+    leader: Option<Leader>,
+    follower: Follower,
+    last_elected: Option<LeaderId>,
+    last_term: u64,
+    recent_terms: VecDeque<Instant>,
+}
+
+impl Keeper {
+    /// Says how soon to look again.
+    async fn step(
+        &mut self,
+        shared: &Arc<Shared>,
+        copy: &LaneCopy,
+        raft: &Raft,
+    ) -> io::Result<Duration> {
+        let metrics = raft.metrics().borrow_watched().clone();
+        metrics.running_state.as_ref().map_err(|_| stopped(raft))?;
+        let (vote, membership) = (metrics.vote, &metrics.membership_config);
+        if vote.committed && self.last_elected.replace(vote.leader_id) != Some(vote.leader_id) {
+            shared.lanes.write().entry(copy.lane).or_default().elections += 1;
+            let leader = membership.get_node(&vote.leader_id.node_id).map(|node| &node.member.name);
+            tracing::info!(lane = copy.lane, term = vote.leader_id.term, leader, "a new leader");
+        }
+        let patience = self.patience(shared, vote.leader_id.term);
+
+        let is_leader = metrics.state == ServerState::Leader && vote.committed;
+        self.leader.take_if(|leader| !is_leader || leader.id != vote.leader_id);
+        let (mut leads, mut followed) = (None, None);
+        let wait = if is_leader {
+            let leader = self.leader.get_or_insert_with(|| Leader::new(vote.leader_id));
+            let answered = metrics.last_quorum_acked.map(|at| at.into_inner().elapsed());
+            let is_alone = membership.voter_ids().eq([copy.id]);
+            if is_alone || answered.unwrap_or(leader.since.elapsed()) < LEASE {
+                leads = Some(vote.leader_id);
+            }
+            leader.step(shared, copy, raft, &metrics).await
+        } else {
+            let wait;
+            (followed, wait) = self.follower.step(shared, copy, raft, membership, patience).await;
+            wait
+        };
+
+        let servers = connect(shared, copy, membership);
+        let mut standing = copy.standing.lock();
+        let is_news = standing.leads != leads || standing.servers != servers;
+        standing.checked_at = Instant::now();
+        (standing.leads, standing.leader) = (leads, followed);
+        (standing.patience, standing.servers) = (patience, servers);
+        drop(standing);
+        if is_news {
+            shared.publish_view();
+        }
+        Ok(wait)
+    }
+
+    fn patience(&mut self, shared: &Shared, term: u64) -> Duration {
+        if std::mem::replace(&mut self.last_term, term) != term {
+            self.recent_terms.push_back(Instant::now());
+        }
+        self.recent_terms.retain(|began| began.elapsed() < BACK_OFF_WINDOW);
+        let doublings = self.recent_terms.len().saturating_sub(3).min(MOST_DOUBLINGS);
+        shared.config.tuning.election_timeout * (1 << doublings)
+    }
+}
+
+/// Lists the lane's servers, and keeps connections to them open, so that a failover need not dial.
+fn connect(shared: &Shared, copy: &LaneCopy, membership: &StoredMembership) -> Vec<Member> {
+    let mut servers = copy.assigned();
+    for (_, node) in membership.nodes() {
+        if !servers.iter().any(|server| server.name == node.member.name) {
+            servers.push(node.member.clone());
+        }
+    }
+    for server in servers.iter().filter(|server| server.name != shared.config.name) {
+        shared.peers.learn(server);
+        if shared.heartbeats.live(&server.name, copy.lane).is_some() {
+            shared.peers.link(&server.name, Channel::Control);
+            shared.peers.link(&server.name, Channel::Records(copy.lane));
+        }
+    }
+    servers
+}

@@ -1,0 +1,174 @@
+//! How a leader brings its group's voters in line with the servers that are assigned to the lane.
+//!
+//! A restart, a wiped disk and an operator's change all look alike: an assigned server has a copy
+//! whose id has no vote. The leader adds it as a learner, and swaps it in once it has caught up.
+//! Raft commits the swap only with a majority of the old voters, among which the new id is not.
+//! Each step is worked out from the log, so any later leader can carry on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use openraft::raft::Precondition;
+use openraft::{ChangeMembers, RaftMetrics};
+use tokio::time::sleep;
+
+use super::copy::LaneCopy;
+use super::keeper::CALM_TICK;
+use super::{CALL_TIMEOUT, Shared};
+use crate::Member;
+use crate::raft::{Node, RaftId, Snapshot, TERMS_PER_HISTORY, Types, end_of, is_majority, voters};
+use crate::wire::{Report, Request, Response};
+
+/// A learner has caught up when it holds all that was committed at most this long ago.
+const CATCH_UP_ROUND: Duration = Duration::from_millis(500);
+
+type Change = ChangeMembers<RaftId, Node>;
+
+pub(super) async fn reconcile(shared: &Shared, copy: &LaneCopy) {
+    let mut round = (Instant::now(), u64::MAX);
+    let mut news = shared.heartbeats.news.subscribe();
+    loop {
+        if round.0.elapsed() > CATCH_UP_ROUND || round.1 == u64::MAX {
+            round = (Instant::now(), copy.committed());
+        }
+        let metrics = copy.leads().and_then(|_| copy.inspect(RaftMetrics::clone));
+        // Until it has committed an entry of its own, a leader may not know the assignment.
+        let is_current = |m: &RaftMetrics<Types>| {
+            m.state.is_leader() && m.last_applied.is_some_and(|id| id.leader_id == m.vote.leader_id)
+        };
+        let mut wait = CALM_TICK;
+        if let (Some(raft), Some(metrics)) = (copy.raft(), metrics.filter(is_current)) {
+            if metrics.membership_config.membership().learner_ids().next().is_some() {
+                wait = shared.config.tuning.heartbeat;
+            }
+            if let Some(change) = next_change(shared, copy, &metrics, round.1).await {
+                tracing::debug!(lane = copy.lane, "changing the membership: {change}");
+                let last_membership_log_id = *metrics.membership_config.log_id();
+                let unchanged = [Precondition::LastMembershipLogId { last_membership_log_id }];
+                _ = raft.change_membership_if(change, false, unchanged).await;
+                wait = Duration::from_millis(1);
+            }
+        }
+        tokio::select! {
+            () = sleep(wait) => {}
+            _ = news.changed() => {}
+        }
+    }
+}
+
+async fn next_change(
+    shared: &Shared,
+    copy: &LaneCopy,
+    metrics: &RaftMetrics<Types>,
+    caught_up_at: u64,
+) -> Option<Change> {
+    let (stored, assigned) = (&metrics.membership_config, copy.assigned());
+    let membership = stored.membership();
+    let current = match membership.get_joint_config().as_slice() {
+        [current] => current,
+        halves => return halves.last().cloned().map(Change::ReplaceAllVoters),
+    };
+    let live_id = |name: &str| match name == shared.config.name {
+        true => Some(copy.id),
+        false => shared.heartbeats.live(name, copy.lane).map(|beat| beat.id),
+    };
+    let name_of = |id: RaftId| membership.get_node(&id).map_or("", |node| &node.member.name);
+    let is_live = |id: RaftId| live_id(name_of(id)) == Some(id);
+    let is_assigned = |id: RaftId| assigned.iter().any(|server| server.name == name_of(id));
+
+    let is_useless = |&id: &RaftId| {
+        !is_assigned(id) || live_id(name_of(id)).is_some_and(|successor| successor != id)
+    };
+    let useless: BTreeSet<_> = membership.learner_ids().filter(is_useless).collect();
+    if !useless.is_empty() {
+        return Some(Change::RemoveNodes(useless));
+    }
+
+    let needed = caught_up_at.max(end_of(*stored.log_id()));
+    let matched = |id: RaftId| *metrics.replication.as_ref()?.get(&id)?;
+    let mut next = current.clone();
+    if let Some(learner) =
+        membership.learner_ids().find(|&id| is_live(id) && end_of(matched(id)) >= needed)
+    {
+        next.retain(|&id| name_of(id) != name_of(learner));
+        next.insert(learner);
+    }
+    // A leader that is no longer assigned hands over, and its successor removes it.
+    let spare = next.iter().copied().filter(|&id| !is_assigned(id) && id != copy.id);
+    if let Some(spare) = spare.min_by_key(|&id| is_live(id)).filter(|_| next.len() > assigned.len())
+    {
+        next.remove(&spare);
+    }
+    if next != *current && is_majority(&next, is_live) {
+        return Some(Change::ReplaceAllVoters(next));
+    }
+
+    for server in assigned.iter().filter(|server| server.name != shared.config.name) {
+        let heard = shared.heartbeats.heard(&server.name, copy.lane);
+        let is_member = heard.beat.is_some_and(|beat| membership.get_node(&beat.id).is_some());
+        if heard.has_answered
+            && heard.silence < shared.config.tuning.election_timeout
+            && !is_member
+            && let Some(report) = admit(shared, copy, metrics, server).await
+            && membership.get_node(&report.id).is_none()
+        {
+            let node = Node { member: server.clone(), disk: report.disk };
+            return Some(Change::AddNodes(BTreeMap::from([(report.id, node)])));
+        }
+    }
+    None
+}
+
+/// Has the server open a copy, and gives its report if that copy can join.
+///
+/// Only after data was lost can a copy belong to another history than the leader's. Then the
+/// later history wins, and what a copy had committed in the earlier one is set aside.
+async fn admit(
+    shared: &Shared,
+    copy: &LaneCopy,
+    metrics: &RaftMetrics<Types>,
+    server: &Member,
+) -> Option<Report> {
+    let (lane, term) = (copy.lane, metrics.current_term);
+    let asked = shared.peers.call(&server.name, Request::Report { lane, open: true }, CALL_TIMEOUT);
+    let Ok(Response::Report(Some(report))) = asked.await else { return None };
+    let (theirs, ours) = (report.term / TERMS_PER_HISTORY, term / TERMS_PER_HISTORY);
+    if theirs > ours {
+        return None;
+    }
+    let has_diverged = report.committed.is_some_and(|id| {
+        id.leader_id.term < term
+            && end_of(Some(id)) >= copy.store.snapshot_end()
+            && copy.store.id_at(id.index) != Some(id)
+    });
+    if has_diverged || (theirs < ours && report.awake && report.last.is_some()) {
+        let retire = Request::Retire { lane, id: report.id, set_aside: has_diverged };
+        _ = shared.peers.call(&server.name, retire, CALL_TIMEOUT).await;
+        return None;
+    }
+    Some(report)
+}
+
+/// Whether the assigned servers, and no others, are the voters.
+pub(super) fn is_settled(state: &Snapshot) -> bool {
+    let membership = state.meta.last_membership.membership();
+    let names: BTreeSet<_> = voters(membership).map(|(_, node)| &node.member.name).collect();
+    membership.get_joint_config().len() == 1
+        && names == state.assigned.iter().map(|server| &server.name).collect()
+}
+
+impl LaneCopy {
+    /// Whether another assigned server runs, and needs this one's vote to count again.
+    pub fn awaits_member(&self, shared: &Shared) -> bool {
+        let committed = self.machine.committed.borrow().clone();
+        let halves = committed.meta.last_membership.membership().get_joint_config();
+        let mut others = committed.assigned.iter().filter(|other| other.name != shared.config.name);
+        let has_leader = self.leads().is_some() || self.standing.lock().leader.is_some();
+        let is_catching_up = |other: &Member| {
+            let heard = shared.heartbeats.heard(&other.name, self.lane);
+            let votes = |id| halves.iter().all(|half| half.contains(&id));
+            heard.has_answered && !heard.beat.is_some_and(|beat| votes(beat.id))
+        };
+        has_leader && self.counts() && others.any(is_catching_up)
+    }
+}

@@ -1,0 +1,290 @@
+//! The log server.
+//!
+//! Each lane that it holds has a [`keeper`] task, which opens the lane's [`copy`] and then acts
+//! for it as a [`leader`], as a [`follower`], or as one that must [`resume`] a group that has no
+//! majority. [`serve`] answers the port, and [`heartbeats`] watch the other servers.
+
+mod config;
+mod copy;
+mod folder;
+mod follower;
+mod heartbeats;
+mod keeper;
+mod leader;
+mod machine;
+mod membership;
+mod network;
+mod report;
+mod resume;
+mod serve;
+mod subscription;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+pub use self::config::{ServerConfig, Tls, Tuning};
+use self::copy::LaneCopy;
+use self::folder::Folder;
+use self::heartbeats::Heartbeats;
+use crate::wire::handshake::FOR_REQUESTS;
+use crate::wire::{Peers, Request, Response, View};
+use crate::{Error, Lane, Member, ServerStatus};
+
+/// For a request between servers that waits for no disk.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MEASURE_DISK_EVERY: Duration = Duration::from_millis(50);
+const LOOK_FOR_TWINS_EVERY: Duration = Duration::from_secs(5);
+/// How long a server that is told to stop waits for the others to be able to do without it.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A running log server. Dropping it stops it without a handover.
+pub struct Server(Arc<Shared>);
+
+struct Shared {
+    config: ServerConfig,
+    /// Tells this process from another with the same name.
+    process: u64,
+    folder: Folder,
+    peers: Arc<Peers>,
+    heartbeats: Arc<Heartbeats>,
+    lanes: RwLock<BTreeMap<Lane, Slot>>,
+    view: watch::Sender<View>,
+    /// Another process that answers to this server's name.
+    twin: Mutex<Option<String>>,
+    is_leaving: AtomicBool,
+    stopped: CancellationToken,
+    failure: Mutex<Option<Error>>,
+    runtime: Handle,
+    keepers: TaskTracker,
+}
+
+/// A lane that has a keeper.
+#[derive(Default)]
+struct Slot {
+    /// Absent while it is being opened.
+    copy: Option<Arc<LaneCopy>>,
+    elections: u64,
+}
+
+impl Server {
+    /// Locks the folder, binds the port, and begins to open the lanes that the folder holds.
+    pub async fn start(config: ServerConfig) -> Result<Server, Error> {
+        check(&config)?;
+        let listener = TcpListener::bind(&config.listen).await.and_then(TcpListener::into_std);
+        let listener = listener.map_err(|cause| {
+            Error::Invalid(format!(
+                "log server {} cannot listen on {}: {cause}; check the address, and that the \
+                 server is not running already",
+                config.name, config.listen
+            ))
+        })?;
+        let folder = Folder::open(&config)?;
+        let failed = |cause| Error::Disk { path: config.dir.clone(), cause };
+        let lanes = folder.lanes().map_err(failed)?;
+        folder.measure(&config.tuning, 0).map_err(failed)?;
+
+        // Heartbeats have a thread of their own, so that no amount of records delays them.
+        let no_thread = |cause| Error::Unavailable(format!("cannot start a thread: {cause}"));
+        let quiet = Builder::new_current_thread().enable_all().build().map_err(no_thread)?;
+        let connector = config.tls.connector.clone();
+        let peers = Arc::new(Peers::new(config.ledger, connector, &config.servers));
+        let shared = Arc::new(Shared {
+            process: rand::random(),
+            folder,
+            heartbeats: Heartbeats::new(&config.tuning, peers.clone(), quiet.handle().clone()),
+            peers,
+            lanes: RwLock::default(),
+            view: watch::Sender::new(View { version: rand::random(), ..View::default() }),
+            twin: Mutex::default(),
+            is_leaving: AtomicBool::new(false),
+            stopped: CancellationToken::new(),
+            failure: Mutex::default(),
+            runtime: Handle::current(),
+            keepers: TaskTracker::new(),
+            config,
+        });
+        let server = Server(shared.clone());
+        lanes.into_iter().for_each(|lane| shared.keep(lane));
+        shared.publish_view();
+        shared.spawn(shared.clone().measure_disk());
+        shared.spawn(shared.clone().look_for_twins());
+        let running = shared.keepers.token();
+        let listen = move || {
+            let listening = serve::listen(shared.clone(), listener);
+            quiet.block_on(shared.stopped.run_until_cancelled(listening));
+            quiet.shutdown_background();
+            drop(running);
+        };
+        std::thread::Builder::new().name("heartbeats".into()).spawn(listen).map_err(no_thread)?;
+        Ok(server)
+    }
+
+    /// What this server knows of itself and its lanes.
+    pub fn status(&self) -> ServerStatus {
+        self.0.status()
+    }
+
+    /// Resolves if the server has had to stop. The process should then exit with this error.
+    pub async fn failed(&self) -> Error {
+        self.0.stopped.cancelled().await;
+        let failure = self.0.failure.lock().take();
+        failure.unwrap_or_else(|| Error::Unavailable("the log server has stopped".to_owned()))
+    }
+
+    /// Lets members that are catching up finish, hands over the lanes that it leads, and closes
+    /// its files. It waits a few seconds at most for the others.
+    pub async fn stop(self) {
+        let shared = &self.0;
+        let ready = async {
+            while shared.copies().iter().any(|copy| copy.awaits_member(shared)) {
+                sleep(shared.config.tuning.heartbeat).await;
+            }
+        };
+        _ = timeout(STOP_PATIENCE, shared.stopped.run_until_cancelled(ready)).await;
+        shared.is_leaving.store(true, Relaxed);
+        let handed_over = async {
+            while shared.copies().iter().any(|copy| copy.can_hand_over(shared)) {
+                sleep(shared.config.tuning.heartbeat).await;
+            }
+        };
+        _ = timeout(CALL_TIMEOUT, shared.stopped.run_until_cancelled(handed_over)).await;
+        shared.stopped.cancel();
+        shared.keepers.close();
+        shared.keepers.wait().await;
+        shared.folder.unlock();
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.0.stopped.cancel();
+    }
+}
+
+fn check(config: &ServerConfig) -> Result<(), Error> {
+    crate::client::check_servers(&config.servers)?;
+    let Tuning { heartbeat, election_timeout, segment_bytes, .. } = config.tuning;
+    let complaint = if !config.servers.iter().any(|server| server.name == config.name) {
+        format!("no log server is named {}; add it to the configuration", config.name)
+    } else if heartbeat < Duration::from_millis(1) || election_timeout < 3 * heartbeat {
+        "a log server's election timeout must be at least three heartbeats of 1 ms or more".into()
+    } else if segment_bytes < 4096 {
+        "a log server's segments must have at least 4096 bytes".into()
+    } else {
+        return Ok(());
+    };
+    Err(Error::Invalid(complaint))
+}
+
+impl Shared {
+    /// Runs a task until it ends or the server stops.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(task));
+    }
+
+    fn fail(&self, error: Error) {
+        tracing::error!("{error}");
+        self.failure.lock().get_or_insert(error);
+        self.stopped.cancel();
+    }
+
+    fn fail_on_disk(&self, cause: io::Error) {
+        self.fail(Error::Disk { path: self.folder.path.clone(), cause });
+    }
+
+    /// Gives the lane a keeper, unless it has one.
+    fn keep(self: &Arc<Self>, lane: Lane) {
+        self.lanes.write().entry(lane).or_insert_with(|| {
+            self.keepers.spawn_on(keeper::keep(self.clone(), lane), &self.runtime);
+            Slot::default()
+        });
+    }
+
+    fn copy(&self, lane: Lane) -> Option<Arc<LaneCopy>> {
+        self.lanes.read().get(&lane)?.copy.clone()
+    }
+
+    fn copies(&self) -> Vec<Arc<LaneCopy>> {
+        self.lanes.read().values().filter_map(|slot| slot.copy.clone()).collect()
+    }
+
+    /// Tells clients of any change in what this server leads, holds or has heard of.
+    fn publish_view(&self) {
+        self.view.send_if_modified(|view| {
+            let mut next = View { version: view.version, ..View::default() };
+            for copy in self.copies().iter().filter(|copy| copy.raft().is_some()) {
+                let standing = copy.standing.lock();
+                next.lanes.insert(copy.lane, standing.leads);
+                next.servers.extend(standing.servers.iter().cloned());
+            }
+            if next.servers.is_empty() {
+                next.servers = self.peers.all();
+            }
+            next.servers.sort();
+            next.servers.dedup();
+            let is_changed = next != *view;
+            *view = View { version: view.version.wrapping_add(u64::from(is_changed)), ..next };
+            is_changed
+        });
+    }
+
+    async fn measure_disk(self: Arc<Self>) {
+        loop {
+            let used = self.copies().iter().map(|copy| copy.store.disk_bytes()).sum();
+            let shared = self.clone();
+            let measure = move || shared.folder.measure(&shared.config.tuning, used);
+            if let Ok(Err(cause)) = tokio::task::spawn_blocking(measure).await {
+                return self.fail_on_disk(cause);
+            }
+            sleep(MEASURE_DISK_EVERY).await;
+        }
+    }
+
+    /// Tries every address that anybody has for this server's name. Of two processes with one
+    /// name, one that counts toward no majority stops.
+    async fn look_for_twins(self: Arc<Self>) {
+        let name = &self.config.name;
+        loop {
+            let watch = |server: &Member| {
+                self.peers.call(&server.name, Request::Watch { version: 0 }, CALL_TIMEOUT)
+            };
+            let others = self.peers.all().into_iter().filter(|server| server.name != *name);
+            let mut known = self.config.servers.clone();
+            for answer in futures::future::join_all(others.map(|other| watch(&other))).await {
+                if let Ok(Response::View(view)) = answer {
+                    known.extend(view.servers);
+                }
+            }
+            known.retain(|server| server.name == *name);
+            known.sort();
+            known.dedup();
+            let mut twin = None;
+            for server in known {
+                let dialled = self.peers.dial(server.clone(), FOR_REQUESTS).await;
+                if dialled.is_ok_and(|(_, process)| process != self.process) {
+                    twin = Some(format!(
+                        "another log server named {name} runs at {}; stop one of the two, or \
+                         give each a name of its own",
+                        server.address
+                    ));
+                }
+            }
+            if let Some(twin) = twin.as_ref().filter(|_| !self.copies().iter().any(|c| c.counts())) {
+                return self.fail(Error::Invalid(twin.clone()));
+            }
+            *self.twin.lock() = twin;
+            sleep(LOOK_FOR_TWINS_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! What a server says about itself: to peers, to a founder, and to an operator.
+
+use openraft::ServerState;
+
+use super::Shared;
+use super::copy::LaneCopy;
+use super::folder::Room;
+use super::membership::is_settled;
+use crate::raft::{end_of, voters};
+use crate::wire::{Beat, Pulse, Report};
+use crate::{LaneStatus, Role, ServerStatus};
+
+impl Shared {
+    pub fn pulse(&self) -> Pulse {
+        let beat = |copy: &LaneCopy| Beat {
+            id: copy.id,
+            leads: copy.leads(),
+            first: copy.store.first(),
+            committed: copy.committed(),
+            delay_ms: copy.delay_ms(self),
+        };
+        self.copies().iter().map(|copy| (copy.lane, beat(copy))).collect()
+    }
+
+    pub fn status(&self) -> ServerStatus {
+        let (name, dir) = (self.config.name.clone(), self.folder.path.display());
+        let disk_full = self.folder.room() < Room::Plenty;
+        let mut problems = self.heartbeats.misconfigurations();
+        problems.extend(self.twin.lock().clone());
+        if disk_full {
+            problems.push(format!(
+                "log server {name} has no room in {dir}, so new records may wait; free some \
+                 space, and check that checkpoints complete, since they let the log be trimmed"
+            ));
+        }
+        let (mut lanes, mut disk_bytes) = (Vec::new(), 0);
+        for copy in self.copies() {
+            disk_bytes += copy.store.disk_bytes();
+            problems.extend(copy.standing.lock().stuck.clone());
+            if let Some(damage) = copy.store.damage.as_ref().filter(|_| !copy.counts()) {
+                problems.push(format!(
+                    "log server {name} found its copy of lane {} damaged ({damage}), and waits \
+                     for the others to fill it again; check the disk of {dir}",
+                    copy.lane
+                ));
+            }
+            if copy.store.last().is_some() {
+                lanes.push(copy.status(self));
+            }
+        }
+        ServerStatus { name, disk_full, disk_bytes, lanes, problems }
+    }
+}
+
+impl LaneCopy {
+    pub fn report(&self) -> Report {
+        let (latest, leads) = (self.store.snapshot_at(u64::MAX), self.leads().is_some());
+        let halves = latest.meta.last_membership.membership().get_joint_config();
+        let committed = self.machine.committed.borrow().clone();
+        Report {
+            id: self.id,
+            disk: self.store.disk,
+            leads,
+            term: self.store.vote().0.map_or(0, |vote| vote.leader_id.term),
+            last: latest.meta.last_log_id,
+            committed: committed.meta.last_log_id,
+            voters: halves.iter().map(|half| half.iter().copied().collect()).collect(),
+            settled: leads && is_settled(&committed),
+            assigned: committed.assigned,
+            // Read last, so that a copy that is reported as dormant was so all along.
+            awake: self.is_awake(),
+        }
+    }
+
+    /// How many committed entries this copy lacks, if it is in touch with a leader.
+    pub fn lag(&self, shared: &Shared) -> Option<u64> {
+        let leader = self.standing.lock().leader.clone()?;
+        let beat = shared.heartbeats.live(&leader, self.lane)?;
+        beat.leads.map(|_| beat.committed.saturating_sub(self.committed()))
+    }
+
+    fn status(&self, shared: &Shared) -> LaneStatus {
+        let latest = self.store.snapshot_at(u64::MAX);
+        let membership = latest.meta.last_membership.membership();
+        let (counts, committed, leads) = (self.counts(), self.committed(), self.leads().is_some());
+        let role = match self.inspect(|metrics| metrics.state) {
+            _ if leads => Role::Leader,
+            None | Some(ServerState::Shutdown) => Role::Recovering,
+            Some(ServerState::Leader | ServerState::Candidate) => Role::Candidate,
+            Some(_) if counts => Role::Follower,
+            Some(_) => Role::Learner,
+        };
+        let slowest = self.inspect(|metrics| {
+            let matched = metrics.replication.as_ref()?;
+            let others = membership.voter_ids().filter(|&id| id != self.id);
+            others.map(|id| end_of(matched.get(&id).copied().flatten())).min()
+        });
+        let first = self.store.first();
+        let slowest = slowest.flatten().map(|end| committed.saturating_sub(end.max(first)));
+        let mut members: Vec<_> = voters(membership).map(|(_, node)| node.member.clone()).collect();
+        members.sort();
+        members.dedup_by(|a, b| a.name == b.name);
+        let learners = membership.learner_ids().filter_map(|id| membership.get_node(&id));
+        let followed = self.standing.lock().leader.clone();
+        let elections = shared.lanes.read().get(&self.lane).map_or(0, |slot| slot.elections);
+        LaneStatus {
+            lane: self.lane,
+            lanes: latest.lanes,
+            role,
+            leader: if leads { Some(shared.config.name.clone()) } else { followed },
+            term: self.store.vote().0.map_or(0, |vote| vote.leader_id.term),
+            members,
+            learners: learners.map(|node| node.member.clone()).collect(),
+            first: first as i64,
+            last: latest.end() as i64,
+            committed: committed as i64,
+            lag: slowest.or_else(|| self.lag(shared)).unwrap_or(0),
+            elections,
+            counts,
+            assigned: latest.assigned,
+        }
+    }
+}

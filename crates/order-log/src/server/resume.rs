@@ -1,0 +1,301 @@
+//! Founding a group: at the log's creation, and again when a majority of its ids is gone.
+//!
+//! Every committed entry is on a majority's disks, but any one disk may have come back old. So
+//! the founder needs every voter of the last membership in its log, and its own log must be the
+//! most up to date of all. It retires those that are still awake, and asks everybody twice. If
+//! both answers show the same dormant ids, there was a moment when no Raft ran for this lane, and
+//! no earlier id can ever vote or acknowledge again. The founder then appends a membership of the
+//! new ids to its own log, in a new term. From there on it is an ordinary Raft election.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use openraft::{EntryPayload, Instant as _};
+use tokio::time::sleep;
+
+use super::copy::{Fate, LEASE, LaneCopy};
+use super::keeper::CALM_TICK;
+use super::{CALL_TIMEOUT, Shared};
+use crate::raft::{
+    Entry, LeaderId, LogId, Membership, Node, Snapshot, SnapshotMeta, StoredMembership,
+    TERMS_PER_HISTORY, Vote, end_of, is_majority, voters,
+};
+use crate::wire::{Report, Request, Response};
+use crate::Lane;
+
+/// How long a group that could still elect a leader is left to do so.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
+
+type Reports = BTreeMap<String, Report>;
+
+/// What the founder does about members that are absent or have lost their disks.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Terms {
+    /// It waits for every member, and goes on only if a majority's disks cannot all be lost.
+    LoseNothing,
+    /// The group was created but has held no record, so empty disks have lost nothing.
+    FinishCreation,
+    AcceptDataLoss,
+}
+
+/// Why no group was founded.
+pub(super) enum Obstacle {
+    /// There is a leader, or soon will be.
+    Passing(String),
+    /// It takes an operator, or the return of a server.
+    Stuck(String),
+}
+
+fn passing<T>(why: impl ToString) -> Result<T, Obstacle> {
+    Err(Obstacle::Passing(why.to_string()))
+}
+
+/// While no leader is in touch with this copy, finds out whether the lane has moved away or the
+/// group must be founded again.
+pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
+    let mut leaderless_since = Instant::now();
+    loop {
+        let contact = copy.inspect(|metrics| metrics.last_leader_contact).flatten();
+        let is_followed = contact.is_some_and(|at| at.into_inner().elapsed() < LEASE / 2);
+        let mut stuck = None;
+        if is_followed || copy.leads().is_some() || copy.store.last().is_none() {
+            leaderless_since = Instant::now();
+        } else {
+            let reports = survey(shared, copy).await;
+            let mut leaders = reports.values().filter(|report| report.leads).peekable();
+            if leaders.peek().is_some() {
+                leaderless_since = Instant::now();
+            }
+            if let Some(leader) = leaders.find(|leader| has_moved(shared, copy, leader)) {
+                leader.assigned.iter().for_each(|server| shared.peers.learn(server));
+                return copy.retire(Fate::Delete);
+            }
+            let is_overdue = leaderless_since.elapsed() > ELECTION_PATIENCE;
+            match found_again(shared, copy, reports, Terms::LoseNothing, is_overdue).await {
+                Ok(_) => leaderless_since = Instant::now(),
+                Err(Obstacle::Stuck(why)) => stuck = Some(why),
+                Err(Obstacle::Passing(_)) => {}
+            }
+        }
+        copy.standing.lock().stuck = stuck;
+        sleep(CALM_TICK).await;
+    }
+}
+
+/// A deposed leader's word would not do, but its log cannot be ahead of a later voter's.
+fn has_moved(shared: &Shared, copy: &LaneCopy, leader: &Report) -> bool {
+    leader.settled
+        && leader.committed >= copy.store.last()
+        && leader.assigned.iter().all(|server| server.name != shared.config.name)
+}
+
+/// Asks every server that this one has heard of. Voters that have no copy open an empty one,
+/// unless somebody leads.
+pub(super) async fn survey(shared: &Shared, copy: &LaneCopy) -> Reports {
+    let latest = copy.store.snapshot_at(u64::MAX);
+    let members = voters(latest.meta.last_membership.membership()).map(|(_, node)| &node.member);
+    let members: Vec<_> = members.collect();
+    members.iter().copied().chain(&latest.assigned).for_each(|server| shared.peers.learn(server));
+    let everybody = shared.peers.all();
+    let names = everybody.iter().map(|server| &server.name);
+    let (mut reports, no_copy) = ask(shared, copy, names, false).await;
+    if !reports.values().any(|report| report.leads) {
+        let empty = no_copy.iter().filter(|name| members.iter().any(|m| m.name == **name));
+        reports.extend(ask(shared, copy, empty, true).await.0);
+    }
+    reports
+}
+
+/// Gives the reports, this copy's among them, and the servers that answered that they have no copy.
+async fn ask<'a>(
+    shared: &Shared,
+    copy: &LaneCopy,
+    names: impl Iterator<Item = &'a String>,
+    open: bool,
+) -> (Reports, Vec<String>) {
+    let names: Vec<_> = names.filter(|name| **name != shared.config.name).cloned().collect();
+    let request = Request::Report { lane: copy.lane, open };
+    let calls = names.iter().map(|name| shared.peers.call(name, request.clone(), CALL_TIMEOUT));
+    let answers = join_all(calls).await;
+    let mut reports = Reports::from([(shared.config.name.clone(), copy.report())]);
+    let mut no_copy = Vec::new();
+    for (name, answer) in names.into_iter().zip(answers) {
+        match answer {
+            Ok(Response::Report(Some(report))) => _ = reports.insert(name, report),
+            Ok(Response::Report(None)) => no_copy.push(name),
+            _ => {}
+        }
+    }
+    (reports, no_copy)
+}
+
+/// Founds the group on this copy's log, if the reports allow it. Gives the voters left out.
+pub(super) async fn found_again(
+    shared: &Shared,
+    copy: &LaneCopy,
+    mut reports: Reports,
+    terms: Terms,
+    is_overdue: bool,
+) -> Result<Vec<String>, Obstacle> {
+    let (lane, me) = (copy.lane, &shared.config.name);
+    if let Some((name, _)) = reports.iter().find(|(_, report)| report.leads) {
+        return passing(format!("{name} leads lane {lane}"));
+    }
+    let latest = copy.store.snapshot_at(u64::MAX);
+    let membership = latest.meta.last_membership.membership();
+    let names: BTreeSet<_> = voters(membership).map(|(_, node)| &node.member.name).collect();
+    let best = reports.iter().max_by_key(|(name, r)| (r.last, names.contains(name), *name));
+    if let Some((name, _)) = best.filter(|(name, _)| *name != me) {
+        return passing(format!("{name} has the most up-to-date copy of lane {lane}"));
+    }
+    if !is_overdue && reports.values().any(|report| could_be_elected(report, &reports)) {
+        return passing(format!("lane {lane} is electing a leader"));
+    }
+
+    let absent = names.iter().filter(|name| !reports.contains_key(**name));
+    let absent: Vec<String> = absent.map(|name| name.to_string()).collect();
+    if terms != Terms::AcceptDataLoss && !absent.is_empty() {
+        return Err(Obstacle::Stuck(waiting_for(lane, &absent)));
+    }
+    if terms == Terms::LoseNothing {
+        check_disks(lane, membership, &reports)?;
+    }
+
+    reports.retain(|name, _| names.contains(name) || name == me);
+    let term = quiesce(shared, copy, &reports).await?;
+    let term = match terms {
+        Terms::AcceptDataLoss => (term + 1).next_multiple_of(TERMS_PER_HISTORY),
+        _ => term + 1,
+    };
+    let last = reports[me].last;
+    let membership = membership_of(shared, &reports);
+    found(shared, copy, term, |leader_id| {
+        let log_id = LogId::new(leader_id, end_of(last));
+        copy.store.append(vec![Entry { log_id, payload: EntryPayload::Membership(membership) }], || {});
+    })
+    .await?;
+    match terms {
+        Terms::AcceptDataLoss => tracing::warn!(lane, ?absent, "going on, accepting data loss"),
+        _ => tracing::info!(lane, "all members run, and this copy is the most up to date"),
+    }
+    Ok(absent)
+}
+
+/// Whether this copy votes in a membership that still has a majority of live ids.
+fn could_be_elected(report: &Report, reports: &Reports) -> bool {
+    let is_live = |id| reports.values().any(|report| report.id == id);
+    let has_majority = |half: &Vec<_>| is_majority(&half.iter().copied().collect(), is_live);
+    report.voters.iter().flatten().any(|&id| id == report.id)
+        && report.voters.iter().all(has_majority)
+}
+
+fn waiting_for(lane: Lane, absent: &[String]) -> String {
+    format!(
+        "lane {lane} has no majority, and waits for log server {}; start it, on an empty folder \
+         if its disk is lost. If that is impossible, recover the order log accepting data loss, \
+         as docs/order-log.md describes",
+        absent.join(" and ")
+    )
+}
+
+/// Fails if a majority's disks are wiped or damaged, for an entry may have been on only those.
+fn check_disks(lane: Lane, membership: &Membership, reports: &Reports) -> Result<(), Obstacle> {
+    let is_lost = |node: &Node| reports.get(&node.member.name).is_none_or(|r| r.disk != node.disk);
+    let has_lost = |id| membership.get_node(&id).is_none_or(is_lost);
+    if !membership.get_joint_config().iter().any(|half| is_majority(half, has_lost)) {
+        return Ok(());
+    }
+    let lost = voters(membership).filter(|(_, node)| is_lost(node));
+    let lost: BTreeSet<_> = lost.map(|(_, node)| node.member.name.as_str()).collect();
+    Err(Obstacle::Stuck(format!(
+        "lane {lane} has lost a majority of its disks, those of log server {}, and committed \
+         records may be lost with them; put the disks back, or recover the order log accepting \
+         data loss, as docs/order-log.md describes",
+        Vec::from_iter(lost).join(" and ")
+    )))
+}
+
+/// Makes sure that all these copies were dormant at one moment, with the logs that they reported.
+/// Gives the highest term that any has seen.
+async fn quiesce(shared: &Shared, copy: &LaneCopy, reports: &Reports) -> Result<u64, Obstacle> {
+    let lane = copy.lane;
+    let awake: Vec<_> = reports.iter().filter(|(_, report)| report.awake).collect();
+    let others = awake.iter().filter(|(_, report)| report.id != copy.id);
+    let retirements = others.map(|(name, report)| {
+        let retire = Request::Retire { lane, id: report.id, set_aside: false };
+        shared.peers.call(name, retire, CALL_TIMEOUT)
+    });
+    join_all(retirements.collect::<Vec<_>>()).await;
+    if awake.iter().any(|(_, report)| report.id == copy.id) {
+        copy.retire(Fate::Reopen);
+    }
+    if !awake.is_empty() {
+        return passing(format!("the copies of lane {lane} are being reopened"));
+    }
+    let (again, _) = ask(shared, copy, reports.keys(), false).await;
+    let is_unchanged = |(name, report): (&String, &Report)| {
+        again.get(name).is_some_and(|again| again.id == report.id && !again.awake)
+    };
+    if !reports.iter().all(is_unchanged) {
+        return passing(format!("a copy of lane {lane} changed in the meantime"));
+    }
+    Ok(reports.values().map(|report| report.term).max().unwrap_or(0))
+}
+
+fn membership_of(shared: &Shared, reports: &Reports) -> Membership {
+    let node = |(name, report): (&String, &Report)| {
+        (report.id, Node { member: shared.peers.member(name), disk: report.disk })
+    };
+    reports.iter().map(node).collect::<BTreeMap<_, _>>().into()
+}
+
+/// Lets `write` add the new membership to this dormant copy, and starts an election.
+async fn found(
+    shared: &Shared,
+    copy: &LaneCopy,
+    term: u64,
+    write: impl FnOnce(LeaderId),
+) -> Result<(), Obstacle> {
+    let (leader_id, mut is_founded) = (LeaderId { term, node_id: copy.id }, false);
+    let woken = copy.wake_after(shared, || {
+        copy.store.save_vote(Vote { leader_id, committed: false });
+        write(leader_id);
+        is_founded = true;
+    });
+    let raft = woken.await.or_else(passing)?;
+    if !is_founded {
+        return passing(format!("another server has founded the group of lane {}", copy.lane));
+    }
+    raft.trigger().elect(false).await.or_else(passing)
+}
+
+/// Founds a new lane's group on empty copies, or finishes doing so.
+pub(super) async fn create(
+    shared: &Shared,
+    copy: &LaneCopy,
+    snapshot: Snapshot,
+) -> Result<(), Obstacle> {
+    let lane = copy.lane;
+    if copy.store.last().is_some() {
+        let is_new = !copy.store.has_held_records();
+        let terms = if is_new { Terms::FinishCreation } else { Terms::LoseNothing };
+        return found_again(shared, copy, survey(shared, copy).await, terms, false).await.map(drop);
+    }
+    snapshot.assigned.iter().for_each(|server| shared.peers.learn(server));
+    let names = || snapshot.assigned.iter().map(|server| &server.name);
+    let (reports, _) = ask(shared, copy, names(), true).await;
+    if let Some(name) = names().find(|name| reports.get(*name).is_none_or(|r| r.last.is_some())) {
+        return passing(format!("log server {name} is down, or already holds lane {lane}"));
+    }
+    let term = quiesce(shared, copy, &reports).await? + 1;
+    let membership = membership_of(shared, &reports);
+    found(shared, copy, term, |leader_id| {
+        let last = LogId::new(leader_id, snapshot.first);
+        let last_membership = StoredMembership::new(Some(last), membership);
+        let meta = SnapshotMeta { last_log_id: Some(last), last_membership };
+        copy.store.save_snapshot(Snapshot { meta, ..snapshot.clone() });
+        copy.store.purge(last);
+    })
+    .await
+}

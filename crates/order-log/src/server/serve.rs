@@ -1,0 +1,294 @@
+//! The server's port: connections, and the requests on them.
+
+use std::io;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use ledgerline_security::split;
+use openraft::raft::AppendError;
+use openraft::type_config::alias::SnapshotOf;
+use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::unconstrained;
+use tokio::time::{sleep, timeout};
+
+use super::copy::{Fate, LaneCopy, Raft};
+use super::folder::Room;
+use super::resume::{self, Obstacle, Terms};
+use super::{Shared, follower, subscription};
+use crate::client::check_servers;
+use crate::raft::{Command, Snapshot, Types, record_bytes};
+use crate::wire::handshake::{self, FOR_HEARTBEATS, FOR_REQUESTS, HANDSHAKE_TIMEOUT};
+use crate::wire::{MAX_NUMBER, RaftMessage, Request, Response, frame};
+use crate::{Error, Lane};
+
+const MAX_CONNECTIONS: usize = 16_384;
+/// Of one connection. Further requests wait in its socket.
+const MAX_REQUESTS: usize = 2048;
+/// A lane takes no more records while this much of it is uncommitted, or not yet on this disk.
+const BACKLOG_BYTES: usize = 32 << 20;
+const BACKLOG_ENTRIES: u64 = 8192;
+/// A connection whose records have waited this long is closed, in case its other end has gone.
+const LONGEST_HOLD: Duration = Duration::from_secs(2);
+const LONGEST_WATCH: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(2);
+
+type Answer = Result<Response, String>;
+type Answers = mpsc::UnboundedSender<(u64, Response, OwnedSemaphorePermit)>;
+
+/// Runs on the heartbeats' thread, and passes all other connections to the main runtime.
+pub(super) async fn listen(shared: Arc<Shared>, listener: std::net::TcpListener) {
+    let listener = match TcpListener::from_std(listener) {
+        Ok(listener) => listener,
+        Err(cause) => return shared.fail(Error::Unavailable(format!("cannot listen: {cause}"))),
+    };
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        let (mut stream, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}; check the limit on files");
+                sleep(Duration::from_millis(100)).await;
+                continue;
+            }
+        };
+        let shared = shared.clone();
+        tokio::spawn(async move {
+            let purpose = timeout(HANDSHAKE_TIMEOUT, stream.read_u8()).await;
+            let (Ok(Ok(purpose)), Ok(stream)) = (purpose, stream.into_std()) else { return };
+            let server = shared.clone();
+            let connection = async move {
+                if let Err(error) = converse(&server, stream, purpose).await {
+                    tracing::debug!("the connection from {from} ended: {error}");
+                }
+                drop(place);
+            };
+            match purpose {
+                FOR_HEARTBEATS => connection.await,
+                FOR_REQUESTS => shared.spawn(connection),
+                _ => {}
+            }
+        });
+    }
+}
+
+async fn converse(shared: &Arc<Shared>, stream: std::net::TcpStream, purpose: u8) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    // Without this, a connection from a machine that lost power would hold its place for ever.
+    rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
+    let config = &shared.config;
+    let greet = async {
+        let mut socket = config.tls.acceptor.secure(TcpStream::from_std(stream)?).await?;
+        handshake::admit(&mut socket, config.ledger, &config.name, shared.process).await?;
+        io::Result::Ok(socket)
+    };
+    let (reader, mut writer) = split(timeout(HANDSHAKE_TIMEOUT, greet).await??);
+    let mut reader = BufReader::new(reader);
+    if purpose == FOR_HEARTBEATS {
+        while let (number, Request::Heartbeat) = frame::read::<(u64, Request)>(&mut reader).await? {
+            frame::write(&mut writer, &(number, Response::Pulse(shared.pulse()))).await?;
+        }
+        return Ok(());
+    }
+
+    let first = frame::read(&mut reader).await?;
+    if let (_, Request::Read { lane, from, seen }) = first {
+        let Some(copy) = shared.copy(lane).filter(|copy| copy.raft().is_some()) else {
+            return frame::write(&mut writer, &Response::Refused(not_held(shared, lane))).await;
+        };
+        return tokio::select! {
+            ended = subscription::push(shared, &copy, &mut writer, from, seen) => ended,
+            () = copy.retired.cancelled() => Ok(()),
+            _ = reader.read_u8() => Ok(()),
+        };
+    }
+    let (answers, mut queue) = mpsc::unbounded_channel();
+    tokio::select! {
+        ended = take_requests(shared, &mut reader, first, &answers) => ended,
+        ended = frame::write_queue(&mut writer, &mut queue, |(n, answer, _)| (n, answer)) => ended,
+    }
+}
+
+async fn take_requests(
+    shared: &Arc<Shared>,
+    reader: &mut (impl AsyncRead + Unpin),
+    first: (u64, Request),
+    answers: &Answers,
+) -> io::Result<()> {
+    let places = Arc::new(Semaphore::new(MAX_REQUESTS));
+    let (mut number, mut request) = first;
+    loop {
+        let place = places.clone().acquire_owned().await.map_err(io::Error::other)?;
+        timeout(LONGEST_HOLD, hold_back(shared, &request)).await?;
+        let (server, answers) = (shared.clone(), answers.clone());
+        let mut answering = Box::pin(async move {
+            let response = answer(&server, request).await.unwrap_or_else(Response::Refused);
+            _ = answers.send((number, response, place));
+        });
+        // The first poll hands an append to Raft, so appends get there in the order of arrival.
+        if let Poll::Pending = futures::poll!(unconstrained(&mut answering)) {
+            shared.spawn(answering);
+        }
+        (number, request) = frame::read(reader).await?;
+    }
+}
+
+/// Waits until there is room for the request's records, in memory and on disk.
+async fn hold_back(shared: &Shared, request: &Request) {
+    let (lane, is_new) = match request {
+        Request::Append { lane, .. } => (*lane, true),
+        Request::Raft { lane, message: RaftMessage::Append(append), .. }
+            if record_bytes(&append.entries) > 0 =>
+        {
+            (*lane, false)
+        }
+        _ => return,
+    };
+    while let Some(copy) = shared.copy(lane) {
+        let (store, committed) = (&copy.store, copy.committed());
+        let is_backlogged = || {
+            store.bytes_from(committed) >= BACKLOG_BYTES as u64
+                || store.id_at(committed + BACKLOG_ENTRIES).is_some()
+        };
+        let has_room = store.unsynced_bytes() < BACKLOG_BYTES
+            && shared.folder.room() >= if is_new { Room::Plenty } else { Room::ForFollowers }
+            && !(is_new && is_backlogged());
+        if has_room || (is_new && !copy.raft().is_some_and(Raft::is_leader)) {
+            return;
+        }
+        sleep(POLL).await;
+    }
+}
+
+fn not_held(shared: &Shared, lane: Lane) -> String {
+    format!("log server {} does not serve lane {lane} just now", shared.config.name)
+}
+
+/// The lane's copy, once it is open. Without `create`, there may be none.
+async fn opened(
+    shared: &Arc<Shared>,
+    lane: Lane,
+    create: bool,
+) -> Result<Option<Arc<LaneCopy>>, String> {
+    let wait = async {
+        loop {
+            if create {
+                shared.keep(lane);
+            }
+            let copy = shared.lanes.read().get(&lane)?.copy.clone();
+            if let Some(copy) = copy.filter(|copy| !copy.retired.is_cancelled()) {
+                return Some(copy);
+            }
+            sleep(POLL).await;
+        }
+    };
+    timeout(LONGEST_WATCH, wait).await.map_err(|_| not_held(shared, lane))
+}
+
+async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
+    let held = |lane| shared.copy(lane).ok_or_else(|| not_held(shared, lane));
+    let obstacle = |(Obstacle::Passing(why) | Obstacle::Stuck(why))| why;
+    match request {
+        Request::Heartbeat | Request::Read { .. } => Err("it needs its own connection".to_owned()),
+        Request::Raft { lane, to, message } => {
+            let copy = held(lane)?;
+            if copy.id != to || !message.is_well_formed() {
+                return Err("the message is malformed, or for an id that is retired".to_owned());
+            }
+            let raft = copy.wake(shared).await.map_err(text)?;
+            answer_raft(shared, &copy, raft, message).await
+        }
+        Request::Report { lane, open } => {
+            Ok(Response::Report(opened(shared, lane, open).await?.map(|copy| copy.report())))
+        }
+        Request::Retire { lane, id, set_aside } => {
+            if let Some(copy) = shared.copy(lane).filter(|copy| copy.id == id) {
+                copy.retire(if set_aside { Fate::SetAside } else { Fate::Reopen });
+            }
+            Ok(Response::Done)
+        }
+        Request::Append { lane, record } => commit(&*held(lane)?, Command::Record(record)).await,
+        Request::Assign { lane, members } => {
+            check_servers(&members).map_err(text)?;
+            commit(&*held(lane)?, Command::Assign(members)).await
+        }
+        Request::Trim { lane, before } => {
+            let copy = held(lane)?;
+            if before > copy.committed() {
+                return Err(format!("lane {lane} is committed only below {}", copy.committed()));
+            }
+            let trimmed = async {
+                while copy.store.snapshot_end() < before {
+                    copy.trim(before).await;
+                    sleep(POLL).await;
+                }
+            };
+            timeout(LONGEST_WATCH, trimmed).await.map(|()| Response::Done).map_err(text)
+        }
+        Request::Watch { version } => {
+            let mut views = shared.view.subscribe();
+            _ = timeout(LONGEST_WATCH, views.wait_for(|view| view.version != version)).await;
+            Ok(Response::View(shared.view.borrow().clone()))
+        }
+        Request::Status => Ok(Response::Status(shared.status())),
+        Request::Create { lane, lanes, members, base } => {
+            check_servers(&members).map_err(text)?;
+            if base >= MAX_NUMBER || lane >= lanes {
+                return Err("the lane or its base offset is out of range".to_owned());
+            }
+            let copy = opened(shared, lane, true).await?.ok_or_else(|| not_held(shared, lane))?;
+            let snapshot = Snapshot { first: base, assigned: members, lanes, ..Snapshot::default() };
+            resume::create(shared, &copy, snapshot).await.map(|()| Response::Done).map_err(obstacle)
+        }
+        Request::RecoverAcceptingDataLoss { lane } => {
+            let copy = held(lane)?;
+            let end = copy.store.last().ok_or_else(|| not_held(shared, lane))?.index + 1;
+            let reports = resume::survey(shared, &copy).await;
+            let founded = resume::found_again(shared, &copy, reports, Terms::AcceptDataLoss, false);
+            founded.await.map(|absent| Response::Recovered { end, absent }).map_err(obstacle)
+        }
+    }
+}
+
+async fn commit(copy: &LaneCopy, command: Command) -> Answer {
+    let raft = copy.raft().ok_or("the server does not lead that lane")?;
+    raft.client_write(command).await.map(|_| Response::Done).map_err(text)
+}
+
+async fn answer_raft(shared: &Shared, copy: &LaneCopy, raft: &Raft, message: RaftMessage) -> Answer {
+    match message {
+        RaftMessage::Append(request) => Ok(match raft.append_entries(request).await.map_err(text)? {
+            Ok(last) => Response::Matched(last),
+            Err(AppendError::HigherVote(vote)) => Response::Vote(vote),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Response::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+        }),
+        RaftMessage::PreVote(request) => {
+            if !follower::supports_election(shared, copy, request.vote.leader_id.node_id) {
+                return Err("the lane has a leader".to_owned());
+            }
+            follower::end_lease(copy, raft).await;
+            raft.pre_vote(request).await.map(Response::Voted).map_err(text)
+        }
+        RaftMessage::Vote(request) => {
+            follower::end_lease(copy, raft).await;
+            raft.vote(request).await.map(Response::Voted).map_err(text)
+        }
+        RaftMessage::Snapshot(vote, snapshot) => {
+            let snapshot = SnapshotOf::<Types, Snapshot> { meta: snapshot.meta.clone(), snapshot };
+            let installed = raft.install_full_snapshot(vote, snapshot).await.map_err(text)?;
+            Ok(Response::Vote(installed.vote))
+        }
+        RaftMessage::HandOver(request) => {
+            raft.handle_transfer_leader(request).await.map_err(text)?.map_err(text)?;
+            Ok(Response::Done)
+        }
+    }
+}
+
+fn text(error: impl ToString) -> String {
+    error.to_string()
+}

@@ -1,0 +1,77 @@
+//! Pushes a lane's committed records to one reader. TCP's window is the flow control.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use openraft::ReadPolicy;
+use tokio::io::AsyncWrite;
+use tokio::time::timeout;
+
+use super::Shared;
+use super::copy::LaneCopy;
+use crate::ReadError;
+use crate::raft::{LogId, end_of, record_of};
+use crate::wire::{Batch, Record, Response, frame};
+
+/// An empty batch this often tells the reader that the connection lives.
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
+
+pub(super) async fn push(
+    shared: &Shared,
+    copy: &LaneCopy,
+    writer: &mut (impl AsyncWrite + Unpin),
+    from: u64,
+    seen: Option<LogId>,
+) -> io::Result<()> {
+    let mut commits = copy.machine.committed.subscribe();
+    let (mut next, mut was_at_end, mut sent_at) = (from, false, Instant::now());
+    loop {
+        let end = commits.borrow_and_update().end();
+        if let Some(error) = check(copy, next, end, seen.filter(|_| next == from)).await {
+            return frame::write(writer, &Response::Unreadable(error)).await;
+        }
+        let start = next.max(copy.store.snapshot_end());
+        if next < copy.store.first() {
+            continue;
+        }
+        let entries = copy.store.read(start..end).await?;
+        next = entries.last().map_or(next, |entry| end_of(Some(entry.log_id)));
+        let records = entries.iter().filter_map(|entry| {
+            Some(Record { id: entry.log_id, bytes: record_of(&entry.payload)?.clone() })
+        });
+        let records: Vec<_> = records.collect();
+        let at_end = next.max(start) == end && is_current(shared, copy);
+        if !entries.is_empty() || (at_end && !was_at_end) || sent_at.elapsed() >= KEEP_ALIVE {
+            frame::write(writer, &Response::Batch(Batch { records, end: next, at_end })).await?;
+            (was_at_end, sent_at) = (at_end, Instant::now());
+        }
+        if entries.is_empty() || next >= end {
+            let limit = if was_at_end { KEEP_ALIVE } else { shared.config.tuning.heartbeat };
+            _ = timeout(limit, commits.changed()).await;
+        }
+    }
+}
+
+/// Whether this copy holds all that it has reason to think committed.
+fn is_current(shared: &Shared, copy: &LaneCopy) -> bool {
+    let last = copy.machine.committed.borrow().meta.last_log_id;
+    match copy.leads() {
+        Some(leadership) => last.is_some_and(|last| last.leader_id == leadership),
+        None => copy.lag(shared) == Some(0),
+    }
+}
+
+async fn check(copy: &LaneCopy, next: u64, end: u64, seen: Option<LogId>) -> Option<ReadError> {
+    let (lane, first) = (copy.lane, copy.store.first());
+    if next < first {
+        return Some(ReadError::Trimmed { lane, first: first as i64 });
+    }
+    let differs = |seen: LogId| copy.store.id_at(seen.index).is_some_and(|held| held != seen);
+    let mut is_lost = seen.is_some_and(|seen| seen.index < end && differs(seen));
+    if next > end && copy.leads().is_some() {
+        // Only a majority can confirm that no later leader has committed more.
+        let confirmed = copy.raft()?.ensure_linearizable(ReadPolicy::ReadIndex).await;
+        is_lost |= confirmed.is_ok() && next > copy.committed();
+    }
+    is_lost.then(|| ReadError::Lost { lane, wanted: next as i64, end: copy.committed() as i64 })
+}

@@ -1,0 +1,369 @@
+//! One server's copy of one lane's log, on raft-log.
+//!
+//! raft-log blocks its caller when it starts a segment, reads an old record or has much queued.
+//! So Raft only ever touches memory. Every change is also queued, in order, for a thread that
+//! writes all that waits and then fsyncs once. The server bounds that queue by holding back
+//! appends while [`Store::unsynced_bytes`] is high.
+
+pub(crate) mod files;
+mod memory;
+mod raft_storage;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use openraft::EntryPayload;
+use parking_lot::{Mutex, RwLock};
+use raft_log::api::raft_log_writer::RaftLogWriter;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use self::files::{Stored, Wal};
+use self::memory::Memory;
+pub(crate) use self::raft_storage::RaftStorage;
+use crate::raft::{Command, Entry, LogId, Snapshot, Vote, end_of, record_bytes};
+use crate::wire::frame::{BATCH_BYTES, invalid};
+
+/// An fsync from longer ago than this says nothing about the disk now.
+const SYNC_TIME_LIFE: Duration = Duration::from_secs(2);
+
+/// Runs once its change and all before it are durable, and never if one fails.
+type Then = Box<dyn FnOnce() + Send>;
+
+enum Change {
+    Append(Vec<Entry>, Then),
+    Vote(Vote),
+    Truncate(u64),
+    Purge(LogId),
+    Snapshot(Snapshot),
+    Then(Then),
+}
+
+pub(crate) struct Store {
+    /// Names this copy, for as long as nothing is known to be missing from it.
+    pub disk: u64,
+    /// The damage that was found on opening.
+    pub damage: Option<String>,
+    /// Cancelled once the files are closed, by [`Store::close`] or after a failure.
+    pub closed: CancellationToken,
+    state: Mutex<State>,
+    wal: RwLock<Option<Wal>>,
+}
+
+struct State {
+    memory: Memory,
+    vote: Option<Vote>,
+    voted_at: Instant,
+    queue: Option<mpsc::Sender<Change>>,
+    /// How many changes have been queued.
+    writes: u64,
+    unsynced_bytes: usize,
+    disk_bytes: u64,
+    syncing_since: Option<Instant>,
+    synced_at: Instant,
+    /// A moving average.
+    sync_time: Duration,
+    failure: Option<io::Error>,
+}
+
+impl State {
+    fn queue(&mut self, change: Change) {
+        self.writes += 1;
+        if let Some(queue) = &self.queue {
+            _ = queue.send(change);
+        }
+    }
+}
+
+impl Store {
+    /// Reads the whole copy, and so blocks. Of a damaged one it keeps what is sound.
+    pub fn open(dir: &Path, segment_bytes: usize) -> io::Result<Arc<Store>> {
+        let mut damage = None;
+        let mut loaded = load(dir, segment_bytes);
+        if let Some(error) = loaded.as_ref().err().filter(|error| files::is_damage(error)) {
+            let found = error.to_string();
+            let is_torn = files::cut_at_damage(dir)?;
+            loaded = load(dir, segment_bytes);
+            damage = (!is_torn || loaded.is_err()).then_some(found);
+        }
+        if loaded.as_ref().is_err_and(files::is_damage) {
+            files::set_aside(dir)?;
+            loaded = load(dir, segment_bytes);
+        }
+        let (wal, memory) = loaded?;
+        let disk = files::disk_id(dir, memory.last().is_none())?;
+        let leader = wal.log_state().vote().map(|vote| vote.0.leader_id);
+        let leader = leader.max(memory.last().map(|last| last.leader_id));
+        let (queue, changes) = mpsc::channel();
+        let state = Mutex::new(State {
+            memory,
+            vote: leader.map(|leader_id| Vote { leader_id, committed: false }),
+            voted_at: Instant::now(),
+            queue: Some(queue),
+            writes: 0,
+            unsynced_bytes: 0,
+            disk_bytes: wal.on_disk_size(),
+            syncing_since: None,
+            synced_at: Instant::now(),
+            sync_time: Duration::ZERO,
+            failure: None,
+        });
+        let (closed, wal) = (CancellationToken::new(), RwLock::new(Some(wal)));
+        let store = Arc::new(Store { disk, damage, closed, state, wal });
+        let writer = store.clone();
+        std::thread::Builder::new().name("log-writer".to_owned()).spawn(move || {
+            let _closed = writer.closed.clone().drop_guard();
+            if let Err(error) = writer.write(&changes) {
+                writer.fail(error);
+            }
+            let wal = writer.wal.write().take();
+            drop(wal);
+        })?;
+        Ok(store)
+    }
+
+    fn write(&self, changes: &mpsc::Receiver<Change>) -> io::Result<()> {
+        let mut written = 0;
+        while let Ok(first) = changes.recv() {
+            let batch: Vec<_> = [first].into_iter().chain(changes.try_iter()).collect();
+            let (started, mut bytes, mut waiting) = (Instant::now(), 0, Vec::new());
+            self.state.lock().syncing_since = Some(started);
+            written += batch.len() as u64;
+
+            let mut guard = self.wal.write();
+            let wal = guard.as_mut().expect("only this thread closes the log");
+            for change in batch {
+                if let Change::Append(entries, _) = &change {
+                    bytes += record_bytes(entries);
+                }
+                waiting.extend(apply(wal, change).map_err(|error| cause_of(wal, error))?);
+            }
+            let (wait, disk_bytes) = (files::sync(wal), wal.on_disk_size());
+            drop(guard);
+            wait.and_then(|wait| wait()).map_err(|error| {
+                cause_of(self.wal.read().as_ref().expect("only this thread closes it"), error)
+            })?;
+            waiting.into_iter().for_each(|then| then());
+
+            let mut state = self.state.lock();
+            state.unsynced_bytes -= bytes;
+            state.disk_bytes = disk_bytes;
+            state.sync_time = (3 * state.sync_time + started.elapsed()) / 4;
+            (state.syncing_since, state.synced_at) = (None, Instant::now());
+            state.memory.evict(written);
+        }
+        Ok(())
+    }
+
+    /// Writes what is queued, and closes the files.
+    pub fn close(&self) {
+        self.state.lock().queue = None;
+    }
+
+    fn fail(&self, error: io::Error) {
+        let mut state = self.state.lock();
+        state.failure.get_or_insert(error);
+        state.queue = None;
+    }
+
+    pub fn take_failure(&self) -> Option<io::Error> {
+        self.state.lock().failure.take()
+    }
+
+    /// The entries can be read at once. `then` runs when they are durable.
+    pub fn append(&self, entries: Vec<Entry>, then: impl FnOnce() + Send + 'static) {
+        let mut state = self.state.lock();
+        let write = state.writes + 1;
+        entries.iter().for_each(|entry| state.memory.push(entry.clone(), write));
+        state.unsynced_bytes += record_bytes(&entries);
+        state.queue(Change::Append(entries, Box::new(then)));
+    }
+
+    pub fn save_vote(&self, vote: Vote) {
+        let mut state = self.state.lock();
+        (state.vote, state.voted_at) = (Some(vote), Instant::now());
+        state.queue(Change::Vote(vote));
+    }
+
+    /// Drops the entries from `end` on.
+    pub fn truncate(&self, end: u64) {
+        let mut state = self.state.lock();
+        state.memory.truncate(end);
+        state.queue(Change::Truncate(end));
+    }
+
+    /// Drops the entries up to `last`, which a snapshot must cover.
+    pub fn purge(&self, last: LogId) {
+        let mut state = self.state.lock();
+        state.memory.purge(last);
+        state.queue(Change::Purge(last));
+    }
+
+    /// Keeps the snapshot, unless a later one is kept already.
+    pub fn save_snapshot(&self, snapshot: Snapshot) {
+        let mut state = self.state.lock();
+        if snapshot.end() > state.memory.snapshot.end() {
+            state.memory.snapshot = snapshot.clone();
+            state.queue(Change::Snapshot(snapshot));
+        }
+    }
+
+    /// Waits until every change so far is durable.
+    pub async fn synced(&self) -> io::Result<()> {
+        let (done, waiting) = oneshot::channel();
+        self.state.lock().queue(Change::Then(Box::new(|| _ = done.send(()))));
+        waiting.await.map_err(|_| io::Error::other("the store is closed"))
+    }
+
+    /// The entries at the start of the range, about [`BATCH_BYTES`] of them, with their records.
+    /// It gives fewer, or none, if they are dropped in the meantime.
+    pub async fn read(self: &Arc<Self>, range: Range<u64>) -> io::Result<Vec<Entry>> {
+        let mut entries = self.state.lock().memory.entries_up_to(range, BATCH_BYTES as u64);
+        if !entries.iter().any(is_evicted) {
+            return Ok(entries);
+        }
+        let store = self.clone();
+        let read = tokio::task::spawn_blocking(move || {
+            let found = entries.iter_mut().map(|entry| store.fill(entry));
+            let count = found.take_while(|&is_whole| is_whole).count();
+            entries.truncate(count);
+            entries
+        });
+        read.await.map_err(io::Error::other)
+    }
+
+    /// Puts an evicted record back. The lock is taken for each, so that the writer gets its turn.
+    fn fill(&self, entry: &mut Entry) -> bool {
+        if !is_evicted(entry) {
+            return true;
+        }
+        let index = entry.log_id.index;
+        let found = self.wal.read().as_ref().and_then(|wal| wal.read(index, index + 1).next());
+        match found {
+            Some(Ok((id, payload))) if id.0 == entry.log_id => entry.payload = payload.0,
+            Some(Err(error)) => self.fail(error),
+            _ => {}
+        }
+        !is_evicted(entry)
+    }
+
+    /// The vote, and when it was cast.
+    pub fn vote(&self) -> (Option<Vote>, Instant) {
+        let state = self.state.lock();
+        (state.vote, state.voted_at)
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.state.lock().memory.last()
+    }
+
+    /// The id of the entry at this index, if it is held or was the last to be purged.
+    pub fn id_at(&self, index: u64) -> Option<LogId> {
+        let memory = &self.state.lock().memory;
+        let held = memory.entries(index..index.saturating_add(1)).next().map(|entry| entry.log_id);
+        held.or(memory.purged).filter(|id| id.index == index)
+    }
+
+    /// The lowest offset that can be read.
+    pub fn first(&self) -> u64 {
+        self.state.lock().memory.snapshot.first
+    }
+
+    pub fn snapshot_end(&self) -> u64 {
+        self.state.lock().memory.snapshot.end()
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        self.snapshot_at(0)
+    }
+
+    /// The snapshot, moved on through the entries before `end`, whether committed or not.
+    pub fn snapshot_at(&self, end: u64) -> Snapshot {
+        self.state.lock().memory.snapshot_at(end)
+    }
+
+    /// Whether any record was ever appended to this copy.
+    pub fn has_held_records(&self) -> bool {
+        let memory = &self.state.lock().memory;
+        let is_trimmed = memory.purged.is_some_and(|purged| purged.index < memory.snapshot.first);
+        is_trimmed || memory.bytes_from(0) > 0
+    }
+
+    /// The bytes of the records at this index and after it.
+    pub fn bytes_from(&self, index: u64) -> u64 {
+        self.state.lock().memory.bytes_from(index)
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.state.lock().unsynced_bytes
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.state.lock().disk_bytes
+    }
+
+    /// How long a write takes just now.
+    pub fn delay(&self) -> Duration {
+        let state = self.state.lock();
+        let is_recent = state.synced_at.elapsed() < SYNC_TIME_LIFE;
+        let usual = if is_recent { state.sync_time } else { Duration::ZERO };
+        usual.max(state.syncing_since.map_or(Duration::ZERO, |since| since.elapsed()))
+    }
+}
+
+fn is_evicted(entry: &Entry) -> bool {
+    matches!(entry.payload, EntryPayload::Normal(Command::Evicted))
+}
+
+fn apply(wal: &mut Wal, change: Change) -> io::Result<Option<Then>> {
+    match change {
+        Change::Append(entries, then) => {
+            wal.append(entries.into_iter().map(|e| (Stored(e.log_id), Stored(e.payload))))?;
+            return Ok(Some(then));
+        }
+        Change::Then(then) => return Ok(Some(then)),
+        // An earlier process may have seen this leader elected, which counts as a greater vote.
+        Change::Vote(vote) if wal.log_state().vote() >= Some(&Stored(vote)) => return Ok(None),
+        Change::Vote(vote) => wal.save_vote(Stored(vote))?,
+        Change::Truncate(end) => wal.truncate(end)?,
+        Change::Purge(last) => wal.purge(Stored(last))?,
+        Change::Snapshot(snapshot) => wal.save_user_data(Some(Stored(snapshot)))?,
+    };
+    Ok(None)
+}
+
+/// Once raft-log's own thread has failed, its callers only learn that it is gone.
+fn cause_of(wal: &Wal, error: io::Error) -> io::Error {
+    wal.wait_worker_idle().err().unwrap_or(error)
+}
+
+fn load(dir: &Path, segment_bytes: usize) -> io::Result<(Wal, Memory)> {
+    let mut wal = files::open_wal(dir, segment_bytes)?;
+    let mut memory = Memory::default();
+    memory.snapshot = wal.log_state().user_data.clone().map(|stored| stored.0).unwrap_or_default();
+    if let Some(last) = memory.snapshot.meta.last_log_id {
+        wal.purge(Stored(last))?;
+        memory.purge(last);
+    }
+    for found in wal.read(0, u64::MAX) {
+        let (Stored(log_id), Stored(payload)) = found?;
+        if log_id.index != end_of(memory.last()) || Some(log_id) < memory.last() {
+            return Err(invalid(format!("entries before offset {} are missing", log_id.index)));
+        }
+        memory.push(Entry { log_id, payload }, 0);
+        memory.evict(0);
+    }
+    let state = wal.log_state();
+    let ends = [state.purged(), state.last()].map(|id| id.map(|stored| stored.0));
+    if ends != [memory.purged, memory.last()] {
+        return Err(invalid("a segment is missing"));
+    }
+    // A process that was killed may have left entries in the page cache only.
+    files::sync(&mut wal).and_then(|wait| wait()).map_err(|error| cause_of(&wal, error))?;
+    Ok((wal, memory))
+}

@@ -1,0 +1,109 @@
+//! The first bytes on a connection.
+//!
+//! The dialler sends one plain byte that says whether the connection is for heartbeats, because
+//! the server must choose a thread for it before TLS begins. Under TLS it then says whom it
+//! expects, and the server gives a verdict. A refusal reveals nothing about the server.
+
+use std::io;
+use std::time::Duration;
+
+use ledgerline_security::{Connector, Socket, is_tls_failure};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Failure, frame::invalid};
+use crate::Member;
+
+pub(crate) const FOR_HEARTBEATS: u8 = b'H';
+pub(crate) const FOR_REQUESTS: u8 = b'R';
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A new attempt is quicker than waiting for the kernel to send its SYN a second time.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
+
+const MAGIC: [u8; 8] = *b"LDGRRAFT";
+/// Covers the frames and the messages in them. Every version starts with a hello of this shape.
+const VERSION: u64 = 1;
+const WELCOME: u64 = 0;
+
+/// The verdicts from 1 up, in the order of the hello's words.
+const REFUSALS: [&str; 3] = [
+    "it speaks another version of the order log's protocol; \
+     run the same release of Ledgerline on every machine",
+    "it belongs to another ledger; give each ledger log servers and addresses of its own",
+    "a log server with another name listens there; \
+     list the same names and addresses on every machine",
+];
+const NO_LOG_SERVER: &str = "what listens there is no Ledgerline log server, or only one of the \
+    two uses TLS; check its address, and [security.mesh] on both machines";
+const CERTIFICATES: &str = "give nodes and log servers [security.mesh] with the same `ca`, and a \
+    certificate from it that names the machine's host and serves both clients and servers";
+
+/// The magic, the version, the ledger, a hash of the server's name, and a checksum.
+type Hello = [[u8; 8]; 5];
+/// The magic, the verdict, and after a welcome a number that is unique to the server's process.
+type Verdict = [[u8; 8]; 3];
+
+fn hello(ledger: u64, name: &str) -> Hello {
+    let mut hello = [0, VERSION, ledger, xxh3_64(name.as_bytes()), 0].map(u64::to_le_bytes);
+    hello[0] = MAGIC;
+    hello[4] = checksum(&hello);
+    hello
+}
+
+fn checksum(hello: &Hello) -> [u8; 8] {
+    xxh3_64(hello[..4].as_flattened()).to_le_bytes()
+}
+
+/// Connects to a server. Also gives the number of its process.
+pub(crate) async fn dial(
+    connector: &Connector,
+    ledger: u64,
+    server: &Member,
+    purpose: u8,
+) -> Result<(Socket, u64), Failure> {
+    let greet = async {
+        let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&server.address)).await??;
+        stream.set_nodelay(true)?;
+        stream.write_all(&[purpose]).await?;
+        let mut socket = connector.secure(stream, &server.address).await?;
+        socket.write_all(hello(ledger, &server.name).as_flattened()).await?;
+        socket.flush().await?;
+        let mut verdict = Verdict::default();
+        socket.read_exact(verdict.as_flattened_mut()).await?;
+        io::Result::Ok((socket, verdict))
+    };
+    let refusal = match timeout(HANDSHAKE_TIMEOUT, greet).await.unwrap_or_else(|e| Err(e.into())) {
+        Ok((socket, [MAGIC, verdict, process])) => match u64::from_le_bytes(verdict) {
+            WELCOME => return Ok((socket, u64::from_le_bytes(process))),
+            code => REFUSALS.get(code as usize - 1).unwrap_or(&NO_LOG_SERVER).to_string(),
+        },
+        Ok(_) => NO_LOG_SERVER.to_owned(),
+        Err(error) if is_tls_failure(&error) => format!("TLS failed ({error}); {CERTIFICATES}"),
+        Err(error) => return Err(Failure::unreachable(server, &error)),
+    };
+    Err(Failure::Misconfigured(format!(
+        "cannot use log server {} at {}: {refusal}",
+        server.name, server.address
+    )))
+}
+
+/// Hears a dialler out, and fails if it was turned away.
+pub(crate) async fn admit(
+    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ledger: u64,
+    name: &str,
+    process: u64,
+) -> io::Result<()> {
+    let (mut heard, expected) = (Hello::default(), hello(ledger, name));
+    socket.read_exact(heard.as_flattened_mut()).await?;
+    if heard[0] != MAGIC || heard[4] != checksum(&heard) {
+        return Err(invalid("it is no Ledgerline node or log server"));
+    }
+    let wrong = (1..4).find(|&word| heard[word] != expected[word]);
+    let [verdict, process] = wrong.map_or([WELCOME, process], |word| [word as u64, 0]);
+    socket.write_all([MAGIC, verdict.to_le_bytes(), process.to_le_bytes()].as_flattened()).await?;
+    socket.flush().await?;
+    wrong.map_or(Ok(()), |word| Err(invalid(format!("it was told: {}", REFUSALS[word - 1]))))
+}

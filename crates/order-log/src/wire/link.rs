@@ -1,0 +1,259 @@
+//! Connections to log servers, by name. Each carries many requests at once, in order.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_security::{Connector, Socket, split};
+use parking_lot::Mutex;
+use tokio::io::BufReader;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use super::{Request, Response, frame, handshake};
+use crate::{Lane, Member};
+
+const MAX_ADDRESSES: usize = 4;
+
+/// Why a request has no answer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    /// The connection failed.
+    #[error("{0}")]
+    Unreachable(String),
+    /// The handshake showed that one of the two ends is set up wrongly.
+    #[error("{0}")]
+    Misconfigured(String),
+    /// The server said no.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl Failure {
+    pub fn unreachable(server: &Member, error: &io::Error) -> Failure {
+        let Member { name, address } = server;
+        let hint = match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => {
+                "; if it is running, check that both machines have the same [security.mesh]"
+            }
+            _ => "",
+        };
+        Failure::Unreachable(format!("cannot reach log server {name} at {address}: {error}{hint}"))
+    }
+
+    pub fn unexpected() -> Failure {
+        Failure::Refused("a log server gave an answer that does not fit the request".to_owned())
+    }
+}
+
+/// Which of the connections to a server. Small messages never queue behind records.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Channel {
+    Heartbeats,
+    Control,
+    Status,
+    Records(Lane),
+}
+
+/// The servers that this process has heard of. Dropping it closes their connections.
+pub(crate) struct Peers {
+    ledger: u64,
+    connector: Connector,
+    /// A server may have moved, so each name has a few addresses. The first is tried next.
+    addresses: Arc<Mutex<BTreeMap<String, Vec<String>>>>,
+    links: Mutex<HashMap<(String, Channel), Link>>,
+}
+
+impl Peers {
+    pub fn new(ledger: u64, connector: Connector, servers: &[Member]) -> Peers {
+        let peers = Peers { ledger, connector, addresses: Arc::default(), links: Mutex::default() };
+        servers.iter().for_each(|server| peers.learn(server));
+        peers
+    }
+
+    pub fn learn(&self, server: &Member) {
+        let mut addresses = self.addresses.lock();
+        let known = addresses.entry(server.name.clone()).or_default();
+        if !known.contains(&server.address) {
+            known.truncate(MAX_ADDRESSES - 1);
+            known.push(server.address.clone());
+        }
+    }
+
+    /// Every server, at the address that will be tried next.
+    pub fn all(&self) -> Vec<Member> {
+        let addresses = self.addresses.lock();
+        let member = |(name, known): (&String, &Vec<String>)| Member {
+            name: name.clone(),
+            address: known[0].clone(),
+        };
+        addresses.iter().map(member).collect()
+    }
+
+    pub fn member(&self, name: &str) -> Member {
+        let address = self.addresses.lock().get(name).map(|known| known[0].clone());
+        Member { name: name.to_owned(), address: address.unwrap_or_default() }
+    }
+
+    /// Opens a connection that the caller keeps to itself.
+    pub fn dial(
+        &self,
+        server: Member,
+        purpose: u8,
+    ) -> impl Future<Output = Result<(Socket, u64), Failure>> + use<> {
+        let (connector, ledger) = (self.connector.clone(), self.ledger);
+        let addresses = self.addresses.clone();
+        async move {
+            let dialled = handshake::dial(&connector, ledger, &server, purpose).await;
+            if dialled.is_err()
+                && let Some(known) = addresses.lock().get_mut(&server.name)
+                && known[0] == server.address
+            {
+                known.rotate_left(1);
+            }
+            dialled
+        }
+    }
+
+    /// The open connection, or a new one that runs on the caller's runtime.
+    pub fn link(&self, name: &str, channel: Channel) -> Link {
+        let (mut links, key) = (self.links.lock(), (name.to_owned(), channel));
+        if let Some(link) = links.get(&key).filter(|link| !link.0.closed.is_cancelled()) {
+            return link.clone();
+        }
+        let purpose = match channel {
+            Channel::Heartbeats => handshake::FOR_HEARTBEATS,
+            _ => handshake::FOR_REQUESTS,
+        };
+        let server = self.member(name);
+        let link = Link::open(server.clone(), self.dial(server, purpose));
+        links.insert(key, link.clone());
+        link
+    }
+
+    /// Sends a small request.
+    pub fn call(
+        &self,
+        name: &str,
+        request: Request,
+        limit: Duration,
+    ) -> impl Future<Output = Result<Response, Failure>> + use<> {
+        self.link(name, Channel::Control).call(request, limit)
+    }
+
+    /// Closes every connection to a silent server. After a split, TCP would take long to retry.
+    pub fn disconnect(&self, name: &str) {
+        self.links.lock().extract_if(|(to, _), _| to == name).for_each(|(_, link)| link.close());
+    }
+}
+
+impl Drop for Peers {
+    fn drop(&mut self) {
+        self.links.get_mut().values().for_each(Link::close);
+    }
+}
+
+/// One connection. Its queue is bounded by its callers: each limits its requests in flight, and a
+/// request that is not answered in time closes the connection.
+#[derive(Clone)]
+pub(crate) struct Link(Arc<Connection>);
+
+struct Connection {
+    server: Member,
+    queue: mpsc::UnboundedSender<(u64, Request)>,
+    calls: Mutex<Calls>,
+    closed: CancellationToken,
+}
+
+#[derive(Default)]
+struct Calls {
+    next: u64,
+    waiting: HashMap<u64, oneshot::Sender<Response>>,
+    failure: Option<Failure>,
+}
+
+impl Link {
+    fn open(
+        server: Member,
+        dial: impl Future<Output = Result<(Socket, u64), Failure>> + Send + 'static,
+    ) -> Link {
+        let (queue, requests) = mpsc::unbounded_channel();
+        let (calls, closed) = (Mutex::default(), CancellationToken::new());
+        let link = Link(Arc::new(Connection { server, queue, calls, closed }));
+        let running = link.clone();
+        tokio::spawn(async move {
+            let run = async {
+                match dial.await {
+                    Ok((socket, _)) => running.fail_with(&running.carry(socket, requests).await),
+                    Err(failure) => running.fail(failure),
+                }
+            };
+            running.0.closed.run_until_cancelled(run).await
+        });
+        link
+    }
+
+    async fn carry(
+        &self,
+        socket: Socket,
+        mut requests: mpsc::UnboundedReceiver<(u64, Request)>,
+    ) -> io::Error {
+        let (reader, mut writer) = split(socket);
+        let mut reader = BufReader::new(reader);
+        let receive = async {
+            loop {
+                let (number, response): (u64, Response) = frame::read(&mut reader).await?;
+                if let Some(caller) = self.0.calls.lock().waiting.remove(&number) {
+                    _ = caller.send(response);
+                }
+            }
+        };
+        let ended: io::Result<()> = tokio::select! {
+            ended = receive => ended,
+            ended = frame::write_queue(&mut writer, &mut requests, |request| request) => ended,
+        };
+        ended.err().unwrap_or_else(|| io::ErrorKind::ConnectionAborted.into())
+    }
+
+    /// Queues the request at once, so requests leave in the order of the calls.
+    pub fn call(
+        &self,
+        request: Request,
+        limit: Duration,
+    ) -> impl Future<Output = Result<Response, Failure>> + use<> {
+        let (caller, answer) = oneshot::channel();
+        let (link, deadline) = (self.clone(), Instant::now() + limit);
+        let mut calls = self.0.calls.lock();
+        if calls.failure.is_none() {
+            calls.next += 1;
+            let number = calls.next;
+            calls.waiting.insert(number, caller);
+            _ = self.0.queue.send((number, request));
+        }
+        async move {
+            match timeout_at(deadline, answer).await {
+                Ok(Ok(Response::Refused(why))) => Err(Failure::Refused(why)),
+                Ok(Ok(response)) => Ok(response),
+                _ => Err(link.fail_with(&io::ErrorKind::TimedOut.into())),
+            }
+        }
+    }
+
+    pub fn close(&self) {
+        self.fail_with(&io::ErrorKind::ConnectionAborted.into());
+    }
+
+    fn fail_with(&self, error: &io::Error) -> Failure {
+        self.fail(Failure::unreachable(&self.0.server, error))
+    }
+
+    /// Fails every call, and gives the first failure.
+    fn fail(&self, failure: Failure) -> Failure {
+        self.0.closed.cancel();
+        let mut calls = self.0.calls.lock();
+        calls.waiting.clear();
+        calls.failure.get_or_insert(failure).clone()
+    }
+}

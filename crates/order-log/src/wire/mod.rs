@@ -1,0 +1,157 @@
+//! What clients and servers say to one another, and the connections that carry it.
+
+pub(crate) mod frame;
+pub(crate) mod handshake;
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use link::{Channel, Failure, Link, Peers};
+
+use crate::raft::{Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, record};
+use crate::{Lane, Member, ReadError, ServerStatus};
+
+/// Offsets and terms stay below this, so that no sum of them overflows.
+pub(crate) const MAX_NUMBER: u64 = 1 << 62;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered with a [`Pulse`].
+    Heartbeat,
+    /// For the copy with this id. A later copy on the same server refuses it.
+    Raft { lane: Lane, to: RaftId, message: RaftMessage },
+    /// Answered with a [`Report`]. With `open`, a server that has no copy makes an empty one.
+    Report { lane: Lane, open: bool },
+    /// Ends this id. The copy is opened again under a new one, and empty if `set_aside`.
+    Retire { lane: Lane, id: RaftId, set_aside: bool },
+    /// Answered once the record is committed.
+    Append { lane: Lane, #[serde(with = "record")] record: Bytes },
+    /// Turns the connection into a stream of [`Batch`]es. `seen` is the reader's last record.
+    Read { lane: Lane, from: u64, seen: Option<LogId> },
+    Trim { lane: Lane, before: u64 },
+    /// Answered with a [`View`], as soon as its version is another, or after a while.
+    Watch { version: u64 },
+    Status,
+    Assign { lane: Lane, members: Vec<Member> },
+    Create { lane: Lane, lanes: u16, members: Vec<Member>, base: u64 },
+    RecoverAcceptingDataLoss { lane: Lane },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RaftMessage {
+    Append(AppendEntriesRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Snapshot(Vote, Snapshot),
+    HandOver(TransferLeaderRequest<Types>),
+}
+
+impl RaftMessage {
+    /// Whether it keeps the rules that openraft asserts instead of checking.
+    pub fn is_well_formed(&self) -> bool {
+        let is_under = |vote: &Vote, id: Option<LogId>| {
+            vote.leader_id.term < MAX_NUMBER
+                && id.is_none_or(|id| id.index < MAX_NUMBER && id.leader_id <= vote.leader_id)
+        };
+        match self {
+            RaftMessage::Append(request) => {
+                let follows = |last: Option<LogId>, entry: &Entry| {
+                    let id = Some(entry.log_id);
+                    (id > last && entry.log_id.index == end_of(last)).then_some(id)
+                };
+                let last = request.entries.iter().try_fold(request.prev_log_id, follows);
+                request.vote.committed && last.is_some_and(|last| is_under(&request.vote, last))
+            }
+            RaftMessage::PreVote(request) | RaftMessage::Vote(request) => {
+                !request.vote.committed && is_under(&request.vote, request.last_log_id)
+            }
+            RaftMessage::Snapshot(vote, snapshot) => {
+                let last = snapshot.meta.last_log_id;
+                vote.committed && last.is_some() && is_under(vote, last)
+            }
+            RaftMessage::HandOver(request) => request.from_leader().committed,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    Done,
+    /// Nothing was done, or it is not known to be done, for this reason.
+    Refused(String),
+    Pulse(Pulse),
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    /// The receiver's vote, after a snapshot or in place of taking entries.
+    Vote(Vote),
+    Voted(VoteResponse<Types>),
+    Report(Option<Report>),
+    Batch(Batch),
+    Unreadable(ReadError),
+    View(View),
+    Status(ServerStatus),
+    Recovered { end: u64, absent: Vec<String> },
+}
+
+/// A server's answer to a heartbeat. One serves all its lanes.
+pub(crate) type Pulse = BTreeMap<Lane, Beat>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub id: RaftId,
+    /// Set while it leads and is in touch with a majority.
+    pub leads: Option<LeaderId>,
+    pub first: u64,
+    pub committed: u64,
+    /// How long its disk and its network take just now.
+    pub delay_ms: u32,
+}
+
+/// What it takes to decide whether a copy may join a group, or found it again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub id: RaftId,
+    pub disk: u64,
+    /// Whether this id has taken any part in Raft.
+    pub awake: bool,
+    pub leads: bool,
+    pub term: u64,
+    pub last: Option<LogId>,
+    pub committed: Option<LogId>,
+    /// The voters of the last membership in its log, in two sets during a change.
+    pub voters: Vec<Vec<RaftId>>,
+    pub assigned: Vec<Member>,
+    /// Whether it leads, and the assigned servers and no others are its voters.
+    pub settled: bool,
+}
+
+/// The committed records of a stretch of offsets, which begins where the last batch ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub records: Vec<Record>,
+    pub end: u64,
+    pub at_end: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub id: LogId,
+    #[serde(with = "record")]
+    pub bytes: Bytes,
+}
+
+/// What a client needs to know of a server.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub version: u64,
+    /// The lanes that can be read there, with its leadership of those that it leads.
+    pub lanes: BTreeMap<Lane, Option<LeaderId>>,
+    /// The servers in its groups. One that is in no group gives all that it has heard of.
+    pub servers: Vec<Member>,
+}

@@ -8,16 +8,16 @@ use serde::{Deserialize, Serialize};
 
 use super::placement::place;
 use super::{Client, check_servers, no_leader, persist, unexpected};
-use crate::wire::{MAX_NUMBER, Request, Response};
-use crate::{Error, Lane, LogStatus, Member};
+use crate::wire::{Request, Response};
+use crate::{Error, Lane, LaneSummary, LogStatus, Member};
 
 /// The shape of a new log.
 #[derive(Clone, Debug)]
 pub struct Plan {
     /// How many servers hold each lane: 3 or 5, or 1 for a trial.
     pub group_size: usize,
-    /// Each lane's lowest offset. Reading from below it gives [`crate::ReadError::Trimmed`].
-    pub bases: Vec<i64>,
+    /// How many lanes there are.
+    pub lanes: u16,
 }
 
 /// A lane that goes on from one copy, which may lack committed records.
@@ -40,23 +40,21 @@ impl Client {
     /// cannot tell a log that never existed from one whose every disk is lost. So keep a mark
     /// elsewhere: call this only while the mark is absent, and append only once it is set.
     pub async fn create(&self, plan: &Plan, wait: Duration) -> Result<(), Error> {
-        let lanes = u16::try_from(plan.bases.len()).ok().filter(|&lanes| lanes > 0);
-        let is_in_range = |&base: &i64| (0..MAX_NUMBER as i64 / 2).contains(&base);
-        let Some(lanes) = lanes.filter(|_| plan.bases.iter().all(is_in_range)) else {
-            let complaint = "an order log needs 1 to 65,535 lanes, with base offsets from 0 up";
-            return Err(Error::Invalid(complaint.to_owned()));
-        };
+        let lanes = plan.lanes;
+        if lanes == 0 {
+            return Err(Error::Invalid("an order log needs at least one lane".to_owned()));
+        }
         let servers = &self.shared.configured;
-        let groups = assign(&vec![Vec::new(); plan.bases.len()], servers, plan.group_size)?;
+        let groups = assign(&vec![Vec::new(); usize::from(lanes)], servers, plan.group_size)?;
         let attempt = async || {
             let status = self.status().await;
-            if !status.lanes.is_empty() && status.lanes.len() != plan.bases.len() {
+            if !status.lanes.is_empty() && status.lanes.len() != usize::from(lanes) {
                 return Ok(Err(Error::Invalid(format!(
                     "the order log exists, with {} lanes and not {lanes}; check the configuration",
                     status.lanes.len()
                 ))));
             }
-            let is_whole = |lane: &&crate::LaneSummary| lane.counting >= lane.members.len();
+            let is_whole = |lane: &&LaneSummary| lane.counting >= lane.members.len();
             let is_done = |lane: Lane| {
                 let summary = status.lanes.get(usize::from(lane));
                 summary.filter(is_whole).is_some_and(|summary| summary.leader.is_some())
@@ -71,13 +69,12 @@ impl Client {
                 let members = groups[usize::from(lane)].clone();
                 let founder = self.most_up_to_date(&status, lane).await;
                 let founder = founder.unwrap_or_else(|| members[0].name.clone());
-                let base = plan.bases[usize::from(lane)] as u64;
-                self.shared.ask(&founder, Request::Create { lane, lanes, members, base }).await
+                self.shared.ask(&founder, Request::Create { lane, lanes, members }).await
             });
             join_all(creations).await.into_iter().try_for_each(|answer| answer.map(drop))?;
             Err(format!("not every member of lane {} has joined yet", missing[0]))
         };
-        persist("create the order log", wait, || attempt()).await?
+        persist("create the order log", wait, &attempt).await?
     }
 
     /// Moves the lanes, under load, so that exactly these servers hold them, evenly.
@@ -105,10 +102,14 @@ impl Client {
             let moves = (0..).zip(groups).map(|(lane, members)| self.move_lane(lane, members));
             join_all(moves).await.into_iter().collect::<Result<(), String>>()
         };
-        persist("change the log servers", wait, || attempt()).await
+        persist("change the log servers", wait, &attempt).await
     }
 
-    async fn choose_groups(&self, servers: &[Member], size: usize) -> Result<Vec<Vec<Member>>, String> {
+    async fn choose_groups(
+        &self,
+        servers: &[Member],
+        size: usize,
+    ) -> Result<Vec<Vec<Member>>, String> {
         let status = self.status().await;
         if status.lanes.is_empty() || status.lanes.iter().any(|lane| lane.leader.is_none()) {
             return Err(status.problems.join("; "));
@@ -142,7 +143,10 @@ impl Client {
     ///
     /// Stop the servers that do not answer first, or they may go on as a second log. Lanes that
     /// have a leader, or can resume by themselves, lose nothing.
-    pub async fn recover_accepting_data_loss(&self, wait: Duration) -> Result<Vec<Recovered>, Error> {
+    pub async fn recover_accepting_data_loss(
+        &self,
+        wait: Duration,
+    ) -> Result<Vec<Recovered>, Error> {
         let recovered = Mutex::new(Vec::new());
         let attempt = async || {
             let status = self.status().await;
@@ -155,7 +159,8 @@ impl Client {
                 let from_server = self.most_up_to_date(&status, lane).await.ok_or_else(|| {
                     format!("no log server that answers holds a copy of lane {lane}")
                 })?;
-                let asked = self.shared.ask(&from_server, Request::RecoverAcceptingDataLoss { lane });
+                let asked =
+                    self.shared.ask(&from_server, Request::RecoverAcceptingDataLoss { lane });
                 let Response::Recovered { end, absent } = asked.await? else {
                     return Err(unexpected());
                 };
@@ -165,7 +170,7 @@ impl Client {
             });
             join_all(recoveries).await.into_iter().collect::<Result<(), String>>()
         };
-        persist("recover the order log", wait, || attempt()).await?;
+        persist("recover the order log", wait, &attempt).await?;
         let mut recovered = recovered.into_inner();
         recovered.sort_by_key(|recovered| recovered.lane);
         Ok(recovered)
@@ -184,7 +189,10 @@ impl Client {
 }
 
 fn all_answer(status: &LogStatus) -> Result<(), String> {
-    status.servers.iter().try_for_each(|report| report.status.as_ref().map(drop).map_err(Clone::clone))
+    status
+        .servers
+        .iter()
+        .try_for_each(|report| report.status.as_ref().map(drop).map_err(Clone::clone))
 }
 
 /// Places the lanes on the servers, whatever their order.

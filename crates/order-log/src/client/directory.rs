@@ -30,7 +30,8 @@ impl Directory {
 
     /// Of those that claim the lane, the one that was elected last.
     pub fn leader(&self, lane: Lane) -> Option<(String, LeaderId)> {
-        let claims = self.views().filter_map(|(name, view)| Some((name, (*view.lanes.get(&lane)?)?)));
+        let claims =
+            self.views().filter_map(|(name, view)| Some((name, (*view.lanes.get(&lane)?)?)));
         claims.max_by_key(|&(_, id)| id).map(|(name, id)| (name.clone(), id))
     }
 
@@ -49,7 +50,8 @@ impl Directory {
     pub fn problems(&self) -> Vec<String> {
         let is_cut_off = self.views().next().is_none();
         let failures = self.servers.values().filter_map(|last| last.as_ref()?.as_ref().err());
-        let matters = |failure: &&Failure| is_cut_off || matches!(failure, Failure::Misconfigured(_));
+        let matters =
+            |failure: &&Failure| is_cut_off || matches!(failure, Failure::Misconfigured(_));
         failures.filter(matters).map(Failure::to_string).collect()
     }
 

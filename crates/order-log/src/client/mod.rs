@@ -162,7 +162,9 @@ async fn persist<T, F: Future<Output = Result<T, String>>>(
     };
     let done = timeout(wait, attempts).await;
     done.map_err(|_| {
-        Error::Unavailable(format!("could not {what} in {wait:?}: {obstacle}. It is safe to repeat"))
+        Error::Unavailable(format!(
+            "could not {what} in {wait:?}: {obstacle}. It is safe to repeat"
+        ))
     })
 }
 

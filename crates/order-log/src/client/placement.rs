@@ -2,7 +2,11 @@
 
 /// Gives each lane `group_size` of the servers, its leader first. Copies are spread evenly, and
 /// as few move as that allows. The result depends on nothing but the arguments.
-pub(super) fn place(current: &[Vec<String>], servers: &[&str], group_size: usize) -> Vec<Vec<usize>> {
+pub(super) fn place(
+    current: &[Vec<String>],
+    servers: &[&str],
+    group_size: usize,
+) -> Vec<Vec<usize>> {
     let index = |name: &String| servers.iter().position(|server| server == name);
     let mut groups: Vec<Vec<usize>> =
         current.iter().map(|group| group.iter().filter_map(index).collect()).collect();

@@ -29,7 +29,8 @@ impl Client {
             }
             named.retain(|server| !reports.contains_key(&server.name));
         }
-        let mut status = LogStatus { servers: reports.into_values().collect(), ..LogStatus::default() };
+        let mut status =
+            LogStatus { servers: reports.into_values().collect(), ..LogStatus::default() };
         let lanes = status.copies().map(|(_, copy)| copy.lanes).max().unwrap_or(0);
         status.lanes = (0..lanes).map(|lane| status.summarise(lane)).collect();
         status.problems = status.find_problems();
@@ -40,10 +41,11 @@ impl Client {
         let peers = &self.shared.peers;
         // A timeout closes the connection, which on the usual one would fail other requests.
         let link = peers.link(name, Channel::Status);
-        let status = link.call(Request::Status, STATUS_TIMEOUT).await.and_then(|answer| match answer {
-            Response::Status(status) => Ok(status),
-            _ => Err(Failure::unexpected()),
-        });
+        let status =
+            link.call(Request::Status, STATUS_TIMEOUT).await.and_then(|answer| match answer {
+                Response::Status(status) => Ok(status),
+                _ => Err(Failure::unexpected()),
+            });
         let status = status.map_err(|failure| failure.to_string());
         ServerReport { member: peers.member(name), status }
     }
@@ -63,7 +65,8 @@ impl LogStatus {
 
     /// The leader's copy, or else the one that has heard the most.
     pub(super) fn best_copy(&self, lane: Lane) -> Option<(&Member, &LaneStatus)> {
-        self.copies_of(lane).max_by_key(|(_, copy)| (copy.role == Role::Leader, copy.term, copy.last))
+        self.copies_of(lane)
+            .max_by_key(|(_, copy)| (copy.role == Role::Leader, copy.term, copy.last))
     }
 
     fn summarise(&self, lane: Lane) -> LaneSummary {

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use ledgerline_security::{Acceptor, Connector};
 
+use tokio::net::TcpListener;
+
 use crate::Member;
 
 /// One log server's settings. Which lanes it holds is not among them: the groups decide that.
-#[derive(Clone)]
 pub struct ServerConfig {
     /// The ledger's id. Clients and servers of any other are turned away.
     pub ledger: u64,
@@ -16,9 +17,9 @@ pub struct ServerConfig {
     pub name: String,
     /// The folder that holds its copies of the lanes.
     pub dir: PathBuf,
-    /// The `host:port` to listen on.
-    pub listen: String,
-    /// Where to look for the log servers. The groups know of any that were added later.
+    /// The bound port for nodes and other log servers.
+    pub listener: TcpListener,
+    /// Where to dial the log servers. For any other, the groups' own records give the address.
     pub servers: Vec<Member>,
     /// How connections are secured.
     pub tls: Tls,
@@ -62,4 +63,14 @@ impl Default for Tuning {
             segment_bytes: 16 << 20,
         }
     }
+}
+
+/// A [`ServerConfig`], once the listener has gone to its thread.
+pub(super) struct Settings {
+    pub ledger: u64,
+    pub name: String,
+    pub dir: PathBuf,
+    pub servers: Vec<Member>,
+    pub tls: Tls,
+    pub tuning: Tuning,
 }

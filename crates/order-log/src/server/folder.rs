@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
-use super::{ServerConfig, Tuning};
+use super::config::{Settings, Tuning};
 use crate::store::files::sync_dir;
 use crate::{Error, Lane};
 
@@ -30,7 +30,7 @@ pub(super) struct Folder {
 }
 
 impl Folder {
-    pub fn open(config: &ServerConfig) -> Result<Folder, Error> {
+    pub fn open(config: &Settings) -> Result<Folder, Error> {
         let (path, shown) = (&config.dir, config.dir.display());
         let disk = |cause| Error::Disk { path: path.clone(), cause };
         fs::create_dir_all(path).map_err(disk)?;

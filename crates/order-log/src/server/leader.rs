@@ -74,7 +74,8 @@ impl Leader {
         }
         successors.retain(|successor| successor.is_caught_up && successor.rank.is_some());
         let delay_ms = copy.delay_ms(shared);
-        let is_much_slower = |a: u32, b: u32| a > b.saturating_mul(4).saturating_add(SLOW_MARGIN_MS);
+        let is_much_slower =
+            |a: u32, b: u32| a > b.saturating_mul(4).saturating_add(SLOW_MARGIN_MS);
         let best = successors.first();
         let is_slow = best.is_some_and(|best| is_much_slower(delay_ms, best.delay_ms));
         let first_choice = successors.iter().find(|successor| {

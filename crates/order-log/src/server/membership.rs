@@ -38,7 +38,7 @@ pub(super) async fn reconcile(shared: &Shared, copy: &LaneCopy) {
         };
         let mut wait = CALM_TICK;
         if let (Some(raft), Some(metrics)) = (copy.raft(), metrics.filter(is_current)) {
-            if metrics.membership_config.membership().learner_ids().next().is_some() {
+            if metrics.membership_config.membership().non_write_voter_ids().next().is_some() {
                 wait = shared.config.tuning.heartbeat;
             }
             if let Some(change) = next_change(shared, copy, &metrics, round.1).await {
@@ -79,7 +79,7 @@ async fn next_change(
     let is_useless = |&id: &RaftId| {
         !is_assigned(id) || live_id(name_of(id)).is_some_and(|successor| successor != id)
     };
-    let useless: BTreeSet<_> = membership.learner_ids().filter(is_useless).collect();
+    let useless: BTreeSet<_> = membership.non_write_voter_ids().filter(is_useless).collect();
     if !useless.is_empty() {
         return Some(Change::RemoveNodes(useless));
     }
@@ -88,7 +88,7 @@ async fn next_change(
     let matched = |id: RaftId| *metrics.replication.as_ref()?.get(&id)?;
     let mut next = current.clone();
     if let Some(learner) =
-        membership.learner_ids().find(|&id| is_live(id) && end_of(matched(id)) >= needed)
+        membership.non_write_voter_ids().find(|&id| is_live(id) && end_of(matched(id)) >= needed)
     {
         next.retain(|&id| name_of(id) != name_of(learner));
         next.insert(learner);

@@ -26,13 +26,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tokio::net::TcpListener;
+
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use self::config::Settings;
 pub use self::config::{ServerConfig, Tls, Tuning};
 use self::copy::LaneCopy;
 use self::folder::Folder;
@@ -52,7 +53,7 @@ const STOP_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Server(Arc<Shared>);
 
 struct Shared {
-    config: ServerConfig,
+    config: Settings,
     /// Tells this process from another with the same name.
     process: u64,
     folder: Folder,
@@ -78,25 +79,21 @@ struct Slot {
 }
 
 impl Server {
-    /// Locks the folder, binds the port, and begins to open the lanes that the folder holds.
+    /// Locks the folder, and begins to open the lanes that the folder holds.
     pub async fn start(config: ServerConfig) -> Result<Server, Error> {
+        let ServerConfig { ledger, name, dir, listener, servers, tls, tuning } = config;
+        let config = Settings { ledger, name, dir, servers, tls, tuning };
         check(&config)?;
-        let listener = TcpListener::bind(&config.listen).await.and_then(TcpListener::into_std);
-        let listener = listener.map_err(|cause| {
-            Error::Invalid(format!(
-                "log server {} cannot listen on {}: {cause}; check the address, and that the \
-                 server is not running already",
-                config.name, config.listen
-            ))
-        })?;
+        let cannot_start = |cause| Error::Unavailable(format!("cannot start serving: {cause}"));
+        let listener = listener.into_std().map_err(cannot_start)?;
         let folder = Folder::open(&config)?;
         let failed = |cause| Error::Disk { path: config.dir.clone(), cause };
         let lanes = folder.lanes().map_err(failed)?;
         folder.measure(&config.tuning, 0).map_err(failed)?;
 
         // Heartbeats have a thread of their own, so that no amount of records delays them.
-        let no_thread = |cause| Error::Unavailable(format!("cannot start a thread: {cause}"));
-        let quiet = Builder::new_current_thread().enable_all().build().map_err(no_thread)?;
+
+        let quiet = Builder::new_current_thread().enable_all().build().map_err(cannot_start)?;
         let connector = config.tls.connector.clone();
         let peers = Arc::new(Peers::new(config.ledger, connector, &config.servers));
         let shared = Arc::new(Shared {
@@ -126,7 +123,10 @@ impl Server {
             quiet.shutdown_background();
             drop(running);
         };
-        std::thread::Builder::new().name("heartbeats".into()).spawn(listen).map_err(no_thread)?;
+        std::thread::Builder::new()
+            .name("heartbeats".into())
+            .spawn(listen)
+            .map_err(cannot_start)?;
         Ok(server)
     }
 
@@ -144,7 +144,7 @@ impl Server {
 
     /// Lets members that are catching up finish, hands over the lanes that it leads, and closes
     /// its files. It waits a few seconds at most for the others.
-    pub async fn stop(self) {
+    pub async fn stop(&self) {
         let shared = &self.0;
         let ready = async {
             while shared.copies().iter().any(|copy| copy.awaits_member(shared)) {
@@ -172,7 +172,7 @@ impl Drop for Server {
     }
 }
 
-fn check(config: &ServerConfig) -> Result<(), Error> {
+fn check(config: &Settings) -> Result<(), Error> {
     crate::client::check_servers(&config.servers)?;
     let Tuning { heartbeat, election_timeout, segment_bytes, .. } = config.tuning;
     let complaint = if !config.servers.iter().any(|server| server.name == config.name) {
@@ -280,7 +280,8 @@ impl Shared {
                     ));
                 }
             }
-            if let Some(twin) = twin.as_ref().filter(|_| !self.copies().iter().any(|c| c.counts())) {
+            if let Some(twin) = twin.as_ref().filter(|_| !self.copies().iter().any(|c| c.counts()))
+            {
                 return self.fail(Error::Invalid(twin.clone()));
             }
             *self.twin.lock() = twin;

@@ -81,31 +81,32 @@ impl Target {
     {
         let link = self.link(Channel::Records(self.network.lane));
         let state = (link, requests.fuse(), FuturesOrdered::new(), 0);
-        let next = stream::unfold(state, move |(link, mut requests, mut sent, mut bytes)| async move {
-            let answer = loop {
-                let has_room = bytes < WINDOW_BYTES && sent.len() < WINDOW_REQUESTS;
-                tokio::select! {
-                    biased;
-                    Some((answer, size)) = sent.next() => {
-                        bytes -= size;
-                        break answer;
-                    }
-                    Some(request) = requests.next(), if has_room => {
-                        // A slow follower must not hold up trimming. It gets the snapshot.
-                        let end = end_of(request.prev_log_id);
-                        if !request.entries.is_empty() && end < self.network.store.first() {
-                            break Err(unreachable(Failure::Refused("trimmed".to_owned())));
+        let next =
+            stream::unfold(state, move |(link, mut requests, mut sent, mut bytes)| async move {
+                let answer = loop {
+                    let has_room = bytes < WINDOW_BYTES && sent.len() < WINDOW_REQUESTS;
+                    tokio::select! {
+                        biased;
+                        Some((answer, size)) = sent.next() => {
+                            bytes -= size;
+                            break answer;
                         }
-                        let size = record_bytes(&request.entries);
-                        bytes += size;
-                        let answer = self.send(&link, RaftMessage::Append(request));
-                        sent.push_back(answer.map(move |answer| (answer, size)));
+                        Some(request) = requests.next(), if has_room => {
+                            // A slow follower must not hold up trimming. It gets the snapshot.
+                            let end = end_of(request.prev_log_id);
+                            if !request.entries.is_empty() && end < self.network.store.first() {
+                                break Err(unreachable(Failure::Refused("trimmed".to_owned())));
+                            }
+                            let size = record_bytes(&request.entries);
+                            bytes += size;
+                            let answer = self.send(&link, RaftMessage::Append(request));
+                            sent.push_back(answer.map(move |answer| (answer, size)));
+                        }
+                        else => return None,
                     }
-                    else => return None,
-                }
-            };
-            Some((answer.and_then(append_result), (link, requests, sent, bytes)))
-        });
+                };
+                Some((answer.and_then(append_result), (link, requests, sent, bytes)))
+            });
         next.boxed()
     }
 }

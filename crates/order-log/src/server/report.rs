@@ -100,7 +100,7 @@ impl LaneCopy {
         let mut members: Vec<_> = voters(membership).map(|(_, node)| node.member.clone()).collect();
         members.sort();
         members.dedup_by(|a, b| a.name == b.name);
-        let learners = membership.learner_ids().filter_map(|id| membership.get_node(&id));
+        let learners = membership.non_write_voter_ids().filter_map(|id| membership.get_node(&id));
         let followed = self.standing.lock().leader.clone();
         let elections = shared.lanes.read().get(&self.lane).map_or(0, |slot| slot.elections);
         LaneStatus {

@@ -17,12 +17,12 @@ use tokio::time::sleep;
 use super::copy::{Fate, LEASE, LaneCopy};
 use super::keeper::CALM_TICK;
 use super::{CALL_TIMEOUT, Shared};
+use crate::Lane;
 use crate::raft::{
     Entry, LeaderId, LogId, Membership, Node, Snapshot, SnapshotMeta, StoredMembership,
     TERMS_PER_HISTORY, Vote, end_of, is_majority, voters,
 };
 use crate::wire::{Report, Request, Response};
-use crate::Lane;
 
 /// How long a group that could still elect a leader is left to do so.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
@@ -63,11 +63,10 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
             leaderless_since = Instant::now();
         } else {
             let reports = survey(shared, copy).await;
-            let mut leaders = reports.values().filter(|report| report.leads).peekable();
-            if leaders.peek().is_some() {
+            if reports.values().any(|report| report.leads) {
                 leaderless_since = Instant::now();
             }
-            if let Some(leader) = leaders.find(|leader| has_moved(shared, copy, leader)) {
+            if let Some(leader) = reports.values().find(|leader| has_moved(shared, copy, leader)) {
                 leader.assigned.iter().for_each(|server| shared.peers.learn(server));
                 return copy.retire(Fate::Delete);
             }
@@ -172,7 +171,8 @@ pub(super) async fn found_again(
     let membership = membership_of(shared, &reports);
     found(shared, copy, term, |leader_id| {
         let log_id = LogId::new(leader_id, end_of(last));
-        copy.store.append(vec![Entry { log_id, payload: EntryPayload::Membership(membership) }], || {});
+        copy.store
+            .append(vec![Entry { log_id, payload: EntryPayload::Membership(membership) }], || {});
     })
     .await?;
     match terms {
@@ -291,7 +291,7 @@ pub(super) async fn create(
     let term = quiesce(shared, copy, &reports).await? + 1;
     let membership = membership_of(shared, &reports);
     found(shared, copy, term, |leader_id| {
-        let last = LogId::new(leader_id, snapshot.first);
+        let last = LogId::new(leader_id, 0);
         let last_membership = StoredMembership::new(Some(last), membership);
         let meta = SnapshotMeta { last_log_id: Some(last), last_membership };
         copy.store.save_snapshot(Snapshot { meta, ..snapshot.clone() });

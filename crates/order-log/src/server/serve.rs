@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::task::Poll;
+
 use std::time::Duration;
 
 use ledgerline_security::split;
@@ -21,7 +21,7 @@ use super::{Shared, follower, subscription};
 use crate::client::check_servers;
 use crate::raft::{Command, Snapshot, Types, record_bytes};
 use crate::wire::handshake::{self, FOR_HEARTBEATS, FOR_REQUESTS, HANDSHAKE_TIMEOUT};
-use crate::wire::{MAX_NUMBER, RaftMessage, Request, Response, frame};
+use crate::wire::{RaftMessage, Request, Response, frame};
 use crate::{Error, Lane};
 
 const MAX_CONNECTIONS: usize = 16_384;
@@ -74,7 +74,11 @@ pub(super) async fn listen(shared: Arc<Shared>, listener: std::net::TcpListener)
     }
 }
 
-async fn converse(shared: &Arc<Shared>, stream: std::net::TcpStream, purpose: u8) -> io::Result<()> {
+async fn converse(
+    shared: &Arc<Shared>,
+    stream: std::net::TcpStream,
+    purpose: u8,
+) -> io::Result<()> {
     stream.set_nodelay(true)?;
     // Without this, a connection from a machine that lost power would hold its place for ever.
     rustix::net::sockopt::set_socket_keepalive(&stream, true)?;
@@ -128,7 +132,7 @@ async fn take_requests(
             _ = answers.send((number, response, place));
         });
         // The first poll hands an append to Raft, so appends get there in the order of arrival.
-        if let Poll::Pending = futures::poll!(unconstrained(&mut answering)) {
+        if futures::poll!(unconstrained(&mut answering)).is_pending() {
             shared.spawn(answering);
         }
         (number, request) = frame::read(reader).await?;
@@ -233,13 +237,11 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             Ok(Response::View(shared.view.borrow().clone()))
         }
         Request::Status => Ok(Response::Status(shared.status())),
-        Request::Create { lane, lanes, members, base } => {
+        Request::Create { lane, lanes, members } => {
             check_servers(&members).map_err(text)?;
-            if base >= MAX_NUMBER || lane >= lanes {
-                return Err("the lane or its base offset is out of range".to_owned());
-            }
+
             let copy = opened(shared, lane, true).await?.ok_or_else(|| not_held(shared, lane))?;
-            let snapshot = Snapshot { first: base, assigned: members, lanes, ..Snapshot::default() };
+            let snapshot = Snapshot { assigned: members, lanes, ..Snapshot::default() };
             resume::create(shared, &copy, snapshot).await.map(|()| Response::Done).map_err(obstacle)
         }
         Request::RecoverAcceptingDataLoss { lane } => {
@@ -257,15 +259,22 @@ async fn commit(copy: &LaneCopy, command: Command) -> Answer {
     raft.client_write(command).await.map(|_| Response::Done).map_err(text)
 }
 
-async fn answer_raft(shared: &Shared, copy: &LaneCopy, raft: &Raft, message: RaftMessage) -> Answer {
+async fn answer_raft(
+    shared: &Shared,
+    copy: &LaneCopy,
+    raft: &Raft,
+    message: RaftMessage,
+) -> Answer {
     match message {
-        RaftMessage::Append(request) => Ok(match raft.append_entries(request).await.map_err(text)? {
-            Ok(last) => Response::Matched(last),
-            Err(AppendError::HigherVote(vote)) => Response::Vote(vote),
-            Err(AppendError::Conflict { log_id, hint }) => {
-                Response::Conflict(log_id, hint.map(|hint| hint.log_ids))
-            }
-        }),
+        RaftMessage::Append(request) => {
+            Ok(match raft.append_entries(request).await.map_err(text)? {
+                Ok(last) => Response::Matched(last),
+                Err(AppendError::HigherVote(vote)) => Response::Vote(vote),
+                Err(AppendError::Conflict { log_id, hint }) => {
+                    Response::Conflict(log_id, hint.map(|hint| hint.log_ids))
+                }
+            })
+        }
         RaftMessage::PreVote(request) => {
             if !follower::supports_election(shared, copy, request.vote.leader_id.node_id) {
                 return Err("the lane has a leader".to_owned());

@@ -40,7 +40,7 @@ pub(super) async fn push(
             Some(Record { id: entry.log_id, bytes: record_of(&entry.payload)?.clone() })
         });
         let records: Vec<_> = records.collect();
-        let at_end = next.max(start) == end && is_current(shared, copy);
+        let at_end = is_current(shared, copy) && next.max(start) == copy.committed();
         if !entries.is_empty() || (at_end && !was_at_end) || sent_at.elapsed() >= KEEP_ALIVE {
             frame::write(writer, &Response::Batch(Batch { records, end: next, at_end })).await?;
             (was_at_end, sent_at) = (at_end, Instant::now());

@@ -61,19 +61,30 @@ pub(crate) enum Channel {
 pub(crate) struct Peers {
     ledger: u64,
     connector: Connector,
-    /// A server may have moved, so each name has a few addresses. The first is tried next.
+    /// These are dialled at their configured addresses, whatever the groups say.
+    configured: Vec<Member>,
+    /// Another server may have moved, so it has a few addresses. The first is tried next.
     addresses: Arc<Mutex<BTreeMap<String, Vec<String>>>>,
     links: Mutex<HashMap<(String, Channel), Link>>,
 }
 
 impl Peers {
     pub fn new(ledger: u64, connector: Connector, servers: &[Member]) -> Peers {
-        let peers = Peers { ledger, connector, addresses: Arc::default(), links: Mutex::default() };
-        servers.iter().for_each(|server| peers.learn(server));
-        peers
+        let entry = |server: &Member| (server.name.clone(), vec![server.address.clone()]);
+        let addresses = Arc::new(Mutex::new(servers.iter().map(entry).collect()));
+        Peers {
+            ledger,
+            connector,
+            configured: servers.to_vec(),
+            addresses,
+            links: Mutex::default(),
+        }
     }
 
     pub fn learn(&self, server: &Member) {
+        if self.configured.iter().any(|configured| configured.name == server.name) {
+            return;
+        }
         let mut addresses = self.addresses.lock();
         let known = addresses.entry(server.name.clone()).or_default();
         if !known.contains(&server.address) {

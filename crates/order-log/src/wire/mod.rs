@@ -18,29 +18,62 @@ use crate::raft::{Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of,
 use crate::{Lane, Member, ReadError, ServerStatus};
 
 /// Offsets and terms stay below this, so that no sum of them overflows.
-pub(crate) const MAX_NUMBER: u64 = 1 << 62;
+const MAX_NUMBER: u64 = 1 << 62;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Answered with a [`Pulse`].
     Heartbeat,
     /// For the copy with this id. A later copy on the same server refuses it.
-    Raft { lane: Lane, to: RaftId, message: RaftMessage },
+    Raft {
+        lane: Lane,
+        to: RaftId,
+        message: RaftMessage,
+    },
     /// Answered with a [`Report`]. With `open`, a server that has no copy makes an empty one.
-    Report { lane: Lane, open: bool },
+    Report {
+        lane: Lane,
+        open: bool,
+    },
     /// Ends this id. The copy is opened again under a new one, and empty if `set_aside`.
-    Retire { lane: Lane, id: RaftId, set_aside: bool },
+    Retire {
+        lane: Lane,
+        id: RaftId,
+        set_aside: bool,
+    },
     /// Answered once the record is committed.
-    Append { lane: Lane, #[serde(with = "record")] record: Bytes },
+    Append {
+        lane: Lane,
+        #[serde(with = "record")]
+        record: Bytes,
+    },
     /// Turns the connection into a stream of [`Batch`]es. `seen` is the reader's last record.
-    Read { lane: Lane, from: u64, seen: Option<LogId> },
-    Trim { lane: Lane, before: u64 },
+    Read {
+        lane: Lane,
+        from: u64,
+        seen: Option<LogId>,
+    },
+    Trim {
+        lane: Lane,
+        before: u64,
+    },
     /// Answered with a [`View`], as soon as its version is another, or after a while.
-    Watch { version: u64 },
+    Watch {
+        version: u64,
+    },
     Status,
-    Assign { lane: Lane, members: Vec<Member> },
-    Create { lane: Lane, lanes: u16, members: Vec<Member>, base: u64 },
-    RecoverAcceptingDataLoss { lane: Lane },
+    Assign {
+        lane: Lane,
+        members: Vec<Member>,
+    },
+    Create {
+        lane: Lane,
+        lanes: u16,
+        members: Vec<Member>,
+    },
+    RecoverAcceptingDataLoss {
+        lane: Lane,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,7 +129,10 @@ pub(crate) enum Response {
     Unreadable(ReadError),
     View(View),
     Status(ServerStatus),
-    Recovered { end: u64, absent: Vec<String> },
+    Recovered {
+        end: u64,
+        absent: Vec<String>,
+    },
 }
 
 /// A server's answer to a heartbeat. One serves all its lanes.

@@ -1,0 +1,105 @@
+//! Disks that are wiped, damaged or full.
+
+use std::time::Duration;
+
+use ledgerline_order_log::{LogStatus, ServerReport};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, Load, Order, Settings, disk};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_disk_in_turn_can_be_wiped_or_damaged_and_keeps_all_that_is_not_trimmed() {
+    let mut cluster = Cluster::of_three(2).await;
+    let load = Load::start(&cluster).await;
+    sleep(Duration::from_millis(500)).await;
+    load.trim(40).await.unwrap();
+    for server in 0..3 {
+        cluster.wipe(server);
+        cluster.start(server);
+        cluster.whole().await;
+    }
+    for server in 0..3 {
+        cluster.kill(server);
+        for segment in disk::segments(&cluster.folder(server)).iter().skip(server).step_by(2) {
+            disk::damage(segment, &mut cluster.random);
+        }
+        cluster.start(server);
+        cluster.whole().await;
+    }
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_damaged_disks_of_three_are_not_taken_for_whole_ones() {
+    let mut cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    sleep(Duration::from_millis(200)).await;
+    cluster.lose_power(&[0, 1, 2]);
+    for server in [0, 1] {
+        let path = &disk::segments(&cluster.folder(server))[0];
+        let mut bytes = std::fs::read(path).unwrap();
+        bytes[5000] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    cluster.start_all();
+    load.stalls().await;
+    cluster
+        .until_problem("has lost a majority of its disks, those of log server log-0 and log-1")
+        .await;
+    cluster.until_problem("found its copy of lane 0 damaged").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn full_disks_make_appends_wait_until_the_log_is_trimmed() {
+    let settings = Settings { max_bytes: Some(1 << 20), ..Settings::default() };
+    let cluster = Cluster::created(3, 3, 1, settings).await;
+    let load = Load::start(&cluster).await;
+    let is_full = |server: &ServerReport| server.status.as_ref().is_ok_and(|s| s.disk_full);
+    let all_full = |status: &LogStatus| status.servers.iter().all(is_full);
+    cluster.until("every disk is full", all_full).await;
+    cluster.until_problem("has no room").await;
+    load.stalls().await;
+    let trim = async {
+        loop {
+            _ = load.trim(0).await;
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        () = trim => {}
+        () = load.progresses() => {}
+    }
+    load.trim(0).await.unwrap();
+    cluster.until("there is room", |status| !status.servers.iter().any(is_full)).await;
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_that_fail_for_want_of_space_lose_nothing() {
+    let mut cluster = Cluster::of_three(2).await;
+    let load = Load::start(&cluster).await;
+    cluster.order(0, Order::Full(true));
+    sleep(Duration::from_millis(200)).await;
+    load.progresses().await;
+    (1..3).for_each(|server| cluster.order(server, Order::Full(true)));
+    cluster.until("nobody leads", |status| status.lanes.iter().all(|l| l.leader.is_none())).await;
+    load.stalls().await;
+    (0..3).for_each(|server| cluster.order(server, Order::Full(false)));
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_paused_follower_does_not_hold_up_trimming() {
+    let cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    let [first, _, paused] = cluster.roles(0).await;
+    cluster.pause(paused);
+    let size =
+        |status: &LogStatus| status.servers[first].status.as_ref().map_or(0, |s| s.disk_bytes);
+    cluster.until("the log has grown", |status| size(status) > 1 << 20).await;
+    let oldest = disk::segments(&cluster.folder(first))[1].clone();
+    load.trim(0).await.unwrap();
+    cluster.until("old segments are deleted", |_| !oldest.exists()).await;
+    cluster.resume(paused);
+    load.check(&cluster).await;
+}

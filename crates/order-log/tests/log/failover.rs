@@ -1,0 +1,116 @@
+//! One server fails or slows down, and the log goes on.
+
+use std::time::Duration;
+
+use ledgerline_order_log::LogStatus;
+use tokio::time::sleep;
+
+use crate::harness::{A_WHILE, CLIENTS, Cluster, Load, Order, Settings};
+
+/// With this, a busy test machine cannot be the cause of an election.
+fn patient() -> Settings {
+    Settings { election_timeout: Duration::from_secs(2), ..Settings::default() }
+}
+
+fn highest_term(status: &LogStatus) -> u64 {
+    let answers = status.servers.iter().flat_map(|server| &server.status);
+    answers.flat_map(|server| &server.lanes).map(|copy| copy.term).max().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_log_goes_on_without_a_leader_that_is_killed_paused_or_cut_off_either_way() {
+    let mut cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    for fault in 0..5 {
+        let [leader, second, third] = cluster.roles(0).await;
+        match fault {
+            0 => cluster.kill(leader),
+            1 => cluster.pause(leader),
+            2 => cluster.isolate(leader),
+            3 => [second, third].into_iter().for_each(|other| cluster.cut(other, leader)),
+            _ => [second, third].into_iter().for_each(|other| cluster.cut(leader, other)),
+        }
+        load.progresses().await;
+        cluster.heal();
+        cluster.resume(leader);
+        cluster.start(leader);
+    }
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_loses_sight_of_the_leader_does_not_depose_it() {
+    let cluster = Cluster::created(3, 3, 1, patient()).await;
+    let load = Load::start(&cluster).await;
+    let [leader, follower, _] = cluster.roles(0).await;
+    let term = highest_term(&cluster.whole().await);
+    cluster.cut(leader, follower);
+    sleep(2 * A_WHILE).await;
+    load.progresses().await;
+    cluster.heal();
+    load.check(&cluster).await;
+    assert_eq!(highest_term(&cluster.whole().await), term);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_whose_disk_hangs_hands_over_and_takes_its_lane_back_afterwards() {
+    let mut cluster = Cluster::created(3, 3, 1, patient()).await;
+    let load = Load::start(&cluster).await;
+    let [leader, ..] = cluster.roles(0).await;
+    let name = Some(cluster.members[leader].name.clone());
+    cluster.order(leader, Order::SyncMillis(u64::MAX));
+    load.progresses().await;
+    let has_moved = |status: &LogStatus| ![&name, &None].contains(&&status.lanes[0].leader);
+    cluster.until("another server leads", has_moved).await;
+    load.progresses().await;
+    cluster.order(leader, Order::SyncMillis(1));
+    cluster.until("it leads again", |status| status.lanes[0].leader == name).await;
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_with_a_slow_network_hands_over() {
+    let cluster = Cluster::created(3, 3, 1, patient()).await;
+    let load = Load::start(&cluster).await;
+    let [leader, ..] = cluster.roles(0).await;
+    let name = Some(cluster.members[leader].name.clone());
+    cluster.delay(leader, Duration::from_millis(200));
+    let has_moved = |status: &LogStatus| ![&name, &None].contains(&&status.lanes[0].leader);
+    cluster.until("another server leads", has_moved).await;
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_that_cannot_hear_the_leader_reads_from_a_follower() {
+    let cluster = Cluster::created(3, 3, 1, patient()).await;
+    let mut reader = cluster.client.read(0, 0);
+    cluster.client.append(0, "before".into());
+    while reader.next().await.unwrap().records.is_empty() {}
+    cluster.cut(cluster.roles(0).await[0], CLIENTS);
+    cluster.client.append(0, "after".into());
+    let next = tokio::time::timeout(crate::harness::PATIENCE, reader.next()).await;
+    assert_eq!(next.unwrap().unwrap().records[0].1, "after");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn overload_on_slow_disks_causes_no_election_and_takes_bounded_memory() {
+    let settings = Settings { segment_bytes: 16 << 20, ..patient() };
+    let mut cluster = Cluster::created(3, 3, 1, settings).await;
+    let term = highest_term(&cluster.whole().await);
+    (0..3).for_each(|server| cluster.order(server, Order::SyncMillis(3000)));
+    let clients = [(); 8].map(|()| cluster.new_client());
+    let record = bytes::Bytes::from(vec![1; 256 << 10]);
+    for _ in 0..800 {
+        clients.iter().for_each(|client| client.append(0, record.clone()));
+        sleep(Duration::from_millis(10)).await;
+    }
+    for server in 0..3 {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(server).unwrap()));
+        let peak =
+            status.unwrap().lines().find(|line| line.starts_with("VmHWM")).unwrap().to_owned();
+        let kib: u64 = peak.split_whitespace().nth(1).unwrap().parse().unwrap();
+        assert!(kib < 400 << 10, "1,600 MiB were offered, and a server took {kib} KiB");
+    }
+    assert_eq!(highest_term(&cluster.whole().await), term);
+}

@@ -1,0 +1,94 @@
+//! What a server's process runs. It takes orders on its standard input, and ends with it.
+
+use std::io::BufRead;
+use std::net::SocketAddrV4;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use ledgerline_order_log::{Member, Server, ServerConfig, Tls, Tuning};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tracing_subscriber::EnvFilter;
+
+use super::{LEDGER, disk, network};
+
+pub const VARIABLE: &str = "ORDER_LOG_TEST_SERVER";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settings {
+    pub election_timeout: Duration,
+    pub max_bytes: Option<u64>,
+    pub segment_bytes: usize,
+    /// No proxies, and real fsyncs.
+    pub is_bare: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        let election_timeout = Tuning::default().election_timeout;
+        Settings { election_timeout, max_bytes: None, segment_bytes: 256 << 10, is_bare: false }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Launch {
+    pub name: String,
+    pub dir: PathBuf,
+    pub listen: SocketAddrV4,
+    pub servers: Vec<Member>,
+    pub settings: Settings,
+    pub sync_millis: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    SyncMillis(u64),
+    Full(bool),
+    Stop,
+}
+
+#[test]
+#[ignore = "the other tests start it"]
+fn server() {
+    let Ok(launch) = std::env::var(VARIABLE) else { return };
+    let Launch { name, dir, listen, servers, settings, sync_millis } =
+        serde_json::from_str(&launch).unwrap();
+    let filter = std::env::var("RUST_LOG").unwrap_or("ledgerline_order_log=info".to_owned());
+    let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::new(filter));
+    log.with_ansi(false).with_target(false).init();
+    network::OWN_ADDRESS.set(*listen.ip()).unwrap();
+    disk::SYNC_MILLIS.store(sync_millis, Relaxed);
+    disk::REALLY_SYNCS.store(settings.is_bare, Relaxed);
+
+    let (stop, stopping) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        let mut stop = Some(stop);
+        for line in std::io::stdin().lock().lines().map_while(Result::ok) {
+            match serde_json::from_str(&line).unwrap() {
+                Order::SyncMillis(millis) => disk::SYNC_MILLIS.store(millis, Relaxed),
+                Order::Full(is_full) => disk::IS_FULL.store(is_full, Relaxed),
+                Order::Stop => _ = stop.take().map(|stop| stop.send(())),
+            }
+        }
+        std::process::exit(0);
+    });
+    let Settings { election_timeout, max_bytes, segment_bytes, .. } = settings;
+    let tuning = Tuning {
+        election_timeout,
+        max_bytes,
+        segment_bytes,
+        reserve_bytes: 16 << 20,
+        ..Tuning::default()
+    };
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(3).enable_all().build().unwrap().block_on(async {
+        let (listener, tls) = (TcpListener::bind(listen).await.unwrap(), Tls::default());
+        let config = ServerConfig { ledger: LEDGER, name, dir, listener, servers, tls, tuning };
+        let server = Server::start(config).await.unwrap();
+        tokio::select! {
+            failure = server.failed() => panic!("{failure}"),
+            _ = stopping => server.stop().await,
+        }
+    });
+}

@@ -1,0 +1,73 @@
+//! Adding, replacing and removing servers under load.
+
+use std::time::Duration;
+
+use ledgerline_order_log::LogStatus;
+
+use crate::harness::{A_WHILE, Cluster, Load, PATIENCE, Settings};
+
+fn lanes_held(status: &LogStatus) -> Vec<usize> {
+    let held = |server: &ledgerline_order_log::ServerReport| {
+        server.status.as_ref().map_or(0, |status| status.lanes.len())
+    };
+    status.servers.iter().map(held).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn more_servers_share_the_lanes_and_clients_follow_to_servers_they_were_never_told_of() {
+    let mut cluster = Cluster::created(6, 3, 6, Settings::default()).await;
+    let load = Load::start(&cluster).await;
+    cluster.client.set_servers(&cluster.members, 3, PATIENCE).await.unwrap();
+    let is_even = |status: &LogStatus| {
+        let mut leaders: Vec<_> = status.lanes.iter().flat_map(|lane| &lane.leader).collect();
+        leaders.sort();
+        leaders.dedup();
+        lanes_held(status) == [3; 6] && leaders.len() == 6
+    };
+    cluster.until("copies and leaders are spread evenly", is_even).await;
+
+    cluster.client.set_servers(&cluster.pick(&[3, 4, 5]), 3, PATIENCE).await.unwrap();
+    (0..3).for_each(|server| cluster.wipe(server));
+    load.progresses().await;
+    cluster.configured = vec![3];
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_server_is_replaced_by_a_call_that_is_interrupted_and_repeated() {
+    let mut cluster = Cluster::created(4, 3, 3, Settings::default()).await;
+    let load = Load::start(&cluster).await;
+    let servers = cluster.pick(&[0, 1, 3]);
+    cluster.kill(2);
+    cluster.kill(3);
+    let refused = cluster.client.set_servers(&servers, 3, A_WHILE).await.unwrap_err().to_string();
+    assert!(refused.contains("log-3"), "{refused}");
+    for millis in [20, 50, 100, 200] {
+        cluster.start(3);
+        _ = cluster.client.set_servers(&servers, 3, Duration::from_millis(millis)).await;
+        cluster.kill(3);
+    }
+    cluster.start(3);
+    cluster.client.set_servers(&servers, 3, PATIENCE).await.unwrap();
+    cluster.whole().await;
+    cluster.start(2);
+    cluster
+        .until("the old server has let go", |status| {
+            status.servers[2].status.is_ok() && lanes_held(status) == [3, 3, 0, 3]
+        })
+        .await;
+    cluster.kill(0);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_grows_from_one_to_five_and_shrinks_to_another_one() {
+    let mut cluster = Cluster::created(5, 1, 2, Settings::default()).await;
+    let load = Load::start(&cluster).await;
+    cluster.client.set_servers(&cluster.members, 5, PATIENCE).await.unwrap();
+    assert!(cluster.whole().await.lanes.iter().all(|lane| lane.counting == 5));
+    cluster.client.set_servers(&cluster.pick(&[4]), 1, PATIENCE).await.unwrap();
+    (0..4).for_each(|server| cluster.kill(server));
+    cluster.configured = vec![4];
+    load.check(&cluster).await;
+}

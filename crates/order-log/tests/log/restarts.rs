@@ -1,0 +1,197 @@
+//! Servers come back, with their own disks, old ones or none.
+
+use std::time::Duration;
+
+use ledgerline_order_log::ReadError;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{Cluster, Load, Order, PATIENCE, Settings, read_to_end};
+
+/// Commits records that the third server, which is left cut off, does not have. The second's
+/// backup is from before them.
+async fn leave_one_behind(cluster: &Cluster, load: &Load, [_, second, third]: [usize; 3]) {
+    cluster.back_up(second).await;
+    cluster.isolate(third);
+    load.progresses().await;
+    sleep(Duration::from_millis(200)).await;
+    load.progresses().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rolling_restarts_never_need_the_server_that_is_down() {
+    let mut cluster = Cluster::of_three(3).await;
+    let load = Load::start(&cluster).await;
+    for server in [0, 1, 2, 0] {
+        cluster.stop(server).await;
+        load.progresses().await;
+        cluster.start(server);
+        cluster.whole().await;
+    }
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_power_loss_of_every_server_loses_nothing_that_was_committed() {
+    let mut cluster = Cluster::of_three(2).await;
+    let load = Load::start(&cluster).await;
+    for _ in 0..3 {
+        (0..3).for_each(|server| cluster.order(server, Order::SyncMillis(150)));
+        sleep(Duration::from_millis(400)).await;
+        load.progresses().await;
+        cluster.lose_power(&[0, 1, 2]);
+        cluster.start_all();
+        load.progresses().await;
+        cluster.whole().await;
+    }
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_or_empty_disk_makes_no_majority_with_a_server_that_is_behind() {
+    for is_wiped in [false, true] {
+        let mut cluster = Cluster::of_three(1).await;
+        let load = Load::start(&cluster).await;
+        let roles @ [first, second, third] = cluster.roles(0).await;
+        leave_one_behind(&cluster, &load, roles).await;
+        // The third must not learn from its sockets what it has missed.
+        cluster.kill(first);
+        if is_wiped {
+            cluster.wipe(second)
+        } else {
+            cluster.restore(second)
+        }
+        cluster.heal();
+        cluster.cut(first, third);
+        cluster.start(second);
+        load.stalls().await;
+        cluster.until_problem(&format!("waits for log server log-{first}")).await;
+        cluster.start(first);
+        cluster.lose_power(&[third]);
+        cluster.heal();
+        cluster.start(third);
+        load.check(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restarted_server_acknowledges_nothing_until_the_others_have_taken_it_in() {
+    let mut cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    let [_, second, third] = cluster.roles(0).await;
+    cluster.pause(third);
+    cluster.kill(second);
+    cluster.start(second);
+    load.stalls().await;
+    cluster.resume(third);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_all_restart_the_one_complete_log_wins_over_an_old_or_empty_one() {
+    for (is_wiped, roles) in [(false, [0, 1, 2]), (true, [2, 0, 1]), (false, [1, 2, 0])] {
+        let mut cluster = Cluster::of_three(1).await;
+        let load = Load::start(&cluster).await;
+        leave_one_behind(&cluster, &load, roles).await;
+        cluster.lose_power(&[0, 1, 2]);
+        if is_wiped {
+            cluster.wipe(roles[1])
+        } else {
+            cluster.restore(roles[1])
+        }
+        cluster.heal();
+        cluster.start_all();
+        load.check(&cluster).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn going_on_without_a_member_takes_a_call_and_the_member_can_still_return() {
+    let mut cluster = Cluster::of_three(2).await;
+    let load = Load::start(&cluster).await;
+    cluster.lose_power(&[0, 1, 2]);
+    cluster.start(0);
+    cluster.start(1);
+    load.stalls().await;
+    cluster.until_problem("waits for log server log-2").await;
+    let recovered = cluster.client.recover_accepting_data_loss(PATIENCE).await.unwrap();
+    assert!(recovered.len() == 2 && recovered.iter().all(|lane| lane.absent == ["log-2"]));
+    load.progresses().await;
+    cluster.start(2);
+    cluster.whole().await;
+    assert!(cluster.client.recover_accepting_data_loss(PATIENCE).await.unwrap().is_empty());
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_loss_of_two_disks_stops_the_log_until_a_call_saves_what_the_survivor_has() {
+    let mut cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    let roles @ [first, second, survivor] = cluster.roles(0).await;
+    let early = read_to_end(&cluster.client, 0, 0).await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    leave_one_behind(&cluster, &load, roles).await;
+    cluster.kill(survivor);
+    cluster.wipe(first);
+    cluster.wipe(second);
+    cluster.heal();
+    cluster.start_all();
+    load.stalls().await;
+    cluster.until_problem("has lost a majority of its disks").await;
+
+    let recovered = cluster.client.recover_accepting_data_loss(PATIENCE).await.unwrap();
+    assert_eq!(recovered[0].from_server, format!("log-{survivor}"));
+    assert!(recovered[0].last_offset < load.reached()[0]);
+    cluster.whole().await;
+    assert!(read_to_end(&cluster.client, 0, 0).await.unwrap().starts_with(&early));
+    // Readers that saw more are told so, although the log soon grows past their offsets again.
+    let told = async {
+        while !load.violation().is_some_and(|found| found.contains("has lost committed records")) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(PATIENCE, told).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn servers_that_went_on_behind_a_split_give_way_to_the_recovered_log() {
+    let mut cluster = Cluster::of_three(1).await;
+    let [first, second, lone] = cluster.roles(0).await;
+    cluster.kill(lone);
+    let mut reader = cluster.client.read(0, 0);
+    let writer = cluster.new_client();
+    writer.append(0, "old history".into());
+    while reader.next().await.unwrap().records.is_empty() {}
+    // If the split caught its acknowledgement, it would offer the record to the new leader.
+    drop(writer);
+    for server in [first, second] {
+        for other in [lone, crate::harness::CLIENTS] {
+            cluster.cut(server, other);
+            cluster.cut(other, server);
+        }
+    }
+    cluster.start(lone);
+    let client = cluster.new_client();
+    client.recover_accepting_data_loss(PATIENCE).await.unwrap();
+    client.append(0, "new history".into());
+    while read_to_end(&client, 0, 0).await.unwrap().is_empty() {}
+    cluster.heal();
+    cluster.whole().await;
+    cluster.kill(lone);
+    let held = read_to_end(&cluster.new_client(), 0, 0).await.unwrap();
+    assert!(!held.is_empty() && held.iter().all(|(_, record)| record == "new history"), "{held:?}");
+    let told = timeout(PATIENCE, reader.next()).await;
+    assert!(matches!(told, Ok(Err(ReadError::Lost { .. }))), "{told:?}");
+    assert!(cluster.folder(first).join("lane-0.set-aside").exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_of_five_survives_two_wiped_disks() {
+    let mut cluster = Cluster::created(5, 5, 2, Settings::default()).await;
+    let load = Load::start(&cluster).await;
+    cluster.wipe(0);
+    cluster.wipe(1);
+    load.progresses().await;
+    cluster.lose_power(&[2, 3, 4]);
+    cluster.start_all();
+    load.check(&cluster).await;
+}

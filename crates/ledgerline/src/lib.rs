@@ -8,6 +8,7 @@ pub mod change;
 mod commands;
 #[cfg(feature = "mimalloc")]
 mod memory;
+mod poison;
 mod process;
 pub mod snapshot;
 

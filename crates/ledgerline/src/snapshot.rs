@@ -75,7 +75,10 @@ pub(crate) async fn take_checkpoint(config: &Config) -> Result<Epoch> {
     })?
 }
 
-async fn open(application: &Arc<Application>, config: &Config) -> Result<(Archive, Identity)> {
+pub(crate) async fn open(
+    application: &Arc<Application>,
+    config: &Config,
+) -> Result<(Archive, Identity)> {
     let archive = Archive::open(&config.store)?;
     archive.identity_in(0).await?.check(application, config)?;
     let identity = archive.current_identity().await?;

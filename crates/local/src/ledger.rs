@@ -88,9 +88,12 @@ impl TestLedger {
 
     /// Starts the nodes that are down, and returns when they listen, perhaps with a backlog.
     pub fn launch(&self) {
-        if let Err(error) = bring_up(&self.nodes, Lifetime::TiedTo(self.kafka.reaper()), PATIENCE) {
-            panic!("{error:#}");
-        }
+        self.try_launch().unwrap_or_else(|error| panic!("{error:#}"));
+    }
+
+    /// As [`launch`](Self::launch), for nodes that may end at once.
+    pub fn try_launch(&self) -> Result<()> {
+        bring_up(&self.nodes, Lifetime::TiedTo(self.kafka.reaper()), PATIENCE).map(drop)
     }
 
     /// Ends every node as a crash would.

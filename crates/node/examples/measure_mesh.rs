@@ -74,7 +74,8 @@ fn start(config: &Config, node: NodeId) -> Result<Node> {
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let (sender, inputs) = Inputs::new();
     let dir = std::env::temp_dir();
-    let mesh = runtime.block_on(async { Mesh::start(config, &identity, node, &dir, sender) })?;
+    let mesh =
+        runtime.block_on(async { Mesh::start(config, (&identity, 0), node, &dir, sender) })?;
     Ok(Node { mesh, inputs, _runtime: runtime })
 }
 

@@ -45,7 +45,8 @@ impl Inputs {
                 inputs.fail(anyhow!("the {name} thread panicked. This is a bug; restart the node"))
             }
         };
-        let thread = thread::Builder::new().name(name.into());
+        let thread =
+            thread::Builder::new().name(name.into()).stack_size(crate::poison::STACK_BYTES);
         thread.spawn(supervised).with_context(|| format!("could not start a {name} thread"))
     }
 

@@ -21,6 +21,7 @@ pub mod mesh;
 mod metrics;
 mod node;
 mod pace;
+pub mod poison;
 pub mod security;
 pub mod status;
 pub mod store;

@@ -7,6 +7,7 @@ mod init;
 mod local;
 mod node;
 mod origin;
+mod poison;
 mod serve;
 mod snapshot;
 mod status;
@@ -41,6 +42,9 @@ pub enum Command {
     /// Switches a running ledger to a later version of its application.
     #[command(subcommand)]
     Version(change::Version),
+    /// Gets a ledger past an event on which its application hangs or crashes.
+    #[command(subcommand)]
+    Poison(poison::Poison),
     /// Makes certificates and tokens for trying out security, and prints their configuration.
     Certificates(certificates::Certificates),
 }
@@ -53,6 +57,7 @@ impl Command {
             Self::Checkpoints(command) => command.run(&application).await,
             Self::Init(command) => command.run(application).await,
             Self::Local(command) => command.run(application).await,
+            Self::Poison(command) => command.run(application).await,
             Self::Serve(options) => serve::run(options, application).await,
             Self::Node(command) => command.run(application).await,
             Self::Status(command) => command.run().await,

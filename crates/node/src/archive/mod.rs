@@ -14,6 +14,8 @@
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
 //! released/      after a change: how many results each home no longer needs
+//! poison/        verdicts on events that hang or crash the application
+//! builds/        which executable each node runs
 //! ```
 //!
 //! No node is in charge. Objects never change, a small document written last makes files count,
@@ -22,6 +24,7 @@
 //! [`Archive::collect_garbage`]. The way back is [`Archive::newest_manifest`], [`Archive::plan`]
 //! and [`Archive::read`].
 
+mod cases;
 mod columns;
 mod delta;
 mod document;
@@ -53,6 +56,7 @@ use std::sync::atomic::AtomicUsize;
 use ledgerline_engine::Partition;
 use parking_lot::Mutex;
 
+pub use self::cases::{Case, Finding};
 pub use self::delta::Delta;
 pub(crate) use self::delta::SlotSorter;
 pub use self::eras::{Proposal, Verdict};
@@ -84,6 +88,8 @@ const PINS: &str = "pins";
 const STAGED: &str = "staged";
 const ERAS: &str = "eras";
 const RELEASED: &str = "released";
+const POISON: &str = "poison";
+const BUILDS: &str = "builds";
 const GENESIS: &str = "genesis";
 
 /// A ledger's place in an object store. Cloning is cheap, and it works under any async runtime.

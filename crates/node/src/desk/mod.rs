@@ -30,6 +30,7 @@ use crate::config::NodeConfig;
 use crate::log::{Log, Submission, SubmitError};
 use crate::mesh::Mesh;
 use crate::metrics::Metrics;
+use crate::poison::{Quarantine, Reach, Testimony};
 use crate::status::{Phase, Preparation, Status, stall};
 use crate::store::Store;
 
@@ -84,6 +85,7 @@ pub(crate) struct Desk {
     application: Arc<Application>,
     pub tickets: Tickets,
     pub metrics: Metrics,
+    pub quarantine: Arc<Quarantine>,
     name: String,
     /// Its part according to the configuration, which is shown while it has no replica.
     node: NodeId,
@@ -101,6 +103,7 @@ impl Desk {
             application,
             tickets: Tickets::new(),
             metrics: Metrics::new(),
+            quarantine: Arc::default(),
             name: name.into(),
             node,
             started: Instant::now(),
@@ -268,6 +271,13 @@ impl Desk {
         self.with_replica(|running| running.archive.ask_for_bases()).await
     }
 
+    /// Its progress is read last, so it is that of a replica behind the fence that it reports.
+    pub async fn testify(&self) -> Testimony {
+        let testimony = self.quarantine.testify();
+        let Status { name, engine, .. } = self.status().await;
+        Testimony { name, now: engine.as_ref().map(Reach::of), ..testimony }
+    }
+
     pub async fn status(&self) -> Status {
         let mut status = Status::new(&self.name, self.node, &self.application);
         status.preparation = self.preparation.lock().clone();
@@ -275,6 +285,7 @@ impl Desk {
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         (status.events, status.rejected_events) = self.metrics.events();
         status.activity = self.metrics.activity(&self.application);
+        status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         let (asker, report) = oneshot::channel();
         match &*self.state.borrow() {
             State::Waiting(phase) => {
@@ -287,7 +298,7 @@ impl Desk {
                 (status.era, status.version) = (Some(*era), Some(application.version()));
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
-                status.alerts = log.alerts();
+                status.alerts.extend(log.alerts());
                 status.sources = log.lag();
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 status.store = Some(store.report());

@@ -19,6 +19,7 @@ use crate::checkpoint::Checkpointer;
 use crate::desk::Desk;
 use crate::log::Log;
 use crate::mesh::Mesh;
+use crate::poison::Sentry;
 use crate::store::Store;
 use crate::{Inputs, MemoryGauge};
 
@@ -43,17 +44,25 @@ pub(crate) struct Workers {
     urgent_jobs: Pool<Job>,
     other_jobs: Pool<Job>,
     fetches: Pool<Fetch>,
+    sentry: Arc<Sentry>,
 }
 
 impl Workers {
-    pub fn start(cores: usize, store: Arc<Store>, inputs: &Inputs) -> Result<Workers> {
-        let run = |job: Job| Ok(Input::Finished(job.run()));
-        let fetch = move |fetch: Fetch| Ok(Input::Fetched(store.fetch(&fetch)?));
+    pub fn start(
+        cores: usize,
+        store: Arc<Store>,
+        sentry: Arc<Sentry>,
+        inputs: &Inputs,
+    ) -> Result<Workers> {
+        let guard = sentry.clone();
+        let run = move |job: Job| Ok(guard.run(job).map(Input::Finished));
+        let fetch = move |fetch: Fetch| Ok(Some(Input::Fetched(store.fetch(&fetch)?)));
         Ok(Workers {
-            urgent_jobs: Pool::start("urgent-job", cores.min(8), inputs, run)?,
+            urgent_jobs: Pool::start("urgent-job", cores.min(8), inputs, run.clone())?,
             other_jobs: Pool::start("job", cores.min(8), inputs, run)?,
             // A fetch may wait for the disk, so there are more of these than cores.
             fetches: Pool::start("fetch", (cores * 2).clamp(4, 16), inputs, fetch)?,
+            sentry,
         })
     }
 }
@@ -104,6 +113,12 @@ impl Driver {
     }
 
     fn drive(mut self) -> Result<Ending> {
+        let ending = self.drive_to_end();
+        self.shell.workers.sentry.note_end(&self.replica.report());
+        ending
+    }
+
+    fn drive_to_end(&mut self) -> Result<Ending> {
         loop {
             self.shell.memory.wait_for_room();
             for input in self.inputs.try_iter().take(INPUTS_PER_POLL) {

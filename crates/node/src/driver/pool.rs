@@ -17,13 +17,15 @@ impl<Task: Send + 'static> Pool<Task> {
         name: &'static str,
         threads: usize,
         inputs: &Inputs,
-        work: impl Fn(Task) -> Result<Input> + Clone + Send + 'static,
+        work: impl Fn(Task) -> Result<Option<Input>> + Clone + Send + 'static,
     ) -> Result<Self> {
         let (sender, receiver) = crossbeam_channel::unbounded();
         for _ in 0..threads {
             let (tasks, work, answers) = (receiver.clone(), work.clone(), inputs.clone());
             inputs.spawn(name, move || {
-                tasks.iter().try_for_each(|task| work(task).map(|input| answers.send(input)))
+                tasks.iter().try_for_each(|task| {
+                    work(task).map(|input| input.into_iter().for_each(|input| answers.send(input)))
+                })
             })?;
         }
         Ok(Self(sender))

@@ -82,6 +82,7 @@ fn router(api: Arc<Api>, keys: Option<access::Keys>, hosts: Hosts) -> Router {
         .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::decide))
         .routes(routes!(operations::look_for_change))
+        .routes(routes!(operations::testify))
         .routes(routes!(operations::status))
         .routes(routes!(operations::overview))
         .routes(routes!(operations::health))

@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 use super::Shared;
 use super::error::{Error, Kind};
 use crate::config::{Config, NodeConfig};
+use crate::poison::Testimony;
 use crate::status::{Overview, Status, Surveyor};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -120,6 +121,18 @@ pub(super) async fn decide(
 pub(super) async fn look_for_change(State(api): Shared) -> Json<Status> {
     api.desk.prompt();
     Json(api.desk.status().await)
+}
+
+/// Look for a case against a poison event now
+///
+/// `poison reject` calls this. A case is opened and decided in the checkpoint store.
+#[utoipa::path(
+    post,
+    path = "/v1/poison/look",
+    responses((status = 200, body = Object, description = "What the node knew before it looked")),
+)]
+pub(super) async fn testify(State(api): Shared) -> Json<Testimony> {
+    Json(api.desk.testify().await)
 }
 
 /// Describe this node

@@ -70,8 +70,8 @@ impl fmt::Display for Refusal {
                  list the nodes in the same order, with the same `mesh` addresses, on every machine"
             }
             Refusal::Era => {
-                "one of the two has yet to follow a change of the layout or version; \
-                 if this lasts, check that it reaches the object store"
+                "one of the two has yet to follow a change of the layout or version, or a \
+                 `poison reject`; if this lasts, check that it reaches the object store"
             }
             Refusal::Certificate => {
                 "TLS failed; give every node [security.mesh] with the same `ca`, and a certificate \
@@ -92,15 +92,17 @@ pub(super) fn blame_certificates(error: anyhow::Error) -> anyhow::Error {
 /// What a node says about itself, and expects its peers to agree with.
 pub(super) struct Credentials {
     facts: [u64; 4],
+    /// The era's number, mixed with the number of cases against poison events.
     era: u32,
     node: NodeId,
 }
 
 impl Credentials {
-    pub fn new(identity: &Identity, node: NodeId) -> Credentials {
+    pub fn new((identity, cases): (&Identity, usize), node: NodeId) -> Credentials {
         let shape = serde_json::to_vec(&identity.layout).expect("a layout is plain data");
         let facts = [VERSION, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
-        Credentials { facts, era: identity.era.number, node }
+        let era = identity.era.number ^ (cases as u32).reverse_bits();
+        Credentials { facts, era, node }
     }
 
     /// Introduces this node to `peer`. If it is turned away, the error is a [`Refusal`].

@@ -106,10 +106,11 @@ struct Shared {
 
 impl Mesh {
     /// Listens at the node's address and starts to dial its peers, on the current tokio runtime.
-    /// Kept data spills into `dir`, which is made when it is first needed.
+    /// Kept data spills into `dir`, which is made when it is first needed. Peers must have the same
+    /// identity, and know of as many [cases](crate::poison).
     pub fn start(
         config: &Config,
-        identity: &Identity,
+        identity: (&Identity, usize),
         node: NodeId,
         dir: &Path,
         inputs: Inputs,
@@ -122,7 +123,7 @@ impl Mesh {
     pub fn start_with(
         limits: Limits,
         config: &Config,
-        identity: &Identity,
+        identity: (&Identity, usize),
         node: NodeId,
         dir: &Path,
         inputs: Inputs,

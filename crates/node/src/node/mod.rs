@@ -267,11 +267,17 @@ impl Node {
             self.start_replica(&role, &ledger.archive).await
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
-        let Some((driver, inputs)) = started.flatten() else { return Ok(()) };
+        let Some((driver, inputs, sentry)) = started.flatten() else { return Ok(()) };
         let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
+        let outdated = async {
+            tokio::select! {
+                () = watch.until_era_ends() => {}
+                () = self.desk.quarantine.until_outdated(&sentry) => {}
+            }
+        };
         let ending = tokio::select! {
             ending = &mut driving => ending,
-            () = watch.until_era_ends() => {
+            () = outdated => {
                 self.desk.close(Phase::Restoring);
                 driving.await
             }
@@ -307,7 +313,7 @@ impl Node {
     }
 }
 
-async fn patiently<T, F: Future<Output = Result<T, ArchiveError>>>(
+pub(crate) async fn patiently<T, F: Future<Output = Result<T, ArchiveError>>>(
     ask: impl Fn() -> F,
 ) -> Result<T> {
     loop {

@@ -19,6 +19,7 @@ use crate::log::Log;
 use crate::log::embedded::EmbeddedLog;
 use crate::log::kafka::KafkaLog;
 use crate::mesh::Mesh;
+use crate::poison::{Sentry, Tenure};
 use crate::store::Store;
 
 /// How many requests for a report may wait for the engine's thread.
@@ -40,35 +41,40 @@ impl Node {
         &self,
         role: &Role<'_>,
         archive: &Archive,
-    ) -> Result<Option<(Driver, Inputs)>> {
+    ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
         let Role { identity, id: node, application, ref store } = *role;
         let era = identity.era.number;
         let Some(checkpoint) = checkpoint::restore(store, archive, era).await? else {
             return Ok(None);
         };
         self.desk.note_complete(checkpoint.epoch);
+        let (ledger, application) = (identity.ledger, application.clone());
+        let tenure =
+            Tenure { ledger, era, application: application.clone(), archive: archive.clone() };
+        let own = (&*self.own.name, &*self.own.dir);
+        let sentry = self.desk.quarantine.sentry(own, tenure, checkpoint.epoch).await?;
 
         let (inputs, input_queue) = Inputs::new();
         let log = self.start_log(role, archive, &checkpoint, &inputs).await?;
-        let mesh = self.start_mesh(role, &inputs)?;
+        let mesh = self.start_mesh(role, sentry.cases, &inputs)?;
         let shell = Shell {
             desk: self.desk.clone(),
             log: log.clone(),
             mesh: mesh.clone(),
             memory: self.memory(),
             checkpointer: start_checkpointer(role, archive, &log, &inputs),
-            workers: Workers::start(self.config.cores(), store.clone(), &inputs)?,
+            workers: Workers::start(self.config.cores(), store.clone(), sentry.clone(), &inputs)?,
         };
         let setup = Setup {
             application: application.clone(),
-            ledger: identity.ledger,
+            ledger,
             era,
             layout: identity.layout.clone(),
             node,
             settings: self.config.settings(self.budget(role)),
         };
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
-        let (application, store, own_inputs) = (application.clone(), store.clone(), inputs.clone());
+        let (store, own_inputs) = (store.clone(), inputs.clone());
         let members = identity.configure(&self.config).nodes;
         self.desk.open(Running {
             era,
@@ -83,7 +89,8 @@ impl Node {
             archive: archive.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        Ok(Some((Driver::new(setup, &checkpoint, input_queue, question_queue, shell), own_inputs)))
+        let driver = Driver::new(setup, &checkpoint, input_queue, question_queue, shell);
+        Ok(Some((driver, own_inputs, sentry)))
     }
 
     fn budget(&self, role: &Role) -> Budget {
@@ -110,10 +117,11 @@ impl Node {
         Ok(Arc::new(spawn_blocking(start).await??))
     }
 
-    fn start_mesh(&self, role: &Role, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
+    fn start_mesh(&self, role: &Role, cases: usize, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
         let folder = self.own.dir.join(KEPT_DATA_FOLDER);
         let config = role.identity.configure(&self.config);
-        let start = |_| Mesh::start(&config, role.identity, role.id, &folder, inputs.clone());
+        let start =
+            |_| Mesh::start(&config, (role.identity, cases), role.id, &folder, inputs.clone());
         Ok(self.config.kafka.as_ref().map(start).transpose()?.map(Arc::new))
     }
 }

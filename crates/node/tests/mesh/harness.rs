@@ -103,7 +103,8 @@ impl Site {
         let (dir, (sender, inputs)) = (TempDir::new().unwrap(), Inputs::new());
         let _runtime = self.runtime.enter();
         let (limits, kept) = (self.limits.clone(), dir.path().join("kept"));
-        let mesh = Mesh::start_with(limits, &config, &self.identity, id(shard), &kept, sender)?;
+        let mesh =
+            Mesh::start_with(limits, &config, (&self.identity, 0), id(shard), &kept, sender)?;
         Ok(Node { mesh, inputs, dir })
     }
 

@@ -11,6 +11,7 @@
 
 mod lag;
 mod order;
+mod published;
 pub mod results;
 mod sources;
 mod start;
@@ -33,6 +34,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::lag::{Lag, Monitor};
 use self::order::{Appender, Reader};
+pub use self::published::published_epochs;
 use self::results::{Destinations, Publishing};
 use self::sources::{Sources, Wishes};
 pub use self::start::Start;

@@ -1,0 +1,167 @@
+//! Rejecting an event on which the application hangs or crashes.
+//!
+//! [`ledgerline_node::poison`] describes the nodes' side. The verdict must contradict nothing that
+//! anyone has seen. So the nodes replay with the event held back, and must still get as far as
+//! they ever did: as far as every published result, every part of a checkpoint and every answer
+//! that they remember. Whatever they reach in that way cannot depend on the event.
+
+pub(crate) mod trial;
+mod witnesses;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use ledgerline_engine::CallId;
+use ledgerline_node::archive::{Archive, Finding};
+use ledgerline_node::config::Config;
+use ledgerline_node::poison::Exhibit;
+use tokio::time::sleep;
+
+use self::witnesses::Witnesses;
+use crate::Application;
+
+const POLL: Duration = Duration::from_millis(200);
+
+/// Which event to reject, and at what risk.
+#[derive(Debug, clap::Args)]
+pub(crate) struct Options {
+    /// The event, as `status` and the log name it.
+    #[arg(value_name = "EPOCH:POSITION")]
+    event: String,
+    /// How long the event may run in its trial before it counts as an endless loop.
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    #[arg(value_parser = clap::value_parser!(u64).range(10..1 << 20))]
+    time_limit: u64,
+    /// How long to wait for the nodes to replay up to the event.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 20))]
+    wait: u64,
+    /// Goes on without this node, which must be gone for good. If it still runs, or answered
+    /// before it went, a client may have another result for the event. It can be repeated.
+    #[arg(long, value_name = "NAME")]
+    risk_unfenced_node: Vec<String>,
+    /// Goes on although another build ran shortly before. If that one could run the event, an HTTP
+    /// client may have another result for it.
+    #[arg(long)]
+    risk_earlier_build: bool,
+}
+
+/// Rejects the event, or says why not. Progress goes to `tell`.
+pub(crate) async fn reject(
+    application: &Arc<Application>,
+    config: &Config,
+    options: &Options,
+    tell: impl Fn(&str),
+) -> Result<()> {
+    let (archive, _) = crate::snapshot::open(application, config).await?;
+    let witnesses = Witnesses::new(application, config, &archive, &options.risk_unfenced_node)?;
+    let Some(call) = find(&archive, &witnesses, &options.event).await? else {
+        tell("The event has been rejected already.");
+        return Ok(());
+    };
+    let case = archive.open_case(call).await?;
+    let judged = tokio::select! {
+        judged = judge(&archive, &witnesses, (case, call), options, &tell) => judged,
+        () = crate::shutdown_signal() => Err(anyhow!("interrupted")),
+    };
+    let wanted = *judged.as_ref().unwrap_or(&Finding::Withdrawn);
+    let found = archive.close_case(case, wanted).await;
+    let found = found.context("the nodes hold the event back until this command is repeated")?;
+    // Asking prompts them to look. One that misses it finds the verdict by itself.
+    let _ = witnesses.hear().await;
+    match (found, judged) {
+        (Finding::Poison, _) => {
+            tell(&format!("Event {call} is rejected, with the reason `poison`."));
+            Ok(())
+        }
+        (Finding::Healthy, _) => bail!(
+            "event {call} is not rejected: the application finishes it. The nodes now run it again"
+        ),
+        (Finding::Withdrawn, Err(error)) => bail!("event {call} is not rejected: {error:#}"),
+        (Finding::Withdrawn, Ok(_)) => {
+            bail!("event {call} is not rejected: another command took over; try again afterwards")
+        }
+    }
+}
+
+/// The suspected call of the event that the operator names; `None` if it has been rejected.
+async fn find(archive: &Archive, witnesses: &Witnesses<'_>, event: &str) -> Result<Option<CallId>> {
+    let (cases, heard) = (archive.cases(&[]).await?, witnesses.hear().await);
+    let is_named = |call: &CallId| call.to_string() == event;
+    let calls_with =
+        |finding| cases.iter().filter(move |it| it.finding == finding).map(|it| it.call);
+    let is_rejected = |call| calls_with(Some(Finding::Poison)).any(|rejected| rejected == call);
+    let suspects =
+        heard.iter().flat_map(|heard| &heard.testimonies).flat_map(|(_, it)| &it.suspects);
+    let suspects = suspects.copied().chain(calls_with(None).map(|call| (call, false)));
+    // A call that is held is one that a replay comes to. Another may be of a batch that lost.
+    let named = suspects.filter(|(call, _)| is_named(call) && !is_rejected(*call));
+    let call = named.max_by_key(|(_, is_held)| *is_held).map(|(call, _)| call);
+    if call.is_none() && calls_with(Some(Finding::Poison)).any(|call| is_named(&call)) {
+        return Ok(None);
+    }
+    // A case that cannot succeed would only make the other nodes replay.
+    heard?.check_builds().await?;
+    let call = call.with_context(|| {
+        format!("no node has found the application hung or crashed on event {event}; see `status`")
+    })?;
+    Ok(Some(call))
+}
+
+async fn judge(
+    archive: &Archive,
+    witnesses: &Witnesses<'_>,
+    (case, call): (usize, CallId),
+    options: &Options,
+    tell: &impl Fn(&str),
+) -> Result<Finding> {
+    tell("Fencing every node, and replaying with the event held back.");
+    let exhibit = fence(archive, witnesses, (case, call), options).await?;
+    if archive.has_finished(call).await? {
+        return Ok(Finding::Healthy);
+    }
+    tell("Nothing that has been published or saved depends on it. Trying it once more.");
+    let Some(failure) = trial::fails(&exhibit, Duration::from_secs(options.time_limit)).await?
+    else {
+        return Ok(Finding::Healthy);
+    };
+    tell(&format!("The application {failure}."));
+    // An append or an upload from before the fence may have landed since, or an era begun.
+    fence(archive, witnesses, (case, call), options).await?;
+    Ok(if archive.has_finished(call).await? { Finding::Healthy } else { Finding::Poison })
+}
+
+/// Waits until every node holds the call, and has made again without it all that is out.
+async fn fence(
+    archive: &Archive,
+    witnesses: &Witnesses<'_>,
+    (case, call): (usize, CallId),
+    options: &Options,
+) -> Result<Exhibit> {
+    let deadline = Instant::now() + Duration::from_secs(options.wait);
+    loop {
+        let checkpoint = archive.newest_manifest().await?.epoch();
+        ensure!(checkpoint < call.epoch, "checkpoint {checkpoint} includes its outcome");
+        let check = async {
+            let heard = witnesses.hear().await?;
+            heard.check_fenced(case)?;
+            heard.check_builds().await?;
+            heard.check_nothing_depends(checkpoint).await?;
+            let exhibit =
+                heard.exhibit().context("no node comes to it in its replay; see `status`")?;
+            anyhow::Ok((exhibit.clone(), heard.with_earlier_build().await?))
+        };
+        match check.await {
+            Ok((_, Some(node))) if !options.risk_earlier_build => bail!(
+                "{node} ran another build shortly before, which may have answered it over HTTP. \
+                 Go back to that build, or if it failed too, pass --risk-earlier-build"
+            ),
+            Ok((exhibit, _)) => return Ok(exhibit),
+            Err(error) if Instant::now() >= deadline => {
+                bail!("after {} s, {error:#}", options.wait)
+            }
+            Err(_) => sleep(POLL).await,
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Asking every node what it has done, and holding that against Kafka and the checkpoint store.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use ledgerline_engine::{Epoch, NodeId};
+use ledgerline_node::archive::Archive;
+use ledgerline_node::config::{Config, NodeConfig};
+use ledgerline_node::identity::Identity;
+use ledgerline_node::log::kafka::published_epochs;
+use ledgerline_node::poison::{self, Exhibit, Reach, Testimony};
+use ledgerline_node::security::Role;
+
+use crate::Application;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const DEPENDS: &str = "so that may depend on it. If the nodes are still replaying, try again";
+
+pub(super) struct Witnesses<'a> {
+    application: &'a Arc<Application>,
+    config: &'a Config,
+    archive: &'a Archive,
+    /// The names of the nodes that the operator says are gone.
+    gone: &'a [String],
+    client: reqwest::Client,
+}
+
+/// An answer from every node of the newest era that is not gone.
+pub(super) struct Heard<'a> {
+    witnesses: &'a Witnesses<'a>,
+    identity: Identity,
+    pub testimonies: Vec<(NodeId, Testimony)>,
+}
+
+impl<'a> Witnesses<'a> {
+    pub fn new(
+        application: &'a Arc<Application>,
+        config: &'a Config,
+        archive: &'a Archive,
+        gone: &'a [String],
+    ) -> Result<Self> {
+        let client = config.security.client(Role::Admin)?.timeout(PATIENCE).build()?;
+        Ok(Witnesses { application, config, archive, gone, client })
+    }
+
+    /// The nodes of a later era start after this has read the era, and so find any case before it.
+    pub async fn hear(&self) -> Result<Heard<'_>> {
+        let identity = self.archive.current_identity().await?;
+        for name in self.gone {
+            ensure!(identity.era.id_of(name).is_some(), "the ledger has no node `{name}`");
+        }
+        let nodes = identity.configure(self.config).nodes;
+        let members = identity.era.members.iter().map(|member| member.id).zip(&nodes);
+        let present = members.filter(|(_, node)| !self.gone.contains(&node.name));
+        let asks = present.map(async |(id, node)| {
+            let testimony = self.ask(node).await.map_err(|error| {
+                let NodeConfig { name, http, .. } = node;
+                anyhow::anyhow!(
+                    "{name} at {http} cannot be fenced ({}), and may yet give a result for the \
+                     event. Start it, or if it is gone for good, pass --risk-unfenced-node {name}",
+                    error.root_cause()
+                )
+            });
+            testimony.map(|testimony| (id, testimony))
+        });
+        let testimonies = try_join_all(asks).await?;
+        Ok(Heard { witnesses: self, identity, testimonies })
+    }
+
+    async fn ask(&self, node: &NodeConfig) -> Result<Testimony> {
+        let url = format!("{}/v1/poison/look", self.config.security.url(&node.http));
+        let answer: Testimony =
+            self.client.post(url).send().await?.error_for_status()?.json().await?;
+        ensure!(answer.name == node.name, "`{}` answers there instead", answer.name);
+        Ok(answer)
+    }
+}
+
+impl Heard<'_> {
+    fn all(&self) -> impl Iterator<Item = &Testimony> {
+        self.testimonies.iter().map(|(_, testimony)| testimony)
+    }
+
+    pub fn exhibit(&self) -> Option<&Exhibit> {
+        self.all().find_map(|testimony| testimony.exhibit.as_ref())
+    }
+
+    pub fn check_fenced(&self, case: usize) -> Result<()> {
+        self.all().try_for_each(|Testimony { name, cases, now, .. }| {
+            ensure!(
+                *cases > case && now.is_some(),
+                "{name} has yet to begin its replay; see `status`"
+            );
+            Ok(())
+        })
+    }
+
+    pub async fn check_builds(&self) -> Result<()> {
+        let own = poison::build().await?;
+        self.all().try_for_each(|Testimony { name, build, .. }| {
+            ensure!(
+                build.is_none_or(|build| build == own),
+                "{name} runs another build than this command; use one executable for all of them"
+            );
+            Ok(())
+        })
+    }
+
+    /// A node on which an earlier build may have run the event, if there is one.
+    pub async fn with_earlier_build(&self) -> Result<Option<String>> {
+        for member in &self.identity.era.members {
+            if self.witnesses.archive.had_another_build(&member.name).await? {
+                return Ok(Some(member.name.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Fails unless the fenced nodes have got as far as anything that is out after `checkpoint`.
+    pub async fn check_nothing_depends(&self, checkpoint: Epoch) -> Result<()> {
+        let Witnesses { application, config, archive, .. } = self.witnesses;
+        let replays = self.testimonies.iter().filter_map(|(id, it)| Some((*id, it.now.as_ref()?)));
+        let replays: Vec<(NodeId, &Reach)> = replays.collect();
+
+        let mut answered: Vec<_> = self.all().flat_map(|it| it.before.released.clone()).collect();
+        if let Some(kafka) = &config.kafka {
+            let published =
+                published_epochs(kafka, self.identity.version_in(application)?, &self.identity);
+            let published = tokio::time::timeout(3 * PATIENCE, published).await;
+            answered.extend(published.context("Kafka does not say which results are published")??);
+        }
+        for (lane, epoch) in answered.into_iter().filter(|(_, epoch)| *epoch > checkpoint) {
+            ensure!(
+                replays.iter().any(|(_, now)| now.released.get(&lane) >= Some(&epoch)),
+                "lane {lane} has given results of epoch {epoch}, which the nodes do not reach \
+                 without the event, {DEPENDS}"
+            );
+        }
+
+        let layout = &self.identity.layout;
+        let parts = archive.uploaded_parts().await?.into_iter().flat_map(|(slot, epoch)| {
+            let owners = layout.all_shards().filter(move |&it| layout.slots_of(it).contains(&slot));
+            owners.map(move |shard| (shard, epoch))
+        });
+        let done = self.testimonies.iter().map(|(id, it)| (id.shard, it.before.done));
+        for (shard, epoch) in parts.chain(done).filter(|(_, epoch)| *epoch > checkpoint) {
+            ensure!(
+                replays.iter().any(|(id, now)| id.shard == shard && now.done >= epoch),
+                "shard {shard} has finished epoch {epoch}, which it does not reach without the \
+                 event, {DEPENDS}"
+            );
+        }
+        Ok(())
+    }
+}

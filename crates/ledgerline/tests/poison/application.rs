@@ -1,0 +1,84 @@
+//! A counter whose events can ask it to fail, at any stage and in any way.
+
+use std::hint::black_box;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
+use serde::{Deserialize, Serialize};
+
+const COUNTS: Table<u32, Count> = Table::new("counts", &["id"]);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Count {
+    count: u32,
+}
+
+#[derive(Deserialize)]
+struct Fields {
+    key: u32,
+    #[serde(default)]
+    at: String,
+    #[serde(default)]
+    how: String,
+    /// It fails only if the row holds this count, so a trial must be given the right row.
+    from: Option<u32>,
+    /// For `wait`, which stands for an event that is slow, or that another build could run.
+    gate: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+#[serde(from = "Fields")]
+struct Bump(Fields);
+
+impl From<Fields> for Bump {
+    fn from(fields: Fields) -> Bump {
+        fields.fail_at("parse");
+        Bump(fields)
+    }
+}
+
+impl Fields {
+    fn fail_at(&self, stage: &str) {
+        match (&*self.how, &self.gate) {
+            _ if self.at != stage => {}
+            ("overflow", _) => _ = descend(0),
+            ("abort", _) => std::process::abort(),
+            ("spin", _) => loop {
+                std::hint::spin_loop();
+            },
+            (_, gate) => {
+                while !gate.as_ref().is_some_and(|gate| gate.exists()) {
+                    // If every test spun, they would slow the others down.
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            }
+        }
+    }
+}
+
+fn descend(depth: u64) -> u64 {
+    if black_box(depth) == u64::MAX { 0 } else { black_box(descend(depth + 1)) ^ depth }
+}
+
+impl Event for Bump {
+    type Output = Count;
+
+    fn declare(&self, keys: &mut Keys) {
+        self.0.fail_at("declare");
+        keys.read_write(COUNTS, &self.0.key);
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<Count, Rejection> {
+        let count = transaction.get_or_default(COUNTS, &self.0.key).count + 1;
+        transaction.put(COUNTS, &self.0.key, &Count { count });
+        if self.0.from.is_none_or(|from| from + 1 == count) {
+            self.0.fail_at("apply");
+        }
+        Ok(Count { count })
+    }
+}
+
+pub fn build() -> Application {
+    Application::builder("fragile", 1).table(COUNTS).stream::<Bump>("bumps", 8).build().unwrap()
+}

@@ -1,0 +1,277 @@
+//! Poison events that are posted to an embedded ledger.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::thread::{self, JoinHandle};
+
+use ledgerline_local::{Ports, Reaper, sorted_rows};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::{
+    HEALTHY, PATIENCE, TIME_LIMIT, alert_in, another_build, assert_holds,
+    checkpoint_only_on_request, eventually, failing, waiting_for,
+};
+
+struct Site {
+    binary: PathBuf,
+    server: Option<Child>,
+    ports: Ports,
+    reaper: Reaper,
+    folder: TempDir,
+}
+
+impl Site {
+    /// A running ledger whose row has the count 1.
+    fn new() -> Site {
+        let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
+        let (binary, folder) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
+        let mut site = Site { binary, server: None, ports, reaper, folder };
+        site.restart();
+        site.wait_until_ready();
+        checkpoint_only_on_request(&site.path("ledger/ledgerline.toml"));
+        site.restart();
+        assert_eq!(site.bump(), 1);
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn url(&self, path: &str) -> String {
+        format!("http://127.0.0.1:{}{path}", self.ports.base())
+    }
+
+    fn log(&self) -> String {
+        fs::read_to_string(self.path("log")).unwrap()
+    }
+
+    fn kill(&mut self) {
+        if let Some(mut server) = self.server.take() {
+            let _ = (server.kill(), server.wait());
+        }
+    }
+
+    fn restart(&mut self) {
+        self.kill();
+        let mut serve = Command::new(&self.binary);
+        serve.args(["serve", "--memory-mib", "256", "--dir"]).arg(self.path("ledger"));
+        serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
+        self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
+        // A file that was just copied is busy while another test's new child still has it open.
+        self.server = Some(eventually("it starts", || serve.spawn().ok()));
+    }
+
+    fn has_ended(&mut self) -> bool {
+        self.server.as_mut().unwrap().try_wait().unwrap().is_some()
+    }
+
+    fn wait_until_ready(&self) {
+        let ask = || reqwest::blocking::get(self.url("/readyz")).ok()?.error_for_status().ok();
+        eventually("it is ready", ask);
+    }
+
+    /// The request's answer, if it gets one.
+    fn post(&self, lines: &str) -> JoinHandle<Option<String>> {
+        self.wait_until_ready();
+        let client = reqwest::blocking::Client::builder().timeout(PATIENCE).build().unwrap();
+        let request = client.post(self.url("/v1/streams/bumps/batch")).body(lines.to_owned());
+        thread::spawn(|| request.send().ok()?.error_for_status().ok()?.text().ok())
+    }
+
+    /// Runs a healthy event, and returns the count after it.
+    fn bump(&self) -> u64 {
+        let result = self.post(HEALTHY).join().unwrap().expect("it is answered");
+        serde_json::from_str::<Value>(&result).unwrap()["count"].as_u64().unwrap()
+    }
+
+    fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).arg("--config").arg(self.path("ledger/ledgerline.toml"));
+        self.reaper.adopt(command.current_dir(self.folder.path()));
+        command
+    }
+
+    /// Everything that the command prints, as an error if it fails.
+    fn run(&self, arguments: &[&str]) -> Result<String, String> {
+        let output = self.command(arguments).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        if output.status.success() { Ok(text) } else { Err(text) }
+    }
+
+    fn alert(&self) -> Option<(String, String)> {
+        alert_in(&self.run(&["status", "--json"]).ok()?)
+    }
+
+    fn suspect(&self) -> String {
+        eventually("an event is named", || self.alert()).0
+    }
+
+    fn reject(&self, event: &str) -> Result<String, String> {
+        self.run(&[&["poison", "reject", event][..], &TIME_LIMIT].concat())
+    }
+
+    fn exported_rows(&self) -> Vec<String> {
+        self.run(&["snapshot", "export", "--out", "export"]).unwrap();
+        sorted_rows(&self.path("export"), "counts")
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.kill();
+        if thread::panicking() {
+            eprintln!("{}", self.log());
+        }
+    }
+}
+
+pub fn a_hang_at_any_stage_is_named_and_rejected_without_a_restart() {
+    let hang_at = |stage, how| {
+        let (site, event) = (Site::new(), failing(stage, how));
+        site.post(&event);
+        let (name, message) = eventually("the event is named", || site.alert());
+        assert_holds(&message, &event);
+        assert_holds(&message, if stage == "apply" { "applying" } else { "declaring" });
+        assert_holds(&site.run(&["status"]).unwrap(), &message);
+        assert_holds(&site.log(), &format!("event {name} (bumps"));
+        assert!(!site.log().contains(&event), "the log holds a client's data");
+
+        assert_holds(&site.reject(&name).unwrap(), "did not return within 10 s");
+        assert_eq!((site.bump(), site.alert()), (2, None));
+        assert_holds(&site.run(&["status", "--json"]).unwrap(), r#""poison": 1"#);
+        assert_holds(&site.reject(&name).unwrap(), "already");
+    };
+    thread::scope(|threads| {
+        for (stage, how) in [("parse", "loop"), ("declare", "loop"), ("apply", "spin")] {
+            threads.spawn(move || hang_at(stage, how));
+        }
+    });
+}
+
+pub fn crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn() {
+    let mut site = Site::new();
+    let on_third = json!({"key": 1, "at": "apply", "how": "overflow", "from": 3}).to_string();
+    let [parse, declare] = ["parse", "declare"].map(|stage| failing(stage, "overflow"));
+    let abort = failing("apply", "abort");
+    // Of the two that are alike, only the second meets the row that makes it fail.
+    site.post(&[HEALTHY, &parse, &declare, &on_third, &on_third, &abort, HEALTHY].join("\n"));
+    for (position, event) in [(1, &parse), (2, &declare), (4, &on_third), (5, &abort)] {
+        eventually("it crashes", || site.has_ended().then_some(()));
+        let last_words = site.log();
+        assert_holds(&site.run(&["status"]).unwrap_err(), event);
+
+        site.restart();
+        let name = site.suspect();
+        assert!(name.ends_with(&format!(":{position}")), "{name}");
+        assert_holds(&last_words, &format!("event {name} (bumps"));
+        site.kill();
+        assert_holds(&site.reject(&name).unwrap_err(), "cannot be fenced");
+        site.restart();
+        assert_eq!(site.suspect(), name);
+        assert_holds(&site.reject(&name).unwrap(), "overflowed its stack of 8 MiB");
+    }
+    assert_eq!(site.bump(), 5);
+
+    site.kill();
+    fs::remove_dir_all(site.path("ledger/store")).unwrap();
+    site.restart();
+    assert_eq!(site.bump(), 6);
+    assert_eq!(site.exported_rows(), ["1,6"]);
+}
+
+pub fn an_interrupted_command_rejects_nothing_and_can_be_repeated() {
+    let mut site = Site::new();
+    site.post(&failing("apply", "loop"));
+    let name = site.suspect();
+    let mut reject = site.command(&["poison", "reject", &name]);
+    let mut reject = reject.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(reject.stdout.take().unwrap()).lines();
+    lines.find(|line| line.as_ref().unwrap().contains("Trying it")).unwrap().unwrap();
+    let _ = (reject.kill(), reject.wait());
+
+    site.restart();
+    let (held, message) = eventually("the event is named", || site.alert());
+    assert_eq!(held, name);
+    assert_holds(&message, "a verdict is awaited");
+    site.reject(&name).unwrap();
+    assert_eq!(site.bump(), 2);
+}
+
+pub fn an_event_that_passes_its_trial_is_run() {
+    let mut site = Site::new();
+    assert_holds(&site.reject("1:0").unwrap_err(), "no node has found");
+
+    site.post(&waiting_for(&site.path("gate")));
+    let name = site.suspect();
+    // An open case keeps the next process from running the event by itself.
+    let mut reject =
+        site.command(&["poison", "reject", &name]).stdout(Stdio::null()).spawn().unwrap();
+    eventually("it is held", || site.log().contains("holding an event back").then_some(()));
+    let _ = (reject.kill(), reject.wait());
+    site.kill();
+    File::create(site.path("gate")).unwrap();
+    site.restart();
+    assert_eq!(site.suspect(), name);
+
+    assert_holds(&site.reject(&name).unwrap_err(), "the application finishes it");
+    assert_eq!((site.bump(), site.alert()), (3, None));
+}
+
+pub fn a_slow_event_that_was_answered_is_never_rejected() {
+    let mut site = Site::new();
+    let gate = site.path("gate");
+    let answer = site.post(&waiting_for(&gate));
+    let name = site.suspect();
+    File::create(&gate).unwrap();
+    assert_holds(&answer.join().unwrap().unwrap(), r#""count":2"#);
+
+    // The answer went to a client alone, and the process that gave it is gone.
+    site.kill();
+    fs::remove_file(&gate).unwrap();
+    site.restart();
+    assert_eq!(site.suspect(), name);
+    assert_holds(&site.reject(&name).unwrap_err(), "the application finishes it");
+    File::create(&gate).unwrap();
+    assert_eq!(site.bump(), 3);
+}
+
+pub fn an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected() {
+    let mut site = Site::new();
+    let gate = site.path("gate");
+    File::create(&gate).unwrap();
+    site.post(&waiting_for(&gate)).join().unwrap().unwrap();
+    assert_eq!(site.exported_rows(), ["1,2"]);
+    site.kill();
+    // This leaves the checkpoint as a crash between its part and its manifest would.
+    let manifests = fs::read_dir(site.path("ledger/checkpoints/manifests")).unwrap();
+    fs::remove_file(manifests.map(|it| it.unwrap().path()).max().unwrap()).unwrap();
+    fs::remove_file(&gate).unwrap();
+    site.restart();
+    let reject = ["poison", "reject", &site.suspect(), "--wait", "15"];
+    assert_holds(&site.run(&reject).unwrap_err(), "shard 0 has finished epoch");
+}
+
+pub fn an_event_that_an_earlier_build_answered_is_not_rejected() {
+    let mut site = Site::new();
+    let gate = site.path("gate");
+    File::create(&gate).unwrap();
+    assert_holds(&site.post(&waiting_for(&gate)).join().unwrap().unwrap(), r#""count":2"#);
+    site.kill();
+    fs::remove_file(&gate).unwrap();
+    let (first, second) = (site.binary.clone(), another_build(site.folder.path()));
+    site.binary.clone_from(&second);
+    site.restart();
+    let name = site.suspect();
+
+    assert_holds(&site.reject(&name).unwrap_err(), "ran another build shortly before");
+    site.binary = first;
+    assert_holds(&site.reject(&name).unwrap_err(), "runs another build than this command");
+    site.binary = second;
+    let risk = ["poison", "reject", &name, "--risk-earlier-build"];
+    site.run(&[&risk[..], &TIME_LIMIT].concat()).unwrap();
+    assert_eq!(site.bump(), 2);
+}

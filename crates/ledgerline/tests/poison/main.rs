@@ -1,0 +1,107 @@
+//! An event that hangs or crashes the application has a way out, and no other event has.
+//!
+//! The tests start this same executable as their nodes, so they have no test harness. An argument
+//! picks the tests whose names hold it.
+
+mod application;
+mod cluster;
+mod embedded;
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+const HEALTHY: &str = r#"{"key":1}"#;
+/// The least that the command takes.
+const TIME_LIMIT: [&str; 2] = ["--time-limit", "10"];
+
+macro_rules! tests {
+    ($($test:path),* $(,)?) => { [$((stringify!($test), $test as fn())),*] };
+}
+
+fn main() -> ExitCode {
+    let arguments: Vec<_> = std::env::args().skip(1).collect();
+    if arguments.iter().any(|it| it == "--config" || it == "--dir")
+        || arguments == ["poison", "try"]
+    {
+        return ledgerline::main(application::build());
+    }
+    let tests = tests![
+        embedded::a_hang_at_any_stage_is_named_and_rejected_without_a_restart,
+        embedded::crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn,
+        embedded::an_interrupted_command_rejects_nothing_and_can_be_repeated,
+        embedded::an_event_that_passes_its_trial_is_run,
+        embedded::a_slow_event_that_was_answered_is_never_rejected,
+        embedded::an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected,
+        embedded::an_event_that_an_earlier_build_answered_is_not_rejected,
+        cluster::poison_events_get_one_result_each_which_outlasts_wiped_disks_and_a_resize,
+        cluster::a_paused_node_blocks_a_verdict_and_if_given_up_rejoins_without_diverging,
+        cluster::an_event_whose_result_is_published_is_not_rejected,
+    ];
+    let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);
+    let chosen = tests.into_iter().filter(|(name, _)| name.contains(filter));
+    let running: Vec<_> = chosen.map(|(name, test)| (name, std::thread::spawn(test))).collect();
+    let mut code = ExitCode::SUCCESS;
+    for (name, thread) in running {
+        let passed = thread.join().is_ok();
+        println!("test {name} ... {}", if passed { "ok" } else { "FAILED" });
+        code = if passed { code } else { ExitCode::FAILURE };
+    }
+    code
+}
+
+fn failing(stage: &str, how: &str) -> String {
+    json!({"key": 1, "at": stage, "how": how}).to_string()
+}
+
+/// An event that hangs in `apply` for as long as there is no file at `gate`.
+fn waiting_for(gate: &Path) -> String {
+    json!({"key": 1, "at": "apply", "how": "wait", "gate": gate}).to_string()
+}
+
+fn eventually<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// The first alert about a poison event in the output of `status --json`: its event and message.
+fn alert_in(overview: &str) -> Option<(String, String)> {
+    let overview: Value = serde_json::from_str(overview).ok()?;
+    let nodes = overview["nodes"].as_array()?.iter();
+    let mut alerts = nodes.filter_map(|node| node["status"]["alerts"].as_array()).flatten();
+    let alert = alerts.find(|alert| alert["kind"] == "poison_event")?;
+    Some((alert["subject"].as_str()?.into(), alert["message"].as_str()?.into()))
+}
+
+#[track_caller]
+fn assert_holds(text: &str, part: &str) {
+    assert!(text.contains(part), "`{part}` is not in:\n{text}");
+}
+
+/// A copy of this executable that behaves the same, and has another digest.
+fn another_build(folder: &Path) -> PathBuf {
+    let path = folder.join("another-build");
+    fs::copy(std::env::current_exe().unwrap(), &path).unwrap();
+    fs::File::options().append(true).open(&path).unwrap().write_all(b"!").unwrap();
+    path
+}
+
+/// Leaves checkpoints to those who ask for one, so that a restart replays all since.
+fn checkpoint_only_on_request(config: &Path) {
+    let mut table: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
+    let tuning = table.entry("tuning").or_insert_with(|| toml::Table::new().into());
+    tuning.as_table_mut().unwrap().insert("checkpoint_interval_ms".into(), 3_600_000.into());
+    fs::write(config, table.to_string()).unwrap();
+}

@@ -1,0 +1,85 @@
+//! How far the results topics have got, as the brokers and no node tell it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use ledgerline_api::Application;
+use ledgerline_engine::{Epoch, LaneId, Partition};
+use ledgerline_kafka::{
+    Batches, Client, FetchLimits, FetchOutcome, FetchPartition, OffsetOf, Position, Scratch,
+    TopicPartition,
+};
+use serde::Deserialize;
+
+use super::TopicNames;
+use crate::config::KafkaConfig;
+use crate::identity::Identity;
+
+const ONE_BATCH: FetchLimits =
+    FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
+
+/// For each lane, the epoch of its newest result that a consumer can read.
+pub async fn published_epochs(
+    config: &KafkaConfig,
+    application: &Application,
+    identity: &Identity,
+) -> Result<BTreeMap<LaneId, Epoch>> {
+    let (client, names) = (config.client()?, TopicNames::new(config, application));
+    let producer_id = identity.kafka.as_ref().context("the ledger has no topics")?.producer_id;
+    let mut epochs = BTreeMap::<LaneId, Epoch>::new();
+    for stream in names.streams() {
+        let topic = names.results(stream);
+        let starts = client.offsets(topic, OffsetOf::Start).await?;
+        let ends = client.offsets(topic, OffsetOf::End).await?;
+        for (index, (start, end)) in (0_u32..).zip(starts.into_iter().zip(ends)) {
+            let partition = TopicPartition::new(topic, index.cast_signed());
+            let last = last_epoch(&client, &partition, start..end, producer_id).await;
+            let last =
+                last.with_context(|| format!("cannot read the last result in {partition}"))?;
+            let newest =
+                epochs.entry(identity.layout.lane_of(Partition { stream, index })).or_default();
+            *newest = last.max(*newest);
+        }
+    }
+    Ok(epochs)
+}
+
+/// Goes back from the end, past the batches of other writers.
+async fn last_epoch(
+    client: &Client,
+    partition: &TopicPartition,
+    mut offsets: std::ops::Range<i64>,
+    producer_id: i64,
+) -> Result<Epoch> {
+    #[derive(Deserialize)]
+    struct Stamp {
+        epoch: Epoch,
+    }
+    let topic_id = client.topic(&partition.topic).await?.id;
+    let connection = client.connect_to_leader(partition).await?;
+    let leader = client.metadata().leader(partition).context("it has no leader")?;
+    while !offsets.is_empty() {
+        let (partition, from) = (partition.clone(), Position::at(offsets.end - 1));
+        let wanted =
+            FetchPartition { partition, topic_id, current_leader_epoch: leader.epoch, from };
+        let FetchOutcome::Records(fetched) =
+            connection.fetch(&[wanted], ONE_BATCH).await?.swap_remove(0)?
+        else {
+            bail!("it has just lost its tail");
+        };
+        let batch =
+            Batches::new(&fetched.bytes).next().context("a transaction is open in it")??;
+        if batch.producer_id() == producer_id {
+            let mut last = None;
+            let _ = batch.read(&mut Scratch::default(), from.offset, |record| {
+                last = record.value.and_then(|json| serde_json::from_slice::<Stamp>(json).ok());
+                ControlFlow::Continue(())
+            })?;
+            return Ok(last.context("it is no result")?.epoch);
+        }
+        offsets.end = batch.base_offset().min(from.offset);
+    }
+    Ok(Epoch(0))
+}

@@ -80,6 +80,11 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Epochs take over 500 ms at {{ $labels.instance }}." }
 
+      - alert: LedgerlinePoisonEvent
+        expr: max by (job, subject) (ledgerline_alert{kind="poison_event"}) == 1
+        labels: { severity: critical }
+        annotations: { summary: "The application hangs or crashes on event {{ $labels.subject }}." }
+
       - alert: LedgerlineApplicationFaults
         # A reason's series starts with its first rejection, which `increase` would miss.
         expr: |

@@ -18,6 +18,7 @@ mod dice;
 mod fault;
 mod history;
 mod model;
+mod poison;
 mod scenario;
 mod script;
 mod times;

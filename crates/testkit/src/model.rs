@@ -33,6 +33,8 @@ pub struct Model {
     rows: BTreeMap<Key, Row>,
     /// The same rows as reads should give them.
     pub stored: Tables,
+    /// Whether some events are [rejected as poison](crate::poison).
+    pub has_verdicts: bool,
     time: LedgerTime,
     /// When each row of an expiring table goes.
     deadlines: BTreeMap<Key, u64>,
@@ -40,8 +42,9 @@ pub struct Model {
 
 impl Model {
     pub fn new(application: Arc<Application>, rows: &[(Key, Row)]) -> Model {
-        let (stored, time, deadlines) = Default::default();
-        let mut model = Model { application, rows: BTreeMap::new(), stored, time, deadlines };
+        let (stored, has_verdicts, time, deadlines) = Default::default();
+        let mut model =
+            Model { application, rows: BTreeMap::new(), stored, has_verdicts, time, deadlines };
         rows.iter().for_each(|(key, row)| model.set(*key, Some(row.clone())));
         model
     }
@@ -74,6 +77,7 @@ impl Model {
 
     pub fn run(&mut self, content: &Content) -> Outcome {
         let script = match content {
+            _ if self.has_verdicts && crate::poison::is_condemned(content) => return Err("poison"),
             Content::Script(script) => script,
             Content::Garbage | Content::Null => return Err("malformed"),
             Content::Oversized => return Err("too_large"),

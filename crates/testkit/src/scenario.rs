@@ -57,6 +57,8 @@ pub struct Scenario {
     pub flaw: Option<Flaw>,
     /// About how long rows live, if two of the three tables expire.
     pub lifetime: Option<Duration>,
+    /// Whether an operator has rejected some events as poison.
+    pub has_verdicts: bool,
     /// Whether to print every input and output.
     pub prints_trace: bool,
 
@@ -126,6 +128,7 @@ impl Scenario {
             changes: Vec::new(),
             flaw: None,
             lifetime: None,
+            has_verdicts: false,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
             course: Course::Storm,

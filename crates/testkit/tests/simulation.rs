@@ -89,6 +89,16 @@ fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
 }
 
 #[test]
+fn every_promise_holds_when_some_events_are_rejected_as_poison() {
+    let coverage = run_all((0..200).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_changes();
+        scenario.has_verdicts = true;
+        scenario
+    }));
+    assert!(coverage.0["poison"] >= 200);
+}
+
+#[test]
 fn on_1_to_64_shards_late_and_doubled_messages_leave_the_run_serial() {
     run_all((1..=64).map(|shards| {
         let mut scenario = Scenario::with_shape(shards.into(), shards, 1).without_faults();

@@ -122,7 +122,9 @@ impl<'a> World<'a> {
     }
 
     fn starting_model(&self) -> Model {
-        Model::new(self.application.clone(), &self.starting_rows)
+        let mut model = Model::new(self.application.clone(), &self.starting_rows);
+        model.has_verdicts = self.scenario.has_verdicts;
+        model
     }
 
     /// Whether results go to results partitions. An embedded ledger has none.

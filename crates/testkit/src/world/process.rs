@@ -16,6 +16,7 @@ use super::network::Kept;
 use super::sources::Reader;
 use crate::application;
 use crate::dice::millis;
+use crate::poison::Verdicts;
 use crate::verdict::{Verdict, broken, check};
 
 const LEDGER: u64 = 0x1ed9_e711;
@@ -239,7 +240,9 @@ impl World<'_> {
             Output::Complete(epoch) => return self.learn_complete(id, epoch),
             Output::Job(job) => {
                 let delay = self.delay(self.scenario.latencies.job);
-                self.later(id, delay, move |world| world.give(id, Input::Finished(job.run())));
+                let guard = Verdicts(self.scenario.has_verdicts);
+                let run = move || job.run_guarded(&guard).expect("no call is held");
+                self.later(id, delay, move |world| world.give(id, Input::Finished(run())));
             }
             Output::Fetch(fetch) => {
                 let delay = self.delay(self.scenario.latencies.fetch);

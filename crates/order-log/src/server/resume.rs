@@ -57,7 +57,9 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
     let mut leaderless_since = Instant::now();
     loop {
         let contact = copy.inspect(|metrics| metrics.last_leader_contact).flatten();
-        let is_followed = contact.is_some_and(|at| at.into_inner().elapsed() < LEASE / 2);
+        // A leader that has lost its majority still sends entries, but no longer claims to lead.
+        let is_followed = contact.is_some_and(|at| at.into_inner().elapsed() < LEASE / 2)
+            && copy.lag(shared).is_some();
         let mut stuck = None;
         if is_followed || copy.leads().is_some() || copy.store.last().is_none() {
             leaderless_since = Instant::now();

@@ -87,6 +87,20 @@ async fn a_restarted_server_acknowledges_nothing_until_the_others_have_taken_it_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_that_outlives_both_followers_does_not_keep_them_from_resuming() {
+    let mut cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    let [_, second, third] = cluster.roles(0).await;
+    cluster.pause(second);
+    cluster.kill(third);
+    cluster.start(third);
+    load.stalls().await;
+    cluster.kill(second);
+    cluster.start(second);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_all_restart_the_one_complete_log_wins_over_an_old_or_empty_one() {
     for (is_wiped, roles) in [(false, [0, 1, 2]), (true, [2, 0, 1]), (false, [1, 2, 0])] {
         let mut cluster = Cluster::of_three(1).await;

@@ -51,11 +51,14 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [tallyway-event-cost](tallyway-event-cost.md): what one event costs to declare and to apply.
 - [security](security.md): TLS, SASL and tokens, and what fuzzing found.
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
+- [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
+- [where-a-ledger-starts](where-a-ledger-starts.md): the documented cure applied events twice.
 - [local-processes](local-processes.md): how `local up` knows its own processes.
 
 ## Testing and measuring
 
 - [simulation](simulation.md): the engine in a simulated world, and the bugs that this found.
+- [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [chaos](chaos.md): real processes under faults, checked from outside.
 - [whose-repeat](whose-repeat.md): how the independent check tells a producer's repeat from the ledger's.
 - [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.

@@ -1,9 +1,10 @@
-//! Commands that are killed at any step, cannot print, or are given a bad address.
+//! Commands that are killed at any step, lose power, cannot print, or are given a bad address.
 
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
+use ledgerline_local::{Ports, Reaper};
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::{Config, StoreConfig};
 use ledgerline_node::identity::Identity;
@@ -193,4 +194,54 @@ fn an_address_that_cannot_be_listened_on_is_told_what_it_lacks() {
         let error = error_of(serve.unwrap());
         assert!(error.contains(expected), "{error}");
     }
+}
+
+/// A kill keeps the page cache, so only the order of the system calls shows what a power cut leaves.
+#[test]
+fn the_s3_server_syncs_an_object_before_it_names_it_and_the_name_before_any_answer() {
+    let (dir, ports, reaper) =
+        (tempdir().unwrap(), Ports::reserve(1).unwrap(), Reaper::start().unwrap());
+    assert!(ledgerline(dir.path(), "local fetch").output().unwrap().status.success());
+    let mut strace = Command::new("strace");
+    let calls = "trace=fsync,?link,linkat,?rename,?renameat,?renameat2,writev";
+    strace.args(["-f", "--seccomp-bpf", "-y", "-s", "200", "-o", "trace", "-e", calls]);
+    // Slow syncs give a reader time to find an object whose name is not yet durable.
+    strace.args(["-e", "inject=fsync:delay_enter=100ms", LEDGERLINE]);
+    strace.args(format!("local s3 --dir s3 --host 127.0.0.1 --port {}", ports.base()).split(' '));
+    reaper.adopt(strace.current_dir(&dir));
+    let mut server = strace.spawn().unwrap();
+    let client =
+        reqwest::blocking::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = |key: &str| format!("http://127.0.0.1:{}/ledgerline/{key}/object", ports.base());
+    while client.get(url("any")).send().is_err() {
+        assert!(server.try_wait().unwrap().is_none());
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    for (key, header) in [("created", "If-None-Match"), ("replaced", "X-Nothing")] {
+        let before = fs::read_to_string(dir.path().join("trace")).unwrap().len();
+        std::thread::scope(|threads| {
+            threads.spawn(|| {
+                (0..10_000).find(|_| client.get(url(key)).send().unwrap().status() == 200)
+            });
+            assert_eq!(
+                client.put(url(key)).header(header, "*").body("rows").send().unwrap().status(),
+                200
+            );
+        });
+        let trace = fs::read_to_string(dir.path().join("trace")).unwrap().split_off(before);
+        let at = |call: &str, part: &str| {
+            let found = trace.lines().position(|line| line.contains(call) && line.contains(part));
+            found.unwrap_or_else(|| panic!("no {call} of {part} in {trace}"))
+        };
+        let steps = [
+            at("fsync", "/incoming-uploads/"),
+            at("", &format!("/ledgerline/{key}/object\"")),
+            at("fsync", &format!("/ledgerline/{key}>")),
+            at("fsync", "/data/ledgerline>"),
+            at("writev", "HTTP/1.1 200"),
+        ];
+        assert!(steps.is_sorted(), "{steps:?} in {trace}");
+    }
+    drop(reaper);
+    server.wait().unwrap();
 }

@@ -8,6 +8,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use ledgerline_local::Ports;
+use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use reqwest::blocking::Client;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -194,4 +196,35 @@ fn a_cluster_is_upgraded_node_by_node_and_then_at_one_epoch() {
     fs::remove_dir_all(site.root.path().join("ledger/node-0-0")).unwrap();
     site.succeeds(SECOND, "local up --dir ledger");
     assert_eq!(site.ship(0).1["reason"], "already_shipped");
+}
+
+#[test]
+fn a_new_stream_whose_source_holds_records_needs_a_start() {
+    let site = Site::new();
+    let shape = format!("--shards 1 --replicas 1 --brokers 1 --port-base {}", site.ports.base());
+    site.succeeds(FIRST, &format!("local up --dir ledger --from tables {shape}"));
+    site.buy(0);
+    site.kill_node("node-0-0");
+    site.succeeds(SECOND, "local up --dir ledger");
+
+    let mut kafka = rdkafka::ClientConfig::new();
+    kafka.set("bootstrap.servers", format!("127.0.0.1:{}", site.ports.base()));
+    let topic = NewTopic::new("shipments", 2, TopicReplication::Fixed(1));
+    let topic = topic.set("retention.ms", "-1").set("flush.messages", "1");
+    let (admin, producer): (AdminClient<_>, BaseProducer) =
+        (kafka.create().unwrap(), kafka.create().unwrap());
+    futures::executor::block_on(admin.create_topics([&topic], &AdminOptions::new())).unwrap();
+    let send = |event| {
+        let record = BaseRecord::<(), str>::to("shipments").partition(0).payload(event);
+        producer.send(record).unwrap();
+        producer.flush(Duration::from_secs(60)).unwrap();
+    };
+    send(r#"{"order":0,"carrier":"Before"}"#);
+    let activate = "version activate --config ledger/ledgerline.toml";
+    site.fails(SECOND, activate, "already holds records");
+    site.succeeds(SECOND, &format!("{activate} --start latest"));
+    send(r#"{"order":0,"carrier":"After"}"#);
+    let mut exports = (0..300).map(|_| fs::read_to_string(site.export(SECOND).join("parcels.csv")));
+    let parcels = exports.find_map(|text| text.ok().filter(|it| it.lines().count() > 1)).unwrap();
+    assert!(parcels.contains("After"), "{parcels}");
 }

@@ -111,6 +111,7 @@ impl Clients {
                 load.spawn(node.read(shared.clone()));
             }
             load.spawn(snapshots::export_regularly(shared.clone()));
+            load.spawn(snapshots::interrupt_regularly(shared.clone()));
             anyhow::Ok(())
         })?;
         Ok(Clients { shared, runtime: runtime.clone(), load, kafka, probes_sent: 0 })

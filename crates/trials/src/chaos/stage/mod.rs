@@ -11,7 +11,7 @@ mod network;
 mod node;
 
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -182,10 +182,21 @@ impl Stage {
         bring_up(&self.servers.all(), Lifetime::TiedTo(&self.reaper), SERVER_PATIENCE)
     }
 
+    /// Kills `init` ever later, until one run ends by itself. Each must resume what the last left.
     fn init(&self) -> Result<()> {
         let mut init = Command::new(&self.trial.binary);
         init.args(["init", "--config"]).arg(self.config_file());
-        let output = init.arg("--from").arg(&self.trial.tables).output()?;
+        init.arg("--from").arg(&self.trial.tables).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut time = Duration::from_millis(20 + self.trial.seed % 20);
+        let output = loop {
+            let mut run = init.spawn()?;
+            std::thread::sleep(time);
+            run.kill()?;
+            match run.wait_with_output()? {
+                killed if killed.status.code().is_none() => time = time.mul_f64(1.5),
+                ended => break ended,
+            }
+        };
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }

@@ -28,12 +28,24 @@ fn error_of(output: Output) -> String {
     error
 }
 
-/// Runs a command until one of its threads makes a system call for the `number`th time, and kills
-/// it there. Returns whether it ended before that.
+/// Runs a command until one of its threads makes a system call on the folder `out` for the `number`th
+/// time, and kills it there. Returns whether it ended before that.
 fn ends_before(dir: &Path, words: &str, call: &str, number: usize) -> bool {
     let mut strace = Command::new("strace");
     strace.current_dir(dir).args(["-f", "-o", "/dev/null", "-e", &format!("trace={call}"), "-e"]);
-    strace.arg(format!("inject={call}:signal=KILL:when={number}")).arg(LEDGERLINE);
+    strace.arg(format!("inject={call}:signal=KILL:when={number}"));
+    // Calls are counted for each thread, so those on the store would hide the first few on `out`.
+    let mut names =
+        ["snapshot.json", "commit.json", "commit.next", "lock"].map(String::from).to_vec();
+    for table in tallyway::application().tables() {
+        names.extend(["csv", "parquet"].map(|format| format!("{}.{format}", table.name())));
+    }
+    for folder in ["out", "out/.ledgerline-draft", "out/.ledgerline-draft/new"].map(Path::new) {
+        for path in names.iter().map(|name| folder.join(name)).chain([folder.into()]) {
+            strace.arg("-P").arg(dir.canonicalize().unwrap().join(&path)).arg("-P").arg(path);
+        }
+    }
+    strace.arg(LEDGERLINE);
     let output = strace.args(words.split(' ')).output().expect("scripts/setup.sh installs strace");
     assert!(output.status.code().is_none_or(|code| code == 0), "{output:?}");
     output.status.success()

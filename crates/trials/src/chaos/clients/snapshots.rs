@@ -14,8 +14,10 @@ use super::Shared;
 use crate::chaos::Export;
 use crate::verify::{Promise, Snapshot};
 
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const DRAFT: &str = ".ledgerline-draft";
 /// While this exists, the next command to use the folder finishes moving a whole export into it.
-const COMMIT_RECORD: &str = ".ledgerline-draft/commit.json";
+const COMMIT_RECORD: &str = "commit.json";
 
 /// An export may fail while faults last. Only one that claims success is held to anything.
 pub(super) async fn export_regularly(shared: Arc<Shared>) -> Result<()> {
@@ -40,8 +42,8 @@ pub(super) async fn export(shared: &Shared) -> Result<Result<(), String>> {
     Ok(Ok(()))
 }
 
-/// Exports to one folder over and over, and kills every other export at a random point. Whatever
-/// that leaves is held to the same promises as any snapshot.
+/// Exports to one folder twice in each interval, and kills the second export at a random point of
+/// its writing. Whatever that leaves is held to the same promises as any snapshot.
 pub(super) async fn interrupt_regularly(shared: Arc<Shared>) -> Result<()> {
     let folder = shared.trial.snapshots_dir().join("replaced");
     let start = || {
@@ -51,10 +53,16 @@ pub(super) async fn interrupt_regularly(shared: Arc<Shared>) -> Result<()> {
     };
     let mut usual_time = None;
     for number in 0.. {
-        if !shared.rest(shared.trial.snapshot_interval).await {
+        if !shared.rest(shared.trial.snapshot_interval / 2).await {
             break;
         }
-        let (mut export, started) = (start()?, Instant::now());
+        let mut export = start()?;
+        // Most of a small export's time passes before it writes anything.
+        while !folder.join(DRAFT).exists()
+            && export.try_wait()?.is_none()
+            && shared.rest(POLL_INTERVAL).await
+        {}
+        let started = Instant::now();
         let Some(time) = usual_time.take() else {
             let status = shared.load_ended.run_until_cancelled(export.wait()).await.transpose()?;
             usual_time = status.filter(|status| status.success()).map(|_| started.elapsed());
@@ -71,7 +79,7 @@ pub(super) async fn interrupt_regularly(shared: Arc<Shared>) -> Result<()> {
                 Export { span: Duration::ZERO..shared.now(), snapshot: Snapshot::open(&kept)? };
             shared.exports_begun.fetch_add(1, Ordering::Relaxed);
             shared.record.lock().exports.push(export);
-        } else if !folder.join(COMMIT_RECORD).exists() {
+        } else if !folder.join(DRAFT).join(COMMIT_RECORD).exists() {
             let problem = format!("a killed export destroyed the one in {}", folder.display());
             return Promise::Snapshots.broken(problem);
         }

@@ -27,3 +27,6 @@ also stops any old node that was overlooked.
 checks the balances: after an export, a copy of a store, added partitions, deleted records and a recreated topic.
 
 **Still not cured.** A new ledger does not publish the results that the old one had checkpointed and not yet published.
+
+**A false alarm.** That test once lacked all seven events of an added partition. Its producer had written before the broker knew of the
+partition, and had not checked the delivery: with a check, 4 of 12 runs failed there, and none on the balances. It now waits for the partition.

@@ -8,7 +8,7 @@ use futures::executor::block_on;
 use ledgerline_local::TestLedger;
 use rdkafka::admin::{AdminClient, AdminOptions, NewPartitions};
 use rdkafka::client::DefaultClientContext;
-use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
 /// Only a failing test waits this long.
@@ -54,12 +54,11 @@ impl Bank {
     }
 
     fn send(&self, partition: i32, events: &[String]) {
-        let producer: BaseProducer = self.client.create().unwrap();
+        let producer: FutureProducer = self.client.create().unwrap();
         for event in events {
-            let record = BaseRecord::<(), _>::to(SOURCE).partition(partition).payload(event);
-            producer.send(record).unwrap();
+            let record = FutureRecord::<(), _>::to(SOURCE).partition(partition).payload(event);
+            block_on(producer.send_result(record).unwrap()).unwrap().expect("Kafka takes it");
         }
-        producer.flush(PATIENCE).unwrap();
     }
 
     /// The balances once all that these partitions hold has run. To know when that is, it ends each
@@ -110,6 +109,9 @@ fn a_ledger_started_over_from_an_export_or_a_store_applies_every_event_once() {
         .unwrap()
         .remove(0)
         .unwrap();
+    // The controller answers before the broker has heard of the partition.
+    let source = || bank.admin.inner().fetch_metadata(Some(SOURCE), PATIENCE).unwrap();
+    while source().topics()[0].partitions().len() < 5 {}
     bank.pay(4, 7);
     bank.refuses("--from export", "`--start export` applies those that the starting tables lack");
     bank.starts("--from export --start export");

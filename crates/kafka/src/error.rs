@@ -29,6 +29,12 @@ pub enum Error {
     /// Bytes that are not a valid response or record batch.
     #[error("invalid data from Kafka: {0}")]
     Invalid(String),
+    /// A record batch is not as it was written. Another fetch, or another broker, may bring it whole.
+    #[error("{0}")]
+    Damaged(String),
+    /// A record batch may well be valid, but this client cannot read it.
+    #[error("{0}")]
+    Unsupported(String),
 }
 
 impl Error {
@@ -39,7 +45,7 @@ impl Error {
             // A new topic's brokers come from the metadata, so they were only fenced meanwhile.
             Error::Refused { code: ErrorCode::InvalidReplicaAssignment, .. } => true,
             Error::Refused { code, .. } => code.is_retriable(),
-            Error::Invalid(_) => false,
+            Error::Invalid(_) | Error::Damaged(_) | Error::Unsupported(_) => false,
         }
     }
 

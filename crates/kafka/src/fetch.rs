@@ -4,7 +4,7 @@
 //! epoch up to our offset, the broker says where the logs part, instead of serving other records
 //! under the same offsets. The check is part of the fetch, so no election can slip in between.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +12,9 @@ use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{FetchRequest, fetch_request};
 
 use crate::error::check;
-use crate::{Batch, Batches, Connection, Error, Record, Result, Scratch, TopicId, TopicPartition};
+use crate::{
+    Batch, Batches, Connection, Error, ErrorCode, Record, Result, Scratch, TopicId, TopicPartition,
+};
 
 pub(crate) const READ_COMMITTED: i8 = 1;
 
@@ -83,21 +85,30 @@ pub struct Fetched {
 }
 
 impl Fetched {
-    fn new(from: Position, data: &PartitionData) -> Result<Self> {
+    /// Keeps the batches before the first that fails `check`. Fails only if that leaves none, so
+    /// that trouble is met only by a fetch that starts at it.
+    fn new(
+        from: Position,
+        data: &PartitionData,
+        check: impl Fn(&Batch) -> Result<()>,
+    ) -> Result<Self> {
         let bytes = data.records.clone().unwrap_or_default();
-        let mut next = from;
-        for batch in Batches::new(&bytes) {
-            let batch = batch?;
-            if batch.end_offset() > next.offset {
-                let leader_epoch = Some(batch.leader_epoch()).filter(|epoch| *epoch >= 0);
-                next = Position { offset: batch.end_offset(), leader_epoch };
-            }
-        }
+        let (kept, next) = readable_part(&bytes, from, data.high_watermark, check)?;
         let aborted = data.aborted_transactions.iter().flatten();
         let mut aborted: Vec<_> = aborted.map(|it| (it.first_offset, it.producer_id.0)).collect();
         aborted.sort_unstable();
         let PartitionData { high_watermark, last_stable_offset, .. } = *data;
+        let bytes = bytes.slice(kept);
         Ok(Self { from, next, high_watermark, last_stable_offset, bytes, aborted })
+    }
+
+    /// The offsets that belong to no batch. Only compaction, or damage, leaves such gaps.
+    pub fn gaps(&self) -> impl Iterator<Item = Range<i64>> {
+        let mut expected = self.from.offset;
+        Batches::new(&self.bytes).flatten().filter_map(move |batch| {
+            let start = std::mem::replace(&mut expected, batch.end_offset());
+            Some(start..batch.first_offset()?).filter(|gap| !gap.is_empty())
+        })
     }
 
     /// Whether the partition held no more replicated records. This is false while a high watermark
@@ -148,6 +159,30 @@ impl Connection {
         partitions: &[FetchPartition],
         limits: FetchLimits,
     ) -> Result<Vec<Result<FetchOutcome>>> {
+        self.fetch_checked(partitions, limits, |_, _| Ok(())).await
+    }
+
+    /// Like [`fetch`](Self::fetch), but it also stops before a batch whose checksum is wrong.
+    pub(crate) async fn fetch_intact(
+        &self,
+        partitions: &[FetchPartition],
+        limits: FetchLimits,
+    ) -> Result<Vec<Result<FetchOutcome>>> {
+        let check_batch = |asked: &FetchPartition, batch: &Batch| match (0..batch.leader_epoch())
+            .contains(&asked.current_leader_epoch)
+        {
+            true => Err(batch.damaged("its leader epoch has not begun yet")),
+            false => batch.verify(),
+        };
+        self.fetch_checked(partitions, limits, check_batch).await
+    }
+
+    async fn fetch_checked(
+        &self,
+        partitions: &[FetchPartition],
+        limits: FetchLimits,
+        check_batch: impl Fn(&FetchPartition, &Batch) -> Result<()>,
+    ) -> Result<Vec<Result<FetchOutcome>>> {
         let response = self.send(&request(partitions, limits), limits.wait).await?;
         check("a fetch", response.error_code, None)?;
         let outcomes = partitions.iter().map(|asked| {
@@ -156,7 +191,7 @@ impl Connection {
                 .flat_map(|topic| &topic.partitions)
                 .find(|data| data.partition_index == asked.partition.index)
                 .ok_or_else(|| Error::unanswered(&asked.partition))?;
-            outcome(asked, data)
+            outcome(asked, data, |batch| check_batch(asked, batch))
         });
         Ok(outcomes.collect())
     }
@@ -184,7 +219,14 @@ fn request(partitions: &[FetchPartition], limits: FetchLimits) -> FetchRequest {
         .with_topics(topics.collect())
 }
 
-fn outcome(asked: &FetchPartition, data: &PartitionData) -> Result<FetchOutcome> {
+fn outcome(
+    asked: &FetchPartition,
+    data: &PartitionData,
+    check_batch: impl Fn(&Batch) -> Result<()>,
+) -> Result<FetchOutcome> {
+    if data.error_code == ErrorCode::CorruptMessage.code() {
+        return Err(Error::Damaged("the broker finds its own log damaged there".into()));
+    }
     check(&asked.partition, data.error_code, None)?;
     let diverging = &data.diverging_epoch;
     if diverging.epoch >= 0 && diverging.end_offset >= 0 {
@@ -194,5 +236,66 @@ fn outcome(asked: &FetchPartition, data: &PartitionData) -> Result<FetchOutcome>
             leader_epoch: Some(diverging.epoch),
         }));
     }
-    Fetched::new(asked.from, data).map(FetchOutcome::Records)
+    Fetched::new(asked.from, data, check_batch).map(FetchOutcome::Records)
+}
+
+/// Where in `bytes` the batches lie that lead on from `from`, and the position after them.
+fn readable_part(
+    bytes: &[u8],
+    from: Position,
+    high_watermark: i64,
+    check: impl Fn(&Batch) -> Result<()>,
+) -> Result<(Range<usize>, Position)> {
+    let (mut kept, mut next, mut trouble) = (0..0, from, None);
+    let mut batches = Batches::new(bytes);
+    while let (start, Some(batch)) = (bytes.len() - batches.rest_bytes(), batches.next()) {
+        let batch = batch.and_then(|batch| {
+            check(&batch)?;
+            check_place(&batch, batches.clone(), next.offset, high_watermark).map(|()| batch)
+        });
+        let batch = match batch {
+            Err(_) if next != from => break,
+            Err(error) => {
+                trouble.get_or_insert(error);
+                continue;
+            }
+            Ok(batch) if batch.end_offset() <= next.offset && next == from => continue,
+            Ok(batch) => batch,
+        };
+        // A damaged batch may claim offsets beyond its own, so that the broker starts too early.
+        if trouble.is_some() && batch.first_offset().is_none_or(|first| first > from.offset) {
+            break;
+        }
+        // What is out of place is left for the next fetch, unless this one shows where it belongs.
+        let first = batch.first_offset().unwrap_or(next.offset.min(batch.base_offset()));
+        let is_shown = || batch.end_offset() == high_watermark || batches.clone().next().is_some();
+        if next != from && (first < next.offset || (first > next.offset && !is_shown())) {
+            break;
+        }
+        let start = if next == from { start } else { kept.start };
+        let leader_epoch = Some(batch.leader_epoch()).filter(|epoch| *epoch >= 0);
+        (kept, trouble) = (start..bytes.len() - batches.rest_bytes(), None);
+        next = Position { offset: batch.end_offset(), leader_epoch };
+    }
+    match trouble {
+        Some(error) => Err(error),
+        // A broker sends the first batch whole, or nothing.
+        None if !bytes.is_empty() && batches.rest_bytes() == bytes.len() => {
+            Err(Error::Damaged("a batch there is longer than what the broker holds of it".into()))
+        }
+        None => Ok((kept, next)),
+    }
+}
+
+/// No checksum covers a batch's base offset. One that is too high would hide the records after it,
+/// so a batch after a gap must end before the next begins.
+fn check_place(batch: &Batch, mut rest: Batches, expected: i64, high_watermark: i64) -> Result<()> {
+    if batch.first_offset().is_none_or(|first| first <= expected) {
+        return Ok(());
+    }
+    let following = rest.next().and_then(|next| next.ok()?.first_offset());
+    match batch.end_offset() <= following.unwrap_or(high_watermark) {
+        true => Ok(()),
+        false => Err(batch.damaged("its offset is out of place")),
+    }
 }

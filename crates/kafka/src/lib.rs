@@ -46,13 +46,16 @@ mod fetch;
 mod group;
 mod guarded;
 mod metadata;
+mod obstacle;
 mod offsets;
 mod produce;
 mod security;
 mod transport;
 
 pub use admin::{NewTopic, Settings, TRANSACTION_STATE_TOPIC};
-pub use batch::{Batch, BatchWriter, Batches, Compression, ProducerSequence, Record, Scratch};
+pub use batch::{
+    Batch, BatchWriter, Batches, Compression, Ending, ProducerSequence, Record, Scratch,
+};
 pub use client::Client;
 pub use connection::Connection;
 pub use consumer::{Consumer, ConsumerOptions, Content, Deliveries, Delivery};
@@ -61,6 +64,7 @@ pub use error::{Error, Result};
 pub use fetch::{FetchLimits, FetchOutcome, FetchPartition, Fetched, Position};
 pub use kafka_protocol::ResponseError as ErrorCode;
 pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicPartition};
+pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;
 pub use produce::Acks;
 pub use security::{Login, Mechanism, Security};

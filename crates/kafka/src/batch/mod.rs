@@ -1,21 +1,35 @@
 //! Record batches (format 2): the unit in which Kafka stores, checksums and compresses records.
 //!
 //! A batch is a fixed header followed by its records, which may be compressed as one block.
-//! The reader borrows from the fetched bytes, and the writer appends to one buffer, so neither
-//! allocates per record.
+//! The reader reuses its buffers, and the writer appends to one, so neither allocates per record.
+//! The reader also reads the formats 0 and 1, which Kafka 3 can still hold.
 
+mod codecs;
 mod compression;
+mod header;
+mod legacy;
 mod reader;
-mod stream;
+mod record;
 mod varint;
 mod writer;
 
 pub use compression::Compression;
-pub use reader::{Batch, Batches, Record, Scratch};
+pub use header::{Batch, Batches};
+pub use reader::{Ending, Scratch};
+pub use record::Record;
 pub use writer::{BatchWriter, ProducerSequence};
 
 const MAGIC: u8 = 2;
 const HEADER_BYTES: usize = 61;
+
+/// Why the reading of a batch with a valid checksum goes no further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Flaw {
+    /// Java's consumer fails here too.
+    Fault(&'static str),
+    /// This client cannot tell whether the rest is valid.
+    Beyond(&'static str),
+}
 
 /// Where each field of the header starts.
 mod at {

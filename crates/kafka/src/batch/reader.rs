@@ -1,277 +1,294 @@
-//! Reads record batches in place. No input, however malformed, makes it panic.
+//! Reads the records of a batch as Java's consumer does. No input makes it panic.
 //!
-//! A batch that cannot be read blocks its partition for good. So whatever oddity brokers are known
-//! to accept is accepted here too, as long as the batch's checksum is right.
+//! Brokers check a batch less strictly than consumers do, so a log can hold one that no consumer
+//! gets through. Such a batch has a *fault*: the records before it are read, and the rest are not.
+//! Where the fault lies depends on the batch's bytes alone, and never on where a reading begins or
+//! pauses. `tests/differential` holds all this against Java.
+//!
+//! Brokers also limit only a batch's compressed size, so a few kilobytes can hold gigabytes.
+//! Batches are therefore decompressed as streams, and a reading can pause and go on later.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use super::compression::Decompressor;
-use super::stream::{Sizes, Stream};
-use super::{HEADER_BYTES, MAGIC, at, attribute, checksum, varint};
+use super::codecs::{Codec, Decoder};
+use super::record::{self, IN_MEMORY_BYTES, INVALID, MISSING, Parsed};
+use super::{Batch, Flaw, HEADER_BYTES, Record, legacy, varint};
 use crate::{Error, Result};
 
 /// How many half-read batches a [`Scratch`] keeps. Each holds a decoder's window.
 const MOST_UNFINISHED: usize = 8;
-const MISMATCH: &str = "its records do not match its header";
+const SURPLUS: Flaw = Flaw::Fault("it holds more than its header says");
+pub(super) const OUTSIDE: Flaw = Flaw::Beyond("a record's offset lies beyond the batch's end");
 
 /// Room to decompress batches in. Keep one and reuse it.
 #[derive(Default)]
 pub struct Scratch {
+    decoder: Decoder,
     buffer: Vec<u8>,
-    decompressor: Decompressor,
-    /// Streams whose reader stopped early, oldest first. Without them, reading a batch in pieces
-    /// would decompress it from its start for every piece.
-    unfinished: VecDeque<Stream>,
+    /// Readings that paused, oldest first. Without them, reading a batch in pieces would
+    /// decompress it from its start for every piece.
+    unfinished: VecDeque<Unfinished>,
+    met_unusual: bool,
 }
 
-/// The whole batches in some fetched bytes. Brokers cut a response at a byte limit, so a partial
-/// batch at the end is normal, and is left out.
-#[derive(Debug, Clone)]
-pub struct Batches<'a> {
-    rest: &'a [u8],
+struct Unfinished {
+    batch: Vec<u8>,
+    decoder: Decoder,
+    cursor: Cursor,
 }
 
-impl<'a> Batches<'a> {
-    /// Reads batches from the start of `bytes`.
-    pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes }
+/// How far a batch has been read.
+#[derive(Clone, Copy)]
+struct Cursor {
+    remaining: i32,
+    next_offset: i64,
+    /// The size of the next record, if that has been read and the record has not.
+    next_size_bytes: Option<usize>,
+    is_unusual: bool,
+}
+
+/// How the reading of a batch ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    /// Every record was read.
+    Complete,
+    /// The visitor broke off, or the budget did not cover the next record.
+    Paused,
+    /// Java's consumer fails in this batch.
+    Fault {
+        /// None of the batch's offsets from this one on can be read.
+        offset: i64,
+        /// What is wrong.
+        why: &'static str,
+    },
+}
+
+impl Scratch {
+    /// Moves the reading that paused last into a scratch of its own, for another thread.
+    pub fn split_off(&mut self) -> Scratch {
+        Scratch { unfinished: self.unfinished.pop_back().into_iter().collect(), ..Self::default() }
     }
-}
 
-impl<'a> Iterator for Batches<'a> {
-    type Item = Result<Batch<'a>>;
+    /// Takes over the readings that paused in `other`.
+    pub fn merge(&mut self, other: Scratch) {
+        other.unfinished.into_iter().for_each(|unfinished| self.put_aside(unfinished));
+    }
 
-    fn next(&mut self) -> Option<Self::Item> {
-        let length = u32::from_be_bytes(*self.rest.get(at::LENGTH..)?.first_chunk()?);
-        let batch = Batch::new(self.rest.split_off(..at::LEADER_EPOCH + length as usize)?);
-        if batch.is_err() {
-            self.rest = &[];
+    /// Whether any batch read so far had a fault, or was encoded as no stock producer would. Clients
+    /// other than Java's may read such a batch differently.
+    pub fn has_met_unusual(&self) -> bool {
+        self.met_unusual
+    }
+
+    fn put_aside(&mut self, unfinished: Unfinished) {
+        self.unfinished.push_back(unfinished);
+        if self.unfinished.len() > MOST_UNFINISHED {
+            self.unfinished.pop_front();
         }
-        Some(batch)
     }
 }
 
-/// One batch. Its checksum is verified when it is [read](Self::read).
-#[derive(Debug, Clone, Copy)]
-pub struct Batch<'a> {
-    bytes: &'a [u8],
-}
-
-impl<'a> Batch<'a> {
-    fn new(bytes: &'a [u8]) -> Result<Self> {
-        if bytes.len() < HEADER_BYTES || bytes[at::MAGIC] != MAGIC {
-            return Err(Error::invalid("a batch is damaged, or in a format older than Kafka 0.11"));
-        }
-        let batch = Self { bytes };
-        // The last offset delta of a batch that compaction emptied may be -1.
-        let valid = (0..1 << 62).contains(&batch.base_offset())
-            && batch.i32(at::LAST_OFFSET_DELTA) >= -1
-            && batch.i32(at::RECORD_COUNT) >= 0;
-        if valid { Ok(batch) } else { Err(batch.damaged("its header is out of range")) }
-    }
-
-    /// The offset that the batch's first record was given.
-    pub fn base_offset(&self) -> i64 {
-        i64::from_be_bytes(self.field(at::BASE_OFFSET))
-    }
-
-    /// The offset after the batch, even if compaction has removed its last records.
-    pub fn end_offset(&self) -> i64 {
-        self.base_offset() + i64::from(self.i32(at::LAST_OFFSET_DELTA)) + 1
-    }
-
-    /// The epoch of the leader that appended the batch.
-    pub fn leader_epoch(&self) -> i32 {
-        self.i32(at::LEADER_EPOCH)
-    }
-
-    /// The newest timestamp of its records, by which brokers judge its age; or -1.
-    pub fn timestamp_ms(&self) -> i64 {
-        i64::from_be_bytes(self.field(at::MAX_TIMESTAMP))
-    }
-
-    /// The producer's id, or -1.
-    pub fn producer_id(&self) -> i64 {
-        i64::from_be_bytes(self.field(at::PRODUCER_ID))
-    }
-
-    /// The producer's number for the first record, or -1.
-    pub fn base_sequence(&self) -> i32 {
-        self.i32(at::BASE_SEQUENCE)
-    }
-
-    /// Whether the batch is part of a transaction.
-    pub fn is_transactional(&self) -> bool {
-        self.attributes() & attribute::TRANSACTIONAL != 0
-    }
-
-    /// Whether the batch holds a broker's marker, such as a transaction's end, and no data.
-    pub fn is_control(&self) -> bool {
-        self.attributes() & attribute::CONTROL != 0
-    }
-
+impl Batch<'_> {
     /// Verifies the checksum, and visits the records from `from_offset` on until `visit` breaks.
-    /// Their offsets rise, and may have gaps. Memory stays bounded however far the batch expands.
+    /// Their offsets rise, and may have gaps. A fault is an error.
     #[inline]
     pub fn read(
         &self,
         scratch: &mut Scratch,
         from_offset: i64,
-        mut visit: impl FnMut(Record<'_>) -> ControlFlow<()>,
+        visit: impl FnMut(Record<'_>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>> {
-        self.verify()?;
-        let (count, body) = (self.i32(at::RECORD_COUNT), &self.bytes[HEADER_BYTES..]);
-        let unfinished = (scratch.unfinished.iter())
-            .position(|stream| stream.next_offset <= from_offset && stream.batch == self.bytes);
-        let records = match self.codec() {
-            _ if count == 0 => Some(&[][..]),
-            0 => Some(body),
-            _ if unfinished.is_some() => None,
-            // After an error, a stream finds out whether any record is affected.
-            codec => match scratch.decompressor.decompress(codec, body, &mut scratch.buffer) {
-                Ok(true) => Some(&scratch.buffer[..]),
-                Ok(false) | Err(_) => None,
-            },
-        };
-        let Some(mut rest) = records else {
-            let stream = unfinished.and_then(|index| scratch.unfinished.remove(index));
-            return self.read_stream(stream, scratch, from_offset, &mut visit);
-        };
-        let mut next_offset = self.base_offset();
-        for _ in 0..count {
-            let body = varint::take_string(&mut rest).flatten();
-            let record = body.and_then(|body| self.parse(body, &mut next_offset));
-            let record = record.ok_or_else(|| self.damaged(MISMATCH))?;
-            if record.offset >= from_offset && visit(record).is_break() {
-                return Ok(Break(()));
-            }
+        match self.read_within(scratch, from_offset, &mut { u64::MAX }, visit)? {
+            Ending::Complete => Ok(Continue(())),
+            Ending::Paused => Ok(Break(())),
+            Ending::Fault { why, .. } => Err(Error::Invalid(self.describe(why))),
         }
-        if rest.is_empty() { Ok(Continue(())) } else { Err(self.damaged(MISMATCH)) }
     }
 
-    #[cold]
-    fn read_stream(
+    /// Like [`read`](Self::read), but it says where a fault lies, and decompresses no more than
+    /// `budget_bytes`, which it counts down. Memory stays bounded however far the batch expands.
+    #[inline]
+    pub fn read_within(
         &self,
-        unfinished: Option<Stream>,
         scratch: &mut Scratch,
         from_offset: i64,
-        visit: &mut dyn FnMut(Record<'_>) -> ControlFlow<()>,
-    ) -> Result<ControlFlow<()>> {
-        let damaged = |error: std::io::Error| self.damaged(error);
-        let count = self.i32(at::RECORD_COUNT);
-        let begin = || Stream::new(self.bytes, self.codec(), count, self.base_offset());
-        let mut stream = unfinished.map_or_else(begin, Ok).map_err(damaged)?;
-        while stream.remaining > 0 {
-            let Sizes { record_bytes, skipped_value_bytes } =
-                stream.read_record(&mut scratch.buffer).map_err(damaged)?;
-            let record = self.parse(&scratch.buffer, &mut stream.next_offset);
-            let record = record.ok_or_else(|| self.damaged(MISMATCH))?;
-            let record = Record { size_bytes: record_bytes, skipped_value_bytes, ..record };
-            if record.offset >= from_offset && visit(record).is_break() {
-                scratch.unfinished.extend((stream.remaining > 0).then_some(stream));
-                if scratch.unfinished.len() > MOST_UNFINISHED {
-                    scratch.unfinished.pop_front();
+        budget_bytes: &mut u64,
+        mut visit: impl FnMut(Record<'_>) -> ControlFlow<()>,
+    ) -> Result<Ending> {
+        self.verify()?;
+        let codec = self.codec()?;
+        let mut cursor = Cursor {
+            remaining: self.record_count(),
+            next_offset: self.first_offset().unwrap_or(0),
+            next_size_bytes: None,
+            is_unusual: false,
+        };
+        let visit = |record: Record<'_>| match record.offset >= from_offset {
+            true => visit(record),
+            false => Continue(()),
+        };
+        let flow = match codec {
+            _ if self.is_legacy() => {
+                let decoder = codec.map(|codec| (codec, &mut scratch.decoder));
+                legacy::read(self, decoder, &mut cursor.next_offset, budget_bytes, visit)
+            }
+            _ if cursor.remaining < 0 => Err(Flaw::Fault("its count of records is negative")),
+            _ if cursor.remaining == 0 => Ok(Continue(())),
+            None => self.read_plain(&mut cursor, visit),
+            Some(codec) => self.resume(codec, scratch, from_offset, &mut cursor).and_then(|()| {
+                let flow = self.read_compressed(scratch, &mut cursor, budget_bytes, visit)?;
+                if flow.is_break() && cursor.remaining > 0 {
+                    let decoder = std::mem::take(&mut scratch.decoder);
+                    scratch.put_aside(Unfinished { batch: self.bytes.to_vec(), decoder, cursor });
                 }
+                Ok(flow)
+            }),
+        };
+        scratch.met_unusual |= cursor.is_unusual || flow.is_err();
+        match flow {
+            Ok(Continue(())) => Ok(Ending::Complete),
+            Ok(Break(())) => Ok(Ending::Paused),
+            Err(Flaw::Fault(why)) => Ok(Ending::Fault { offset: cursor.next_offset, why }),
+            Err(Flaw::Beyond(why)) => Err(self.unsupported(why)),
+        }
+    }
+
+    fn codec(&self) -> Result<Option<Codec>> {
+        Ok(Some(match self.codec_number() {
+            0 => return Ok(None),
+            1 => Codec::Gzip,
+            2 => Codec::Snappy,
+            3 => Codec::Lz4,
+            4 => Codec::Zstd,
+            unknown => return Err(self.unsupported(format!("its codec {unknown} is unknown"))),
+        }))
+    }
+
+    #[inline]
+    fn read_plain(
+        &self,
+        cursor: &mut Cursor,
+        mut visit: impl FnMut(Record<'_>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, Flaw> {
+        let mut rest = &self.bytes[HEADER_BYTES..];
+        while cursor.remaining > 0 {
+            cursor.is_unusual |= rest.iter().take(4).all(|byte| *byte >= 0x80);
+            let body = varint::take_string(&mut rest).flatten().ok_or(MISSING)?;
+            let parsed = record::parse(body)?;
+            if cursor.remaining == 1 && !rest.is_empty() {
+                return Err(SURPLUS);
+            }
+            if self.number(parsed, cursor)?.is_some_and(|record| visit(record).is_break()) {
                 return Ok(Break(()));
             }
         }
-        if stream.is_at_end() { Ok(Continue(())) } else { Err(self.damaged(MISMATCH)) }
+        Ok(Continue(()))
     }
 
-    #[inline]
-    fn parse<'r>(&self, mut body: &'r [u8], next_offset: &mut i64) -> Option<Record<'r>> {
-        let size_bytes = body.len() as u64;
-        let _attributes = body.split_off_first()?;
-        let _timestamp_delta = varint::take(&mut body)?;
-        let offset_delta = varint::take(&mut body)?;
-        // Brokers number records by counting them, and do not check those of an uncompressed batch.
-        let offset = match self.has_gaps() {
-            true => self.base_offset().checked_add(offset_delta)?,
-            false => *next_offset,
+    /// Readies the scratch's decoder, where an earlier reading paused if that helps.
+    fn resume(
+        &self,
+        codec: Codec,
+        scratch: &mut Scratch,
+        from_offset: i64,
+        cursor: &mut Cursor,
+    ) -> Result<(), Flaw> {
+        let found = (scratch.unfinished.iter())
+            .position(|it| it.cursor.next_offset <= from_offset && it.batch == self.bytes);
+        let Some(unfinished) = found.and_then(|index| scratch.unfinished.remove(index)) else {
+            return scratch.decoder.begin(codec, &self.bytes[HEADER_BYTES..]);
         };
-        if !(*next_offset..self.end_offset()).contains(&offset) {
-            return None;
-        }
-        *next_offset = offset + 1;
-        Some(Record {
-            offset,
-            leader_epoch: self.leader_epoch(),
-            key: varint::take_string(&mut body)?,
-            value: varint::take_string(&mut body)?,
-            skipped_value_bytes: None,
-            size_bytes,
-            headers: body,
-        })
-    }
-
-    /// Whether compaction has removed any of its records.
-    #[inline]
-    fn has_gaps(&self) -> bool {
-        self.i32(at::RECORD_COUNT) - 1 != self.i32(at::LAST_OFFSET_DELTA)
-    }
-
-    pub(crate) fn verify(&self) -> Result<()> {
-        let intact = checksum(self.bytes) == u32::from_be_bytes(self.field(at::CRC));
-        if intact { Ok(()) } else { Err(self.damaged("its checksum is wrong")) }
-    }
-
-    #[cold]
-    fn damaged(&self, why: impl std::fmt::Display) -> Error {
-        Error::Invalid(format!("cannot read the batch at offset {}: {why}", self.base_offset()))
-    }
-
-    fn codec(&self) -> i16 {
-        self.attributes() & attribute::COMPRESSION
-    }
-
-    fn attributes(&self) -> i16 {
-        i16::from_be_bytes(self.field(at::ATTRIBUTES))
-    }
-
-    fn i32(&self, start: usize) -> i32 {
-        i32::from_be_bytes(self.field(start))
+        (scratch.decoder, *cursor) = (unfinished.decoder, unfinished.cursor);
+        Ok(())
     }
 
     #[inline]
-    fn field<const N: usize>(&self, start: usize) -> [u8; N] {
-        *self.bytes[start..].first_chunk().expect("the header is whole")
-    }
-}
-
-/// One record, borrowed from its batch.
-///
-/// In a compressed batch, a record of more than 16 MiB comes without its headers, and without a key
-/// or a value that is itself so large.
-#[derive(Debug, Clone, Copy)]
-pub struct Record<'a> {
-    /// Its offset in the partition.
-    pub offset: i64,
-    /// The epoch of the leader that appended it.
-    pub leader_epoch: i32,
-    /// Its key, unless that is null.
-    pub key: Option<&'a [u8]>,
-    /// Its value, unless that is null.
-    pub value: Option<&'a [u8]>,
-    /// The size of its value, if that was left out.
-    pub skipped_value_bytes: Option<u64>,
-    /// The size of the whole record, decompressed.
-    pub size_bytes: u64,
-    headers: &'a [u8],
-}
-
-impl<'a> Record<'a> {
-    /// The value of the first header with this name.
-    #[inline]
-    pub fn header(&self, name: &str) -> Option<&'a [u8]> {
-        let mut rest = self.headers;
-        for _ in 0..varint::take(&mut rest)? {
-            let found = varint::take_string(&mut rest)?? == name.as_bytes();
-            let value = varint::take_string(&mut rest)?;
-            if found {
-                return value;
+    fn read_compressed(
+        &self,
+        Scratch { decoder, buffer, .. }: &mut Scratch,
+        cursor: &mut Cursor,
+        budget_bytes: &mut u64,
+        mut visit: impl FnMut(Record<'_>) -> ControlFlow<()>,
+    ) -> Result<ControlFlow<()>, Flaw> {
+        let input = &self.bytes[HEADER_BYTES..];
+        while cursor.remaining > 0 {
+            let size_bytes = match cursor.next_size_bytes.take() {
+                Some(size_bytes) => size_bytes,
+                None => read_size(decoder, input, cursor)?,
+            };
+            let Some(left_bytes) = budget_bytes.checked_sub(size_bytes as u64) else {
+                cursor.next_size_bytes = Some(size_bytes);
+                return Ok(Break(()));
+            };
+            *budget_bytes = left_bytes;
+            // Java hands out the last record only once it has seen that nothing follows it.
+            let is_last = cursor.remaining == 1;
+            let parsed = if !is_last && let Some(body) = decoder.take(size_bytes) {
+                record::parse(body)?
+            } else {
+                let parsed = read_record(decoder, input, size_bytes, buffer)?;
+                if is_last && decoder.byte(input)?.is_some() {
+                    return Err(SURPLUS);
+                }
+                cursor.is_unusual |= is_last && decoder.was_unusual(input);
+                parsed
+            };
+            if self.number(parsed, cursor)?.is_some_and(|record| visit(record).is_break()) {
+                return Ok(Break(()));
             }
         }
-        None
+        Ok(Continue(()))
     }
+
+    /// Gives a record its offset.
+    ///
+    /// A broker numbers records by counting them, tells the producer those numbers, and does not
+    /// check the deltas of an uncompressed batch. Java's consumer trusts the deltas, and with wrong
+    /// ones drops records, even of later batches, depending on where its fetches end. So deltas
+    /// count only where compaction has left gaps. There, like Java, we drop a record that goes back.
+    #[inline]
+    fn number<'r>(
+        &self,
+        (record, is_unusual): Parsed<'r>,
+        cursor: &mut Cursor,
+    ) -> Result<Option<Record<'r>>, Flaw> {
+        let claimed = self.base_offset() + record.offset;
+        let has_gaps = self.record_count() - 1 != self.last_offset_delta();
+        let offset = if has_gaps { claimed } else { cursor.next_offset };
+        cursor.is_unusual |= is_unusual || claimed != cursor.next_offset;
+        cursor.remaining -= 1;
+        if offset < cursor.next_offset {
+            return Ok(None);
+        } else if offset >= self.end_offset() {
+            return Err(OUTSIDE);
+        }
+        cursor.next_offset = offset + 1;
+        Ok(Some(Record { offset, leader_epoch: self.leader_epoch(), ..record }))
+    }
+}
+
+#[inline]
+fn read_size(decoder: &mut Decoder, input: &[u8], cursor: &mut Cursor) -> Result<usize, Flaw> {
+    let mut count = 0;
+    let size = varint::read(|| {
+        count += 1;
+        // Java takes the end of the data for a byte with all bits set.
+        Ok(decoder.byte(input)?.unwrap_or(0xff))
+    })?;
+    cursor.is_unusual |= count == 5;
+    usize::try_from(size.ok_or(MISSING)?).map_err(|_| INVALID)
+}
+
+fn read_record<'b>(
+    decoder: &mut Decoder,
+    input: &[u8],
+    size_bytes: usize,
+    buffer: &'b mut Vec<u8>,
+) -> Result<Parsed<'b>, Flaw> {
+    if size_bytes > IN_MEMORY_BYTES {
+        return record::parse_giant((decoder, input), size_bytes, buffer);
+    }
+    buffer.resize(size_bytes, 0);
+    if decoder.read_all(input, buffer)? { record::parse(buffer) } else { Err(MISSING) }
 }

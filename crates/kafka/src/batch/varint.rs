@@ -22,17 +22,24 @@ pub fn put(out: &mut BytesMut, value: i64) {
     out.put_u8(rest as u8);
 }
 
+/// Reads a 32-bit number from the bytes that `next` gives. Like Java, it takes five bytes at most,
+/// and drops the bits of the fifth that do not fit.
 #[inline]
-pub fn take(input: &mut &[u8]) -> Option<i64> {
-    let mut value = 0u64;
-    for shift in (0..64).step_by(7) {
-        let byte = *input.split_off_first()?;
-        value |= u64::from(byte & 0x7f) << shift;
+pub fn read<E>(mut next: impl FnMut() -> Result<u8, E>) -> Result<Option<i32>, E> {
+    let mut value = 0u32;
+    for shift in [0, 7, 14, 21, 28] {
+        let byte = next()?;
+        value |= u32::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return Some((value >> 1) as i64 ^ -((value & 1) as i64));
+            return Ok(Some((value >> 1) as i32 ^ -((value & 1) as i32)));
         }
     }
-    None
+    Ok(None)
+}
+
+#[inline]
+pub fn take(input: &mut &[u8]) -> Option<i32> {
+    read(|| input.split_off_first().copied().ok_or(())).ok()?
 }
 
 #[inline]

@@ -153,7 +153,7 @@ impl Fetcher {
             Some(connection) if !connection.is_broken() => connection,
             _ => self.connection.insert(self.shared.client.connect(self.broker)?),
         };
-        let outcomes = connection.fetch(&plan.partitions, limits).await?;
+        let outcomes = connection.fetch_intact(&plan.partitions, limits).await?;
         let backlog = outcomes.iter().any(|outcome| {
             matches!(outcome, Ok(FetchOutcome::Records(fetched))
                 if fetched.next != fetched.from && fetched.next.offset < fetched.last_stable_offset)

@@ -61,9 +61,9 @@ pub enum Content {
         /// The end of what the log has kept.
         to: Position,
     },
-    /// The partition cannot be read here: the offset is out of range, the topic was deleted, or
-    /// access is denied. The consumer goes on trying, and repeats this a few times a second.
-    /// Elections and dead brokers are not reported.
+    /// The partition cannot be read here: the offset is out of range, the topic was deleted,
+    /// access is denied, or the next batch is [damaged](Error::Damaged). The consumer goes on
+    /// trying, and repeats this a few times a second. Elections and dead brokers are not reported.
     Failed {
         /// How far reading has come.
         at: Position,

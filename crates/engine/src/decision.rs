@@ -21,6 +21,9 @@ pub enum Decision {
         partition: Partition,
         /// The offsets that are given up.
         offsets: Range<i64>,
+        /// The partition's leader epoch at the time. Later records that reuse the offsets, after
+        /// Kafka has lost its tail, have a higher one and are not given up.
+        leader_epoch: i32,
     },
     /// A results partition holds exactly `count` of the ledger's results before `offset`.
     ReleaseResults {
@@ -70,6 +73,9 @@ impl Proposal {
         out.push(kind);
         out.put_partition(self.decision.partition());
         numbers.into_iter().for_each(|number| out.put_number(number));
+        if let Decision::SkipInput { leader_epoch, .. } = self.decision {
+            out.put_number(leader_epoch.cast_unsigned().into());
+        }
     }
 
     pub(crate) fn read(reader: &mut Reader) -> Result<Proposal, Malformed> {
@@ -79,6 +85,7 @@ impl Proposal {
             SKIP_INPUT => Decision::SkipInput {
                 partition,
                 offsets: first.cast_signed()..second.cast_signed(),
+                leader_epoch: reader.number::<u32>()?.cast_signed(),
             },
             RELEASE_RESULTS => {
                 Decision::ReleaseResults { partition, count: first, offset: second.cast_signed() }

@@ -54,6 +54,7 @@ pub struct ChunkBuilder {
 const VALUE: u8 = 0;
 const NULL: u8 = 1;
 const OVERSIZED: u8 = 2;
+const UNREADABLE: u8 = 3;
 const HAS_TICKET: u8 = 4;
 
 impl ChunkBuilder {
@@ -75,6 +76,11 @@ impl ChunkBuilder {
         self.push_payload(offset, payload, ticket);
     }
 
+    /// Adds a record that cannot be decoded, so that it is rejected as malformed.
+    pub fn push_unreadable(&mut self, offset: i64) {
+        self.push_payload(offset, Payload::Unreadable, None);
+    }
+
     /// Adds a record whose value was too large to be read at all.
     pub fn push_oversized(&mut self, offset: i64, bytes: u64) {
         self.push_payload(offset, Payload::Oversized { bytes }, None);
@@ -87,6 +93,7 @@ impl ChunkBuilder {
         self.records.put_number(offset as u64);
         match payload {
             Payload::Null => self.records.push(NULL | flags),
+            Payload::Unreadable => self.records.push(UNREADABLE),
             Payload::Oversized { bytes } => {
                 self.records.push(OVERSIZED | flags);
                 self.records.put_number(bytes);
@@ -154,6 +161,7 @@ impl<'a> Record<'a> {
         let payload = match tag & !HAS_TICKET {
             VALUE => Payload::Value(reader.bytes()?),
             NULL => Payload::Null,
+            UNREADABLE => Payload::Unreadable,
             OVERSIZED => Payload::Oversized { bytes: reader.number()? },
             _ => return Err(Malformed("a record is of an unknown kind")),
         };

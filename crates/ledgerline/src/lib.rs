@@ -6,6 +6,7 @@
 
 pub mod change;
 mod commands;
+mod decisions;
 #[cfg(feature = "mimalloc")]
 mod memory;
 mod poison;

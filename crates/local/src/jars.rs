@@ -68,6 +68,11 @@ impl Jars {
         Ok(self.dir.clone())
     }
 
+    /// A `java` command with Kafka's broker and clients on its class path.
+    pub fn java_with_kafka(&self) -> Result<Command> {
+        self.java(&KAFKA)
+    }
+
     /// A `java` command with the bundle on its class path.
     pub(crate) fn java(&self, bundle: &Bundle) -> Result<Command> {
         let mut command = Command::new(java_program());

@@ -57,6 +57,8 @@ pub enum Payload<'a> {
         /// How long it was.
         bytes: u64,
     },
+    /// The record lies at or after a fault in its Kafka batch, so no consumer can read it.
+    Unreadable,
 }
 
 /// The table of a stored key, which has at least [`KEY_PREFIX_BYTES`].

@@ -89,6 +89,8 @@ impl StreamSchema {
             }
             Payload::Value(value) => Err(too_large(value.len() as u64)),
             Payload::Oversized { bytes } => Err(too_large(bytes)),
+            Payload::Unreadable => Err(Rejection::new(Rejection::MALFORMED)
+                .with_detail("the record cannot be decoded from its Kafka batch")),
             Payload::Null => {
                 Err(Rejection::new(Rejection::MALFORMED).with_detail("the record has no value"))
             }

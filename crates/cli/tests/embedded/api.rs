@@ -109,8 +109,7 @@ fn every_route_in_the_openapi_document_answers() {
     let document = json(&text);
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.contains_key("/v1/streams/{stream}/events"));
-    let decision =
-        r#"{"skip_input":{"partition":{"stream":0,"index":0},"offsets":{"start":0,"end":0}}}"#;
+    let decision = r#"{"skip_input":{"partition":{"stream":0,"index":0},"offsets":{"start":0,"end":0},"leader_epoch":0}}"#;
     for (path, methods) in paths {
         let path = path.replace("{stream}", "refunds").replace("{table}", "wallets");
         let path = path.replace("{key}", "1");

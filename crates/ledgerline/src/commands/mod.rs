@@ -9,6 +9,7 @@ mod node;
 mod origin;
 mod poison;
 mod serve;
+mod skip_input;
 mod snapshot;
 mod status;
 
@@ -31,6 +32,8 @@ pub enum Command {
     Node(node::Node),
     /// Shows the progress, lag and health of every node.
     Status(status::Status),
+    /// Releases a held source partition, by giving up offsets that were deleted or cannot be read.
+    SkipInput(skip_input::SkipInput),
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
@@ -61,6 +64,7 @@ impl Command {
             Self::Serve(options) => serve::run(options, application).await,
             Self::Node(command) => command.run(application).await,
             Self::Status(command) => command.run().await,
+            Self::SkipInput(command) => command.run(&application).await,
             Self::Layout(command) => command.run(application).await,
             Self::Version(command) => command.run(application).await,
             Self::Snapshot(command) => command.run(application).await,

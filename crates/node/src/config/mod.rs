@@ -100,9 +100,6 @@ pub struct KafkaConfig {
     /// The least time between two fetches of sources from one broker, by default 5. A shorter one
     /// trades the brokers' CPU for latency.
     pub fetch_interval_ms: Option<u64>,
-    /// Goes on when unread input was deleted, instead of stopping. Set it for one start only.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub skip_deleted_input: bool,
     /// How many records of other writers a results partition holds, by `TOPIC-PARTITION`.
     /// The error that such a record causes gives the line to add.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

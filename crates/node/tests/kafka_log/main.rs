@@ -1,6 +1,7 @@
 //! The Kafka log on real brokers. The tests play the replica: they give commands, and read inputs.
 
 mod lost_answer;
+mod odd_sources;
 mod order;
 mod retention;
 mod sources;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use ledgerline_api::erased::{Payload, StreamId};
 use ledgerline_engine::{
-    Checkpoint, Input, LaneId, Layout, LogCommand, Partition, Position, ShardId, Ticket,
+    Checkpoint, Decision, Input, LaneId, Layout, LogCommand, Partition, Position, ShardId, Ticket,
 };
 use ledgerline_kafka::Client;
 use ledgerline_local::TestCluster;
@@ -28,10 +29,17 @@ use parking_lot::Mutex;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const STREAM: StreamId = StreamId(0);
+/// Stands for the value of a record that could not be decoded.
+const UNREADABLE: &str = "unreadable";
 const LANE: LaneId = LaneId(0);
 
 fn partition(index: u32) -> Partition {
     Partition { stream: STREAM, index }
+}
+
+/// The decision to give up these offsets of partition 0, under its first leader.
+fn skip(offsets: std::ops::Range<i64>) -> Decision {
+    Decision::SkipInput { partition: partition(0), offsets, leader_epoch: 0 }
 }
 
 /// One broker for those tests that do it no harm.
@@ -79,7 +87,6 @@ impl Ledger {
             trim_sources_after_seconds: None,
             created_sources: Vec::new(),
             sync_inputs: None,
-            skip_deleted_input: false,
             foreign_records: Default::default(),
             tls: None,
             sasl: None,
@@ -187,6 +194,7 @@ impl Node {
             *at = chunk.span().end;
             events.extend(chunk.records().map(|(offset, payload, ticket)| match payload {
                 Payload::Value(value) => (offset, String::from_utf8(value.to_vec()).ok(), ticket),
+                Payload::Unreadable => (offset, Some(UNREADABLE.into()), ticket),
                 Payload::Null | Payload::Oversized { .. } => (offset, None, ticket),
             }));
         }
@@ -195,6 +203,18 @@ impl Node {
 
     fn values_until(&self, at: &mut Position, last: &str) -> Vec<String> {
         self.events_until(at, last).into_iter().filter_map(|(_, value, _)| value).collect()
+    }
+
+    /// Waits for an alert of this kind, and returns its message. The node must not stop meanwhile.
+    fn wait_for_alert(&self, kind: &str) -> String {
+        let deadline = std::time::Instant::now() + PATIENCE;
+        loop {
+            if let Some(alert) = self.log.alerts().into_iter().find(|alert| alert.kind == kind) {
+                return alert.message;
+            }
+            assert!(std::time::Instant::now() < deadline, "no {kind} in {:?}", self.log.alerts());
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
     /// One answer to `ReadLog`.

@@ -163,36 +163,74 @@ async fn a_source_that_reuses_lost_offsets_has_none_of_its_new_records_skipped()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn deleted_unread_input_stops_the_node_until_the_operator_lets_it_go() {
+async fn deleted_unread_input_holds_only_its_partition_until_a_decision_covers_exactly_that_gap() {
     let mut ledger = Ledger::new().await;
     ledger.send(0, &["a", "b", "c"]);
     ledger.delete_input_before(2).await;
     let node = ledger.start().await;
     node.catch_up();
     node.follow(0, START);
-    assert_says(node.wait_for_stop(), &["0..2", ledger.source(), "deleted", "skip_deleted_input"]);
+    node.follow(1, START);
+    assert_says(node.wait_for_alert("source_deleted"), &["--offsets 0..2`", ledger.source()]);
+    ledger.send(1, &["elsewhere"]);
+    assert_eq!(node.values_until(&mut { START }, "elsewhere"), ["elsewhere"]);
 
-    ledger.config.skip_deleted_input = true;
-    let node = ledger.start().await;
-    node.catch_up();
-    node.follow(0, START);
+    let decision = skip(0..2);
+    node.log.handle(LogCommand::Decided(decision.clone()));
     assert_eq!(node.values_until(&mut { START }, "c"), ["c"]);
+    assert_eq!(node.log.alerts(), []);
+
+    // A node that starts later finds the decision in its checkpoint.
+    ledger.created.as_mut().unwrap().1.lanes[0].decisions.push(decision);
+    let restarted = ledger.start().await;
+    restarted.follow(0, START);
+    assert_eq!(restarted.values_until(&mut { START }, "c"), ["c"]);
+
+    ledger.send(0, &["d"]);
+    ledger.delete_input_before(3).await;
+    let restarted = ledger.start().await;
+    restarted.catch_up();
+    restarted.follow(0, START);
+    assert_says(restarted.wait_for_alert("source_deleted"), &["--offsets 2..3`"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn deleted_input_does_not_stop_a_replica_that_is_behind_its_lane() {
+async fn a_decision_gives_up_nothing_that_can_be_read_or_that_came_under_a_later_leader() {
+    let ledger = Ledger::new().await;
+    ledger.send(0, &["a", "b", "c"]);
+    ledger.delete_input_before(1).await;
+    let node = ledger.start().await;
+    node.log.handle(LogCommand::Decided(skip(0..3)));
+    node.follow(0, START);
+    assert_eq!(node.values_until(&mut { START }, "c"), ["b", "c"]);
+
+    let node = ledger.start().await;
+    let (partition, offsets) = (partition(0), 0..1);
+    node.log.handle(LogCommand::Decided(Decision::SkipInput {
+        partition,
+        offsets,
+        leader_epoch: -1,
+    }));
+    node.catch_up();
+    node.follow(0, Position { leader_epoch: 0, offset: 0 });
+    node.wait_for_alert("source_deleted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_input_raises_no_alert_on_a_replica_that_is_behind_its_lane() {
     let ledger = Ledger::new().await;
     ledger.send(0, &["a", "b", "c"]);
     ledger.delete_input_before(2).await;
     let behind = ledger.start().await;
     behind.follow(0, START);
-    // Replicas that have caught up stop. Two in a row show that there was ample time to.
+    // Replicas that have caught up raise it. Two in a row show that there was ample time to.
     for _ in 0..2 {
         let caught_up = ledger.start().await;
         caught_up.catch_up();
         caught_up.follow(0, START);
-        caught_up.wait_for_stop();
+        caught_up.wait_for_alert("source_deleted");
     }
+    assert_eq!(behind.log.alerts(), []);
     let mut ordered = Position { leader_epoch: 0, offset: 2 };
     behind.follow(0, ordered);
     assert_eq!(behind.values_until(&mut ordered, "c"), ["c"]);

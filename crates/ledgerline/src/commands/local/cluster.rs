@@ -175,7 +175,6 @@ impl Cluster {
             kafka: Some(KafkaConfig {
                 brokers: self.servers.brokers.iter().map(|broker| broker.address()).collect(),
                 topic_prefix: String::new(),
-                skip_deleted_input: false,
                 foreign_records: Default::default(),
                 replication: self.shape.brokers.min(3) as u8,
                 lanes: self.shape.lanes,

@@ -36,6 +36,7 @@ use self::lag::{Lag, Monitor};
 use self::order::{Appender, Reader};
 pub use self::published::published_epochs;
 use self::results::{Destinations, Publishing};
+pub use self::sources::skip_arguments;
 use self::sources::{Sources, Wishes};
 pub use self::start::Start;
 use self::submit::Submitter;
@@ -108,6 +109,7 @@ impl KafkaLog {
             .collect();
         let sources = Sources::new(&client, topics.clone(), inputs.clone(), config, budget);
         let wishes = start_sources(sources, reader.clone(), identity.layout.clone(), &mut tasks);
+        checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));
         let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
         let monitor = Monitor::new(&client, &topics, &reader, &identity.layout, shard);
         let lag = Arc::new(Lag::at(checkpoint));
@@ -152,7 +154,10 @@ impl Log for KafkaLog {
             }
             LogCommand::Publish { results, leading } => self.publishing.publish(results, leading),
             LogCommand::PublishedElsewhere(counts) => self.publishing.published_elsewhere(counts),
-            LogCommand::Decided(decision) => tracing::info!(?decision, "an operator has decided"),
+            LogCommand::Decided(decision) => {
+                tracing::info!(?decision, "an operator has decided");
+                self.wishes.decide(&decision);
+            }
         }
     }
 
@@ -178,7 +183,8 @@ impl Log for KafkaLog {
     }
 
     fn alerts(&self) -> Vec<Alert> {
-        [self.audit.alerts(), self.lag.alerts(), self.trimmer.alerts()].concat()
+        [self.audit.alerts(), self.lag.alerts(), self.trimmer.alerts(), self.wishes.alerts()]
+            .concat()
     }
 
     fn problem(&self) -> Option<String> {

@@ -1,26 +1,40 @@
 //! Cuts what was fetched from one source partition into chunks.
+//!
+//! What becomes of an offset depends only on the bytes of its batch. So replicas agree on it,
+//! wherever their fetches and chunks begin and end.
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::Range;
 
 use ledgerline_engine::{Chunk, ChunkBuilder, Partition, Position, Ticket};
-use ledgerline_kafka::{Batch, Error, Fetched, Scratch};
+use ledgerline_kafka::{self as kafka, Batch, Ending, Fetched, Scratch};
 
 use crate::log::kafka::TICKET_HEADER;
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
 const FETCH_BYTES: u64 = 16 << 20;
+/// What an offset after a fault counts for toward [`FETCH_BYTES`].
+const UNREADABLE_BYTES: u64 = 16;
+
+/// How much a cut may decompress.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effort {
+    /// A few milliseconds' worth, even if that yields no record.
+    Short,
+    /// Whatever it takes to get further, which can be gigabytes.
+    Long,
+}
 
 /// Builds the chunks that lead on from a position. A chunk never spans two leader epochs.
 pub struct Cutter {
     partition: Partition,
     /// A fetch brings whole batches, so it may hold records before the one that it asked for.
     first_offset: i64,
-    /// Where the open chunk starts, and how far it has come.
+    /// Where the open chunk starts. It has come to `cut.to`.
     from: Position,
-    to: Position,
     open: ChunkBuilder,
-    chunks: Vec<Chunk>,
+    cut: Cut,
     read_bytes: u64,
 }
 
@@ -29,8 +43,22 @@ pub struct Cut {
     pub chunks: Vec<Chunk>,
     /// Where the last chunk ends.
     pub to: Position,
-    /// False if some of the fetch was left unread.
-    pub whole: bool,
+    pub rest: Rest,
+    /// The first offsets that the chunks pass, and that held neither a record nor a marker.
+    pub gap: Option<Range<i64>>,
+    /// The first offsets that were unreadable, and why.
+    pub fault: Option<(Range<i64>, &'static str)>,
+}
+
+/// What is left of a fetch after its cut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rest {
+    /// Nothing, and the next fetch starts at `next`.
+    Nothing { next: kafka::Position },
+    /// More than the effort allowed.
+    Unread,
+    /// It starts with something that this build cannot read.
+    Unsupported,
 }
 
 impl Cutter {
@@ -40,77 +68,119 @@ impl Cutter {
         from: Position,
         fetched: &Fetched,
         scratch: &mut Scratch,
-    ) -> Result<Cut, Error> {
+        effort: Effort,
+    ) -> Cut {
         let open = ChunkBuilder::with_capacity(fetched.bytes.len().min(CHUNK_BYTES));
-        let first_offset = fetched.from.offset;
-        let mut cutter = Self {
-            partition,
-            first_offset,
-            from,
-            to: from,
-            open,
-            chunks: Vec::new(),
-            read_bytes: 0,
-        };
-        let mut whole = true;
-        for batch in fetched.committed() {
-            if cutter.add(&batch?, scratch)?.is_break() {
-                whole = false;
-                break;
+        let (first_offset, rest) = (fetched.from.offset, Rest::Nothing { next: fetched.next });
+        let cut = Cut { chunks: Vec::new(), to: from, rest, gap: None, fault: None };
+        let mut cutter = Self { partition, first_offset, from, open, cut, read_bytes: 0 };
+        let mut budget_bytes = if effort == Effort::Short { FETCH_BYTES } else { u64::MAX };
+        let flow = fetched.committed().try_for_each(|batch| match batch {
+            Ok(batch) => cutter.add(&batch, scratch, &mut budget_bytes),
+            // The consumer has checked the batches, so this is the node's memory. Fetch them again.
+            Err(_) => Break(Rest::Unsupported),
+        });
+        match flow {
+            Break(rest) => cutter.cut.rest = rest,
+            Continue(()) if fetched.next == fetched.from => {}
+            Continue(()) => {
+                let leader_epoch = cutter.epoch_of(fetched.next.leader_epoch.unwrap_or(-1));
+                cutter.advance(Position { leader_epoch, offset: fetched.next.offset });
             }
-        }
-        if whole && fetched.next != fetched.from {
-            let leader_epoch = fetched.next.leader_epoch.unwrap_or(-1);
-            cutter.advance(Position { leader_epoch, offset: fetched.next.offset });
         }
         cutter.close(0);
-        Ok(Cut { chunks: cutter.chunks, to: cutter.to, whole })
+        let mut cut = cutter.cut;
+        let is_passed = |gap: &Range<i64>| from.offset < gap.end && gap.end <= cut.to.offset;
+        cut.gap = fetched.gaps().find(is_passed).or(cut.gap);
+        cut
     }
 
-    fn add(&mut self, batch: &Batch<'_>, scratch: &mut Scratch) -> Result<ControlFlow<()>, Error> {
-        let leader_epoch = batch.leader_epoch();
-        let end = Position { leader_epoch, offset: batch.end_offset() };
-        if end <= self.to {
-            return Ok(Continue(()));
+    fn add(
+        &mut self,
+        batch: &Batch<'_>,
+        scratch: &mut Scratch,
+        budget_bytes: &mut u64,
+    ) -> ControlFlow<Rest> {
+        let leader_epoch = self.epoch_of(batch.leader_epoch());
+        let at = |offset| Position { leader_epoch, offset };
+        if at(batch.end_offset()) <= self.cut.to {
+            return Continue(());
         }
-        let flow = batch.read(scratch, self.first_offset, |record| {
-            if self.advance(Position { leader_epoch, offset: record.offset + 1 }) {
-                self.read_bytes += record.size_bytes;
-                let ticket = record.header(TICKET_HEADER).and_then(Ticket::from_bytes);
-                match record.skipped_value_bytes {
-                    None => self.open.push(record.offset, record.value, ticket),
-                    Some(bytes) => self.open.push_oversized(record.offset, bytes),
+        // A hold must begin exactly at this batch, and not at the aborted ones before it.
+        if let Some(first) = batch.first_offset() {
+            self.advance(at(first));
+        }
+        let mut next_offset = match leader_epoch == self.cut.to.leader_epoch {
+            true => self.first_offset.max(self.cut.to.offset),
+            false => self.first_offset,
+        };
+        let ending = batch.read_within(scratch, next_offset, budget_bytes, |record| {
+            self.note_gap(next_offset..record.offset);
+            next_offset = record.offset + 1;
+            self.advance(at(next_offset));
+            let ticket = record.header(TICKET_HEADER).and_then(Ticket::from_bytes);
+            match record.skipped_value_bytes {
+                None => self.open.push(record.offset, record.value, ticket),
+                Some(bytes) => self.open.push_oversized(record.offset, bytes),
+            }
+            self.count(record.size_bytes)
+        });
+        match ending {
+            Err(_) => return Break(Rest::Unsupported),
+            Ok(Ending::Paused) => return Break(Rest::Unread),
+            Ok(Ending::Complete) => self.note_gap(next_offset..batch.end_offset()),
+            Ok(Ending::Fault { offset, why }) => {
+                let unreadable = offset.max(next_offset)..batch.end_offset();
+                self.cut.fault.get_or_insert((unreadable.clone(), why));
+                for offset in unreadable {
+                    self.advance(at(offset + 1));
+                    self.open.push_unreadable(offset);
+                    self.count(UNREADABLE_BYTES).map_break(|()| Rest::Unread)?;
                 }
             }
-            if self.read_bytes < FETCH_BYTES { Continue(()) } else { Break(()) }
-        })?;
-        if flow.is_continue() {
-            self.advance(end);
         }
-        Ok(flow)
+        self.advance(at(batch.end_offset()));
+        Continue(())
+    }
+
+    /// Messages of the old formats have no leader epoch, and must not sort before what they follow.
+    fn epoch_of(&self, leader_epoch: i32) -> i32 {
+        if leader_epoch < 0 { self.cut.to.leader_epoch } else { leader_epoch }
+    }
+
+    #[inline]
+    fn count(&mut self, size_bytes: u64) -> ControlFlow<()> {
+        self.read_bytes += size_bytes;
+        if self.read_bytes < FETCH_BYTES { Continue(()) } else { Break(()) }
+    }
+
+    #[inline]
+    fn note_gap(&mut self, offsets: Range<i64>) {
+        if !offsets.is_empty() {
+            self.cut.gap.get_or_insert(offsets);
+        }
     }
 
     /// Moves on to `position`, unless that is not new.
     #[inline]
-    fn advance(&mut self, position: Position) -> bool {
-        if position <= self.to || position.offset <= self.first_offset {
-            return false;
+    fn advance(&mut self, position: Position) {
+        if position <= self.cut.to || position.offset <= self.first_offset {
+            return;
         }
         let size_bytes = self.open.bytes();
-        let new_epoch = position.leader_epoch != self.to.leader_epoch;
+        let new_epoch = position.leader_epoch != self.cut.to.leader_epoch;
         if size_bytes >= CHUNK_BYTES || (new_epoch && size_bytes > 0) {
             self.close(size_bytes);
         }
-        self.to = position;
-        true
+        self.cut.to = position;
     }
 
     fn close(&mut self, next_capacity_bytes: usize) {
-        if self.to != self.from {
+        if self.cut.to != self.from {
             let next = ChunkBuilder::with_capacity(next_capacity_bytes.min(2 * CHUNK_BYTES));
             let chunk = std::mem::replace(&mut self.open, next);
-            self.chunks.push(chunk.finish(self.partition, self.from, self.to));
-            self.from = self.to;
+            self.cut.chunks.push(chunk.finish(self.partition, self.from, self.cut.to));
+            self.from = self.cut.to;
         }
     }
 }

@@ -1,28 +1,32 @@
 //! Reads the source partitions that the replica follows, and hands it their committed records.
 //!
-//! Everything odd about a source ends here: codecs, markers, aborted records and gaps. A source
-//! that loses its tail is read again from where its log now differs. Its new records have a higher
-//! leader epoch, so they come after everything read before, though they reuse its offsets.
+//! Everything odd about a source ends here: codecs, markers, aborted records and gaps. Nothing that
+//! a source holds stops the node, or holds up any partition but its own. A source that loses its
+//! tail is read again from where its log now differs. Its new records have a higher leader epoch,
+//! so they come after everything read before, though they reuse its offsets.
 
 mod cutter;
+mod holds;
 mod rhythm;
+mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use ledgerline_engine::{Input, Partition, Position};
+use ledgerline_engine::{Chunk, ChunkBuilder, Input, Partition, Position};
 use ledgerline_kafka::{
-    self as kafka, Client, Consumer, Content, Delivery, ErrorCode, Fetched, OffsetOf, Scratch,
-    TopicPartition,
+    self as kafka, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched, Obstacle,
+    Scratch, TopicPartition,
 };
-use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::sync::Semaphore;
+use tokio::task::{self, AbortHandle, JoinSet};
 
-use self::cutter::Cutter;
-use self::rhythm::Rhythm;
+use self::cutter::{Cut, Cutter, Effort, Rest};
+use self::holds::Holds;
+pub use self::holds::skip_arguments;
+use self::wishes::Wish;
+pub use self::wishes::Wishes;
 use super::topics::Topics;
 use crate::Inputs;
 use crate::config::{Budget, KafkaConfig};
@@ -37,49 +41,25 @@ const NEAR_RECORDS: i64 = 4096;
 const REFUSALS: u32 = 12;
 /// The time between the fetches of a replica that cuts no batches.
 const STANDBY_PACE: Duration = Duration::from_millis(20);
-
-/// What the replica wants of its sources.
-pub struct Wishes {
-    pending: Mutex<BTreeMap<Partition, Wish>>,
-    changed: Notify,
-    rhythm: Mutex<Rhythm>,
-    consumer: Consumer,
-}
-
-#[derive(Default)]
-struct Wish {
-    from: Option<Position>,
-    paused: bool,
-}
-
-impl Wishes {
-    pub fn follow(&self, partition: Partition, from: Position) {
-        self.pending.lock().insert(partition, Wish { from: Some(from), paused: false });
-        self.changed.notify_one();
-    }
-
-    pub fn pause(&self, partition: Partition) {
-        self.pending.lock().entry(partition).or_default().paused = true;
-        self.changed.notify_one();
-    }
-
-    /// The replica has just cut a batch.
-    pub fn note_cut(&self) {
-        let next = self.rhythm.lock().cut(Instant::now());
-        next.into_iter().for_each(|times| self.consumer.want_between(times));
-    }
-}
+/// The time between two questions to a leader about an obstacle.
+const PROBE_PACE: Duration = Duration::from_millis(50);
+/// The time between two tries at a batch that this build cannot read.
+const UNSUPPORTED_PACE: Duration = Duration::from_secs(2);
+/// How many threads may decompress giant records at once.
+const LONG_CUTS: usize = 2;
 
 /// Reads all of one replica's sources.
 pub struct Sources {
     client: Client,
     topics: Arc<Topics>,
     inputs: Inputs,
-    skip_deleted_input: bool,
     consumer: Consumer,
     deliveries: kafka::Deliveries,
     followed: BTreeMap<TopicPartition, Source>,
+    holds: Arc<Holds>,
     scratch: Scratch,
+    side_jobs: JoinSet<(TopicPartition, Finding)>,
+    long_cuts: Arc<Semaphore>,
     /// The sizes of the chunks sent last.
     sent_bytes: VecDeque<usize>,
 }
@@ -92,8 +72,18 @@ struct Source {
     /// Whether the consumer may still be reading what a sibling has ordered.
     overtaken: bool,
     paused: bool,
-    /// `Some` while the consumer's offset is out of range.
+    /// `Some` while the consumer cannot read its offset.
     refusals: Option<u32>,
+    /// Slow work that the other partitions must not wait for. Fetching pauses until it ends.
+    side_job: Option<AbortHandle>,
+}
+
+/// What a side job found.
+enum Finding {
+    /// The cut of a fetch that began at this position, and the reading that it put aside.
+    Cut(kafka::Position, Cut, Box<Scratch>),
+    /// What the leader says is in the way at this position.
+    Obstacle(kafka::Position, kafka::Result<Option<Obstacle>>),
 }
 
 impl Sources {
@@ -108,28 +98,28 @@ impl Sources {
         let eager_pace = config.fetch_interval_ms.map_or(options.pace, Duration::from_millis);
         (options.pace, options.eager_pace) = (eager_pace.max(STANDBY_PACE), eager_pace);
         let (consumer, deliveries) = Consumer::start(client, options);
-        let (client, (followed, scratch, sent_bytes)) = (client.clone(), Default::default());
         Self {
-            client,
+            client: client.clone(),
             topics,
             inputs,
-            skip_deleted_input: config.skip_deleted_input,
             consumer,
             deliveries,
-            followed,
-            scratch,
-            sent_bytes,
+            followed: BTreeMap::new(),
+            holds: Arc::default(),
+            scratch: Scratch::default(),
+            side_jobs: JoinSet::new(),
+            long_cuts: Arc::new(Semaphore::new(LONG_CUTS)),
+            sent_bytes: VecDeque::new(),
         }
     }
 
     /// The way for the replica to steer this reader.
     pub fn wishes(&self) -> Wishes {
-        let (pending, changed, rhythm) = Default::default();
-        Wishes { pending, changed, rhythm, consumer: self.consumer.clone() }
+        Wishes::new(self.consumer.clone(), self.holds.clone())
     }
 
     /// Reads what is wished for. `caught_up` says whether the replica has read a partition's lane
-    /// to its end. Ends only with an error that trying again cannot cure.
+    /// to its end. Ends only if a side job panics.
     pub async fn run(
         mut self,
         wishes: Arc<Wishes>,
@@ -145,7 +135,12 @@ impl Sources {
             tokio::select! {
                 biased;
                 () = wishes.changed.notified() => {}
-                delivery = self.deliveries.next() => self.take(delivery, &caught_up).await?,
+                Some(ended) = self.side_jobs.join_next_with_id() => match ended {
+                    Ok((job, (name, finding))) => self.take_finding(&name, job, finding),
+                    Err(error) if error.is_panic() => return Err(error.into()),
+                    Err(_aborted) => {}
+                },
+                delivery = self.deliveries.next() => self.take(delivery, &caught_up),
             }
         }
     }
@@ -162,25 +157,33 @@ impl Sources {
                     overtaken: false,
                     paused,
                     refusals: None,
+                    side_job: None,
                 };
                 self.followed.insert(name.clone(), source);
                 true
             }
             (Some(source), Some(from)) if from > source.position => {
                 let near = source.refusals.is_none()
+                    && source.side_job.is_none()
                     && from.leader_epoch == source.position.leader_epoch
                     && from.offset - source.fetched_to < NEAR_RECORDS;
                 (source.position, source.overtaken) = (from, true);
+                self.holds.release(&name);
                 !near
             }
             (Some(_), _) => false,
         };
-        self.followed.entry(name.clone()).and_modify(|source| source.paused = paused);
+        let source = self.source(&name);
+        source.paused = paused;
         if far {
             self.seek(&name);
-        } else {
+        } else if source.side_job.is_none() {
             self.consumer.set_paused(&name, paused);
         }
+    }
+
+    fn source(&mut self, name: &TopicPartition) -> &mut Source {
+        self.followed.get_mut(name).expect("only followed partitions are read")
     }
 
     /// Makes the consumer go on from the source's position.
@@ -191,10 +194,11 @@ impl Sources {
     }
 
     fn fetch_from(&mut self, name: &TopicPartition, position: kafka::Position) {
-        let source = self.followed.get_mut(name).expect("the source is followed");
+        let source = self.source(name);
         (source.fetched_to, source.overtaken, source.refusals) = (position.offset, false, None);
+        source.side_job.take().inspect(|job| job.abort());
         self.consumer.assign_exactly(name, self.topics.id(&name.topic), position);
-        self.consumer.set_paused(name, source.paused);
+        self.consumer.set_paused(name, self.followed[name].paused);
     }
 
     /// Of all that waits for the engine, the worst case is that it is our latest chunks.
@@ -203,77 +207,138 @@ impl Sources {
         self.sent_bytes.iter().sum::<usize>() > UNSEEN_BYTES
     }
 
-    async fn take(
-        &mut self,
-        Delivery { partition: name, content, .. }: Delivery,
-        caught_up: impl Fn(Partition) -> bool,
-    ) -> anyhow::Result<()> {
+    fn take(&mut self, delivery: Delivery, caught_up: impl Fn(Partition) -> bool) {
+        let Delivery { partition: name, content, .. } = delivery;
         let source = self.followed.get_mut(&name).expect("only followed partitions are assigned");
         match content {
-            Content::Records(fetched) => self.hand_over(&name, &fetched)?,
+            // It was fetched before the pause took hold, and will be fetched again.
+            _ if source.side_job.is_some() => {}
+            Content::Records(fetched) => self.take_records(&name, fetched),
             Content::Diverged { from, to } => {
                 (source.fetched_to, source.refusals) = (to.offset, None);
-                tracing::warn!(
-                    "Kafka lost offsets {}..{} of {name} and will reuse them. Whatever of them is \
-                     in the order log still counts; an event without a result is safe to resend",
-                    to.offset,
-                    from.offset,
-                );
+                self.holds.report_lost_tail(&name, to.offset..from.offset);
             }
             // Missing and recreated topics are for the watch on topics to judge.
             Content::Failed { error, .. } if error.is_retriable() => {}
             Content::Failed { .. } if source.overtaken => self.seek(&name),
-            Content::Failed { at, error } if error.code() == Some(ErrorCode::OffsetOutOfRange) => {
+            Content::Failed { at, error } => {
                 // A replica that is behind its lane will be told to follow from further on.
                 let refusals = source.refusals.get_or_insert(0);
                 *refusals += u32::from(caught_up(source.partition));
-                if *refusals >= REFUSALS {
-                    *refusals = 0;
-                    self.out_of_range(&name, at.offset).await?;
+                let may_be_skipped = matches!(error, Error::Damaged(_) | Error::Unsupported(_))
+                    || error.code() == Some(ErrorCode::OffsetOutOfRange);
+                let skip_end = self.holds.skip_end(source.partition, source.position, at.offset);
+                if may_be_skipped && (*refusals >= REFUSALS || skip_end.is_some()) {
+                    self.look_for_obstacle(&name, at, PROBE_PACE);
+                } else if *refusals >= REFUSALS {
+                    self.holds.hold_unreadable(&name, at.offset, &error.to_string());
                 }
             }
-            Content::Failed { error, .. } => bail!("cannot read {name}: {error}"),
         }
-        Ok(())
     }
 
-    fn hand_over(&mut self, name: &TopicPartition, fetched: &Fetched) -> anyhow::Result<()> {
-        let source = self.followed.get_mut(name).expect("the source is followed");
-        let cut = Cutter::cut(source.partition, source.position, fetched, &mut self.scratch)
-            .with_context(|| {
-                format!(
-                    "cannot read {name}; check its leader's disk. To go on without that batch, \
-                     delete the records up to its end and set `skip_deleted_input` under [kafka]"
-                )
-            })?;
-        (source.position, source.fetched_to, source.refusals) = (cut.to, fetched.next.offset, None);
-        for chunk in cut.chunks {
-            self.sent_bytes.push_front(chunk.bytes());
-            self.inputs.send(Input::Source(chunk));
+    fn take_records(&mut self, name: &TopicPartition, fetched: Fetched) {
+        let Source { partition, position, overtaken, .. } = self.followed[name];
+        let cut = Cutter::cut(partition, position, &fetched, &mut self.scratch, Effort::Short);
+        if cut.rest != Rest::Unread || cut.to != position || overtaken {
+            return self.hand_over(name, fetched.from, cut);
         }
-        if !cut.whole {
-            self.seek(name);
-        }
-        Ok(())
+        let (mut scratch, threads) = (Box::new(self.scratch.split_off()), self.long_cuts.clone());
+        self.start_side_job(name, async move {
+            let permit = threads.acquire_owned().await;
+            let cut = task::spawn_blocking(move || {
+                let cut = Cutter::cut(partition, position, &fetched, &mut scratch, Effort::Long);
+                drop(permit);
+                Finding::Cut(fetched.from, cut, scratch)
+            });
+            cut.await.expect("cutting does not panic")
+        });
     }
 
-    async fn out_of_range(&mut self, name: &TopicPartition, offset: i64) -> anyhow::Result<()> {
-        let Ok(start) = self.client.offset(name, OffsetOf::Start).await else { return Ok(()) };
-        if start <= offset {
-            tracing::warn!("{name} has no offset {offset}; waiting for a leader that has it");
-            return Ok(());
-        }
-        let loss =
-            format!("offsets {offset}..{start} of {name} were deleted before they were read");
-        if !self.skip_deleted_input {
-            bail!(
-                "{loss}. Raise the topic's retention. To go on without those events, set \
-                 `skip_deleted_input = true` under [kafka] for one start of the nodes; the \
-                 events never took effect, and are safe to resend"
+    fn hand_over(&mut self, name: &TopicPartition, fetched_from: kafka::Position, cut: Cut) {
+        let source = self.source(name);
+        let is_stuck = cut.to == source.position && !source.overtaken;
+        (source.position, source.refusals) = (cut.to, None);
+        cut.chunks.into_iter().for_each(|chunk| self.send(chunk));
+        cut.gap.into_iter().for_each(|gap| self.holds.report_gap(name, gap));
+        if let Some((offsets, why)) = cut.fault {
+            tracing::warn!(
+                "offsets {offsets:?} of {name} are rejected as malformed, because no consumer can \
+                 read their batch from there on: {why}. Look for the producer that wrote it"
             );
         }
-        tracing::error!("{loss}; going on without them, as `skip_deleted_input` allows");
-        self.fetch_from(name, kafka::Position::at(start));
-        Ok(())
+        match cut.rest {
+            Rest::Unsupported if is_stuck => {
+                return self.look_for_obstacle(name, fetched_from, UNSUPPORTED_PACE);
+            }
+            Rest::Unsupported | Rest::Unread => self.seek(name),
+            Rest::Nothing { next } if self.followed[name].side_job.is_some() => {
+                self.fetch_from(name, next);
+            }
+            Rest::Nothing { next } => self.source(name).fetched_to = next.offset,
+        }
+        self.holds.release(name);
+    }
+
+    fn send(&mut self, chunk: Chunk) {
+        self.sent_bytes.push_front(chunk.bytes());
+        self.inputs.send(Input::Source(chunk));
+    }
+
+    fn look_for_obstacle(&mut self, name: &TopicPartition, at: kafka::Position, delay: Duration) {
+        let (client, partition) = (self.client.clone(), name.clone());
+        self.start_side_job(name, async move {
+            tokio::time::sleep(delay).await;
+            Finding::Obstacle(at, client.obstacle(&partition, at.offset).await)
+        });
+    }
+
+    fn start_side_job(
+        &mut self,
+        name: &TopicPartition,
+        job: impl Future<Output = Finding> + Send + 'static,
+    ) {
+        self.consumer.set_paused(name, true);
+        let partition = name.clone();
+        let job = self.side_jobs.spawn(async move { (partition, job.await) });
+        self.source(name).side_job.replace(job).inspect(|earlier| earlier.abort());
+    }
+
+    fn take_finding(&mut self, name: &TopicPartition, job: task::Id, finding: Finding) {
+        if self.source(name).side_job.as_ref().is_none_or(|wanted| wanted.id() != job) {
+            return;
+        }
+        match finding {
+            Finding::Cut(fetched_from, cut, scratch) => {
+                self.scratch.merge(*scratch);
+                self.hand_over(name, fetched_from, cut);
+            }
+            Finding::Obstacle(at, Ok(Some(obstacle))) => self.skip_or_hold(name, at, &obstacle),
+            // The trouble may have passed, and then the next records end the hold.
+            Finding::Obstacle(at, found) => {
+                let why = found.err().map(|error| error.to_string());
+                let why = why.as_deref().unwrap_or("its leader does not serve that offset");
+                self.holds.hold_unreadable(name, at.offset, why);
+                self.fetch_from(name, at);
+            }
+        }
+    }
+
+    /// Gives up only offsets that an operator has named, and that cannot be read even now.
+    fn skip_or_hold(&mut self, name: &TopicPartition, at: kafka::Position, obstacle: &Obstacle) {
+        let Source { partition, position, .. } = self.followed[name];
+        let Some(end) = self.holds.skip_end(partition, position, at.offset) else {
+            self.holds.hold(name, obstacle);
+            return self.fetch_from(name, at);
+        };
+        let end = end.min(obstacle.offsets.end);
+        tracing::warn!("going on without offsets {}..{end} of {name}, as decided", at.offset);
+        if end > position.offset {
+            let to = Position { offset: end, ..position };
+            self.send(ChunkBuilder::default().finish(partition, position, to));
+            self.source(name).position = to;
+        }
+        self.holds.release(name);
+        self.fetch_from(name, kafka::Position::at(end));
     }
 }

@@ -1,0 +1,92 @@
+//! `skip-input`: gives up offsets of a source that cannot be read, so that its partition goes on.
+
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_engine::{Decision, Partition};
+use ledgerline_kafka::TopicPartition;
+use ledgerline_node::archive::Archive;
+use ledgerline_node::config::Config;
+use ledgerline_node::log::kafka::{TopicNames, skip_arguments};
+use ledgerline_node::status::Surveyor;
+
+use crate::{Application, decisions};
+
+/// The arguments of `skip-input`. The alert that `status` shows for a held partition has them.
+#[derive(Debug, clap::Args)]
+pub struct SkipInput {
+    /// The ledger's configuration file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The held partition, such as transfers-3.
+    #[arg(long, value_name = "TOPIC-NUMBER", value_parser = parse_partition)]
+    partition: TopicPartition,
+    /// Exactly the offsets that cannot be read, without END. Their events never get a result.
+    #[arg(long, value_name = "START..END", value_parser = parse_offsets)]
+    offsets: Range<i64>,
+}
+
+impl SkipInput {
+    pub(super) async fn run(self, application: &Application) -> Result<()> {
+        let Self { partition: name, offsets, .. } = &self;
+        let config = Config::load(&self.config)?;
+        let config = Archive::open(&config.store)?.current_identity().await?.configure(&config);
+        let kafka = config.kafka.as_ref().context("this ledger has no sources in Kafka")?;
+        let names = TopicNames::new(kafka, application);
+        let stream = names.streams().find(|stream| names.source(*stream) == &*name.topic);
+        let stream =
+            stream.with_context(|| format!("`{}` is not a source of this ledger", name.topic))?;
+
+        let obstacle = kafka.client()?.obstacle(name, offsets.start).await;
+        let obstacle =
+            obstacle.with_context(|| format!("cannot check {name}; nothing is skipped"))?;
+        let Some(obstacle) = obstacle else {
+            bail!("offset {} of {name} can be read, so nothing is skipped", offsets.start);
+        };
+        ensure!(
+            obstacle.offsets == *offsets,
+            "the offsets of {name} that cannot be read are {:?}, and not {offsets:?}, so nothing is \
+             skipped. `status` gives the command with the right offsets",
+            obstacle.offsets,
+        );
+        self.ensure_held(&config).await?;
+
+        let partition = Partition { stream, index: name.index.cast_unsigned() };
+        let (offsets, leader_epoch) = (obstacle.offsets, obstacle.leader_epoch);
+        let decision = Decision::SkipInput { partition, offsets: offsets.clone(), leader_epoch };
+        decisions::record(&config, &decision).await?;
+        println!(
+            "The order log now says to go on without offsets {offsets:?} of {name}. Their events get \
+             no result, and are safe to resend."
+        );
+        Ok(())
+    }
+
+    /// Deleted offsets may have been read long ago, so the broker alone cannot confirm the start.
+    async fn ensure_held(&self, config: &Config) -> Result<()> {
+        let overview = Surveyor::new(config)?.survey(&config.nodes).await;
+        let statuses = overview.nodes.iter().filter_map(|node| node.status.as_ref());
+        let arguments = skip_arguments(&self.partition, &self.offsets);
+        ensure!(
+            statuses.flat_map(|status| &status.alerts).any(|it| it.message.contains(&arguments)),
+            "no node says that {} is held by offsets {:?}, so nothing is skipped. The ledger must \
+             be running, and `status` then gives the command within a few seconds",
+            self.partition,
+            self.offsets,
+        );
+        Ok(())
+    }
+}
+
+fn parse_partition(text: &str) -> Result<TopicPartition, &'static str> {
+    let parse = |(topic, index): (_, &str)| Some(TopicPartition::new(topic, index.parse().ok()?));
+    text.rsplit_once('-').and_then(parse).ok_or("write a topic and a number, such as transfers-3")
+}
+
+fn parse_offsets(text: &str) -> Result<Range<i64>, &'static str> {
+    let parse = |(start, end): (&str, &str)| Some(start.parse().ok()?..end.parse().ok()?);
+    let offsets =
+        text.split_once("..").and_then(parse).filter(|it| 0 <= it.start && !it.is_empty());
+    offsets.ok_or("write the first offset and the one after the last, such as 100..105")
+}

@@ -1,0 +1,185 @@
+//! Batches that no stock producer writes, and batches that a disk has damaged.
+
+use std::os::unix::fs::FileExt;
+
+use ledgerline_kafka::{BatchWriter, Compression, TopicPartition};
+
+use super::*;
+
+const START: Position = Position::START;
+const HEADER_BYTES: usize = 61;
+const ZSTD: u8 = 4;
+const OFFSET_AT: usize = 7;
+const FORMAT_AT: usize = 16;
+const CODEC_AT: usize = 22;
+const LAST_OFFSET_DELTA_AT: usize = 26;
+const COUNT_AT: usize = 60;
+
+fn plain(values: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let mut writer = BatchWriter::default();
+    values.iter().for_each(|value| writer.push(None, Some(value.as_ref()), &[]));
+    writer.finish(None, Compression::None).into()
+}
+
+/// Makes the length and the checksum match.
+fn sealed(mut batch: Vec<u8>) -> Vec<u8> {
+    let length = batch.len() as u32 - 12;
+    batch[8..12].copy_from_slice(&length.to_be_bytes());
+    let checksum = crc_fast::crc32_iscsi(&batch[21..]);
+    batch[17..21].copy_from_slice(&checksum.to_be_bytes());
+    batch
+}
+
+fn compressed(mut batch: Vec<u8>) -> Vec<u8> {
+    let records = batch.split_off(HEADER_BYTES);
+    batch[CODEC_AT] = ZSTD;
+    sealed([batch, zstd::encode_all(&records[..], 1).unwrap()].concat())
+}
+
+/// The record at `index` claims a wrong size. Brokers do not check that in a compressed batch.
+fn with_fault(values: &[impl AsRef<[u8]>], index: usize) -> Vec<u8> {
+    let mut batch = plain(values);
+    batch[plain(&values[..index]).len()] ^= 2;
+    compressed(batch)
+}
+
+impl Ledger {
+    async fn append(&self, batch: Vec<u8>) {
+        let partition = TopicPartition::new(self.source(), 0);
+        let connection = self.client.connect_to_leader(&partition).await.unwrap();
+        connection.produce_one(&partition, batch.into()).await.unwrap();
+    }
+
+    /// Appends `a b | c d e | f g`, and returns a way to rewrite the middle batch on disk.
+    async fn three_batches(&self) -> impl Fn(&dyn Fn(Vec<u8>) -> Vec<u8>) + use<> {
+        let batches = [plain(&["a", "b"]), plain(&["c", "d", "e"]), plain(&["f", "g"])];
+        for batch in &batches {
+            self.append(batch.clone()).await;
+        }
+        let path = first_segment(&self.kafka, self.source());
+        let file = std::fs::File::options().read(true).write(true).open(path).unwrap();
+        let (at, mut stored) = (batches[0].len() as u64, batches[1].clone());
+        file.read_exact_at(&mut stored, at).unwrap();
+        move |change| file.write_all_at(&change(stored.clone()), at).unwrap()
+    }
+
+    async fn following(&self) -> Node {
+        let node = self.start().await;
+        node.catch_up();
+        node.follow(0, START);
+        node
+    }
+}
+
+fn set(at: usize, byte: u8) -> impl Fn(Vec<u8>) -> Vec<u8> {
+    move |mut batch| {
+        batch[at] = byte;
+        batch
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_before_a_fault_arrive_and_the_rest_are_unreadable_wherever_reading_begins() {
+    let ledger = Ledger::new().await;
+    ledger.append(plain(&["a"])).await;
+    ledger.append(with_fault(&["b", "c", "d", "e"], 2)).await;
+    // A key's length in five bytes, of which Java drops the upper bits and so reads 0.
+    let odd_key = b"\x16\0\0\0\x80\x80\x80\x80\x10\x02f\0";
+    ledger.append(sealed([&plain(&["f"])[..HEADER_BYTES], odd_key].concat())).await;
+    ledger.append(plain(&["g"])).await;
+    let expected = ["a", "b", "c", UNREADABLE, UNREADABLE, "f", "g"];
+    for offset in 0..expected.len() {
+        let (node, mut at) =
+            (ledger.start().await, Position { leader_epoch: 0, offset: offset as i64 });
+        node.follow(0, at);
+        assert_eq!(node.values_until(&mut at, "g"), expected[offset..]);
+        assert_eq!(node.log.alerts(), []);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fault_after_giant_records_lies_at_the_same_offset_for_a_reader_that_begins_behind_them()
+{
+    let ledger = Ledger::new().await;
+    let (giant, large) = ("x".repeat(40 << 20), "y".repeat(900_000));
+    let values: Vec<_> = [&*giant].into_iter().chain([&*large; 40]).chain(["z"; 3]).collect();
+    ledger.append(with_fault(&values, 42)).await;
+    ledger.append(plain(&["last"])).await;
+    let expected = [&values[..42], &[UNREADABLE, UNREADABLE, "last"]].concat();
+    for offset in [0, 30, 43] {
+        let (node, mut at) = (ledger.start().await, Position { leader_epoch: 0, offset });
+        node.follow(0, at);
+        let events = node.events_until(&mut at, "last");
+        let expected = (0..).zip(&expected).map(|(at, value)| (at, (at > 0).then_some(*value)));
+        assert!(events.iter().map(|it| (it.0, it.1.as_deref())).eq(expected.skip(offset as usize)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_batch_holds_only_its_partition_and_is_read_once_it_is_whole_again() {
+    let ledger = Ledger::new().await;
+    let rewrite = ledger.three_batches().await;
+    rewrite(&set(HEADER_BYTES + 6, b'!'));
+    let (node, mut at) = (ledger.following().await, START);
+    assert_eq!(node.values_until(&mut at, "b"), ["a", "b"]);
+    assert_says(node.wait_for_alert("source_damaged"), &["checksum", "--offsets 2..5`"]);
+    node.follow(1, START);
+    ledger.send(1, &["elsewhere"]);
+    assert_eq!(node.values_until(&mut { START }, "elsewhere"), ["elsewhere"]);
+
+    rewrite(&|batch| batch);
+    assert_eq!(node.values_until(&mut at, "g"), ["c", "d", "e", "f", "g"]);
+}
+
+async fn holds_and_skips_only_the_middle_batch(kind: &str, damage: &dyn Fn(Vec<u8>) -> Vec<u8>) {
+    let ledger = Ledger::new().await;
+    ledger.three_batches().await(damage);
+    let (node, mut at) = (ledger.following().await, START);
+    assert_eq!(node.values_until(&mut at, "b"), ["a", "b"]);
+    assert_says(node.wait_for_alert(kind), &["--offsets 2..5`"]);
+    node.log.handle(LogCommand::Decided(skip(2..5)));
+    assert_eq!(node.values_until(&mut at, "g"), ["f", "g"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn skipping_a_damaged_batch_gives_up_only_its_offsets_whatever_its_header_claims() {
+    for (at, byte) in [(LAST_OFFSET_DELTA_AT, 4), (LAST_OFFSET_DELTA_AT, 0), (COUNT_AT, 9)] {
+        holds_and_skips_only_the_middle_batch("source_damaged", &set(at, byte)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_that_no_checksum_covers_hides_no_good_record() {
+    let leader_epoch_at = FORMAT_AT - 1;
+    holds_and_skips_only_the_middle_batch("source_damaged", &set(leader_epoch_at, 7)).await;
+
+    let ledger = Ledger::new().await;
+    let rewrite = ledger.three_batches().await;
+    rewrite(&set(OFFSET_AT, 4));
+    let (node, mut at) = (ledger.following().await, START);
+    node.wait_for_alert("source_damaged");
+    rewrite(&|batch| batch);
+    assert_eq!(node.values_until(&mut at, "g"), ["a", "b", "c", "d", "e", "f", "g"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_in_an_unknown_codec_or_format_is_held_and_never_called_malformed() {
+    let unknown_codec = |batch| sealed(set(CODEC_AT, 5)(batch));
+    holds_and_skips_only_the_middle_batch("source_unsupported", &unknown_codec).await;
+    holds_and_skips_only_the_middle_batch("source_unsupported", &set(FORMAT_AT, 3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn offsets_that_compaction_removed_are_passed_with_an_alert() {
+    let ledger = Ledger::new().await;
+    let rewrite = ledger.three_batches().await;
+    // One record takes the room of the three, and keeps the first of their offsets.
+    rewrite(&|stored| {
+        let records = plain(&["c".repeat(17)]).split_off(HEADER_BYTES);
+        sealed(set(COUNT_AT, 1)([&stored[..HEADER_BYTES], &records].concat()))
+    });
+    let node = ledger.following().await;
+    let offsets: Vec<_> = node.events_until(&mut { START }, "g").iter().map(|it| it.0).collect();
+    assert_eq!(offsets, [0, 1, 2, 5, 6]);
+    assert_says(node.wait_for_alert("source_gap"), &["3..5", ledger.source()]);
+}

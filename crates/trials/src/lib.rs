@@ -7,6 +7,7 @@ pub mod bench;
 pub mod chaos;
 pub mod load;
 pub mod model;
+pub mod odd;
 mod stream;
 pub mod verify;
 

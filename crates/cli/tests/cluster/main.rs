@@ -4,6 +4,7 @@ mod chaos;
 mod contract;
 #[cfg(target_os = "linux")]
 mod memory;
+mod odd_sources;
 mod operations;
 mod restarts;
 mod stock;

@@ -46,6 +46,13 @@ pub enum Fate {
         /// The offset that it was given.
         offset: u64,
     },
+    /// It was put behind a fault in an odd batch, so it must be rejected as `malformed`, with no id.
+    Unreadable {
+        /// The source partition.
+        partition: u32,
+        /// The offset that it was given, if Kafka acknowledged it.
+        offset: Option<u64>,
+    },
     /// The HTTP API gave its result.
     Answered {
         /// The result.

@@ -2,16 +2,18 @@
 //!
 //! The contract speaks of what a stock `read_committed` consumer sees, so this uses one, and not the
 //! client that the ledger itself is built on. Each partition has its own, so that all are decoded
-//! in parallel and none is read far ahead of the serial run.
+//! in parallel and none is read far ahead of the serial run. The exception is a source partition
+//! with a batch on which stock consumers disagree.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_kafka::Security;
+use ledgerline_kafka::{Security, TopicPartition};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
+use super::odd_sources::{Source, SourceFeed};
 use super::{Feed, History, Record};
 use crate::Stream;
 
@@ -29,6 +31,8 @@ type QuietConsumer = BaseConsumer<Quiet>;
 /// A ledger's topics, on which no more input arrives.
 pub struct Topics {
     config: ClientConfig,
+    brokers: String,
+    security: Security,
     prefix: String,
     patience: Duration,
     input_ends: Vec<(Stream, i32, i64)>,
@@ -62,7 +66,14 @@ impl Topics {
         ] {
             config.set(name, value);
         }
-        let mut topics = Topics { config, prefix: prefix.to_owned(), patience, input_ends: vec![] };
+        let mut topics = Topics {
+            config,
+            brokers: brokers.to_owned(),
+            security: security.clone(),
+            prefix: prefix.to_owned(),
+            patience,
+            input_ends: vec![],
+        };
         topics.input_ends =
             topics.find_input_ends().with_context(|| format!("cannot read Kafka at {brokers}"))?;
         Ok(topics)
@@ -73,7 +84,7 @@ impl Topics {
         let history = |&(stream, partition, _): &(Stream, i32, i64)| History {
             name: format!("{}{} partition {partition}", self.prefix, stream.name()),
             stream,
-            inputs: self.feed(stream.name(), partition),
+            inputs: self.source_feed(stream, partition),
             results: self.feed(stream.results_topic(), partition),
         };
         self.input_ends.iter().map(history).collect()
@@ -112,6 +123,16 @@ impl Topics {
                 Err(_) => std::thread::sleep(Duration::from_millis(100)),
             }
         }
+    }
+
+    fn source_feed(&self, stream: Stream, index: i32) -> Box<dyn Feed> {
+        let source = Source {
+            brokers: self.brokers.clone(),
+            security: self.security.clone(),
+            partition: TopicPartition::new(format!("{}{}", self.prefix, stream.name()), index),
+            patience: self.patience,
+        };
+        Box::new(SourceFeed::new(source, self.feed(stream.name(), index)))
     }
 
     fn feed(&self, topic: &str, partition: i32) -> Box<dyn Feed> {

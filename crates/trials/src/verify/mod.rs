@@ -8,6 +8,7 @@
 mod history;
 pub mod kafka;
 mod merge;
+mod odd_sources;
 pub mod recording;
 
 use std::cmp::Reverse;

@@ -1,7 +1,7 @@
 //! Zstandard: any number of frames, with windows of up to 128 MiB, which is Java's limit too.
 
 use ::zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode as Code;
-use ::zstd::zstd_safe::{DCtx, InBuffer, OutBuffer, ResetDirective};
+use ::zstd::zstd_safe::{DCtx, InBuffer, OutBuffer, ResetDirective, get_frame_content_size};
 
 use super::{Flaw, GARBLED, Input, TRUNCATED};
 
@@ -9,6 +9,10 @@ use super::{Flaw, GARBLED, Input, TRUNCATED};
 const PIECE_BYTES: usize = (128 << 10) + 3;
 /// The frames of Zstandard's versions before 1.0, some of which Java's library still reads.
 const EARLY_MAGICS: std::ops::RangeInclusive<u32> = 0xfd2f_b51e..=0xfd2f_b527;
+/// A flag of a frame's header.
+const HAS_NO_WINDOW: u8 = 0x20;
+/// 128 KiB, as a frame's header writes it.
+const WINDOW_OF_A_BLOCK: u8 = 7 << 3;
 
 #[derive(Default)]
 pub(super) struct Zstd {
@@ -44,10 +48,15 @@ impl Zstd {
                     return Err(Flaw::Beyond("it is in a format of Zstandard from before 1.0"));
                 }
             }
-            let mut piece = InBuffer::around(&input.bytes[input.progress.at..self.piece_end]);
-            let wanted_bytes =
-                self.context.decompress_stream(&mut out, &mut piece).map_err(flaw)?;
-            input.progress.at += piece.pos();
+            let piece = &input.bytes[input.progress.at..self.piece_end];
+            let (used_bytes, wanted_bytes) = match self.decompress(piece, &mut out) {
+                Err(GARBLED) if self.is_between_frames => {
+                    input.progress.is_unusual = true;
+                    self.decompress_small_frame(piece, &mut out)?
+                }
+                outcome => outcome?,
+            };
+            input.progress.at += used_bytes;
             self.is_between_frames = wanted_bytes == 0;
             self.is_drained = self.is_between_frames || out.pos() < out.capacity();
             if self.is_between_frames && out.pos() > 0 {
@@ -55,6 +64,39 @@ impl Zstd {
             }
         }
         Ok(Some(out.pos()))
+    }
+
+    /// Returns how much of `piece` was used, and how much more input the frame wants.
+    fn decompress(
+        &mut self,
+        piece: &[u8],
+        out: &mut OutBuffer<[u8]>,
+    ) -> Result<(usize, usize), Flaw> {
+        let mut piece = InBuffer::around(piece);
+        let wanted_bytes = self.context.decompress_stream(out, &mut piece).map_err(flaw)?;
+        Ok((piece.pos(), wanted_bytes))
+    }
+
+    /// Java's version of the library lets a stored block be larger than the window, if its frame
+    /// fits into one read. Ours does not, so such a frame is tried again with a wider window.
+    #[cold]
+    fn decompress_small_frame(
+        &mut self,
+        piece: &[u8],
+        out: &mut OutBuffer<[u8]>,
+    ) -> Result<(usize, usize), Flaw> {
+        let mut piece = piece.to_vec();
+        let size_bytes = get_frame_content_size(&piece).ok().flatten().ok_or(GARBLED)?;
+        let [_, _, _, _, flags, window, ..] = &mut piece[..] else { return Err(GARBLED) };
+        if *flags & HAS_NO_WINDOW != 0 || size_bytes > out.capacity() as u64 {
+            return Err(GARBLED);
+        }
+        *window = WINDOW_OF_A_BLOCK.max(*window);
+        self.context.reset(ResetDirective::SessionOnly).map_err(flaw)?;
+        self.decompress(&piece, out)
+            .ok()
+            .filter(|(_, wanted_bytes)| *wanted_bytes == 0)
+            .ok_or(GARBLED)
     }
 }
 

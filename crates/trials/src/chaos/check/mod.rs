@@ -40,6 +40,8 @@ pub struct Verdict {
     pub refused: u64,
     /// Attempts whose effect the client never learned.
     pub in_doubt: u64,
+    /// Attempts that an odd batch made unreadable.
+    pub unreadable: u64,
     /// Reads of several rows.
     pub reads: u64,
     /// Acknowledged events that a source lost.
@@ -53,12 +55,13 @@ pub struct Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Verdict { serial, results_seen, http_results, refused, in_doubt, reads, .. } = self;
-        let Verdict { lost_by_kafka, outlived_source, longest_wait, .. } = self;
+        let Verdict { unreadable, lost_by_kafka, outlived_source, longest_wait, .. } = self;
         write!(
             formatter,
             "{serial}, {reads} reads, {results_seen} results seen live and {http_results} over \
-             HTTP, {refused} attempts refused and {in_doubt} in doubt; Kafka lost {lost_by_kafka} \
-             acknowledged events, and {outlived_source} results outlived their source; \
+             HTTP, {refused} attempts refused, {unreadable} unreadable and {in_doubt} in doubt; \
+             Kafka lost {lost_by_kafka} acknowledged events, \
+             and {outlived_source} results outlived their source; \
              the longest wait was {longest_wait:.1?}"
         )
     }
@@ -79,6 +82,7 @@ pub fn check(
         http_results: count(|fate| matches!(fate, Fate::Answered { .. })),
         refused: count(|fate| matches!(fate, Fate::Refused)),
         in_doubt: count(|fate| matches!(fate, Fate::Unknown)),
+        unreadable: count(|fate| matches!(fate, Fate::Unreadable { .. })),
         reads: record.reads.len() as u64,
         ..Verdict::default()
     };

@@ -3,6 +3,8 @@
 //! A source that lost its tail no longer holds some events that have results, and has given their
 //! offsets to others. Such a result is accepted only if it is of an event that a client sent, no more
 //! often than it was sent, and the source does go on from that offset or an earlier one.
+//! Likewise, a result with no id is accepted only for an unreadable record that was sent with no
+//! answer, or was given that very offset.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -51,10 +53,12 @@ pub(super) fn serial_order(
         let wait = sent_at.map(|sent_at| seen.at.saturating_sub(sent_at));
         verdict.longest_wait = verdict.longest_wait.max(wait.unwrap_or_default());
     }
-    let mut order = Vec::new();
+    let (mut order, mut unreadable) = (Vec::new(), gather_unreadable(&record.sent));
     for partition in partitions {
         check_places_rise(partition)?;
-        verdict.outlived_source += trace(partition, &mut attempts, sources, &mut order)?;
+        let unreadable = unreadable.remove(&partition.name).unwrap_or_default();
+        verdict.outlived_source +=
+            trace(partition, (&mut attempts, unreadable), sources, &mut order)?;
     }
     order.sort_unstable_by_key(|traced| traced.step.answer.place);
     check_http_results(&record.sent, &order)?;
@@ -68,12 +72,30 @@ fn gather(sent: &[Sent]) -> AttemptsById<'_> {
         let none = Attempts { event, first_at: *at, unspent: 0, acknowledged_at: None };
         let attempts = by_id.entry(event.id).or_insert(none);
         attempts.first_at = attempts.first_at.min(*at);
-        attempts.unspent += u32::from(!matches!(fate, Fate::Refused));
+        attempts.unspent += u32::from(!matches!(fate, Fate::Refused | Fate::Unreadable { .. }));
         if let Fate::Acknowledged { .. } = fate {
             attempts.acknowledged_at = Some(*at);
         }
     }
     by_id
+}
+
+/// For each partition, the offsets that its unreadable records were given, where they are known.
+fn gather_unreadable(sent: &[Sent]) -> BTreeMap<(Stream, u32), Vec<Option<u64>>> {
+    let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+    for Sent { event, fate, .. } in sent {
+        if let Fate::Unreadable { partition, offset } = *fate {
+            by_partition.entry((event.stream, partition)).or_default().push(offset);
+        }
+    }
+    by_partition
+}
+
+/// Charges a result to one unreadable record, and says whether there was one.
+fn spend_unreadable(unreadable: &mut Vec<Option<u64>>, answer: &Answer) -> bool {
+    let find = |offset| unreadable.iter().rposition(|it| *it == offset);
+    let index = answer.id.is_none().then(|| find(Some(answer.offset)).or_else(|| find(None)));
+    index.flatten().map(|index| unreadable.remove(index)).is_some()
 }
 
 fn at_offset<T>(records: &[(u64, T)], offset: u64) -> Option<&T> {
@@ -100,7 +122,7 @@ fn check_places_rise(partition: &Partition) -> Result<()> {
 /// holds the later. Returns how many results outlived their input.
 fn trace(
     partition: &Partition,
-    attempts: &mut AttemptsById,
+    (attempts, mut unreadable): (&mut AttemptsById, Vec<Option<u64>>),
     sources: Sources,
     order: &mut Vec<Traced>,
 ) -> Result<u64> {
@@ -115,11 +137,16 @@ fn trace(
         if input.is_none() && inputs.peek().is_some_and(|(offset, _)| *offset > answer.offset) {
             break;
         }
+        let was_unreadable = spend_unreadable(&mut unreadable, &answer);
         let event = match (input, &sent) {
             (Some((_, event)), _) => *event,
             (None, Some(sent)) if sources == Sources::MayLoseTails => {
                 outlived += 1;
                 Some(*sent.event)
+            }
+            (None, None) if sources == Sources::MayLoseTails && was_unreadable => {
+                outlived += 1;
+                None
             }
             (None, _) => {
                 let evidence = format!("{name} has no input for {answer:?}");
@@ -175,9 +202,13 @@ fn check_http_results(sent: &[Sent], order: &[Traced]) -> Result<()> {
 /// How many acknowledged events the sources lack. Every one that they hold has its result.
 fn count_lost(sent: &[Sent], partitions: &PartitionsByName, sources: Sources) -> Result<u64> {
     let mut lost = sent.iter().filter(|Sent { event, fate, .. }| {
-        let Fate::Acknowledged { partition, offset } = *fate else { return false };
+        let (partition, offset, event_there) = match *fate {
+            Fate::Acknowledged { partition, offset } => (partition, offset, Some(*event)),
+            Fate::Unreadable { partition, offset: Some(offset) } => (partition, offset, None),
+            _ => return false,
+        };
         let partition = partitions.get(&(event.stream, partition));
-        partition.and_then(|it| at_offset(&it.inputs, offset)) != Some(&Some(*event))
+        partition.and_then(|it| at_offset(&it.inputs, offset)) != Some(&event_there)
     });
     if sources == Sources::Whole
         && let Some(sent) = lost.next()

@@ -3,9 +3,11 @@
 //! The producer is not idempotent, and never retries in secret. An attempt that fails is recorded as
 //! unknown, and its events are sent again as a new attempt. So the record says exactly how often an
 //! event may be in the source, even after brokers have lost what they knew of producers.
+//! Some batches are odd. Events that one of them makes unreadable are sent again too.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -22,6 +24,7 @@ use crate::Stream;
 use crate::chaos::{Fate, Ledger, Seen, Sent};
 use crate::load::Draft;
 use crate::model::{Answer, Event};
+use crate::odd::Oddity;
 use crate::verify::Promise;
 
 const TICK: Duration = Duration::from_millis(20);
@@ -34,6 +37,9 @@ const MAX_BACKLOG_SECONDS: u64 = 5;
 /// Partitions take turns at a right clock, a backfill of eight days ago, one of ten years ago, and a
 /// clock that is as far ahead as brokers accept.
 const CLOCK_ERRORS_MINUTES: [i64; 4] = [0, -8 * 1440, -3650 * 1440, 50];
+
+/// Of this many batches, one has each oddity.
+const ODD_BATCHES_PERIOD: u64 = 97;
 
 /// A record to be sent.
 #[derive(Clone)]
@@ -146,29 +152,43 @@ async fn send(
         shared.outbox.lock().extend(batches.into_values().flatten());
         return None;
     };
-    let mut writer = BatchWriter::default();
-    let encoded = batches.iter().map(|(partition, batch)| {
-        let turn = partition.1 as usize % CLOCK_ERRORS_MINUTES.len();
-        writer.set_clock_error_ms(CLOCK_ERRORS_MINUTES[turn] * 60_000);
-        batch.iter().for_each(|outgoing| writer.push(None, Some(&outgoing.value), &[]));
-        (shared.ledger.source(*partition), writer.finish(None, Compression::Lz4))
+    let oddities: Vec<_> = batches.iter().map(|_| next_oddity(shared)).collect();
+    let encoded = batches.iter().zip(&oddities).map(|((partition, batch), oddity)| {
+        (shared.ledger.source(*partition), encode(batch, *oddity))
     });
     let (encoded, at) = (encoded.collect(), shared.now());
     let answer = timeout(REQUEST_TIMEOUT, connection.produce(Acks::All, encoded)).await;
     let offsets = answer.ok().and_then(Result::ok);
-    for (index, ((_, partition), batch)) in batches.into_iter().enumerate() {
+    for (index, ((_, partition), mut batch)) in batches.into_iter().enumerate() {
         let base = offsets.as_ref().and_then(|offsets| offsets[index].clone().ok());
-        let sent = (0..).zip(&batch).map(|(number, outgoing): (u64, _)| {
-            let acknowledged =
-                |base| Fate::Acknowledged { partition, offset: base as u64 + number };
-            Sent { event: outgoing.event, at, fate: base.map_or(Fate::Unknown, acknowledged) }
+        let readable = oddities[index].map_or(batch.len(), |oddity| oddity.readable(batch.len()));
+        let sent = batch.iter().enumerate().map(|(number, outgoing)| {
+            let fate = match base.map(|base| base as u64 + number as u64) {
+                offset if number >= readable => Fate::Unreadable { partition, offset },
+                Some(offset) => Fate::Acknowledged { partition, offset },
+                None => Fate::Unknown,
+            };
+            Sent { event: outgoing.event, at, fate }
         });
         shared.record.lock().sent.extend(sent);
-        if base.is_none() {
-            shared.outbox.lock().extend(batch);
-        }
+        shared.outbox.lock().extend(batch.drain(base.map_or(0, |_| readable)..));
     }
     offsets.filter(|offsets| offsets.iter().all(Result::is_ok)).map(|_| connection)
+}
+
+fn next_oddity(shared: &Shared) -> Option<Oddity> {
+    let number = shared.batches_begun.fetch_add(1, Ordering::Relaxed);
+    Oddity::ALL.get((number % ODD_BATCHES_PERIOD) as usize).copied()
+}
+
+fn encode(batch: &[Outgoing], oddity: Option<Oddity>) -> Bytes {
+    let values = batch.iter().map(|outgoing| &outgoing.value);
+    if let Some(oddity) = oddity {
+        return oddity.batch(&values.collect::<Vec<_>>());
+    }
+    let mut writer = BatchWriter::default();
+    values.for_each(|value| writer.push(None, Some(value), &[]));
+    writer.finish(None, Compression::Lz4)
 }
 
 /// Follows every results partition from its end. What Kafka loses it reads again when it is back.

@@ -44,6 +44,7 @@ struct Shared {
     /// The probes that have no result yet.
     probes: Mutex<HashMap<EventId, Outgoing>>,
     exports_begun: AtomicU64,
+    batches_begun: AtomicU64,
     /// No more load is drawn, though probes are still sent.
     load_ended: CancellationToken,
     closed: CancellationToken,
@@ -95,6 +96,7 @@ impl Clients {
             outbox: Mutex::default(),
             probes: Mutex::default(),
             exports_begun: AtomicU64::new(0),
+            batches_begun: AtomicU64::new(0),
             load_ended: CancellationToken::new(),
             closed: CancellationToken::new(),
         });

@@ -26,6 +26,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
 - [exactly-once-results](exactly-once-results.md): the broker's duplicate check as a conditional append.
 - [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
+- [odd-batches](odd-batches.md): one odd batch stopped the ledger; reading as Java does, holding a partition, and skipping exactly.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.
 - [mesh](mesh.md): the engine's thread only queues, and a task writes.
 

@@ -15,3 +15,5 @@ Batches of up to 16 MiB are still decompressed at once and read in place. In a l
 over 16 MiB is only counted, and its event is rejected as `too_large`. A reader keeps eight half-read
 batches; with more at once it is slower, and still right. Snappy has no streams within a block, but a
 block grows at most 22-fold.
+
+[odd-batches](odd-batches.md) later made every compressed batch a stream, and moved the long ones to another thread.

@@ -53,9 +53,14 @@ def web_pages(address):
 
 def oddly_encoded(cluster, ledger, workload):
     results = Tail(cluster.brokers, ["transfers.results"], [])
-    for partition, encoding in enumerate(odd_batches.ENCODINGS):
+    cases = [(encoding, None) for encoding in odd_batches.ENCODINGS] + [("lz4 in stored blocks", 7)]
+    for partition, (encoding, fault) in enumerate(cases):
         values = [json.dumps(workload.event("transfers")).encode() for _ in range(20)] + [None, b""]
-        if error := odd_batches.produce(cluster.admin, "transfers", partition, odd_batches.batch(encoding, values)):
+        batch = odd_batches.batch(encoding, values, fault)
+        if fault is not None:
+            # From the fault on, each offset must be malformed, as a record with no value is.
+            values[fault:] = [None] * (len(values) - fault)
+        if error := odd_batches.produce(cluster.admin, "transfers", partition, batch):
             expect(False, f"Kafka refused {encoding} with the error {error}, so the ledger was not tried")
             continue
         wait_until(lambda: results.poll() or len(results.messages) >= len(values), PATIENCE_S)

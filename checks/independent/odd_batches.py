@@ -1,4 +1,4 @@
-"""Writes batches that are valid, and that Kafka accepts, but that no stock producer would encode this way."""
+"""Writes batches that Kafka accepts, but that no stock producer would encode this way."""
 
 import gzip
 import io
@@ -31,10 +31,11 @@ def sized(data):
     return signed(-1) if data is None else signed(len(data)) + data
 
 
-def record(number, value):
+def record(number, value, size_error=0):
     """It has an empty key, a time before the batch's, a header with no value and one with no name."""
     headers = signed(2) + sized(b"none") + sized(None) + sized(b"") + sized(b"\xff")
-    return sized(b"\0" + signed(-number) + signed(number) + sized(b"") + sized(value) + headers)
+    body = b"\0" + signed(-number) + signed(number) + sized(b"") + sized(value) + headers
+    return signed(len(body) + size_error) + body
 
 
 def pieces(data):
@@ -81,11 +82,12 @@ ENCODINGS = {
 }
 
 
-def batch(encoding, values):
+def batch(encoding, values, fault=None):
+    """The record numbered `fault` claims a wrong size, which Kafka does not check in a compressed batch."""
     codec, encode = ENCODINGS[encoding]
     time_ms = int(time.time() * 1000)
     rest = struct.pack(">hiqqqhii", codec, len(values) - 1, time_ms, time_ms, -1, -1, -1, len(values))
-    rest += encode(b"".join(record(number, value) for number, value in enumerate(values)))
+    rest += encode(b"".join(record(number, value, number == fault) for number, value in enumerate(values)))
     return struct.pack(">qiibI", 0, len(rest) + 9, -1, 2, crc32c(rest)) + rest
 
 

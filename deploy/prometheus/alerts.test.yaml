@@ -148,3 +148,23 @@ tests:
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{ labels: '{alertname="LedgerlineApplicationFaults"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - series: ledgerline_alert{kind="source_deleted",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="source_damaged",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="source_unsupported",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="source_unreadable",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="source_gap",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineSourceHeld"}', value: 4 }
+          - { labels: '{alertname="LedgerlineSourceGap"}', value: 1 }

@@ -45,6 +45,17 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Unread events in {{ $labels.subject }} have used a quarter of their retention." }
 
+      - alert: LedgerlineSourceHeld
+        expr: |
+          max by (job, kind, subject) (ledgerline_alert{kind=~"source_(deleted|damaged|unsupported|unreadable)"}) == 1
+        labels: { severity: critical }
+        annotations: { summary: "Source partition {{ $labels.subject }} cannot be read, and its events wait." }
+
+      - alert: LedgerlineSourceGap
+        expr: max by (job, subject) (ledgerline_alert{kind="source_gap"}) == 1
+        labels: { severity: warning }
+        annotations: { summary: "Kafka has lost or removed records of {{ $labels.subject }}." }
+
       - alert: LedgerlineUnsafeTopic
         expr: max by (job, subject) (ledgerline_alert{kind="unsafe_topic"}) == 1
         labels: { severity: critical }

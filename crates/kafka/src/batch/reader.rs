@@ -134,7 +134,6 @@ impl Batch<'_> {
                 legacy::read(self, decoder, &mut cursor.next_offset, budget_bytes, visit)
             }
             _ if cursor.remaining < 0 => Err(Flaw::Fault("its count of records is negative")),
-            _ if cursor.remaining == 0 => Ok(Continue(())),
             None => self.read_plain(&mut cursor, visit),
             Some(codec) => self.resume(codec, scratch, from_offset, &mut cursor).and_then(|()| {
                 let flow = self.read_compressed(scratch, &mut cursor, budget_bytes, visit)?;

@@ -17,7 +17,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  * Each question is a batch with its length before it, and then a byte that says whether partition 0
  * of the topic holds it. The answer is two lines: what the consumer's decoder makes of the bytes, and
  * what a real consumer returns from the broker. A record is written as offset:key:value, and a
- * failure as "fault".
+ * failure as "fault". A size that only a larger heap could settle is "too-large".
  */
 public class Oracle {
     static final int MOST_KEPT_BYTES = 16 << 20;
@@ -61,6 +61,8 @@ public class Oracle {
                     next = record.offset() + 1;
                 }
             }
+        } catch (OutOfMemoryError failure) {
+            return "too-large";
         } catch (RuntimeException | Error failure) {
             answer.append("fault");
         }

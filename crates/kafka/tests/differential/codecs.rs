@@ -131,9 +131,10 @@ fn stored_zstd_frame(dice: &mut Dice, bytes: &[u8]) -> Vec<u8> {
     let has_size = dice.below(2) == 0;
     let window = (dice.pick(&[10, 17, 17, 27, 27, 28, 31]) - 10) << 3 | dice.pick(&[0, 0, 0, 7]);
     let mut frame = vec![0x28, 0xb5, 0x2f, 0xfd, if has_size { 0x80 } else { 0 }, window];
-    let size = bytes.len() as u32 + u32::from(dice.odd("wrong content size", 8));
+    let size = bytes.len() as u32 + u32::from(dice.odd("wrong content size", 4));
     frame.extend(if has_size { size.to_le_bytes().to_vec() } else { Vec::new() });
-    let blocks = pieces(dice, bytes, 128 << 10);
+    let mut blocks = pieces(dice, bytes, 128 << 10);
+    blocks.extend(dice.odd("empty last block", 3).then_some(&[][..]));
     for (index, block) in blocks.iter().enumerate() {
         let header = (block.len() as u32) << 3 | u32::from(index + 1 == blocks.len());
         frame.extend([&header.to_le_bytes()[..3], block].concat());
@@ -141,10 +142,27 @@ fn stored_zstd_frame(dice: &mut Dice, bytes: &[u8]) -> Vec<u8> {
     frame
 }
 
+/// A frame of stored blocks, as Zstandard's versions 0.1 to 0.7 wrote it.
+fn early_zstd_frame(dice: &mut Dice, bytes: &[u8]) -> Vec<u8> {
+    let mut frame = match 1 + dice.below(7) as u8 {
+        1 => vec![0xfd, 0x2f, 0xb5, 0x1e],
+        version @ ..4 => vec![0x20 + version, 0xb5, 0x2f, 0xfd],
+        version @ ..7 => vec![0x20 + version, 0xb5, 0x2f, 0xfd, 6],
+        _ => vec![0x27, 0xb5, 0x2f, 0xfd, 0, 7 << 3],
+    };
+    for block in pieces(dice, bytes, 64 << 10) {
+        frame.extend([&(block.len() as u32 | 1 << 22).to_be_bytes()[1..], block].concat());
+    }
+    frame.extend([3 << 6, 0, 0]);
+    frame
+}
+
 fn zstd_frame(dice: &mut Dice, bytes: &[u8]) -> Vec<u8> {
     let skippable = b"\x53\x2a\x4d\x18\x03\0\0\0odd";
     let mut frame = if dice.odd("skippable frame", 8) { skippable.to_vec() } else { Vec::new() };
-    if dice.odd("stored frame", 4) {
+    if dice.odd("early zstd", 16) {
+        return early_zstd_frame(dice, bytes);
+    } else if dice.odd("stored frame", 4) {
         frame.extend(stored_zstd_frame(dice, bytes));
         return frame;
     }

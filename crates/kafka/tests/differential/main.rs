@@ -120,21 +120,52 @@ fn read(bytes: &[u8], scratch: &mut Scratch, mut dice: Option<&mut Dice>) -> Res
     }
 }
 
-/// The batch as the broker stored it, unless it refused it.
-async fn store(client: &Client, connection: &mut Connection, batch: &[u8]) -> Option<Vec<u8>> {
-    let partition = TopicPartition::new(TOPIC, 0);
-    // A broker hangs up on some requests that it cannot parse.
-    if connection.is_broken() {
-        *connection = client.connect_to_leader(&partition).await.unwrap();
+/// A broker, and a Java consumer of its one partition.
+struct Rig {
+    oracle: Oracle,
+    client: Client,
+    connection: Connection,
+    _kafka: TestCluster,
+}
+
+impl Rig {
+    async fn start() -> Rig {
+        let kafka = TestCluster::steady_broker();
+        let client = Client::new([kafka.bootstrap()]);
+        let topic =
+            NewTopic { name: TOPIC.into(), partitions: 1, replicas: 1, settings: Vec::new() };
+        client.create_topic(&topic).await.unwrap();
+        client.offsets(TOPIC, OffsetOf::End).await.unwrap();
+        let connection = client.connect_to_leader(&TopicPartition::new(TOPIC, 0)).await.unwrap();
+        Rig { oracle: Oracle::start(&kafka), client, connection, _kafka: kafka }
     }
-    let offset = connection.produce_one(&partition, batch.to_vec().into()).await.ok()?;
-    let topic_id = client.metadata().topic(TOPIC).unwrap().id;
-    let from = Position::at(offset);
-    let asked = FetchPartition { partition, topic_id, current_leader_epoch: -1, from };
-    let limits = FetchLimits { wait: Duration::from_secs(60), partition_bytes: 1, total_bytes: 1 };
-    match connection.fetch(&[asked], limits).await.unwrap().remove(0).unwrap() {
-        FetchOutcome::Records(fetched) => Some(fetched.bytes.into()),
-        FetchOutcome::Diverged(_) => unreachable!("no leader epoch was named"),
+
+    /// The batch as the broker stored it, unless it refused it.
+    async fn store(&mut self, batch: &[u8]) -> Option<Vec<u8>> {
+        let partition = TopicPartition::new(TOPIC, 0);
+        let offset = match self.connection.produce_one(&partition, batch.to_vec().into()).await {
+            Ok(offset) => offset,
+            // A batch that claims gigabytes can kill the broker, which would then refuse all others.
+            Err(Error::Unreachable { .. }) => {
+                *self = Rig::start().await;
+                return None;
+            }
+            Err(error) => {
+                let is_verdict =
+                    !error.is_retriable() || error.code() == Some(ErrorCode::CorruptMessage);
+                assert!(is_verdict, "the broker is unwell: {error}");
+                return None;
+            }
+        };
+        let (topic_id, from) =
+            (self.client.metadata().topic(TOPIC).unwrap().id, Position::at(offset));
+        let asked = FetchPartition { partition, topic_id, current_leader_epoch: -1, from };
+        let limits =
+            FetchLimits { wait: Duration::from_secs(60), partition_bytes: 1, total_bytes: 1 };
+        match self.connection.fetch(&[asked], limits).await.unwrap().remove(0).unwrap() {
+            FetchOutcome::Records(fetched) => Some(fetched.bytes.into()),
+            FetchOutcome::Diverged(_) => unreachable!("no leader epoch was named"),
+        }
     }
 }
 
@@ -159,9 +190,19 @@ fn compare(
 ) -> Result<&'static str, String> {
     let [decoded, consumed] = oracle.ask(batch, is_stored);
     let ours = match read(batch, scratch, None) {
-        Err(Error::Unsupported(_)) if !is_stored => return Ok("held"),
+        // No broker writes an offset outside its batch, so no result could name it.
+        Err(Error::Unsupported(why))
+            if !is_stored
+                && (why.contains("offset lies")
+                    || decoded.last().is_some_and(|it| it == FAULT)) =>
+        {
+            return Ok("held");
+        }
         ours => ours.map_err(|error| error.to_string())?,
     };
+    if decoded == ["too-large"] {
+        return Ok("beyond the oracle's heap");
+    }
     let differ = |what, theirs: &[String]| {
         let same = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
         Err(format!(
@@ -193,6 +234,12 @@ fn compare(
     Ok(if ours.last().is_some_and(|last| last == FAULT) { "faulty" } else { "whole" })
 }
 
+fn batch_of_one() -> Vec<u8> {
+    let mut writer = BatchWriter::default();
+    writer.push(None, None, &[]);
+    writer.finish(None, Compression::None).into()
+}
+
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| text.parse().expect("a number"))
 }
@@ -201,14 +248,7 @@ fn setting(name: &str, default: u64) -> u64 {
 async fn random_odd_batches_are_read_as_java_reads_them() {
     let (first_seed, batches) =
         (setting("LEDGERLINE_FUZZ_SEED", 0), setting("LEDGERLINE_FUZZ_BATCHES", 2000));
-    let kafka = TestCluster::steady_broker();
-    let client = Client::new([kafka.bootstrap()]);
-    let topic = NewTopic { name: TOPIC.into(), partitions: 1, replicas: 1, settings: Vec::new() };
-    client.create_topic(&topic).await.unwrap();
-    client.offsets(TOPIC, OffsetOf::End).await.unwrap();
-    let mut connection = client.connect_to_leader(&TopicPartition::new(TOPIC, 0)).await.unwrap();
-    let (mut oracle, mut scratch) = (Oracle::start(&kafka), Scratch::default());
-
+    let (mut rig, mut scratch) = (Rig::start().await, Scratch::default());
     let (mut outcomes, mut differences) = (BTreeMap::<_, u64>::new(), Vec::new());
     for seed in first_seed..first_seed + batches {
         let dice = &mut Dice { random: StdRng::seed_from_u64(seed), oddities: Vec::new() };
@@ -216,12 +256,12 @@ async fn random_odd_batches_are_read_as_java_reads_them() {
             (records::old_message(dice), None)
         } else {
             let batch = records::batch(dice);
-            let stored = store(&client, &mut connection, &batch).await;
+            let stored = rig.store(&batch).await;
             (batch, stored)
         };
         let place = if stored.is_some() { "stored" } else { "not stored" };
         let batch = (stored.as_deref().unwrap_or(&sent), stored.is_some());
-        match compare(batch, &mut oracle, &mut scratch, dice) {
+        match compare(batch, &mut rig.oracle, &mut scratch, dice) {
             Ok(outcome) => *outcomes.entry((place, outcome)).or_default() += 1,
             Err(difference) => {
                 dice.oddities.sort_unstable();
@@ -232,6 +272,8 @@ async fn random_odd_batches_are_read_as_java_reads_them() {
         }
     }
     println!("{outcomes:?}");
+    let is_well = rig.store(&batch_of_one()).await.is_some();
+    assert!(is_well, "the broker refuses even a plain batch, so its verdicts mean nothing");
     assert!(
         differences.is_empty(),
         "{} differences:\n{}",

@@ -1,10 +1,8 @@
 //! Random batches and old messages, with valid checksums and odd contents.
 
-use ledgerline_kafka::{BatchWriter, Compression};
-
-use super::Dice;
 use super::codecs::compress;
 use super::forgery::{HEADER_BYTES, with_body};
+use super::{Dice, batch_of_one};
 
 const GIANT_BYTES: usize = (16 << 20) + 1;
 
@@ -103,9 +101,7 @@ pub fn batch(dice: &mut Dice) -> Vec<u8> {
         last_delta = dice.pick(&[last_delta, (count - 1).max(0), i32::MAX]);
     }
 
-    let mut template = BatchWriter::default();
-    template.push(None, None, &[]);
-    let mut header = template.finish(None, Compression::None)[..HEADER_BYTES].to_vec();
+    let mut header = batch_of_one()[..HEADER_BYTES].to_vec();
     header[23..27].copy_from_slice(&last_delta.to_be_bytes());
     header[57..].copy_from_slice(&count.to_be_bytes());
     // These are the flags for log append time, a transaction, control and a delete horizon.

@@ -205,6 +205,11 @@ impl Node {
         self.events_until(at, last).into_iter().filter_map(|(_, value, _)| value).collect()
     }
 
+    /// Other tests on the same broker may cause alerts about other things.
+    fn source_alerts(&self) -> Vec<ledgerline_node::status::Alert> {
+        self.log.alerts().into_iter().filter(|alert| alert.kind.starts_with("source_")).collect()
+    }
+
     /// Waits for an alert of this kind, and returns its message. The node must not stop meanwhile.
     fn wait_for_alert(&self, kind: &str) -> String {
         let deadline = std::time::Instant::now() + PATIENCE;

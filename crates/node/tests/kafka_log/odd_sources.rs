@@ -93,7 +93,7 @@ async fn records_before_a_fault_arrive_and_the_rest_are_unreadable_wherever_read
             (ledger.start().await, Position { leader_epoch: 0, offset: offset as i64 });
         node.follow(0, at);
         assert_eq!(node.values_until(&mut at, "g"), expected[offset..]);
-        assert_eq!(node.log.alerts(), []);
+        assert_eq!(node.source_alerts(), []);
     }
 }
 

@@ -178,7 +178,7 @@ async fn deleted_unread_input_holds_only_its_partition_until_a_decision_covers_e
     let decision = skip(0..2);
     node.log.handle(LogCommand::Decided(decision.clone()));
     assert_eq!(node.values_until(&mut { START }, "c"), ["c"]);
-    assert_eq!(node.log.alerts(), []);
+    assert_eq!(node.source_alerts(), []);
 
     // A node that starts later finds the decision in its checkpoint.
     ledger.created.as_mut().unwrap().1.lanes[0].decisions.push(decision);
@@ -230,7 +230,7 @@ async fn deleted_input_raises_no_alert_on_a_replica_that_is_behind_its_lane() {
         caught_up.follow(0, START);
         caught_up.wait_for_alert("source_deleted");
     }
-    assert_eq!(behind.log.alerts(), []);
+    assert_eq!(behind.source_alerts(), []);
     let mut ordered = Position { leader_epoch: 0, offset: 2 };
     behind.follow(0, ordered);
     assert_eq!(behind.values_until(&mut ordered, "c"), ["c"]);

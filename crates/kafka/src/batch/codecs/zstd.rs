@@ -21,11 +21,14 @@ pub(super) struct Zstd {
     /// Whether the library has given all that it can without more input.
     is_drained: bool,
     is_between_frames: bool,
+    /// Once a frame has ended in the last piece, Java takes a truncated frame after it for the end.
+    may_end: bool,
 }
 
 impl Zstd {
     pub fn begin(&mut self) -> Result<(), Flaw> {
         (self.piece_end, self.is_drained, self.is_between_frames) = (0, true, true);
+        self.may_end = true;
         self.context.reset(ResetDirective::SessionOnly).map(drop).map_err(flaw)
     }
 
@@ -35,11 +38,12 @@ impl Zstd {
         while out.pos() < out.capacity() {
             if self.is_drained && input.progress.at == self.piece_end {
                 match input.rest().len() {
-                    0 if self.is_between_frames => return Ok(None),
                     0 if out.pos() > 0 => break,
+                    0 if self.may_end => return Ok(None),
                     0 => return Err(TRUNCATED),
                     rest_bytes => self.piece_end += rest_bytes.min(PIECE_BYTES),
                 }
+                self.may_end = false;
             }
             if self.is_between_frames {
                 input.progress.is_unusual |= input.progress.at > 0;
@@ -58,6 +62,7 @@ impl Zstd {
             };
             input.progress.at += used_bytes;
             self.is_between_frames = wanted_bytes == 0;
+            self.may_end |= self.is_between_frames;
             self.is_drained = self.is_between_frames || out.pos() < out.capacity();
             if self.is_between_frames && out.pos() > 0 {
                 break;

@@ -37,7 +37,6 @@ const MAX_BACKLOG_SECONDS: u64 = 5;
 /// Partitions take turns at a right clock, a backfill of eight days ago, one of ten years ago, and a
 /// clock that is as far ahead as brokers accept.
 const CLOCK_ERRORS_MINUTES: [i64; 4] = [0, -8 * 1440, -3650 * 1440, 50];
-
 /// Of this many batches, one has each oddity.
 const ODD_BATCHES_PERIOD: u64 = 97;
 
@@ -154,7 +153,7 @@ async fn send(
     };
     let oddities: Vec<_> = batches.iter().map(|_| next_oddity(shared)).collect();
     let encoded = batches.iter().zip(&oddities).map(|((partition, batch), oddity)| {
-        (shared.ledger.source(*partition), encode(batch, *oddity))
+        (shared.ledger.source(*partition), encode(partition.1, batch, *oddity))
     });
     let (encoded, at) = (encoded.collect(), shared.now());
     let answer = timeout(REQUEST_TIMEOUT, connection.produce(Acks::All, encoded)).await;
@@ -181,12 +180,14 @@ fn next_oddity(shared: &Shared) -> Option<Oddity> {
     Oddity::ALL.get((number % ODD_BATCHES_PERIOD) as usize).copied()
 }
 
-fn encode(batch: &[Outgoing], oddity: Option<Oddity>) -> Bytes {
+fn encode(partition: u32, batch: &[Outgoing], oddity: Option<Oddity>) -> Bytes {
     let values = batch.iter().map(|outgoing| &outgoing.value);
     if let Some(oddity) = oddity {
         return oddity.batch(&values.collect::<Vec<_>>());
     }
     let mut writer = BatchWriter::default();
+    let turn = partition as usize % CLOCK_ERRORS_MINUTES.len();
+    writer.set_clock_error_ms(CLOCK_ERRORS_MINUTES[turn] * 60_000);
     values.for_each(|value| writer.push(None, Some(value), &[]));
     writer.finish(None, Compression::Lz4)
 }

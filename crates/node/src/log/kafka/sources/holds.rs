@@ -16,7 +16,12 @@ const LOSS_SHOWN_FOR: Duration = Duration::from_secs(3600);
 /// The arguments with which `skip-input` gives up these offsets. An alert that holds them is the
 /// command's proof that the ledger waits exactly there.
 pub fn skip_arguments(partition: &TopicPartition, offsets: &Range<i64>) -> String {
-    format!("--partition {partition} --offsets {}..{}`", offsets.start, offsets.end)
+    format!("--partition {} --offsets {offsets:?}`", short(partition))
+}
+
+/// A partition as Kafka's tools write it.
+fn short(partition: &TopicPartition) -> String {
+    format!("{}-{}", partition.topic, partition.index)
 }
 
 #[derive(Default)]
@@ -112,12 +117,12 @@ impl Holds {
 
     fn report_loss(&self, name: &TopicPartition, message: String) {
         tracing::warn!("{message}");
-        let alert = Alert { kind: "source_gap".into(), subject: name.to_string(), message };
+        let alert = Alert { kind: "source_gap".into(), subject: short(name), message };
         self.losses.lock().insert(name.clone(), (Instant::now(), alert));
     }
 
     fn raise(&self, name: &TopicPartition, kind: &str, message: String) {
-        let alert = Alert { kind: kind.into(), subject: name.to_string(), message };
+        let alert = Alert { kind: kind.into(), subject: short(name), message };
         if self.held.lock().insert(name.clone(), alert.clone()).as_ref() != Some(&alert) {
             tracing::error!("{}", alert.message);
         }

@@ -136,7 +136,8 @@ fn stored_zstd_frame(dice: &mut Dice, bytes: &[u8]) -> Vec<u8> {
     let mut blocks = pieces(dice, bytes, 128 << 10);
     blocks.extend(dice.odd("empty last block", 3).then_some(&[][..]));
     for (index, block) in blocks.iter().enumerate() {
-        let header = (block.len() as u32) << 3 | u32::from(index + 1 == blocks.len());
+        let kind = if block.is_empty() && dice.odd("empty compressed block", 3) { 4 } else { 0 };
+        let header = (block.len() as u32) << 3 | kind | u32::from(index + 1 == blocks.len());
         frame.extend([&header.to_le_bytes()[..3], block].concat());
     }
     frame

@@ -10,6 +10,7 @@ mod gzip;
 mod lz4;
 mod snappy;
 mod zstd;
+mod zstd_leniency;
 
 use super::Flaw;
 

@@ -1,22 +1,21 @@
 //! Zstandard: any number of frames, with windows of up to 128 MiB, which is Java's limit too.
 
 use ::zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode as Code;
-use ::zstd::zstd_safe::{DCtx, InBuffer, OutBuffer, ResetDirective, get_frame_content_size};
+use ::zstd::zstd_safe::{DCtx, InBuffer, OutBuffer, ResetDirective};
 
+use super::zstd_leniency::{Mending, mending};
 use super::{Flaw, GARBLED, Input, TRUNCATED};
 
 /// Java hands the library its input in pieces of this size: a block and its header.
 const PIECE_BYTES: usize = (128 << 10) + 3;
-/// The frames of Zstandard's versions before 1.0, some of which Java's library still reads.
+/// The frames of Zstandard's versions before 1.0, some of which some builds of Java's library read.
 const EARLY_MAGICS: std::ops::RangeInclusive<u32> = 0xfd2f_b51e..=0xfd2f_b527;
-/// A flag of a frame's header.
-const HAS_NO_WINDOW: u8 = 0x20;
-/// 128 KiB, as a frame's header writes it.
-const WINDOW_OF_A_BLOCK: u8 = 7 << 3;
 
 #[derive(Default)]
 pub(super) struct Zstd {
     context: DCtx<'static>,
+    /// A copy of the input, once a frame has had to be mended.
+    mended: Vec<u8>,
     piece_end: usize,
     /// Whether the library has given all that it can without more input.
     is_drained: bool,
@@ -28,7 +27,7 @@ pub(super) struct Zstd {
 impl Zstd {
     pub fn begin(&mut self) -> Result<(), Flaw> {
         (self.piece_end, self.is_drained, self.is_between_frames) = (0, true, true);
-        self.may_end = true;
+        (self.may_end, self.mended) = (true, Vec::new());
         self.context.reset(ResetDirective::SessionOnly).map(drop).map_err(flaw)
     }
 
@@ -46,21 +45,13 @@ impl Zstd {
                 self.may_end = false;
             }
             if self.is_between_frames {
-                input.progress.is_unusual |= input.progress.at > 0;
-                let magic = input.rest().first_chunk().map(|magic| u32::from_le_bytes(*magic));
-                if magic.is_some_and(|magic| EARLY_MAGICS.contains(&magic)) {
-                    return Err(Flaw::Beyond("it is in a format of Zstandard from before 1.0"));
-                }
+                self.begin_frame(input, out.capacity())?;
             }
-            let piece = &input.bytes[input.progress.at..self.piece_end];
-            let (used_bytes, wanted_bytes) = match self.decompress(piece, &mut out) {
-                Err(GARBLED) if self.is_between_frames => {
-                    input.progress.is_unusual = true;
-                    self.decompress_small_frame(piece, &mut out)?
-                }
-                outcome => outcome?,
-            };
-            input.progress.at += used_bytes;
+            let bytes = if self.mended.is_empty() { input.bytes } else { &self.mended };
+            let mut piece = InBuffer::around(&bytes[input.progress.at..self.piece_end]);
+            let wanted_bytes =
+                self.context.decompress_stream(&mut out, &mut piece).map_err(flaw)?;
+            input.progress.at += piece.pos();
             self.is_between_frames = wanted_bytes == 0;
             self.may_end |= self.is_between_frames;
             self.is_drained = self.is_between_frames || out.pos() < out.capacity();
@@ -71,37 +62,24 @@ impl Zstd {
         Ok(Some(out.pos()))
     }
 
-    /// Returns how much of `piece` was used, and how much more input the frame wants.
-    fn decompress(
-        &mut self,
-        piece: &[u8],
-        out: &mut OutBuffer<[u8]>,
-    ) -> Result<(usize, usize), Flaw> {
-        let mut piece = InBuffer::around(piece);
-        let wanted_bytes = self.context.decompress_stream(out, &mut piece).map_err(flaw)?;
-        Ok((piece.pos(), wanted_bytes))
-    }
-
-    /// Java's version of the library lets a stored block be larger than the window, if its frame
-    /// fits into one read. Ours does not, so such a frame is tried again with a wider window.
-    #[cold]
-    fn decompress_small_frame(
-        &mut self,
-        piece: &[u8],
-        out: &mut OutBuffer<[u8]>,
-    ) -> Result<(usize, usize), Flaw> {
-        let mut piece = piece.to_vec();
-        let size_bytes = get_frame_content_size(&piece).ok().flatten().ok_or(GARBLED)?;
-        let [_, _, _, _, flags, window, ..] = &mut piece[..] else { return Err(GARBLED) };
-        if *flags & HAS_NO_WINDOW != 0 || size_bytes > out.capacity() as u64 {
-            return Err(GARBLED);
+    fn begin_frame(&mut self, input: &mut Input, room_bytes: usize) -> Result<(), Flaw> {
+        let start = input.progress.at;
+        let magic = input.rest().first_chunk().map(|magic| u32::from_le_bytes(*magic));
+        if magic.is_some_and(|magic| EARLY_MAGICS.contains(&magic)) {
+            return Err(Flaw::Beyond("it is in a format of Zstandard from before 1.0"));
         }
-        *window = WINDOW_OF_A_BLOCK.max(*window);
-        self.context.reset(ResetDirective::SessionOnly).map_err(flaw)?;
-        self.decompress(&piece, out)
-            .ok()
-            .filter(|(_, wanted_bytes)| *wanted_bytes == 0)
-            .ok_or(GARBLED)
+        let mending = mending(input.rest(), self.piece_end - start, room_bytes);
+        input.progress.is_unusual |= start > 0 || mending.is_some();
+        let Some(Mending { patches, skipped_bytes }) = mending else { return Ok(()) };
+        if self.mended.is_empty() {
+            self.mended = input.bytes.to_vec();
+        }
+        for (at, patch) in patches {
+            self.mended[start + at..][..patch.len()].copy_from_slice(&patch);
+        }
+        input.progress.at += skipped_bytes;
+        self.piece_end = self.piece_end.max(input.progress.at);
+        Ok(())
     }
 }
 

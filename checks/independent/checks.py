@@ -97,7 +97,11 @@ class History:
 
 def durable(history):
     final = {(m.topic, m.partition, m.offset): (m.key, m.value) for m in history.record.results}
+    # Beside foreign records, a result that Kafka lost may come back at another offset.
+    moved = {(*place[:2], *result) for place, result in final.items() if place[:2] in history.record.disturbed}
     for m in history.record.seen_live:
+        if (m.topic, m.partition, m.key, m.value) in moved:
+            continue
         if final.get((m.topic, m.partition, m.offset)) != (m.key, m.value):
             yield f"{m} is gone or changed"
     for answer in history.record.answers:

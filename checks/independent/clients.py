@@ -44,7 +44,8 @@ class Record:
     results: list = field(default_factory=list)
     writers: dict = field(default_factory=dict)  # The producer id at each (topic, partition, offset) of a repeated stamp.
     checkpoints: list = field(default_factory=list)  # As `checkpoints --json` lists them.
-    forged: list = field(default_factory=list)  # The topic, partition and offset of each foreign result.
+    disturbed: set = field(default_factory=set)  # The topic and partition of each foreign result that was sent.
+    forged: list = field(default_factory=list)  # The topic, partition and offset of those that are there in the end.
     incidents: list = field(default_factory=list)  # Stalls, crashes and undocumented answers.
     failed_exports: list = field(default_factory=list)  # Shown and not judged, as an outage may refuse one.
     sources_may_lose: bool = False  # All brokers may lose power, and are not told to fsync the sources.
@@ -98,7 +99,7 @@ def export(binary, config, folder, *flags):
 class Tail:
     """Reads topics from their start as `read_committed`, including partitions that are added later."""
 
-    def __init__(self, brokers, topics, messages):
+    def __init__(self, brokers, topics, messages, forged=None):
         settings = {"group.id": "unused", "enable.auto.commit": False, "enable.partition.eof": True}
         settings |= {"isolation.level": "read_committed", "auto.offset.reset": "earliest", "fetch.wait.max.ms": 20}
         settings |= {"receive.message.max.bytes": 2 * LARGEST_BYTES}
@@ -107,6 +108,7 @@ class Tail:
         self.brokers, self.topics, self.messages, self.statistics = brokers, topics, messages, "{}"
         self.at_end, self.last = {}, {}
         self.next_discovery = 0
+        self.forged = [] if forged is None else forged
 
     def fetch_state(self, topic, partition):
         """What the stock consumer itself says that it is doing in a partition."""
@@ -130,6 +132,7 @@ class Tail:
         for message in self.consumer.consume(5000, 0.02):
             place = (message.topic(), message.partition())
             if message.key() == STRANGER:
+                self.forged.append((*place, message.offset()))
                 continue
             if not message.error():
                 stamp = dict(message.headers() or ()).get(STAMP)
@@ -201,12 +204,12 @@ class Clients:
                 self._send_to(producer, topic, partition, event % (topic.encode(), partition))
         producer.flush()
 
-    def forge(self, topic, partition, value):
-        def delivered(_error, message):
-            self.record.forged.append((topic, partition, message.offset()))
-
-        producer = self._producer("none", {})
-        producer.produce(topic, value, STRANGER, partition, on_delivery=delivered)
+    def forge(self, topic, partition, value, seconds):
+        self.record.disturbed.add((topic, partition))
+        producer, end = self._producer("none", {}), time.monotonic() + seconds
+        while time.monotonic() < end:
+            producer.produce(topic, value, STRANGER, partition)
+            producer.poll(0.005)
         producer.flush()
 
     def produce(self, codec, rate):

@@ -90,7 +90,7 @@ def name_writers(admin, record):
 def read_final_state(cluster, record):
     tails = [
         Tail(cluster.brokers, list(model.TOPICS), record.sources),
-        Tail(cluster.brokers, RESULTS_TOPICS, record.results),
+        Tail(cluster.brokers, RESULTS_TOPICS, record.results, record.forged),
     ]
     deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:

@@ -4,7 +4,6 @@ import json
 import re
 import subprocess
 import time
-from pathlib import Path
 
 from confluent_kafka.admin import ConfigResource
 
@@ -54,18 +53,20 @@ def send_huge_record(cluster, clients):
 
 
 def forge_result(cluster, clients):
-    """A node must stop and name the cure, and the cure must lose and repeat nothing."""
+    """A steady foreign writer must raise an alert, and stop no node, also while a replica of each shard is killed."""
     topic, partition = cluster.random.choice(list(TOPICS)) + ".results", cluster.random.randrange(4)
-    clients.forge(topic, partition, b'{"offset":0,"epoch":1,"position":0,"id":"x","status":"applied","balance":1}')
-    if not wait_until(cluster.died_unasked, 120):
-        raise RuntimeError(f"no node stopped for a foreign record in {topic}-{partition}")
-    log = Path(cluster.folder, cluster.died_unasked()[0], "output.log").read_text(errors="replace")[-3000:]
-    if not (cure := re.search(rf'"{topic}-{partition}" = \d+', log)):
-        raise RuntimeError(f"a node stopped without naming the cure for a foreign record: {log}")
-    cluster.strike(cluster.every("node"))
-    text, heading = cluster.config.read_text(), "[kafka.foreign_records]\n"
-    text = re.sub(rf'"{topic}-{partition}" = \d+\n', "", text if heading in text else f"{text}\n{heading}")
-    cluster.config.write_text(text.replace(heading, f"{heading}{cure[0]}\n"))
+    forged = b'{"offset":0,"epoch":1,"position":0,"id":"x","status":"applied","balance":1}'
+
+    def alerted():
+        clients.forge(topic, partition, forged, seconds=2)
+        nodes = json.loads(cluster.command("status", "--config", cluster.config, "--json"))["nodes"]
+        alerts = [alert for node in nodes if node["status"] for alert in node["status"]["alerts"]]
+        return ("foreign_results", f"{topic}-{partition}") in [(alert["kind"], alert["subject"]) for alert in alerts]
+
+    if not wait_until(alerted, 120):
+        raise RuntimeError(f"no node raised an alert for foreign records in {topic}-{partition}")
+    cluster.strike(one_of_each_shard(cluster))
+    clients.forge(topic, partition, forged, seconds=5)
 
 
 def copy_ledger(cluster, clients):

@@ -103,6 +103,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: ledgerline_alert{kind="foreign_results",subject="transfers.results-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="results_held",subject="transfers.results-1",job="ledgerline",instance="a"}
+        values: _x6 1x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineForeignResults"}', value: 1 }
+          - { labels: '{alertname="LedgerlineResultsHeld"}', value: 1 }
+
+  - interval: 1m
+    input_series:
       - series: ledgerline_holding{job="ledgerline",instance="a"}
         values: 0+0x5 1x30
     promql_expr_test:

@@ -71,6 +71,17 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Source {{ $labels.subject }} grows without limit." }
 
+      - alert: LedgerlineForeignResults
+        expr: max by (job, subject) (ledgerline_alert{kind="foreign_results"}) == 1
+        labels: { severity: warning }
+        annotations: { summary: "Somebody else writes to {{ $labels.subject }}." }
+
+      - alert: LedgerlineResultsHeld
+        expr: max by (job, subject) (ledgerline_alert{kind="results_held"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "No result is published to {{ $labels.subject }} until it is released." }
+
       - alert: LedgerlineCheckpointsLate
         # An idle ledger needs none.
         expr: |

@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Put, Reader};
+use crate::publisher::Mark;
 use crate::{Partition, Ticket};
 
 /// What an operator has decided. The engine only records it, and the log acts on it.
@@ -25,14 +26,12 @@ pub enum Decision {
         /// Kafka has lost its tail, have a higher one and are not given up.
         leader_epoch: i32,
     },
-    /// A results partition holds exactly `count` of the ledger's results before `offset`.
+    /// A held results partition goes on from this mark, whose count nothing else could prove.
     ReleaseResults {
         /// The results partition.
         partition: Partition,
-        /// How many results are taken as published.
-        count: u64,
-        /// Where publishing goes on.
-        offset: i64,
+        /// Where publishing goes on, and how many results are taken as published before there.
+        mark: Mark,
     },
 }
 
@@ -61,35 +60,35 @@ impl Decision {
 
 impl Proposal {
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
-        let (kind, numbers) = match &self.decision {
-            Decision::SkipInput { offsets, .. } => {
-                (SKIP_INPUT, [offsets.start.cast_unsigned(), offsets.end.cast_unsigned()])
-            }
-            Decision::ReleaseResults { count, offset, .. } => {
-                (RELEASE_RESULTS, [*count, offset.cast_unsigned()])
-            }
-        };
         out.extend_from_slice(&self.ticket.to_bytes());
-        out.push(kind);
         out.put_partition(self.decision.partition());
-        numbers.into_iter().for_each(|number| out.put_number(number));
-        if let Decision::SkipInput { leader_epoch, .. } = self.decision {
-            out.put_number(leader_epoch.cast_unsigned().into());
+        match &self.decision {
+            Decision::SkipInput { offsets, leader_epoch, .. } => {
+                out.push(SKIP_INPUT);
+                out.put_number(offsets.start.cast_unsigned());
+                out.put_number(offsets.end.cast_unsigned());
+                out.put_number(leader_epoch.cast_unsigned().into());
+            }
+            Decision::ReleaseResults { mark, .. } => {
+                out.push(RELEASE_RESULTS);
+                mark.write(out);
+            }
         }
     }
 
     pub(crate) fn read(reader: &mut Reader) -> Result<Proposal, Malformed> {
-        let (ticket, kind, partition) = (reader.ticket()?, reader.byte()?, reader.partition()?);
-        let (first, second): (u64, u64) = (reader.number()?, reader.number()?);
-        let decision = match kind {
-            SKIP_INPUT => Decision::SkipInput {
-                partition,
-                offsets: first.cast_signed()..second.cast_signed(),
-                leader_epoch: reader.number::<u32>()?.cast_signed(),
-            },
-            RELEASE_RESULTS => {
-                Decision::ReleaseResults { partition, count: first, offset: second.cast_signed() }
+        let (ticket, partition) = (reader.ticket()?, reader.partition()?);
+        let decision = match reader.byte()? {
+            SKIP_INPUT => {
+                let (start, end): (u64, u64) = (reader.number()?, reader.number()?);
+                let leader_epoch = reader.number::<u32>()?.cast_signed();
+                Decision::SkipInput {
+                    partition,
+                    offsets: start.cast_signed()..end.cast_signed(),
+                    leader_epoch,
+                }
             }
+            RELEASE_RESULTS => Decision::ReleaseResults { partition, mark: Mark::read(reader)? },
             _ => return Err(Malformed("a decision is of an unknown kind")),
         };
         Ok(Proposal { ticket, decision })

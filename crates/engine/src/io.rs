@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::publisher::Published;
 use crate::{
     Chunk, Data, Decision, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId,
     Part, Partition, Position, Proposal, Read, Reply, Results, Trace,
@@ -43,7 +44,7 @@ pub enum Input {
     /// The local store now holds this checkpoint.
     CheckpointStored(Epoch),
     /// This node saw these partitions hold this many results under their high watermarks.
-    Published(Vec<(Partition, u64)>),
+    Published(Vec<Published>),
     /// Whether the publisher holds so many unpublished results that new events must wait.
     Backlog(bool),
 }
@@ -122,7 +123,7 @@ pub enum LogCommand {
         leading: bool,
     },
     /// A sibling saw these partitions hold this many results. It is only a hint.
-    PublishedElsewhere(Vec<(Partition, u64)>),
+    PublishedElsewhere(Vec<Published>),
     /// One of this shard's lanes now holds this decision. Those from before the replica's start
     /// are in its checkpoint, and are not said again.
     Decided(Decision),

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::publisher::{
-    Batch, Broker, End, Input, Leader, Outcome, Output, Publisher, Request, Settings, Stop,
+    Author, Batch, Broker, End, Found, Hold, Input, Leader, Mark, Marks, Outcome, Output, Place,
+    Published, Publisher, Request, Sequence, Settings, Stored,
 };
 use ledgerline_engine::{Checkpoint, Epoch, Layout, Partition, Position, Results, ShardId};
 
@@ -28,21 +29,55 @@ fn describe(batch: &Batch) -> String {
     format!("{}..{}", batch.first, batch.end())
 }
 
+/// The mark after `count` results, in a partition that holds nothing else.
+fn mark(count: u64) -> Mark {
+    let place = Place { offset: count, leader_epoch: Some(0) };
+    Mark { count, place, next: Sequence::default().after(count) }
+}
+
+fn hint(count: u64) -> Input {
+    Input::PublishedElsewhere(vec![Published { partition: FIRST, count, mark: mark(count) }])
+}
+
+/// The ledger's batch of these results, at this offset.
+fn own(counts: Range<u64>, offset: u64) -> Stored {
+    let author = Author::Ledger { sequence: mark(counts.start).next, first: Some(counts.start) };
+    Stored { author, ..foreign(offset..offset + counts.end - counts.start) }
+}
+
+fn unsealed(counts: Range<u64>, offset: u64) -> Stored {
+    let author = Author::Ledger { sequence: mark(counts.start).next, first: None };
+    Stored { author, ..own(counts, offset) }
+}
+
+fn foreign(offsets: Range<u64>) -> Stored {
+    Stored { offsets, leader_epoch: Some(0), author: Author::Foreign }
+}
+
 struct Story {
     publisher: Publisher,
+    /// Where the last read of each partition began.
+    read_from: BTreeMap<Partition, Option<Place>>,
     now: Duration,
     outputs: Vec<Output>,
 }
 
 impl Story {
-    /// One partition, which had `count` results at the checkpoint and is known to hold them.
-    fn at(count: u64, settings: Settings) -> Story {
+    /// One partition, which had `count` results at the checkpoint, and has not been read yet.
+    fn unread(count: u64, settings: Settings) -> Story {
         let layout = Layout { replicas: 2, ..Layout::default() };
         let mut checkpoint = Checkpoint::genesis(&layout, [(FIRST, Position::START)]);
         checkpoint.lanes[0].sources[0].results = count;
         let publisher = Publisher::new(settings, &layout, ShardId(0), &checkpoint);
-        let mut story = Story { publisher, now: Duration::ZERO, outputs: Vec::new() };
+        let (read_from, outputs) = Default::default();
+        let mut story = Story { publisher, read_from, now: Duration::ZERO, outputs };
         assert_eq!(story.leader(FIRST, BROKER, 0), "read 0");
+        story
+    }
+
+    /// The same, once it is known to hold them.
+    fn at(count: u64, settings: Settings) -> Story {
+        let mut story = Story::unread(count, settings);
         story.ends(count, count);
         story
     }
@@ -51,7 +86,7 @@ impl Story {
         Story::at(0, Settings::default())
     }
 
-    /// Returns the requests, recalls and stops that follow.
+    /// Returns the requests, recalls and holds that follow.
     fn handle(&mut self, input: Input) -> String {
         self.publisher.handle(input, self.now);
         self.poll()
@@ -60,6 +95,11 @@ impl Story {
     fn poll(&mut self) -> String {
         self.outputs = std::iter::from_fn(|| self.publisher.poll(self.now)).collect();
         assert!(self.publisher.deadline() > self.now, "the shell would spin");
+        for output in &self.outputs {
+            if let Output::Send(_, Request::ReadEnds(looks)) = output {
+                self.read_from.extend(looks.iter().map(|look| (look.partition, look.from)));
+            }
+        }
         let described = self.outputs.iter().filter_map(|output| match output {
             Output::Send(Broker(broker), Request::ReadEnds(_)) => Some(format!("read {broker}")),
             Output::Send(Broker(broker), Request::Produce { batches, .. }) => {
@@ -67,7 +107,7 @@ impl Story {
                 Some(format!("write {broker}: {}", batches.join(" ")))
             }
             Output::Recall { first, .. } => Some(format!("recall {first}")),
-            Output::Stop(_) => Some("stop".to_owned()),
+            Output::Held(_, Some(hold)) => Some(format!("hold {:?}", hold.doubt)),
             _ => None,
         });
         described.collect::<Vec<_>>().join(", ")
@@ -93,8 +133,58 @@ impl Story {
         self.handle(Input::Publish { results: vec![results(FIRST, epoch, counts)], leading })
     }
 
+    /// Answers reads from a partition that holds only results, each in a batch of its own.
     fn ends(&mut self, committed: u64, appended: u64) -> String {
-        self.handle(Input::Ends(BROKER, [(FIRST, End { committed, appended })].into()))
+        self.ends_at(BROKER, &[FIRST], committed, appended)
+    }
+
+    fn ends_at(
+        &mut self,
+        broker: Broker,
+        all: &[Partition],
+        committed: u64,
+        appended: u64,
+    ) -> String {
+        loop {
+            let from = |partition| self.read_from[&partition].map(|place: Place| place.offset);
+            let is_lost = |partition| from(partition).is_none_or(|offset| offset > appended);
+            let end = |&partition: &Partition| {
+                let offsets = from(partition).unwrap_or(committed)..committed;
+                let found = match from(partition) > Some(appended) {
+                    true => Found::Diverged,
+                    false => Found::Batches(offsets.map(|it| own(it..it + 1, it)).collect()),
+                };
+                (partition, End { committed, appended, found, producer: None })
+            };
+            let searches = committed > 0 && all.iter().copied().any(is_lost);
+            let next = self.handle(Input::Ends(broker, all.iter().map(end).collect()));
+            if !searches {
+                return next;
+            }
+        }
+    }
+
+    fn finds(&mut self, ends: Range<u64>, found: Found, producer: Option<Sequence>) -> String {
+        let end = End { committed: ends.start, appended: ends.end, found, producer };
+        self.handle(Input::Ends(BROKER, [(FIRST, end)].into()))
+    }
+
+    /// Answers reads from this log, one batch at a time, until something else is asked for.
+    fn reads(&mut self, log: &[Stored]) -> String {
+        let end = log.last().map_or(0, |last| last.offsets.end);
+        loop {
+            let from = self.read_from[&FIRST].map_or(end, |place| place.offset);
+            let next = log.iter().find(|batch| batch.offsets.end > from).cloned();
+            let asked = self.finds(end..end, Found::Batches(Vec::from_iter(next)), None);
+            if asked != "read 0" {
+                return asked;
+            }
+        }
+    }
+
+    fn hold(&self) -> Hold {
+        let hold = |output: &Output| if let Output::Held(_, hold) = output { *hold } else { None };
+        self.outputs.iter().find_map(hold).expect("it is held")
     }
 
     fn answer(&mut self, outcome: Outcome) -> String {
@@ -117,14 +207,14 @@ fn the_leading_replica_writes_at_once_and_gathers_what_arrives_meanwhile() {
     assert_eq!(story.publish(2, 3..5, true), "");
     assert_eq!(story.publish(3, 5..9, true), "");
     assert_eq!(story.commit(0), "write 0: 3..9");
-    assert!(story.said(|it| matches!(it, Output::Published(counts) if counts == &[(FIRST, 3)])));
+    assert!(story.said(|it| matches!(it, Output::Published(all) if all[0].mark == mark(3))));
 }
 
 #[test]
 fn a_sibling_that_reports_in_time_is_left_alone() {
     let mut story = Story::new();
     assert_eq!(story.publish(1, 0..3, false), "");
-    assert_eq!(story.handle(Input::PublishedElsewhere(vec![(FIRST, 3)])), "");
+    assert_eq!(story.handle(hint(3)), "");
     assert_eq!(story.wait(), ("read 0".into(), 1000));
     assert_eq!(story.ends(3, 3), "");
 }
@@ -138,7 +228,7 @@ fn a_silent_sibling_is_covered_for_until_it_catches_up() {
     story.commit(0);
     assert_eq!(story.publish(2, 3..4, false), "write 0: 3..4");
     story.commit(3);
-    story.handle(Input::PublishedElsewhere(vec![(FIRST, 4)]));
+    story.handle(hint(4));
     assert_eq!(story.publish(3, 4..5, false), "");
 }
 
@@ -146,7 +236,7 @@ fn a_silent_sibling_is_covered_for_until_it_catches_up() {
 fn a_hint_is_overruled_by_what_the_partition_holds() {
     let mut story = Story::new();
     story.publish(1, 0..3, false);
-    story.handle(Input::PublishedElsewhere(vec![(FIRST, 3)]));
+    story.handle(hint(3));
     story.wait();
     assert_eq!(story.ends(1, 1), "write 0: 1..3");
 }
@@ -188,8 +278,7 @@ fn a_new_leader_is_read_without_waiting_for_the_old_one() {
     assert_eq!(story.leader(FIRST, OTHER_BROKER, 1), "read 1");
     assert_eq!(story.leader(FIRST, BROKER, 0), "");
     assert_eq!(story.commit(0), "");
-    let ends = [(FIRST, End { committed: 0, appended: 0 })];
-    assert_eq!(story.handle(Input::Ends(OTHER_BROKER, ends.into())), "write 1: 0..5");
+    assert_eq!(story.ends_at(OTHER_BROKER, &[FIRST], 0, 0), "write 1: 0..5");
 }
 
 #[test]
@@ -232,24 +321,126 @@ fn a_replaying_node_skips_what_is_already_there() {
 }
 
 #[test]
-fn a_result_at_the_wrong_offset_stops_the_node() {
+fn a_batch_that_lands_behind_foreign_records_is_reported_and_costs_no_read() {
     let mut story = Story::new();
     story.publish(1, 0..5, true);
-    assert_eq!(story.commit(5), "stop");
-    let misplaced = Stop::Misplaced { partition: FIRST, count: 0, offset: 5 };
-    assert!(story.said(|it| matches!(it, Output::Stop(stop) if *stop == misplaced)));
-    assert_eq!(story.publish(2, 5..6, true), "");
+    story.publish(2, 5..6, true);
+    assert_eq!(story.commit(7), "write 0: 5..6");
+    assert!(story.said(|it| matches!(it, Output::Foreign(_, at) if at.foreign_records() == 7)));
 }
 
 #[test]
-fn refusals_that_no_race_explains_stop_the_node() {
+fn a_log_whose_end_is_always_ahead_is_written_to_once_an_earlier_end_is_counted() {
     let mut story = Story::new();
     story.publish(1, 0..5, true);
-    for _ in 0..2 {
-        assert_eq!(story.answer(Outcome::OutOfSequence), "read 0");
-        assert_eq!(story.ends(0, 0), "write 0: 0..5");
+    story.answer(Outcome::OutOfSequence);
+    assert_eq!(story.finds(4..9, Found::Batches(vec![foreign(0..4)]), None), "");
+    assert_eq!(story.wait().0, "read 0");
+    let batches = Found::Batches(vec![own(0..2, 4), foreign(6..9)]);
+    assert_eq!(story.finds(9..12, batches, None), "write 0: 2..5");
+}
+
+#[test]
+fn the_first_versions_count_is_found_behind_a_million_foreign_records_and_past_a_wrap() {
+    let count = (1 << 32) + 5;
+    let mut story =
+        Story::unread(count, Settings { may_find_unsealed: true, ..Settings::default() });
+    story.publish(1, count..count + 1, true);
+    let earlier = [unsealed(0..count - 9, 0), foreign(count - 9..count - 6)];
+    let last = unsealed(count - 9..count, count - 6);
+    let later =
+        (0..1000).map(|n| count + 3 + n * 1000).map(|offset| foreign(offset..offset + 1000));
+    let mut log: Vec<_> = earlier.into_iter().chain([last]).chain(later).collect();
+    assert_eq!(story.reads(&log), format!("write 0: {count}..{}", count + 1));
+
+    // From now on, a batch without a seal is somebody else's.
+    story.answer(Outcome::Unconfirmed);
+    log.push(unsealed(count..count + 1, count + 1_000_003));
+    assert_eq!(story.reads(&log), "read 0, hold Impersonated");
+}
+
+#[test]
+fn a_copy_of_an_old_batch_does_not_turn_the_count_back() {
+    let mut story = Story::at(5, Settings::default());
+    story.wait();
+    assert_eq!(story.reads(&[own(0..2, 5)]), "read 0, hold Impersonated");
+    assert_eq!(story.hold().resume.count, 5);
+}
+
+#[test]
+fn deleted_records_are_passed_only_if_the_broker_proves_that_none_was_a_result() {
+    for (producer, next) in [(Some(5), "write 0: 5..9"), (Some(6), "hold"), (None, "hold")] {
+        let mut story = Story::at(5, Settings::default());
+        story.wait();
+        story.publish(1, 5..9, true);
+        let producer = producer.map(|count| mark(count).next);
+        assert!(story.finds(8..8, Found::OutOfRange { start: 8 }, producer).contains(next));
     }
-    assert_eq!(story.answer(Outcome::OutOfSequence), "stop");
+}
+
+#[test]
+fn a_count_from_under_an_earlier_leader_is_no_lower_bound_once_its_place_is_deleted() {
+    let mut story = Story::at(5, Settings::default());
+    story.leader(FIRST, BROKER, 1);
+    story.finds(8..8, Found::OutOfRange { start: 8 }, Some(mark(2).next));
+    assert_eq!((story.hold().least, story.hold().most), (0, 5));
+}
+
+#[test]
+fn an_older_mark_stands_in_when_kafka_loses_the_only_results_that_it_still_had() {
+    let mut story = Story::unread(7, Settings::default());
+    let marks = Marks { newest: mark(7), settled: mark(5) };
+    story.handle(Input::Remembered(vec![(FIRST, marks)]));
+    story.finds(5..5, Found::Batches(Vec::new()), None);
+    assert_eq!(story.finds(5..5, Found::Diverged, None), "read 0");
+    assert_eq!(story.finds(5..5, Found::OutOfRange { start: 5 }, None), "read 0");
+    assert_eq!(story.finds(5..5, Found::Batches(Vec::new()), None), "recall 5");
+}
+
+#[test]
+fn a_held_partition_keeps_no_checkpointed_result_in_memory_and_holds_back_no_event() {
+    let mut story = Story::at(0, Settings { backlog_bytes: 100, ..Settings::default() });
+    story.wait();
+    story.reads(&[unsealed(0..1, 0)]);
+    let Hold { resume, .. } = story.hold();
+    story.reads(&[unsealed(0..1, 0)]);
+    assert_eq!(story.publish(1, 0..500, true), "");
+    assert!(!story.said(|it| matches!(it, Output::Backlog(true))));
+    story.handle(Input::Archived(Epoch(1)));
+    assert_eq!(story.handle(Input::Released(FIRST, resume)), "read 0");
+    assert_eq!(story.reads(&[unsealed(0..1, 0)]), "recall 0");
+    story.handle(Input::Recalled(FIRST, vec![results(FIRST, 1, 0..500)]));
+    let [Output::Send(_, Request::Produce { batches, .. })] = &story.outputs[..] else { panic!() };
+    assert_eq!((batches[0].first, batches[0].sequence.number), (0, 1));
+}
+
+#[test]
+fn a_damaged_batch_holds_the_partition_until_it_can_be_read() {
+    let mut story = Story::new();
+    story.wait();
+    story.publish(1, 0..5, true);
+    let damaged = Stored { author: Author::Unknown, ..foreign(0..2) };
+    assert_eq!(story.reads(&[damaged]), "read 0, hold Damaged");
+    assert_eq!(story.reads(&[own(0..2, 0)]), "write 0: 2..5");
+}
+
+#[test]
+fn results_that_neither_kafka_nor_the_checkpoints_have_hold_the_partition() {
+    let mut story = Story::unread(5, Settings::default());
+    assert_eq!(story.ends(2, 2), "recall 2");
+    assert_eq!(story.handle(Input::Collected(FIRST, 2)), "read 0");
+    assert_eq!(story.ends(2, 2), "read 0, hold Collected");
+    assert_eq!((story.hold().resume.count, story.hold().most), (2, 5));
+}
+
+#[test]
+fn refusals_that_no_race_explains_hold_the_partition() {
+    let mut story = Story::new();
+    story.publish(1, 0..5, true);
+    for next in ["write 0: 0..5", "write 0: 0..5", "read 0, hold Refused"] {
+        assert_eq!(story.answer(Outcome::OutOfSequence), "read 0");
+        assert_eq!(story.ends(0, 0), next);
+    }
 }
 
 #[test]
@@ -258,23 +449,22 @@ fn sequences_wrap_and_counts_do_not() {
     let mut story = Story::at(count, Settings::default());
     story.publish(1, count..count + 1, true);
     let [Output::Send(_, Request::Produce { batches, .. })] = &story.outputs[..] else { panic!() };
-    assert_eq!((batches[0].first, batches[0].sequence()), (count, 2));
+    assert_eq!((batches[0].first, batches[0].sequence.number), (count, 2));
 }
 
 #[test]
 fn a_broker_gets_one_request_for_all_its_partitions_and_a_stalled_one_delays_no_other() {
     let mut story = Story::new();
-    let empty = End { committed: 0, appended: 0 };
     let both = |epoch, counts: Range<u64>| Input::Publish {
         results: vec![results(FIRST, epoch, counts.clone()), results(SECOND, epoch, counts)],
         leading: true,
     };
     story.leader(SECOND, BROKER, 0);
-    story.handle(Input::Ends(BROKER, [(FIRST, empty), (SECOND, empty)].into()));
+    story.ends_at(BROKER, &[FIRST, SECOND], 0, 0);
     assert_eq!(story.handle(both(1, 0..2)), "write 0: 0..2 0..2");
 
     story.leader(SECOND, OTHER_BROKER, 1);
-    story.handle(Input::Ends(OTHER_BROKER, [(SECOND, End { committed: 2, appended: 2 })].into()));
+    story.ends_at(OTHER_BROKER, &[SECOND], 2, 2);
     assert_eq!(story.handle(both(2, 2..3)), "write 1: 2..3");
 }
 

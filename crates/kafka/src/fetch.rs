@@ -16,6 +16,7 @@ use crate::{
     Batch, Batches, Connection, Error, ErrorCode, Record, Result, Scratch, TopicId, TopicPartition,
 };
 
+const READ_UNCOMMITTED: i8 = 0;
 pub(crate) const READ_COMMITTED: i8 = 1;
 
 /// A place in a partition.
@@ -60,9 +61,9 @@ pub struct FetchLimits {
 
 /// What a fetch found in one partition.
 #[derive(Debug)]
-pub enum FetchOutcome {
+pub enum FetchOutcome<T = Fetched> {
     /// Some batches, or none.
-    Records(Fetched),
+    Records(T),
     /// The log lost records that we had read, and continues differently from this position on.
     Diverged(Position),
 }
@@ -183,7 +184,32 @@ impl Connection {
         limits: FetchLimits,
         check_batch: impl Fn(&FetchPartition, &Batch) -> Result<()>,
     ) -> Result<Vec<Result<FetchOutcome>>> {
-        let response = self.send(&request(partitions, limits), limits.wait).await?;
+        let records = |asked: &FetchPartition, data: &PartitionData| {
+            Fetched::new(asked.from, data, |batch| check_batch(asked, batch))
+        };
+        self.fetch_with(request(partitions, limits), partitions, records).await
+    }
+
+    /// Like [`fetch`](Self::fetch), but it reads up to the high watermark even past an open
+    /// transaction, and returns the bytes without having looked at them.
+    pub async fn fetch_uncommitted(
+        &self,
+        partitions: &[FetchPartition],
+        limits: FetchLimits,
+    ) -> Result<Vec<Result<FetchOutcome<Bytes>>>> {
+        let request = request(partitions, limits).with_isolation_level(READ_UNCOMMITTED);
+        self.fetch_with(request, partitions, |_, data| Ok(data.records.clone().unwrap_or_default()))
+            .await
+    }
+
+    async fn fetch_with<T>(
+        &self,
+        request: FetchRequest,
+        partitions: &[FetchPartition],
+        records: impl Fn(&FetchPartition, &PartitionData) -> Result<T>,
+    ) -> Result<Vec<Result<FetchOutcome<T>>>> {
+        let wait = Duration::from_millis(request.max_wait_ms as u64);
+        let response = self.send(&request, wait).await?;
         check("a fetch", response.error_code, None)?;
         let outcomes = partitions.iter().map(|asked| {
             let data = (response.responses.iter())
@@ -191,7 +217,7 @@ impl Connection {
                 .flat_map(|topic| &topic.partitions)
                 .find(|data| data.partition_index == asked.partition.index)
                 .ok_or_else(|| Error::unanswered(&asked.partition))?;
-            outcome(asked, data, |batch| check_batch(asked, batch))
+            outcome(asked, data, |data| records(asked, data))
         });
         Ok(outcomes.collect())
     }
@@ -219,11 +245,11 @@ fn request(partitions: &[FetchPartition], limits: FetchLimits) -> FetchRequest {
         .with_topics(topics.collect())
 }
 
-fn outcome(
+fn outcome<T>(
     asked: &FetchPartition,
     data: &PartitionData,
-    check_batch: impl Fn(&Batch) -> Result<()>,
-) -> Result<FetchOutcome> {
+    records: impl Fn(&PartitionData) -> Result<T>,
+) -> Result<FetchOutcome<T>> {
     if data.error_code == ErrorCode::CorruptMessage.code() {
         return Err(Error::Damaged("the broker finds its own log damaged there".into()));
     }
@@ -236,7 +262,7 @@ fn outcome(
             leader_epoch: Some(diverging.epoch),
         }));
     }
-    Fetched::new(asked.from, data, check_batch).map(FetchOutcome::Records)
+    records(data).map(FetchOutcome::Records)
 }
 
 /// Where in `bytes` the batches lie that lead on from `from`, and the position after them.

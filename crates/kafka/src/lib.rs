@@ -49,6 +49,7 @@ mod metadata;
 mod obstacle;
 mod offsets;
 mod produce;
+mod producers;
 mod security;
 mod transport;
 
@@ -66,5 +67,5 @@ pub use kafka_protocol::ResponseError as ErrorCode;
 pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicPartition};
 pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;
-pub use produce::Acks;
+pub use produce::{Acks, Appended};
 pub use security::{Login, Mechanism, Security};

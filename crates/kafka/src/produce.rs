@@ -23,6 +23,15 @@ pub enum Acks {
     All = -1,
 }
 
+/// Where and when a broker appended a batch, or the earlier batch that it seems to repeat.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Appended {
+    /// The offset of its first record.
+    pub offset: i64,
+    /// The broker's time, if the topic is stamped with that, and otherwise -1.
+    pub time_ms: i64,
+}
+
 impl Connection {
     /// Appends one batch to each of some distinct partitions that this broker leads.
     ///
@@ -33,17 +42,18 @@ impl Connection {
         acks: Acks,
         batches: Vec<(TopicPartition, Bytes)>,
     ) -> impl Future<Output = Result<Vec<Result<i64>>>> + Send + use<> {
-        self.produce_within(REPLICATION_TIMEOUT, acks, batches)
+        let answers = self.append_within(REPLICATION_TIMEOUT, acks, batches);
+        async move { Ok(answers.await?.into_iter().map(|it| it.map(|it| it.offset)).collect()) }
     }
 
     /// Like [`produce`](Self::produce), but a batch that is not replicated within `wait` is
     /// answered with a timeout, so that it does not hold up the others. It stays appended.
-    pub fn produce_within(
+    pub fn append_within(
         &self,
         wait: Duration,
         acks: Acks,
         batches: Vec<(TopicPartition, Bytes)>,
-    ) -> impl Future<Output = Result<Vec<Result<i64>>>> + Send + use<> {
+    ) -> impl Future<Output = Result<Vec<Result<Appended>>>> + Send + use<> {
         let mut topics: Vec<TopicProduceData> = Vec::new();
         let mut partitions = Vec::with_capacity(batches.len());
         for (partition, batch) in batches {
@@ -65,7 +75,7 @@ impl Connection {
         async move {
             let response = response.await?;
             let offsets: Vec<_> =
-                partitions.iter().map(|partition| base_offset(&response, partition)).collect();
+                partitions.iter().map(|partition| appended(&response, partition)).collect();
             if offsets.iter().any(|offset| offset.as_ref().is_err_and(Error::is_retriable)) {
                 client.refresh_soon();
             }
@@ -84,12 +94,12 @@ impl Connection {
     }
 }
 
-fn base_offset(response: &ProduceResponse, partition: &TopicPartition) -> Result<i64> {
+fn appended(response: &ProduceResponse, partition: &TopicPartition) -> Result<Appended> {
     let answer = (response.responses.iter())
         .filter(|topic| topic.name.as_str() == &*partition.topic)
         .flat_map(|topic| &topic.partition_responses)
         .find(|answer| answer.index == partition.index)
         .ok_or_else(|| Error::unanswered(partition))?;
     check(partition, answer.error_code, answer.error_message.as_deref())?;
-    Ok(answer.base_offset)
+    Ok(Appended { offset: answer.base_offset, time_ms: answer.log_append_time_ms })
 }

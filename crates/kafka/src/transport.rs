@@ -41,6 +41,7 @@ versions! {
     CreateTopicsRequest = 7,
     DeleteRecordsRequest = 2,
     DescribeConfigsRequest = 4,
+    DescribeProducersRequest = 0,
     FetchRequest = 13,
     FindCoordinatorRequest = 3,
     IncrementalAlterConfigsRequest = 1,

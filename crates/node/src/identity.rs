@@ -95,8 +95,9 @@ pub struct KafkaIdentity {
     pub topic_ids: BTreeMap<String, String>,
     /// The producer id that all publishers share.
     pub producer_id: i64,
-    /// Its epoch, which must never be raised.
-    pub producer_epoch: i16,
+    /// False for a ledger that was created by the first version, whose batches bore no seal.
+    #[serde(default)]
+    pub seals_all_results: bool,
     /// The source topics that this ledger created, and so may trim. The first release kept no
     /// such record.
     #[serde(default, skip_serializing_if = "Option::is_none")]

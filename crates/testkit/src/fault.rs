@@ -31,9 +31,18 @@ pub enum Fault {
     ResultsLoss,
     /// The object store is down, for one machine or all.
     StoreOutage,
+    /// Somebody else writes to a results partition, for a while or for ever.
+    ForeignWriter,
+    /// Somebody writes there under the ledger's producer id, and may raise its epoch.
+    Impostor,
+    /// The older records of the results partitions are deleted.
+    ResultsDeleted,
 }
 
 impl Fault {
+    /// Only some runs have these, as two of them call for an operator.
+    pub(crate) const OF_OTHER_WRITERS: [Fault; 3] =
+        [Fault::ForeignWriter, Fault::Impostor, Fault::ResultsDeleted];
     pub(crate) const ALL: [Fault; 14] = [
         Fault::Crash,
         Fault::CrashShard,

@@ -102,7 +102,15 @@ impl Scenario {
         if replicas > 1 && dice.one_in(100) {
             return scenario.with_flaw(dice.pick(&Flaw::ALL));
         }
-        scenario
+        if dice.one_in(4) { scenario.with_other_writers() } else { scenario }
+    }
+
+    /// The same scenario, in which others also write to results partitions or delete from them.
+    pub fn with_other_writers(mut self) -> Scenario {
+        let dice = &mut Dice::new(self.seed.rotate_left(24) ^ 4);
+        let faults = Fault::OF_OTHER_WRITERS.into_iter();
+        self.faults.extend(faults.filter(|&it| it == Fault::ForeignWriter || dice.one_in(2)));
+        self
     }
 
     /// A scenario with this many shards and replicas, in which the seed decides the rest.

@@ -250,3 +250,25 @@ fn a_recording_is_checked_unless_results_were_lost() {
     Recorder::create(folder.path(), Stream::Refunds).unwrap().in_doubt().unwrap();
     assert!(recording::histories(folder.path()).is_err());
 }
+
+#[test]
+fn foreign_records_are_left_out_and_a_repeat_of_the_ledgers_own_is_not() {
+    let result = br#"{"offset":0,"epoch":1,"position":0,"id":"x","status":"applied","balance":1}"#;
+    let mut sieve = ledgerline_trials::verify::Sieve::default();
+    let records = [
+        (0, None::<&[u8]>, &b"junk"[..], false),
+        // The first version's results bear no seal.
+        (1, None, result, true),
+        (2, Some(b"1,2,0"), result, true),
+        (3, None, b"a garbled result", true),
+        (4, None, result, false),
+        (5, Some(b"1,2,0"), result, true),
+        (6, None, result, true),
+        // Kafka has lost that batch.
+        (5, None, result, false),
+        (6, None, result, false),
+    ];
+    for (offset, seal, value, is_result) in records {
+        assert_eq!(sieve.is_result(offset, seal, value), is_result, "at offset {offset}");
+    }
+}

@@ -38,6 +38,17 @@ fn every_promise_holds_through_faults_when_every_epoch_is_treated_as_large() {
 }
 
 #[test]
+fn every_promise_holds_beside_a_steady_foreign_writer_on_the_results() {
+    let faults = "foreign-writer,kill-node,wipe-nodes,kafka-power-loss";
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
+    let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.stdout.starts_with(b"chaos passed"));
+}
+
+#[test]
 fn an_existing_cluster_passes_unless_it_holds_other_money_or_stalls() {
     let tables = TempDir::new().unwrap();
     Accounts::new(100).unwrap().write_tables(tables.path()).unwrap();

@@ -2,6 +2,7 @@
 
 mod chaos;
 mod contract;
+mod foreign;
 #[cfg(target_os = "linux")]
 mod memory;
 mod odd_sources;

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, LaneId, Layout, Partition, Proposal, ShardId, Ticket};
+use crate::publisher::Published;
+use crate::{Epoch, LaneId, Layout, Proposal, ShardId, Ticket};
 
 /// One of the hops of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -219,7 +220,7 @@ pub enum Message {
     /// To a sibling: the sender is appending this batch.
     Appending(LaneId, Epoch),
     /// To a sibling: these partitions hold this many results under their high watermarks.
-    Published(Vec<(Partition, u64)>),
+    Published(Vec<Published>),
     /// To a home: order this read.
     Read(Read),
     /// To a home: order this decision.

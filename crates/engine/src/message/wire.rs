@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::{Bundle, Data, Hop, Message, Name, Progress, Read, Reply, Step};
 use crate::codec::{Malformed, Put, Reader};
+use crate::publisher::Published;
 use crate::{Epoch, LaneId, Proposal};
 
 /// A message's first byte.
@@ -58,12 +59,7 @@ impl Message {
             Message::Appending(lane, epoch) => {
                 put_numbers(out, kind::APPENDING, [lane.0.into(), epoch.0])
             }
-            Message::Published(counts) => {
-                put_list(out, kind::PUBLISHED, counts, |out, (partition, count)| {
-                    out.put_partition(*partition);
-                    out.put_number(*count);
-                })
-            }
+            Message::Published(all) => put_list(out, kind::PUBLISHED, all, |out, it| it.write(out)),
             Message::Read(read) => {
                 out.push(kind::READ);
                 read.write(out);
@@ -122,9 +118,7 @@ impl Message {
             kind::APPENDING => {
                 Message::Appending(LaneId(reader.number()?), Epoch(reader.number()?))
             }
-            kind::PUBLISHED => {
-                Message::Published(reader.list(|item| Ok((item.partition()?, item.number()?)))?)
-            }
+            kind::PUBLISHED => Message::Published(reader.list(Published::read)?),
             kind::READ => Message::Read(Read::decode(reader)?),
             kind::PROPOSE => Message::Propose(Proposal::read(reader)?),
             kind::WANT_CHECKPOINT => Message::WantCheckpoint(Epoch(reader.number()?)),

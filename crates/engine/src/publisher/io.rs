@@ -1,8 +1,12 @@
 //! Everything that goes into a [`super::Publisher`] and comes out of it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
+use super::mark::{Mark, Marks, Place, Published, Sequence};
 use crate::{Epoch, Partition, Results};
 
 /// A Kafka broker's id.
@@ -18,13 +22,73 @@ pub struct Leader {
     pub epoch: i32,
 }
 
-/// Where a results partition ends.
+/// One partition's part in a [`Request::ReadEnds`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Look {
+    /// The partition.
+    pub partition: Partition,
+    /// The read must fail unless the partition still has this leader.
+    pub leader: Leader,
+    /// Where to fetch batches from, if any are wanted.
+    pub from: Option<Place>,
+    /// Whether [`End::producer`] is wanted in any case.
+    pub wants_producer: bool,
+}
+
+/// Where a results partition ends, and what it holds before that. Fields are read in their order.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct End {
-    /// The high watermark. It must be read first.
+    /// The high watermark.
     pub committed: u64,
     /// The end of the leader's own log.
     pub appended: u64,
+    /// What lies at [`Look::from`].
+    pub found: Found,
+    /// What the broker expects next under the ledger's producer id, if it remembers that id. It is
+    /// asked only if that was wanted, or after [`Found::OutOfRange`].
+    pub producer: Option<Sequence>,
+}
+
+/// What a fetch from a results partition found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// Any number of the next batches under the high watermark, also those of open and aborted
+    /// transactions. The first may begin before the place asked for.
+    Batches(Vec<Stored>),
+    /// Kafka has lost the record before that place.
+    Diverged,
+    /// The place is not in the log.
+    OutOfRange {
+        /// The first offset that has not been deleted.
+        start: u64,
+    },
+}
+
+/// A batch in a results partition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    /// Its records' offsets.
+    pub offsets: Range<u64>,
+    /// The epoch of the leader that appended it.
+    pub leader_epoch: Option<i32>,
+    /// Who wrote it.
+    pub author: Author,
+}
+
+/// Who wrote a batch, going by its producer id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Author {
+    /// The ledger, or another writer under the ledger's id.
+    Ledger {
+        /// The batch's sequence.
+        sequence: Sequence,
+        /// [`Batch::first`], if the batch bears a seal that proves it to be the ledger's.
+        first: Option<u64>,
+    },
+    /// Anybody else.
+    Foreign,
+    /// The batch is damaged.
+    Unknown,
 }
 
 /// What a broker did with a batch.
@@ -35,7 +99,9 @@ pub enum Outcome {
         /// Its first record's offset.
         offset: u64,
     },
-    /// Its sequence does not follow the last one.
+    /// So is a batch with its sequence, but that may be another writer's. Only a read can tell.
+    Unconfirmed,
+    /// It does not follow the last batch under the ledger's producer id.
     OutOfSequence,
 }
 
@@ -50,7 +116,11 @@ pub enum Input {
         leading: bool,
     },
     /// [`crate::LogCommand::PublishedElsewhere`].
-    PublishedElsewhere(Vec<(Partition, u64)>),
+    PublishedElsewhere(Vec<Published>),
+    /// What the checkpoint store keeps of [`super::Publisher::marks`]. It may be old or missing.
+    Remembered(Vec<(Partition, Marks)>),
+    /// [`crate::Decision::ReleaseResults`]. Those in the starting checkpoint are not said again.
+    Released(Partition, Mark),
     /// This checkpoint is complete, so results up to its epoch can be recalled.
     Archived(Epoch),
     /// The leaders of those of this shard's partitions that have one. It may be stale.
@@ -65,6 +135,8 @@ pub enum Input {
     /// The answer to [`Output::Recall`]: the result asked for and any number of those around it,
     /// in order and without gaps. Empty if the store could not be read.
     Recalled(Partition, Vec<Results>),
+    /// The answer to [`Output::Recall`] if the result with this count is gone for good.
+    Collected(Partition, u64),
 }
 
 /// Something for the shell to do.
@@ -82,21 +154,23 @@ pub enum Output {
         first: u64,
     },
     /// Pass on as [`crate::Input::Published`].
-    Published(Vec<(Partition, u64)>),
+    Published(Vec<Published>),
     /// Pass on as [`crate::Input::Backlog`].
     Backlog(bool),
     /// This many results have been in Kafka so long that a power loss can no longer take them.
     /// Checkpoints need not keep them.
     Flushed(Vec<(Partition, u64)>),
-    /// Stop the node. The publisher does nothing more.
-    Stop(Stop),
+    /// More records of other writers were stepped over before this mark.
+    Foreign(Partition, Mark),
+    /// Nothing is written to this partition for now, or with `None`, that is over.
+    Held(Partition, Option<Hold>),
 }
 
 /// A request to one broker.
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Read these partitions' ends. Each must fail unless it still has this leader.
-    ReadEnds(Vec<(Partition, Leader)>),
+    /// Read these partitions' ends, and the batches before them.
+    ReadEnds(Vec<Look>),
     /// Append these batches under the shared producer id, and wait for all in-sync replicas.
     Produce {
         /// At most one for each partition.
@@ -115,6 +189,8 @@ pub struct Batch {
     pub first: u64,
     /// How many results there are.
     pub count: usize,
+    /// Its sequence under the ledger's producer id.
+    pub sequence: Sequence,
     /// They may begin before the batch does, and end after it.
     pub(super) parts: Vec<Results>,
 }
@@ -125,11 +201,6 @@ impl Batch {
         self.first + self.count as u64
     }
 
-    /// Kafka's sequence for the first result.
-    pub fn sequence(&self) -> i32 {
-        sequence_of(self.first)
-    }
-
     /// Each result's key and JSON.
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
         let before = self.parts.first().map_or(0, |part| self.first - part.first);
@@ -137,40 +208,40 @@ impl Batch {
     }
 }
 
-/// Kafka's sequence for result number `count`. Sequences wrap at 2^31.
-pub fn sequence_of(count: u64) -> i32 {
-    (count % (1 << 31)) as i32
+/// Why a partition's count of results cannot be proven, or acted on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// Retention or an operator was quicker than the count.
+    #[error("records were deleted before the ledger had counted them")]
+    Deleted,
+    /// The broker may have acknowledged that writer's batch in place of the ledger's.
+    #[error("another writer has used the ledger's producer id")]
+    Impersonated,
+    /// Nothing says who wrote that batch.
+    #[error("a batch has a wrong checksum")]
+    Damaged,
+    /// The broker remembers a batch under the ledger's producer id that is not in the log.
+    #[error("Kafka keeps refusing the next result as out of sequence")]
+    Refused,
+    /// Kafka has lost results long after they were published, or a release named too few.
+    #[error("the next result is so old that the checkpoint store no longer keeps it")]
+    Collected,
 }
 
-/// Why a publisher must stop.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Stop {
-    /// The partition now holds a record that does not belong there.
-    #[error("Kafka put result number {count} at offset {offset}")]
-    Misplaced {
-        /// The partition.
-        partition: Partition,
-        /// Where the result belongs.
-        count: u64,
-        /// Where it went.
-        offset: u64,
-    },
-    /// The broker's sequence and the partition's end are out of step.
-    #[error("the partition ends at offset {count}, yet Kafka keeps refusing result number {count}")]
-    Refused {
-        /// The partition.
-        partition: Partition,
-        /// Its end.
-        count: u64,
-    },
-}
-
-impl Stop {
-    /// The partition that it is about.
-    pub fn partition(self) -> Partition {
-        let (Stop::Misplaced { partition, .. } | Stop::Refused { partition, .. }) = self;
-        partition
-    }
+/// A partition that waits for a proof of its count, or for an operator's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Why it waits.
+    pub doubt: Doubt,
+    /// Where publishing would go on, with the last count that was proven on the way there.
+    pub resume: Mark,
+    /// The fewest results that can be published.
+    pub least: u64,
+    /// The most.
+    pub most: u64,
+    /// The count that the broker's sequence suggests, which falls short of a proof.
+    pub likely: Option<u64>,
 }
 
 /// How a publisher paces itself.
@@ -195,6 +266,8 @@ pub struct Settings {
     pub request_bytes: usize,
     /// New events wait from when this many bytes are unpublished until half as many are.
     pub backlog_bytes: u64,
+    /// Whether the first version of Ledgerline, which sealed no batch, may have published here.
+    pub may_find_unsealed: bool,
 }
 
 impl Default for Settings {
@@ -209,6 +282,7 @@ impl Default for Settings {
             batch_bytes: 900 << 10,
             request_bytes: 8 << 20,
             backlog_bytes: 128 << 20,
+            may_find_unsealed: false,
         }
     }
 }

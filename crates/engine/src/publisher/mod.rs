@@ -1,16 +1,20 @@
 //! Writes each result to its results partition exactly once, and in order.
 //!
-//! Result number *n* of a partition belongs at offset *n*. A home's replicas share one producer id
-//! and give each batch its first result's number as its sequence, so the broker appends a batch
-//! only where it belongs, whoever sends it. Racing is then safe, and merely wasteful: the leading
-//! replica publishes at once, and the others hedge when it is late.
+//! A lane's replicas share one producer id, and each batch continues that producer's sequence. So
+//! the broker appends a batch only if no other has come since its sender counted the results there.
+//! Racing is then safe, and merely wasteful: the leading replica publishes at once, and the others
+//! hedge when it is late.
+//!
+//! Offsets say nothing about that count, as anybody may write to the partition. It comes from
+//! the broker's acknowledgements, or from reading on from a [`Mark`]. Where neither proves it, the
+//! partition is [held](Hold), and its results wait in the checkpoints.
 //!
 //! A broker that has forgotten the producer accepts *any* sequence, and one that lost power may
 //! have lost acknowledged results. So a batch goes out only if the partition's end
 //!
 //! - was learnt from the same leader, on the same connection, with no error since;
 //! - was learnt recently, counting from when it was asked for, which rules out a pause between;
-//! - equalled the high watermark, so that nobody's batch was under way.
+//! - has been counted up to, so that no sibling's batch that was under way is overlooked.
 //!
 //! Ends are also read while idle. A result stays in memory until it is both published and in a
 //! complete checkpoint; after that a lost tail is recalled from the checkpoints.
@@ -18,17 +22,21 @@
 //! Each broker has at most one request under way, which carries all of its ready partitions.
 
 mod io;
+mod mark;
 mod outlet;
+mod survey;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 pub use io::{
-    Batch, Broker, End, Input, Leader, Outcome, Output, Request, Settings, Stop, sequence_of,
+    Author, Batch, Broker, Doubt, End, Found, Hold, Input, Leader, Look, Outcome, Output, Request,
+    Settings, Stored,
 };
+pub use mark::{Mark, Marks, Place, Published, Sequence};
 use outlet::{Need, Outlet};
 
-use crate::{Checkpoint, Epoch, Layout, Partition, ShardId};
+use crate::{Checkpoint, Decision, Epoch, Layout, Partition, ShardId};
 
 /// The publishing side of one node. Times are spans since any fixed moment.
 pub struct Publisher {
@@ -41,7 +49,6 @@ pub struct Publisher {
     /// Whether a request has failed since leaders were last asked for.
     leaders_in_doubt: bool,
     find_leaders_not_before: Duration,
-    stopped: bool,
 }
 
 #[derive(Default)]
@@ -53,8 +60,9 @@ struct Link {
 
 struct Sent {
     at: Duration,
-    /// Each partition with the leader that it had then, and the counts that were written to it.
-    partitions: Vec<(Partition, Leader, std::ops::Range<u64>)>,
+    /// Each partition with the leader that it had then, and the counts and the sequence of the
+    /// batch that was written to it.
+    partitions: Vec<(Partition, Leader, std::ops::Range<u64>, Sequence)>,
 }
 
 impl Publisher {
@@ -66,20 +74,31 @@ impl Publisher {
         checkpoint: &Checkpoint,
     ) -> Publisher {
         let lanes = checkpoint.lanes.iter().filter(|lane| layout.home_of(lane.lane) == shard);
-        let sources = lanes.flat_map(|lane| &lane.sources);
-        Publisher {
-            settings,
+        let sources = lanes.clone().flat_map(|lane| &lane.sources);
+        let mut publisher = Publisher {
             outlets: sources
-                .map(|source| (source.partition, Outlet::new(source.results)))
+                .map(|source| (source.partition, Outlet::new(source.results, &settings)))
                 .collect(),
+            settings,
             links: BTreeMap::new(),
             outputs: VecDeque::new(),
             archived: checkpoint.epoch,
             backlogged: false,
             leaders_in_doubt: true,
             find_leaders_not_before: Duration::ZERO,
-            stopped: false,
+        };
+        for decision in lanes.flat_map(|lane| &lane.decisions) {
+            if let &Decision::ReleaseResults { partition, mark } = decision {
+                publisher.outlet(partition).release(mark);
+            }
         }
+        publisher
+    }
+
+    /// What the checkpoint store should keep about a partition. It changes along with
+    /// [`Output::Published`] and [`Output::Flushed`].
+    pub fn marks(&self, partition: Partition) -> Option<Marks> {
+        self.outlets.get(&partition)?.marks()
     }
 
     /// Takes in something that happened. Call [`Publisher::poll`] afterwards.
@@ -87,14 +106,19 @@ impl Publisher {
         match input {
             Input::Publish { results, leading } => {
                 for results in results {
-                    self.outlet(results.partition).hold(results, leading, now);
+                    self.outlet(results.partition).keep(results, leading, now);
                 }
             }
-            Input::PublishedElsewhere(counts) => {
-                for (partition, count) in counts {
-                    self.outlets.entry(partition).and_modify(|outlet| outlet.hint(count));
+            Input::PublishedElsewhere(all) => {
+                for published in all {
+                    self.outlets.entry(published.partition).and_modify(|it| it.hint(published));
                 }
             }
+            Input::Remembered(all) => all
+                .into_iter()
+                .for_each(|(partition, marks)| self.outlet(partition).remember(marks)),
+            Input::Released(partition, mark) => self.outlet(partition).release(mark),
+            Input::Collected(partition, count) => self.outlet(partition).collected(count),
             Input::Archived(epoch) => self.archived = self.archived.max(epoch),
             Input::Leaders(leaders) => {
                 for (partition, leader) in leaders {
@@ -121,7 +145,7 @@ impl Publisher {
 
     /// The next thing for the shell to do. Call it until it gives `None`.
     pub fn poll(&mut self, now: Duration) -> Option<Output> {
-        if self.outputs.is_empty() && !self.stopped {
+        if self.outputs.is_empty() {
             self.send_requests(now);
             self.recall(now);
             self.report();
@@ -137,9 +161,6 @@ impl Publisher {
     /// When to poll again if no input comes first; [`Duration::MAX`] if there is no need.
     /// Ask once [`Publisher::poll`] has given `None`.
     pub fn deadline(&self) -> Duration {
-        if self.stopped {
-            return Duration::MAX;
-        }
         let is_free = |leader: Leader| self.links[&leader.broker].under_way.is_none();
         let free = self.outlets.values().filter(|outlet| outlet.leader().is_some_and(is_free));
         free.map(|outlet| outlet.read_at(&self.settings))
@@ -147,7 +168,7 @@ impl Publisher {
     }
 
     fn outlet(&mut self, partition: Partition) -> &mut Outlet {
-        self.outlets.entry(partition).or_insert_with(|| Outlet::new(0))
+        self.outlets.entry(partition).or_insert_with(|| Outlet::new(0, &self.settings))
     }
 
     fn take_sent(&mut self, broker: Broker) -> Option<Sent> {
@@ -156,10 +177,10 @@ impl Publisher {
 
     fn handle_ends(&mut self, broker: Broker, ends: &BTreeMap<Partition, End>, now: Duration) {
         let Some(sent) = self.take_sent(broker) else { return };
-        for (partition, leader, _) in sent.partitions {
+        for (partition, leader, ..) in sent.partitions {
             let Some(outlet) = led_by(&mut self.outlets, partition, leader) else { continue };
             match ends.get(&partition) {
-                Some(&end) => outlet.read(end, sent.at, now, &self.settings),
+                Some(end) => outlet.read(end, sent.at, now, &self.settings),
                 None => {
                     outlet.failed(now, &self.settings);
                     self.leaders_in_doubt = true;
@@ -175,36 +196,23 @@ impl Publisher {
         now: Duration,
     ) {
         let Some(sent) = self.take_sent(broker) else { return };
-        for (partition, leader, counts) in sent.partitions {
-            let outcome = outcomes.get(&partition).copied();
-            let count = counts.start;
-            if let Some(Outcome::Committed { offset }) = outcome
-                && offset != count
-            {
-                return self.stop(Stop::Misplaced { partition, count, offset });
-            }
+        for (partition, leader, counts, sequence) in sent.partitions {
             let Some(outlet) = led_by(&mut self.outlets, partition, leader) else { continue };
-            match outcome {
-                Some(Outcome::Committed { .. }) => {
-                    outlet.wrote(counts.end, sent.at, now, &self.settings)
+            match outcomes.get(&partition) {
+                Some(Outcome::Committed { offset }) => {
+                    let records = counts.end - counts.start;
+                    let place =
+                        Place { offset: offset + records, leader_epoch: Some(leader.epoch) };
+                    let mark = Mark { count: counts.end, place, next: sequence.after(records) };
+                    outlet.wrote(mark, sent.at, now, &self.settings)
                 }
-                Some(Outcome::OutOfSequence) => {
-                    if outlet.refused(count, now, &self.settings) {
-                        return self.stop(Stop::Refused { partition, count });
-                    }
-                }
+                Some(Outcome::Unconfirmed) => outlet.unconfirmed(counts.end, now),
+                Some(Outcome::OutOfSequence) => outlet.refused(counts.start, now, &self.settings),
                 None => {
                     outlet.failed(now, &self.settings);
                     self.leaders_in_doubt = true;
                 }
             }
-        }
-    }
-
-    fn stop(&mut self, reason: Stop) {
-        if !std::mem::replace(&mut self.stopped, true) {
-            self.outputs.clear();
-            self.outputs.push_back(Output::Stop(reason));
         }
     }
 
@@ -226,14 +234,18 @@ impl Publisher {
                 let (mut batches, mut expires) = (Vec::new(), Duration::MAX);
                 for (partition, leader, outlet) in ready() {
                     let batch = outlet.batch(partition, limit_bytes);
-                    partitions.push((partition, leader, batch.first..batch.end()));
+                    partitions.push((partition, leader, batch.first..batch.end(), batch.sequence));
                     expires = expires.min(outlet.fresh_until(settings));
                     batches.push(batch);
                 }
                 Request::Produce { batches, expires }
             } else if read_is_due {
-                partitions.extend(led().map(|(partition, leader, _)| (partition, leader, 0..0)));
-                Request::ReadEnds(led().map(|(partition, leader, _)| (partition, leader)).collect())
+                let looks = self.outlets.iter_mut().filter_map(|(&partition, outlet)| {
+                    let leader = outlet.leader().filter(|leader| leader.broker == broker)?;
+                    partitions.push((partition, leader, 0..0, Sequence::default()));
+                    Some(outlet.look(partition, leader))
+                });
+                Request::ReadEnds(looks.collect())
             } else {
                 continue;
             };
@@ -256,8 +268,10 @@ impl Publisher {
     fn report(&mut self) {
         let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
         for (&partition, outlet) in &mut self.outlets {
-            outlet.release(self.archived);
-            published.extend(outlet.newly_published().map(|count| (partition, count)));
+            outlet.free(self.archived);
+            self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
+            self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
+            published.extend(outlet.newly_published(partition));
             flushed.extend(outlet.newly_flushed().map(|count| (partition, count)));
             waiting_bytes += outlet.unpublished_bytes();
         }

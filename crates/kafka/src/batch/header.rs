@@ -85,6 +85,11 @@ impl<'a> Batch<'a> {
         self.modern(at::PRODUCER_ID).map_or(-1, i64::from_be_bytes)
     }
 
+    /// The producer's epoch, or -1.
+    pub fn producer_epoch(&self) -> i16 {
+        self.modern(at::PRODUCER_EPOCH).map_or(-1, i16::from_be_bytes)
+    }
+
     /// The producer's number for the first record, or -1.
     pub fn base_sequence(&self) -> i32 {
         self.modern(at::BASE_SEQUENCE).map_or(-1, i32::from_be_bytes)
@@ -100,8 +105,8 @@ impl<'a> Batch<'a> {
         self.attributes() & attribute::CONTROL != 0
     }
 
-    /// The checksum covers neither the base offset nor the length, the leader epoch or the format.
-    pub(crate) fn verify(&self) -> Result<()> {
+    /// Checks the checksum, which covers neither the base offset nor the length, the leader epoch or the format.
+    pub fn verify(&self) -> Result<()> {
         let is_intact = match self.modern(at::CRC) {
             Some(stored) => checksum(self.bytes) == u32::from_be_bytes(stored),
             None => legacy::is_intact(self.bytes),

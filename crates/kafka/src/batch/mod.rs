@@ -44,6 +44,7 @@ mod at {
     pub const LAST_OFFSET_DELTA: usize = 23;
     pub const MAX_TIMESTAMP: usize = 35;
     pub const PRODUCER_ID: usize = 43;
+    pub const PRODUCER_EPOCH: usize = 51;
     pub const BASE_SEQUENCE: usize = 53;
     pub const RECORD_COUNT: usize = 57;
 }

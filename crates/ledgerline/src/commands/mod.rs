@@ -8,6 +8,7 @@ mod local;
 mod node;
 mod origin;
 mod poison;
+mod results;
 mod serve;
 mod skip_input;
 mod snapshot;
@@ -37,6 +38,9 @@ pub enum Command {
     /// Exports consistent snapshots of the tables.
     #[command(subcommand)]
     Snapshot(snapshot::Snapshot),
+    /// Acts on a results partition that is held.
+    #[command(subcommand)]
+    Results(results::Results),
     /// Lists the checkpoints that a store keeps, from which `init --from-store` can start a ledger.
     Checkpoints(checkpoints::Checkpoints),
     /// Changes a running cluster's shards, replicas or nodes.
@@ -61,6 +65,7 @@ impl Command {
             Self::Init(command) => command.run(application).await,
             Self::Local(command) => command.run(application).await,
             Self::Poison(command) => command.run(application).await,
+            Self::Results(command) => command.run().await,
             Self::Serve(options) => serve::run(options, application).await,
             Self::Node(command) => command.run(application).await,
             Self::Status(command) => command.run().await,

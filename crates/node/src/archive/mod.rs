@@ -13,6 +13,7 @@
 //! eras/          each proposed change of the layout or version, and its verdict
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
+//! marks/         one per lane: how many results each partition holds, and before which offset
 //! released/      after a change: how many results each home no longer needs
 //! poison/        verdicts on events that hang or crash the application
 //! builds/        which executable each node runs
@@ -37,6 +38,7 @@ mod layer;
 mod lineage;
 mod location;
 mod manifest;
+mod marks;
 mod merge;
 mod objects;
 mod part;
@@ -53,7 +55,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use ledgerline_engine::Partition;
+use ledgerline_engine::{LaneId, Partition};
 use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};
@@ -66,6 +68,7 @@ pub use self::genesis::StartingTables;
 use self::layer::LayerName;
 pub use self::lineage::{Lineage, Stamp};
 pub use self::manifest::Manifest;
+use self::marks::LaneMarks;
 pub use self::merge::Merged;
 use self::objects::Objects;
 pub(crate) use self::objects::block_on;
@@ -90,6 +93,7 @@ const ERAS: &str = "eras";
 const RELEASED: &str = "released";
 const POISON: &str = "poison";
 const BUILDS: &str = "builds";
+const MARKS: &str = "marks";
 const GENESIS: &str = "genesis";
 
 /// A ledger's place in an object store. Cloning is cheap, and it works under any async runtime.
@@ -100,6 +104,8 @@ pub struct Archive {
     released: Arc<Mutex<BTreeMap<Partition, u64>>>,
     /// For parts that stay only for their results: a count that must be released before they go.
     awaited: Arc<Mutex<HashMap<LayerName, (Partition, u64)>>>,
+    /// How far each lane's results are published.
+    marks: Arc<Mutex<BTreeMap<LaneId, LaneMarks>>>,
     /// How many requests wait for the next merge to give every table a new base.
     bases_asked: Arc<AtomicUsize>,
     /// The shard whose part was last found missing. It is likely to be late again.
@@ -112,8 +118,8 @@ impl Archive {
     /// Opens the store, without making a request. A missing folder is created.
     pub fn open(config: &StoreConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
-        let (released, awaited, bases_asked, late_shard, pace) = Default::default();
-        Ok(Self { objects, released, awaited, bases_asked, late_shard, pace })
+        let (released, awaited, marks, bases_asked, late_shard, pace) = Default::default();
+        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, pace })
     }
 
     /// This archive, slowed so that [`Archive::upload_part`] keeps a pace. A result counts as a row.

@@ -123,6 +123,7 @@ impl Archive {
             Some(first) => first,
             None if is_complete => return Ok(true),
             None => {
+                self.save_marks().await?;
                 let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
                 let first = spawn_blocking(move || write(&this, &name, &part, summary)).await?;
                 self.objects.decode(&path, &first)?

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use ledgerline_engine::{Partition, Results, ShardId};
+use ledgerline_engine::{Epoch, Partition, Results, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;
@@ -42,6 +42,17 @@ impl Archive {
     ///
     /// Fails with [`ArchiveError::Missing`] if the result was released and collected.
     pub async fn results_from(&self, partition: Partition, count: u64) -> Result<Vec<Results>> {
+        self.results_after(partition, count, None).await
+    }
+
+    /// Like [`Archive::results_from`], but it looks first in the checkpoints from `epoch` on, oldest
+    /// first. A publisher that has days to catch up on thus reads few parts for each piece.
+    pub async fn results_after(
+        &self,
+        partition: Partition,
+        count: u64,
+        epoch: Option<Epoch>,
+    ) -> Result<Vec<Results>> {
         let newest = self.newest_manifest().await?;
         let mut sources = newest.checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
         if !sources.any(|source| source.partition == partition && source.results > count) {
@@ -51,7 +62,10 @@ impl Archive {
         let listed = self.objects.list(PARTS).await?;
         let mut names: Vec<_> =
             listed.iter().filter_map(|it| LayerName::parse(it.stem())).collect();
-        names.sort_by_key(|name| (name.slots != home, Reverse(name.to)));
+        names.sort_by_key(|name| {
+            let soon_after = epoch.filter(|&epoch| epoch <= name.to).map(|_| Reverse(name.to));
+            (name.slots != home, Reverse(soon_after), Reverse(name.to))
+        });
         let mut parts = stream::iter(names)
             .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await })
             .buffered(REQUESTS_AT_ONCE);

@@ -100,9 +100,8 @@ pub struct KafkaConfig {
     /// The least time between two fetches of sources from one broker, by default 5. A shorter one
     /// trades the brokers' CPU for latency.
     pub fetch_interval_ms: Option<u64>,
-    /// How many records of other writers a results partition holds, by `TOPIC-PARTITION`.
-    /// The error that such a record causes gives the line to add.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    /// Has no effect, and draws a warning. The ledger steps over foreign records by itself.
+    #[serde(default, skip_serializing)]
     pub foreign_records: BTreeMap<String, u64>,
     /// Encrypts every connection. A `certificate` and `key` are for brokers that ask for one.
     pub tls: Option<TlsFiles>,

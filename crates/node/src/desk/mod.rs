@@ -299,6 +299,7 @@ impl Desk {
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
                 status.alerts.extend(log.alerts());
+                status.held_results = log.held_results();
                 status.sources = log.lag();
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 status.store = Some(store.report());

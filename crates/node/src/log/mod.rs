@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Checkpoint, Epoch, LogCommand, SourceState, Ticket};
 
-use crate::status::{Alert, SourceLag};
+use crate::status::{Alert, HeldResults, SourceLag};
 
 /// One replica's sources, order log and publisher. It answers through [`Inputs`](crate::Inputs),
 /// and stops when it is dropped. None of its methods may block.
@@ -44,6 +44,11 @@ pub trait Log: Send + Sync {
 
     /// What is wrong with single partitions or servers, while the rest of the ledger goes on.
     fn alerts(&self) -> Vec<Alert> {
+        Vec::new()
+    }
+
+    /// The results partitions that wait for an operator's release. Each has an alert too.
+    fn held_results(&self) -> Vec<HeldResults> {
         Vec::new()
     }
 

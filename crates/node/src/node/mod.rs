@@ -142,7 +142,11 @@ impl Node {
         let outcome = self.run_replicas(&ledger, stopping).await;
         self.desk.close(Phase::Stopping);
         self.desk.tickets.abandon_all();
-        let _ = tokio::join!(self.close_http(), timeout(SHUTDOWN_STEP, ledger.stores.close()));
+        let _ = tokio::join!(
+            self.close_http(),
+            timeout(SHUTDOWN_STEP, ledger.stores.close()),
+            timeout(SHUTDOWN_STEP, ledger.archive.save_marks()),
+        );
         outcome
     }
 

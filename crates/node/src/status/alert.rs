@@ -1,5 +1,7 @@
 //! Conditions that need a person's attention, though the node goes on serving.
 
+use ledgerline_engine::Partition;
+use ledgerline_engine::publisher::Hold;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -12,4 +14,17 @@ pub struct Alert {
     pub subject: String,
     /// What happened, and what to do about it.
     pub message: String,
+}
+
+/// A results partition whose count of results cannot be proven, so that nothing is written to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HeldResults {
+    /// Its topic and number, such as `transfers.results-3`.
+    pub name: String,
+    /// The same, as the engine numbers it.
+    #[schema(value_type = Object)]
+    pub partition: Partition,
+    /// Why it is held, and what is known of its count.
+    #[schema(value_type = Object)]
+    pub hold: Hold,
 }

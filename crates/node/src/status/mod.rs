@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::activity::{Activity, HotKey, RecentEpochs, SourceLag};
-pub use self::alert::Alert;
+pub use self::alert::{Alert, HeldResults};
 pub(crate) use self::diagnosis::stall;
 pub use self::overview::{NodeOverview, Overview, Surveyor};
 use crate::mesh::MeshReport;
@@ -57,6 +57,9 @@ pub struct Status {
     /// What needs attention too, but does not keep the node from serving.
     #[serde(default)]
     pub alerts: Vec<Alert>,
+    /// The results partitions that wait for `results release`.
+    #[serde(default)]
+    pub held_results: Vec<HeldResults>,
     /// Why its last look at the archive failed. It stays ready, as events do not wait for that.
     pub archive_error: Option<String>,
     /// The replica's progress, while there is one.
@@ -89,6 +92,7 @@ impl Status {
             sources: Vec::new(),
             problems: Vec::new(),
             alerts: Vec::new(),
+            held_results: Vec::new(),
             archive_error: None,
             engine: None,
             store: None,

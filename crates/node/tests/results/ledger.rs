@@ -1,17 +1,18 @@
 //! A stand-in for the engine: it makes numbered results, and checks what Kafka ends up with.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use ledgerline_api::erased::StreamId;
+use ledgerline_engine::publisher::Hold;
 use ledgerline_engine::{
     Checkpoint, Epoch, Input, Layout, Partition, Results, ShardId, SourceState,
 };
 use ledgerline_kafka::{
-    Client, Consumer, ConsumerOptions, Content, NewTopic, OffsetOf, Position, Scratch,
-    TopicPartition,
+    BatchWriter, Batches, Client, Compression, FetchLimits, FetchOutcome, FetchPartition, NewTopic,
+    OffsetOf, Position, ProducerSequence, Scratch, TopicPartition,
 };
 use ledgerline_local::TestCluster;
 use ledgerline_node::Inputs;
@@ -19,18 +20,25 @@ use ledgerline_node::archive::{Archive, Delta, SortedPart, StartingTables};
 use ledgerline_node::config::StoreConfig;
 use ledgerline_node::identity::{Identity, KafkaIdentity};
 use ledgerline_node::log::kafka::results::{Destinations, Publishing};
+use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 
 pub const TOPIC: &str = "events.results";
 pub const PARTITIONS: u32 = 3;
 pub const PER_EPOCH: u64 = 40;
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The one that others write to.
+pub fn first_partition() -> TopicPartition {
+    TopicPartition::new(TOPIC, 0)
+}
 
 fn partitions() -> impl Iterator<Item = Partition> {
     (0..PARTITIONS).map(|index| Partition { stream: StreamId(0), index })
 }
 
-fn record(index: u32, count: u64) -> (String, String) {
+pub fn record(index: u32, count: u64) -> (String, String) {
     (
         format!("id-{index}-{count}"),
         format!(r#"{{"offset":{count},"id":"id-{index}-{count}","status":"applied"}}"#),
@@ -52,8 +60,10 @@ pub struct Ledger {
     pub runtime: Runtime,
     pub client: Client,
     pub identity: Identity,
-    /// How many records of strangers partition 0 is said to hold.
-    pub foreign_records: u64,
+    /// Whether others write to partition 0, so that its results may lie at any offsets.
+    pub is_disturbed: bool,
+    /// Where the batches begin that others wrote there under the ledger's producer id.
+    forgeries: Mutex<Vec<i64>>,
     archive: Archive,
     checkpoint: Checkpoint,
     pub kafka: TestCluster,
@@ -84,7 +94,17 @@ impl Ledger {
             archive.create_ledger(&identity, &checkpoint, &tables).await.unwrap();
             (client, identity)
         });
-        Ledger { runtime, client, identity, foreign_records: 0, archive, checkpoint, kafka }
+        let forgeries = Mutex::default();
+        Ledger {
+            runtime,
+            client,
+            identity,
+            is_disturbed: false,
+            forgeries,
+            archive,
+            checkpoint,
+            kafka,
+        }
     }
 
     /// A replica that starts from the newest checkpoint.
@@ -97,13 +117,7 @@ impl Ledger {
         let (inputs, heard) = Inputs::new();
         let publishing = Publishing::start(
             &Client::new([self.kafka.bootstrap()]),
-            (
-                Destinations {
-                    topics: vec![TOPIC.to_owned()],
-                    foreign_records: [(format!("{TOPIC}-0"), self.foreign_records)].into(),
-                },
-                Default::default(),
-            ),
+            (Destinations { topics: vec![TOPIC.to_owned()] }, Default::default()),
             &self.identity,
             ShardId(0),
             &self.checkpoint,
@@ -142,48 +156,105 @@ impl Ledger {
             .block_on(async { tokio::time::timeout(PATIENCE, work).await.expect("no progress") })
     }
 
-    /// Checks that each partition comes to hold exactly the results of `epochs`, each once and at
-    /// its own offset.
-    pub fn assert_holds(&self, epochs: Range<u64>) {
-        let counts = (epochs.start - 1) * PER_EPOCH..(epochs.end - 1) * PER_EPOCH;
+    pub fn save_marks(&self) {
+        self.runtime.block_on(self.archive.save_marks()).unwrap();
+    }
+
+    /// A sequence under the ledger's producer id.
+    pub fn sequence(&self, producer_epoch: i16, number: u64) -> ProducerSequence {
+        let producer_id = self.identity.kafka.as_ref().unwrap().producer_id;
+        ProducerSequence { producer_id, producer_epoch, base_sequence: number as i32 }
+    }
+
+    /// Appends a batch to partition 0, from outside the publisher.
+    pub fn append(
+        &self,
+        sequence: Option<ProducerSequence>,
+        records: impl Iterator<Item = (String, String)>,
+    ) -> ledgerline_kafka::Result<i64> {
+        let mut writer = BatchWriter::default();
+        records.for_each(|(key, value)| {
+            writer.push(Some(key.as_bytes()), Some(value.as_bytes()), &[])
+        });
         self.within_patience(async {
-            for index in 0..PARTITIONS {
-                let partition = TopicPartition::new(TOPIC, index as i32);
-                let foreign = if index == 0 { self.foreign_records } else { 0 };
-                let end = || self.client.offset(&partition, OffsetOf::End);
-                while !end().await.is_ok_and(|end| end as u64 >= counts.end + foreign) {
+            let partition = first_partition();
+            self.client.offset(&partition, OffsetOf::End).await?;
+            let connection = self.client.connect_to_leader(&partition).await?;
+            connection.produce_one(&partition, writer.finish(sequence, Compression::Lz4)).await
+        })
+    }
+
+    /// Appends records that are no results under the ledger's producer id, and returns their offset.
+    pub fn impersonate(&self, sequence: ProducerSequence, records: u64) -> u64 {
+        let records = (0..records).map(|_| (String::new(), "not a result".to_owned()));
+        let offset = self.append(Some(sequence), records).unwrap();
+        self.forgeries.lock().push(offset);
+        offset as u64
+    }
+
+    /// Checks that each partition comes to hold exactly the results of `epochs`, each once and in
+    /// order. Unless others have written to it, it holds nothing else, and each at its own offset.
+    pub fn assert_holds(&self, epochs: Range<u64>) {
+        (0..PARTITIONS).for_each(|index| self.assert_partition_holds(index, epochs.clone()));
+    }
+
+    pub fn assert_first_holds(&self, epochs: Range<u64>) {
+        self.assert_partition_holds(0, epochs);
+    }
+
+    fn assert_partition_holds(&self, index: u32, epochs: Range<u64>) {
+        let mut counts = (epochs.start - 1) * PER_EPOCH..(epochs.end - 1) * PER_EPOCH;
+        let (partition, mut scratch) =
+            (TopicPartition::new(TOPIC, index as i32), Scratch::default());
+        let (is_disturbed, own) =
+            (self.is_disturbed && index == 0, self.sequence(0, 0).producer_id);
+        self.within_patience(async {
+            let (mut offset, mut end) = (None, i64::MAX);
+            while !counts.is_empty() || offset < Some(end) {
+                let Ok((bytes, now_ends_at)) = self.fetch(&partition, &mut offset).await else {
                     self.client.refreshed().await;
+                    continue;
+                };
+                end = now_ends_at;
+                for batch in Batches::new(&bytes).map(Result::unwrap) {
+                    offset = Some(batch.end_offset());
+                    let is_forged = self.forgeries.lock().contains(&batch.base_offset());
+                    if is_disturbed && (batch.producer_id() != own || is_forged) {
+                        continue;
+                    }
+                    let check = |found: ledgerline_kafka::Record| {
+                        let count = counts.next().expect("more records than results");
+                        let (key, value) = record(index, count);
+                        assert!(is_disturbed || found.offset as u64 == count);
+                        assert_eq!(found.value.map(String::from_utf8_lossy), Some(value.into()));
+                        assert_eq!(found.key, Some(key.as_bytes()));
+                        ControlFlow::Continue(())
+                    };
+                    assert!(batch.read(&mut scratch, 0, check).unwrap().is_continue());
                 }
-                self.read_back(&partition, counts.clone(), foreign).await;
-                assert_eq!(
-                    end().await.unwrap() as u64,
-                    counts.end + foreign,
-                    "{partition} has too much"
-                );
             }
         });
     }
 
-    async fn read_back(&self, partition: &TopicPartition, mut counts: Range<u64>, foreign: u64) {
-        let (consumer, mut deliveries) = Consumer::start(&self.client, ConsumerOptions::default());
-        consumer.assign(partition, Position::at(counts.start as i64));
-        let (mut scratch, mut passed) = (Scratch::default(), 0);
-        while !counts.is_empty() {
-            let Content::Records(fetched) = deliveries.next().await.content else {
-                panic!("{partition} cannot be read");
-            };
-            let check = |found: ledgerline_kafka::Record| {
-                if found.key.is_none() && passed < foreign {
-                    return passed += 1;
-                }
-                let count = counts.next().expect("more records than results");
-                let (key, value) = record(partition.index as u32, count);
-                assert_eq!(found.offset as u64, count + passed);
-                assert_eq!(found.value.map(String::from_utf8_lossy), Some(value.into()));
-                assert_eq!(found.key, Some(key.as_bytes()));
-            };
-            fetched.for_each(&mut scratch, check).unwrap();
-        }
+    /// Some batches from `offset` on, or else from the start, and then the partition's end.
+    async fn fetch(
+        &self,
+        partition: &TopicPartition,
+        offset: &mut Option<i64>,
+    ) -> ledgerline_kafka::Result<(bytes::Bytes, i64)> {
+        let start = self.client.offset(partition, OffsetOf::Start).await?;
+        let wanted = FetchPartition {
+            partition: partition.clone(),
+            topic_id: self.client.topic(TOPIC).await?.id,
+            current_leader_epoch: -1,
+            from: Position::at(*offset.get_or_insert(start)),
+        };
+        let limits =
+            FetchLimits { wait: POLL_INTERVAL, partition_bytes: 8 << 20, total_bytes: 8 << 20 };
+        let connection = self.client.connect_to_leader(partition).await?;
+        let fetched = connection.fetch_uncommitted(&[wanted], limits).await?.remove(0)?;
+        let FetchOutcome::Records(bytes) = fetched else { panic!("no leader epoch was named") };
+        Ok((bytes, self.client.offset(partition, OffsetOf::End).await?))
     }
 }
 
@@ -202,7 +273,7 @@ async fn create_topic(client: &Client, brokers: usize) -> KafkaIdentity {
         created_sources: None,
         topic_ids: [(TOPIC.to_owned(), id.to_string())].into(),
         producer_id: client.new_producer_id().await.unwrap(),
-        producer_epoch: 0,
+        seals_all_results: true,
     }
 }
 
@@ -219,21 +290,43 @@ impl Replica {
 
     /// Waits until this replica has seen everything up to `epoch` published. Panics if it stops.
     pub fn await_published(&mut self, epoch: u64) {
-        while self.published.iter().any(|&count| count < epoch * PER_EPOCH) {
-            if let Input::Published(counts) = self.heard.recv_timeout(PATIENCE).unwrap().unwrap() {
-                for (partition, count) in counts {
-                    self.published[partition.index as usize] = count;
-                }
+        self.await_published_from(0, epoch);
+    }
+
+    pub fn await_published_but_first(&mut self, epoch: u64) {
+        self.await_published_from(1, epoch);
+    }
+
+    fn await_published_from(&mut self, first: usize, epoch: u64) {
+        let deadline = Instant::now() + PATIENCE;
+        while self.published[first..].iter().any(|&count| count < epoch * PER_EPOCH) {
+            if let Input::Published(all) = self.heard.recv_deadline(deadline).unwrap().unwrap() {
+                all.iter().for_each(|it| self.published[it.partition.index as usize] = it.count);
             }
         }
     }
 
-    /// Waits for the error that stops this replica.
-    pub fn await_stop(&self) -> String {
-        loop {
-            if let Err(error) = self.heard.recv_timeout(PATIENCE).expect("it did not stop") {
-                return format!("{error:#}");
-            }
+    /// Waits for an alert of this kind, and returns its message.
+    pub fn await_alert(&self, kind: &str) -> String {
+        eventually(|| self.publishing.alerts().into_iter().find(|it| it.kind == kind)).message
+    }
+
+    /// Waits until partition 0 is held, with a likely count.
+    pub fn await_hold(&self) -> (Partition, Hold) {
+        assert!(self.await_alert("results_held").contains("--partition events.results-0"));
+        let held =
+            eventually(|| self.publishing.held().pop().filter(|it| it.hold.likely.is_some()));
+        (held.partition, held.hold)
+    }
+}
+
+fn eventually<T>(find: impl Fn() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match find() {
+            Some(found) => return found,
+            None => assert!(Instant::now() < deadline, "it did not happen"),
         }
+        std::thread::sleep(POLL_INTERVAL);
     }
 }

@@ -1,6 +1,7 @@
 //! Results reach real brokers exactly once and in order, whatever happens to brokers or publishers.
 
 mod ledger;
+mod strangers;
 
 use std::fs;
 use std::path::PathBuf;
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use ledger::{Ledger, PARTITIONS, PER_EPOCH, Replica, TOPIC};
 use ledgerline_engine::Epoch;
-use ledgerline_kafka::{BatchWriter, Compression, ProducerSequence, TopicPartition};
+use ledgerline_engine::publisher::Doubt;
+use ledgerline_kafka::TopicPartition;
 use ledgerline_local::TestCluster;
 
 /// Stops a load even if the faults beside it panic.
@@ -66,17 +68,6 @@ fn cut_power(ledger: &Ledger, kept_percent: [u64; PARTITIONS as usize]) {
         segment.set_len(segment.metadata().unwrap().len() * percent / 100).unwrap();
     }
     ledger.kafka.restart();
-}
-
-/// Appends a record to partition 0, from outside the publisher.
-fn append(ledger: &Ledger, sequence: Option<ProducerSequence>) -> ledgerline_kafka::Result<i64> {
-    let partition = TopicPartition::new(TOPIC, 0);
-    let mut writer = BatchWriter::default();
-    writer.push(None, Some(b"not a result"), &[]);
-    ledger.within_patience(async {
-        let connection = ledger.client.connect_to_leader(&partition).await?;
-        connection.produce_one(&partition, writer.finish(sequence, Compression::None)).await
-    })
 }
 
 #[test]
@@ -200,10 +191,8 @@ fn a_publisher_that_wakes_after_the_broker_forgot_the_producer_writes_no_duplica
     ledger.assert_holds(1..8);
 
     std::thread::sleep(EXPIRY * 3 / 2);
-    let producer_id = ledger.identity.kafka.as_ref().unwrap().producer_id;
-    let stale = ProducerSequence { producer_id, producer_epoch: 0, base_sequence: 1 };
-    assert_eq!(append(&ledger, Some(stale)).unwrap() as u64, 7 * PER_EPOCH);
-    assert!(sleeper.await_stop().contains("does not belong there"));
+    assert_eq!(ledger.impersonate(ledger.sequence(0, 1), 1), 7 * PER_EPOCH);
+    assert_eq!(sleeper.await_hold().1.doubt, Doubt::Impersonated);
 }
 
 #[test]
@@ -243,57 +232,4 @@ fn publishing_goes_on_after_the_records_and_the_producers_state_are_gone() {
     replicas[1].publish(1..11, true);
     replicas.iter_mut().for_each(|replica| replica.await_published(10));
     ledger.assert_holds(6..11);
-}
-
-#[test]
-fn a_strangers_record_stops_the_node_and_never_passes_for_a_result() {
-    let ledger = Ledger::create(TestCluster::steady_broker());
-    let mut running = ledger.replica();
-    running.publish(1..3, true);
-    running.await_published(2);
-    append(&ledger, None).unwrap();
-    running.publish(3..5, true);
-    for replica in [running, ledger.replica()] {
-        let error = replica.await_stop();
-        assert!(error.contains("partition 0 of topic `events.results` holds a record"), "{error}");
-    }
-}
-
-#[test]
-fn the_setting_that_the_error_names_passes_strangers_records_and_loses_no_result() {
-    let mut ledger = Ledger::create(TestCluster::steady_broker());
-    let mut running = ledger.replica();
-    running.publish(1..3, true);
-    running.await_published(2);
-    // First they are the last records, and then results may have landed behind one.
-    for (strangers, total, epochs) in [(2, 2, 3..3), (1, 3, 5..7)] {
-        (0..strangers).for_each(|_| _ = append(&ledger, None).unwrap());
-        running.publish(epochs.clone(), true);
-        let error = running.await_stop();
-        assert!(error.contains(&format!(r#""events.results-0" = {total}"#)), "{error}");
-        for wrong in [total - 1, total + 1] {
-            ledger.foreign_records = wrong;
-            let error = ledger.replica().await_stop();
-            assert!(error.contains(&format!(r#""events.results-0" = {total}"#)), "{error}");
-        }
-        ledger.foreign_records = total;
-        running = ledger.replica();
-        running.publish(1..epochs.end + 2, true);
-        running.await_published(epochs.end + 1);
-    }
-    ledger.assert_holds(1..9);
-}
-
-#[test]
-fn a_raised_producer_epoch_stops_the_node() {
-    let ledger = Ledger::create(TestCluster::steady_broker());
-    let mut replica = ledger.replica();
-    replica.publish(1..3, true);
-    replica.await_published(2);
-    let producer_id = ledger.identity.kafka.as_ref().unwrap().producer_id;
-    let raised = ProducerSequence { producer_id, producer_epoch: 1, base_sequence: 0 };
-    append(&ledger, Some(raised)).unwrap();
-    replica.publish(3..5, true);
-    let error = replica.await_stop();
-    assert!(error.contains("partition 0 of topic `events.results`"), "{error}");
 }

@@ -33,7 +33,8 @@ pub struct Clients {
     pub wanted_checkpoint: Epoch,
 }
 
-enum Purpose {
+pub(super) enum Purpose {
+    Decision,
     Event(usize),
     Read(u64, Question),
 }
@@ -128,7 +129,7 @@ impl World<'_> {
         self.produce(partition, Content::Script(Script { id, declared, steps }), None);
     }
 
-    fn ticket(&mut self, node: NodeId, purpose: Purpose) -> Ticket {
+    pub(super) fn ticket(&mut self, node: NodeId, purpose: Purpose) -> Ticket {
         self.clients.tickets.push((node, purpose));
         Ticket { node, number: self.clients.tickets.len() as u64 - 1 }
     }
@@ -181,6 +182,7 @@ impl World<'_> {
             };
             check!(*asker == node, Conduct, "{node} got a reply that is meant for {asker}");
             match purpose {
+                Purpose::Decision => {}
                 Purpose::Event(id) => {
                     self.coverage.note("events replied to");
                     self.clients.unreplied.remove(&(number as usize));

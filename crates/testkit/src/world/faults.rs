@@ -98,6 +98,9 @@ impl World<'_> {
                 let (partition, count) = (self.any_partition(), self.dice.pick(&[0, 1, 4, 30]));
                 self.lose_source_tail(partition, count);
             }
+            Fault::ForeignWriter => self.start_foreign_writer(span),
+            Fault::Impostor => self.impersonate_ledger(),
+            Fault::ResultsDeleted => self.delete_results(),
             Fault::NewLeaders => self.results.move_leaders(&mut self.dice),
             Fault::ResultsLoss => {
                 if self.results.lose_power(self.now, &mut self.dice) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_engine::publisher::{self, Publisher};
-use ledgerline_engine::{Checkpoint, Epoch, Fetch, Input, LogCommand, NodeId, Output};
+use ledgerline_engine::{Checkpoint, Decision, Epoch, Fetch, Input, LogCommand, NodeId, Output};
 use ledgerline_engine::{Partition, Replica, Setup, Stop};
 
 use super::World;
@@ -31,7 +31,8 @@ pub struct Process {
     pub node: NodeId,
     pub era: usize,
     pub replica: Replica,
-    publisher: Option<Publisher>,
+    pub publisher: Option<Publisher>,
+    pub holds: BTreeMap<Partition, publisher::Hold>,
     /// How far its clock is ahead of the world's.
     pub clock_lead: Duration,
     /// How much further its replica's clock has leapt.
@@ -124,6 +125,7 @@ impl World<'_> {
             era,
             replica: Replica::new(setup, checkpoint, self.now + clock_lead),
             publisher,
+            holds: BTreeMap::new(),
             clock_lead,
             clock_leap: Duration::ZERO,
             wakes_at: Duration::MAX,
@@ -139,6 +141,7 @@ impl World<'_> {
         self.machines[machine].process = Some(id);
         self.connect_to_all(machine);
         self.watch_eras(id);
+        self.load_marks(id);
         for partition in self.sources.keys().copied().collect::<Vec<_>>() {
             self.announce(id, partition);
         }
@@ -281,6 +284,9 @@ impl World<'_> {
                     results.iter().try_for_each(|results| self.history.publishing(results))?;
                 }
                 self.give_publisher(id, publisher::Input::Publish { results, leading });
+            }
+            LogCommand::Decided(Decision::ReleaseResults { partition, mark }) => {
+                self.give_publisher(id, publisher::Input::Released(partition, mark));
             }
             LogCommand::Decided(_) => {}
             LogCommand::PublishedElsewhere(counts) => {

@@ -1,69 +1,39 @@
-//! Results partitions, with Kafka's check of an idempotent producer as it was found in trials.
-//!
-//! A broker appends a batch that continues the producer's sequence, acknowledges a repeat of one of
-//! the last five batches, and refuses any other. One that forgot the producer takes anything.
+//! The brokers of the results partitions, and the shell that carries a publisher's requests to them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_engine::publisher::{Batch, Broker, End, Input, Leader, Outcome, Output, Request};
+use ledgerline_engine::publisher::{
+    Author, Batch, Broker, Input, Leader, Marks, Outcome, Output, Published, Request, Stored,
+};
 use ledgerline_engine::{self as engine, Partition};
 
 use super::process::ProcessId;
-use super::{FLUSH_TIME, PRODUCER_EXPIRY, World};
+use super::results_log::{Admission, Log};
+use super::{PRODUCER_EXPIRY, World};
 use crate::dice::{Dice, millis};
-use crate::verdict::{Verdict, broken, check};
+use crate::verdict::{Verdict, check};
 
-const REMEMBERED_BATCHES: usize = 5;
 const REQUEST_TIMEOUT: Duration = millis(400);
 
 pub struct ResultsTopic {
     pub partitions: BTreeMap<Partition, Log>,
+    /// What the checkpoint store keeps. It is saved only now and then.
+    pub marks: BTreeMap<Partition, Marks>,
+    pub has_endless_writer: bool,
     /// How often each broker has started. A connection does not outlive a start.
     lives: Vec<u64>,
 }
 
-/// Each batch is compared with the history as it is appended, so only its place is stored.
-pub struct Log {
-    leader: Leader,
-    batches: Vec<(Range<u64>, Duration)>,
-    pub committed: u64,
-    /// Each broker knows nothing of the producer from before this batch.
-    remembers_from: Vec<usize>,
-}
-
-impl Log {
-    fn end(&self) -> u64 {
-        self.batches.last().map_or(0, |(offsets, _)| offsets.end)
-    }
-
-    /// How many results no power loss can take any more.
-    fn flushed(&self, now: Duration) -> u64 {
-        let old = self.batches.iter().take_while(|(_, at)| *at + FLUSH_TIME <= now);
-        old.last().map_or(0, |(offsets, _)| offsets.end).min(self.committed)
-    }
-
-    /// A new leader takes over with a log that ends at `least` or later.
-    fn elect(&mut self, broker: usize, least: u64, dice: &mut Dice) {
-        let safe = self.batches.partition_point(|(offsets, _)| offsets.end <= least);
-        self.batches.truncate(safe + dice.index(self.batches.len() - safe + 1));
-        self.remembers_from.iter_mut().for_each(|from| *from = self.batches.len().min(*from));
-        self.committed = self.end();
-        self.leader = Leader { broker: Broker(broker as i32), epoch: self.leader.epoch + 1 };
-    }
-}
-
 impl ResultsTopic {
     pub fn new(brokers: usize) -> ResultsTopic {
-        ResultsTopic { partitions: BTreeMap::new(), lives: vec![0; brokers] }
+        let (partitions, marks) = Default::default();
+        ResultsTopic { partitions, marks, has_endless_writer: false, lives: vec![0; brokers] }
     }
 
     pub fn create(&mut self, partition: Partition, dice: &mut Dice) {
         let leader = Leader { broker: Broker(dice.index(self.lives.len()) as i32), epoch: 0 };
-        let remembers_from = vec![0; self.lives.len()];
-        let log = Log { leader, batches: Vec::new(), committed: 0, remembers_from };
-        self.partitions.insert(partition, log);
+        self.partitions.insert(partition, Log::new(leader, self.lives.len()));
     }
 
     /// Some partitions move to one broker. If it has come back empty, it forgets the producer.
@@ -72,9 +42,9 @@ impl ResultsTopic {
         self.lives[broker] += u64::from(was_wiped);
         for log in self.partitions.values_mut() {
             if log.leader.broker == Broker(broker as i32) || dice.one_in(2) {
-                log.elect(broker, log.committed, dice);
+                log.elect(broker, None, dice);
                 if was_wiped {
-                    log.remembers_from[broker] = log.batches.len();
+                    log.forget_producer(broker);
                 }
             }
         }
@@ -85,15 +55,15 @@ impl ResultsTopic {
         self.lives.iter_mut().for_each(|life| *life += 1);
         let mut lost = false;
         for log in self.partitions.values_mut() {
-            let committed = log.committed;
-            log.elect(dice.index(self.lives.len()), log.flushed(now), dice);
-            lost |= log.committed < committed;
+            let committed = log.committed_results();
+            log.elect(dice.index(self.lives.len()), Some(now), dice);
+            lost |= log.committed_results() < committed;
         }
         lost
     }
 
-    fn led_by(&mut self, partition: Partition, broker: Broker) -> Option<&mut Log> {
-        self.partitions.get_mut(&partition).filter(|log| log.leader.broker == broker)
+    pub fn log(&mut self, partition: Partition) -> &mut Log {
+        self.partitions.get_mut(&partition).expect("every source has its results partition")
     }
 }
 
@@ -117,8 +87,9 @@ impl World<'_> {
                 self.later(id, delay, move |world| world.call(id, broker, request));
             }
             Output::Recall { partition, first } => self.recall(id, partition, first),
-            Output::Published(counts) => {
-                self.queue(id, engine::Input::Published(counts), Duration::ZERO);
+            Output::Published(published) => {
+                published.iter().try_for_each(|it| self.check_and_save_mark(id, it))?;
+                self.queue(id, engine::Input::Published(published), Duration::ZERO);
             }
             Output::Backlog(backlog) => {
                 self.coverage.note("result backlogs");
@@ -126,7 +97,7 @@ impl World<'_> {
             }
             Output::Flushed(counts) => {
                 for (partition, count) in counts {
-                    let flushed = self.results.partitions[&partition].flushed(self.now);
+                    let flushed = self.results.partitions[&partition].flushed_results(self.now);
                     check!(
                         count <= flushed,
                         Durable,
@@ -134,9 +105,31 @@ impl World<'_> {
                     );
                 }
             }
-            Output::Stop(stop) => broken!(Agreement, "a publisher stopped: {stop}"),
+            Output::Foreign(..) => self.coverage.note("foreign records stepped over"),
+            Output::Held(partition, hold) => return self.note_hold(id, partition, hold),
         }
         Ok(())
+    }
+
+    fn check_and_save_mark(&mut self, id: ProcessId, published: &Published) -> Verdict {
+        let &Published { partition, mark, .. } = published;
+        let count = self.results.partitions[&partition].results_before(mark.place);
+        let is_true = count.is_none_or(|count| count == mark.count);
+        let is_checked = self.scenario.forged_one_in.is_none();
+        check!(is_true || !is_checked, ExactlyOnce, "{partition:?} has {count:?} before {mark:?}");
+        if mark.place.offset % 4 == 0 {
+            let marks = self.process(id).publisher.as_ref().and_then(|it| it.marks(partition));
+            self.results.marks.extend(marks.map(|marks| (partition, marks)));
+        }
+        Ok(())
+    }
+
+    /// Gives a new publisher what the checkpoint store keeps about its partitions.
+    pub(super) fn load_marks(&mut self, id: ProcessId) {
+        let (shard, layout) = (self.process(id).node.shard, self.layout_of(id));
+        let is_ours = |it| self.knows(id, it) && layout.home_of(layout.lane_of(it)) == shard;
+        let marks = self.results.marks.clone().into_iter().filter(|&(it, _)| is_ours(it));
+        self.give_publisher(id, Input::Remembered(marks.collect()));
     }
 
     pub(super) fn answer_publisher(&mut self, id: ProcessId, delay: Duration, input: Input) {
@@ -193,13 +186,12 @@ impl World<'_> {
         match request {
             _ if !is_connected => self.respond(call, None, is_awaited),
             Request::ReadEnds(wanted) => {
-                let ends = wanted.into_iter().filter_map(|(partition, leader)| {
-                    let log = self
-                        .results
-                        .partitions
-                        .get(&partition)
-                        .filter(|log| log.leader == leader)?;
-                    Some((partition, End { committed: log.committed, appended: log.end() }))
+                // A replica that starts without a recent mark may have long to read.
+                let most_batches = if self.now < self.storm_ends_at { 8 } else { 500 };
+                let ends = wanted.into_iter().filter_map(|look| {
+                    let log = self.results.partitions.get(&look.partition);
+                    let log = log.filter(|log| log.leader == look.leader)?;
+                    Some((look.partition, log.read(&look, most_batches)))
                 });
                 let ends = Input::Ends(call.broker, ends.collect());
                 self.respond(call, Some(ends), is_awaited);
@@ -231,50 +223,72 @@ impl World<'_> {
 
     /// Returns nothing if the broker does not lead the batch's partition.
     fn take_batch(&mut self, broker: Broker, batch: &Batch) -> Verdict<Option<Taken>> {
-        let (partition, offsets, now) = (batch.partition, batch.first..batch.end(), self.now);
-        let Some(log) = self.results.led_by(partition, broker) else { return Ok(None) };
-        if log.batches.last().is_some_and(|(_, at)| *at + PRODUCER_EXPIRY < now) {
-            log.remembers_from.fill(log.batches.len());
+        let (partition, records, now) = (batch.partition, batch.count as u64, self.now);
+        let log = self.results.log(partition);
+        let leader = log.leader;
+        if leader.broker != broker {
+            return Ok(None);
         }
-        let remembered = &log.batches[log.remembers_from[broker.0 as usize]..];
-        let mut recent = remembered.iter().rev().take(REMEMBERED_BATCHES);
-        let taken = |offsets| Ok(Some(Taken { partition, leader: log.leader, offsets }));
-        if recent.any(|(earlier, _)| *earlier == offsets) {
-            self.coverage.note("result batches repeated");
-            return taken(Some(offsets));
-        }
-        if !remembered.is_empty() && batch.first != log.end() {
-            self.coverage.note("result batches refused");
-            return taken(None);
-        }
-        for (offset, (_, json)) in (log.end()..).zip(batch.iter()) {
-            let belongs = self.history.result_at(partition, offset) == Some(json);
+        let stored = match log.admit(batch.sequence, records, now) {
+            Admission::Repeat(earlier) => {
+                self.coverage.note("result batches repeated");
+                Some(earlier)
+            }
+            Admission::Refused => {
+                self.coverage.note("result batches refused");
+                None
+            }
+            Admission::Next => {
+                let count = log.appended_results();
+                let author = Author::Ledger { sequence: batch.sequence, first: Some(batch.first) };
+                let stored = log.append(author, records, now);
+                self.check_belongs(batch, count)?;
+                Some(stored)
+            }
+        };
+        Ok(Some(Taken { partition, leader, stored }))
+    }
+
+    fn check_belongs(&self, batch: &Batch, first: u64) -> Verdict {
+        let partition = batch.partition;
+        for (count, (_, json)) in (first..).zip(batch.iter()) {
+            let belongs = self.history.result_at(partition, count) == Some(json);
             let json = String::from_utf8_lossy(json);
             check!(
                 belongs || self.scenario.flaw.is_some(),
                 ExactlyOnce,
-                "{json} landed at {offset} of {partition:?}"
+                "{json} landed as result {count} of {partition:?}"
             );
         }
         check!(batch.iter().count() == batch.count, ExactlyOnce, "a batch is miscounted");
-        let answer = taken(Some(offsets.clone()));
-        log.batches.push((offsets, now));
-        answer
+        Ok(())
     }
 
     /// The followers have caught up, unless the leader has changed meanwhile.
     fn commit(&mut self, taken: Vec<Taken>) -> BTreeMap<Partition, Outcome> {
-        let outcomes = taken.into_iter().filter_map(|Taken { partition, leader, offsets }| {
-            let log =
-                self.results.partitions.get_mut(&partition).filter(|log| log.leader == leader)?;
-            let Some(offsets) = offsets else { return Some((partition, Outcome::OutOfSequence)) };
-            if offsets.end > log.committed {
-                self.history.committed(partition, log.committed, self.now);
-                log.committed = offsets.end;
+        let outcomes = taken.into_iter().filter_map(|Taken { partition, leader, stored }| {
+            if self.results.log(partition).leader != leader {
+                return None;
             }
-            Some((partition, Outcome::Committed { offset: offsets.start }))
+            let Some(stored) = stored else { return Some((partition, Outcome::OutOfSequence)) };
+            self.commit_results(partition, stored.offsets.end);
+            // The shell notices the repeat of an old batch by its time, and doubts some others too.
+            let is_own = matches!(stored.author, Author::Ledger { first: Some(_), .. });
+            match is_own && stored.offsets.start % 16 > 0 {
+                true => Some((partition, Outcome::Committed { offset: stored.offsets.start })),
+                false => Some((partition, Outcome::Unconfirmed)),
+            }
         });
         outcomes.collect()
+    }
+
+    pub(super) fn commit_results(&mut self, partition: Partition, offset: u64) {
+        let log = self.results.log(partition);
+        let before = log.committed_results();
+        log.commit(offset);
+        if log.committed_results() > before {
+            self.history.committed(partition, before, self.now);
+        }
     }
 }
 
@@ -282,5 +296,5 @@ impl World<'_> {
 struct Taken {
     partition: Partition,
     leader: Leader,
-    offsets: Option<Range<u64>>,
+    stored: Option<Stored>,
 }

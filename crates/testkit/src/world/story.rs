@@ -221,7 +221,8 @@ impl World<'_> {
 
     fn unpublished(&self) -> u64 {
         let logs = self.results.partitions.iter();
-        logs.map(|(&partition, log)| self.history.result_count(partition) - log.committed).sum()
+        logs.map(|(&partition, log)| self.history.result_count(partition) - log.committed_results())
+            .sum()
     }
 
     fn replies_left(&self) -> u64 {

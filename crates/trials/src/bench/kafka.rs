@@ -21,6 +21,7 @@ use super::producer::Producer;
 use crate::Stream;
 use crate::load::Draft;
 use crate::model::{Answer, EventId};
+use crate::verify::{SEAL_HEADER, Sieve};
 
 /// A cluster's topics.
 #[derive(Clone, Debug)]
@@ -108,12 +109,17 @@ async fn consume(
     traffic: Arc<Traffic>,
 ) -> Result<()> {
     let (mut scratch, mut answers) = (Scratch::default(), Vec::new());
+    let mut sieves: HashMap<_, Sieve> = HashMap::new();
     loop {
         let delivery = deliveries.next().await;
         let partition = &delivery.partition;
+        let sieve = sieves.entry(partition.clone()).or_default();
         match delivery.content {
             Content::Records(fetched) => fetched.for_each(&mut scratch, |record| {
-                answers.push(Answer::parse(record.value.unwrap_or_default()));
+                let (seal, value) = (record.header(SEAL_HEADER), record.value.unwrap_or_default());
+                if sieve.is_result(record.offset as u64, seal, value) {
+                    answers.push(Answer::parse(value));
+                }
             })?,
             // The ledger publishes the lost results again, and they are then passed over.
             Content::Diverged { .. } => continue,

@@ -3,6 +3,7 @@
 //! All times are on one process's monotonic clock. A start is read before the request leaves and an
 //! end after the answer has come, so a slow client can hide a wrong order but never invent one.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ pub struct Record {
     pub sent: Vec<Sent>,
     /// Every result that a consumer saw while the faults went on.
     pub seen: Vec<Seen>,
+    /// The results partitions in which that consumer met a foreign record.
+    pub disturbed: BTreeSet<(Stream, u32)>,
     /// Every read that was answered.
     pub reads: Vec<Read>,
     /// Every snapshot that was exported.

@@ -67,6 +67,8 @@ pub enum Fault {
     PowerLoss,
     /// The same befalls Kafka alone, and the nodes live to see it.
     KafkaPowerLoss,
+    /// Somebody else writes to results partitions, and never pauses.
+    ForeignWriter,
 }
 
 impl Fault {
@@ -84,7 +86,7 @@ impl Fault {
                 shape.replicas >= 2
             }
             KillBroker | PauseBroker | WipeBroker => shape.brokers >= 3,
-            StoreOutage => true,
+            StoreOutage | ForeignWriter => true,
             Split | CutLinks | KillShard | WipeShard | KillNodes | WipeNodes | KillEverything
             | PowerLoss | KafkaPowerLoss => false,
         }

@@ -11,10 +11,11 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_kafka::{Security, TopicPartition};
 use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
+use rdkafka::message::Headers;
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
 use super::odd_sources::{Source, SourceFeed};
-use super::{Feed, History, Record};
+use super::{Feed, History, Record, SEAL_HEADER, Sieve};
 use crate::Stream;
 
 /// Logs no errors: polling returns them too, and the library counts a partition's end as one.
@@ -85,7 +86,7 @@ impl Topics {
             name: format!("{}{} partition {partition}", self.prefix, stream.name()),
             stream,
             inputs: self.source_feed(stream, partition),
-            results: self.feed(stream.results_topic(), partition),
+            results: self.feed(stream.results_topic(), partition, Some(Sieve::default())),
         };
         self.input_ends.iter().map(history).collect()
     }
@@ -132,15 +133,16 @@ impl Topics {
             partition: TopicPartition::new(format!("{}{}", self.prefix, stream.name()), index),
             patience: self.patience,
         };
-        Box::new(SourceFeed::new(source, self.feed(stream.name(), index)))
+        Box::new(SourceFeed::new(source, self.feed(stream.name(), index, None)))
     }
 
-    fn feed(&self, topic: &str, partition: i32) -> Box<dyn Feed> {
+    fn feed(&self, topic: &str, partition: i32, sieve: Option<Sieve>) -> Box<dyn Feed> {
         Box::new(PartitionFeed {
             config: self.config.clone(),
             topic: format!("{}{topic}", self.prefix),
             partition,
             patience: self.patience,
+            sieve,
             consumer: None,
             at_end: false,
         })
@@ -177,6 +179,8 @@ struct PartitionFeed {
     topic: String,
     partition: i32,
     patience: Duration,
+    /// For a results partition, whose foreign records are left out.
+    sieve: Option<Sieve>,
     /// Made at the first read, so that all histories connect at once on their own threads.
     consumer: Option<QuietConsumer>,
     at_end: bool,
@@ -192,16 +196,28 @@ impl PartitionFeed {
     }
 }
 
+fn is_foreign(sieve: &mut Sieve, message: &impl Message) -> bool {
+    let mut headers = message.headers().into_iter().flat_map(Headers::iter);
+    let seal = headers.find(|header| header.key == SEAL_HEADER).and_then(|header| header.value);
+    !sieve.is_result(message.offset() as u64, seal, message.payload().unwrap_or_default())
+}
+
 impl Feed for PartitionFeed {
     fn read(&mut self, record: &mut Record, expected: bool) -> Result<bool> {
         let consumer = match &self.consumer {
             Some(consumer) => consumer,
             None => self.consumer.insert(self.connect()?),
         };
-        let deadline = Instant::now() + self.patience;
+        let mut deadline = Instant::now() + self.patience;
         let mut last_error = None;
         while expected || !self.at_end {
             match consumer.poll(Duration::from_millis(200)) {
+                Some(Ok(message))
+                    if self.sieve.as_mut().is_some_and(|it| is_foreign(it, &message)) =>
+                {
+                    // Only a result that is awaited at the partition's end can be overdue.
+                    deadline = if self.at_end { deadline } else { Instant::now() + self.patience };
+                }
                 Some(Ok(message)) => {
                     record.offset = Some(message.offset() as u64);
                     message.key().unwrap_or_default().clone_into(&mut record.key);

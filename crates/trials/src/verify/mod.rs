@@ -10,6 +10,7 @@ pub mod kafka;
 mod merge;
 mod odd_sources;
 pub mod recording;
+mod sieve;
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::history::Step;
 pub use self::history::{Feed, History, Record};
 use self::merge::Merge;
+pub use self::sieve::{SEAL_HEADER, Sieve};
 use crate::model::{Lines, Model, Outcome, Place, Reason, Totals};
 
 /// So many steps are warmed together. Their rows fit in the CPU's cache.

@@ -26,7 +26,9 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::{BoxFuture, join_all};
 use ledgerline_api::Application;
-use ledgerline_engine::{Checkpoint, Epoch, LaneId, Layout, LogCommand, ShardId, SourceState};
+use ledgerline_engine::{
+    Checkpoint, Decision, Epoch, LaneId, Layout, LogCommand, ShardId, SourceState,
+};
 use ledgerline_kafka::Client;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -49,7 +51,7 @@ use crate::Inputs;
 use crate::archive::Archive;
 use crate::config::{Budget, KafkaConfig};
 use crate::identity::{Identity, KafkaIdentity};
-use crate::status::{Alert, SourceLag};
+use crate::status::{Alert, HeldResults, SourceLag};
 
 /// The record header in which an event posted over HTTP carries its ticket.
 pub const TICKET_HEADER: &str = "ledgerline-ticket";
@@ -92,9 +94,14 @@ impl KafkaLog {
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
         let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, archive));
+        if !config.foreign_records.is_empty() {
+            tracing::warn!(
+                "[kafka.foreign_records] has no effect any more, as the ledger steps over foreign \
+                 records by itself; remove that section from the configuration"
+            );
+        }
         let results = Destinations {
             topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
-            foreign_records: config.foreign_records.clone(),
         };
         let (results, archive, sink) =
             ((results, budget.publisher()), archive.clone(), inputs.clone());
@@ -157,6 +164,9 @@ impl Log for KafkaLog {
             LogCommand::Decided(decision) => {
                 tracing::info!(?decision, "an operator has decided");
                 self.wishes.decide(&decision);
+                if let Decision::ReleaseResults { partition, mark } = decision {
+                    self.publishing.release(partition, mark);
+                }
             }
         }
     }
@@ -183,8 +193,18 @@ impl Log for KafkaLog {
     }
 
     fn alerts(&self) -> Vec<Alert> {
-        [self.audit.alerts(), self.lag.alerts(), self.trimmer.alerts(), self.wishes.alerts()]
-            .concat()
+        [
+            self.audit.alerts(),
+            self.lag.alerts(),
+            self.trimmer.alerts(),
+            self.wishes.alerts(),
+            self.publishing.alerts(),
+        ]
+        .concat()
+    }
+
+    fn held_results(&self) -> Vec<HeldResults> {
+        self.publishing.held()
     }
 
     fn problem(&self) -> Option<String> {

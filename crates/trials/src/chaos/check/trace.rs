@@ -48,7 +48,7 @@ pub(super) fn serial_order(
     let by_name = partitions.iter().map(|partition| (partition.name, partition)).collect();
     let mut attempts = gather(&record.sent);
     for seen in &record.seen {
-        check_seen(seen, &by_name)?;
+        check_seen(seen, record.disturbed.contains(&seen.partition), &by_name)?;
         let sent_at = seen.answer.id.and_then(|id| attempts.get_mut(&id)?.acknowledged_at.take());
         let wait = sent_at.map(|sent_at| seen.at.saturating_sub(sent_at));
         verdict.longest_wait = verdict.longest_wait.max(wait.unwrap_or_default());
@@ -103,8 +103,14 @@ fn at_offset<T>(records: &[(u64, T)], offset: u64) -> Option<&T> {
     Some(&records[index].1)
 }
 
-fn check_seen(seen: &Seen, partitions: &PartitionsByName) -> Result<()> {
-    let kept = partitions.get(&seen.partition).and_then(|it| at_offset(&it.results, seen.offset));
+/// Beside foreign records, a result that Kafka lost may come back at another offset.
+fn check_seen(seen: &Seen, is_disturbed: bool, partitions: &PartitionsByName) -> Result<()> {
+    let results = partitions.get(&seen.partition).map_or(&[][..], |it| &it.results);
+    let moved = || {
+        let index = results.binary_search_by_key(&seen.answer.place, |(_, answer)| answer.place);
+        index.ok().map(|index| &results[index].1)
+    };
+    let kept = if is_disturbed { moved() } else { at_offset(results, seen.offset) };
     if kept == Some(&seen.answer) {
         return Ok(());
     }

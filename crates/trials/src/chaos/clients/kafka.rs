@@ -25,7 +25,7 @@ use crate::chaos::{Fate, Ledger, Seen, Sent};
 use crate::load::Draft;
 use crate::model::{Answer, Event};
 use crate::odd::Oddity;
-use crate::verify::Promise;
+use crate::verify::{Promise, SEAL_HEADER, Sieve};
 
 const TICK: Duration = Duration::from_millis(20);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -216,14 +216,20 @@ impl ResultsConsumer {
 
     pub async fn run(mut self, shared: Arc<Shared>) -> Result<()> {
         let (mut scratch, mut results) = (Scratch::default(), Vec::new());
+        let mut sieves: HashMap<_, Sieve> = HashMap::new();
         while let Some(delivery) = shared.closed.run_until_cancelled(self.deliveries.next()).await {
             let Content::Records(fetched) = delivery.content else { continue };
             let (partition, at) = (self.names[&delivery.partition], shared.now());
+            let (sieve, mut is_disturbed) = (sieves.entry(partition).or_default(), false);
             fetched.for_each(&mut scratch, |record| {
-                let answer = Answer::parse(record.value.unwrap_or_default());
-                results.push((record.offset as u64, answer));
+                let (offset, value) = (record.offset as u64, record.value.unwrap_or_default());
+                match sieve.is_result(offset, record.header(SEAL_HEADER), value) {
+                    true => results.push((offset, Answer::parse(value))),
+                    false => is_disturbed = true,
+                }
             })?;
             let (mut record, mut probes) = (shared.record.lock(), shared.probes.lock());
+            record.disturbed.extend(is_disturbed.then_some(partition));
             for (offset, answer) in results.drain(..) {
                 let answer = answer.or_else(|flaw| {
                     Promise::ResultForm.broken(format!("{} {offset}: {flaw}", delivery.partition))

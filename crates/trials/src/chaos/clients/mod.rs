@@ -186,7 +186,7 @@ async fn join(tasks: &mut JoinSet<Result<()>>) -> Result<()> {
 
 impl fmt::Display for Clients {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Record { sent, seen, reads, exports } = &*self.shared.record.lock();
+        let Record { sent, seen, reads, exports, .. } = &*self.shared.record.lock();
         let begun = self.shared.exports_begun.load(Ordering::Relaxed);
         write!(formatter, "{} sent, {} results, ", sent.len(), seen.len())?;
         write!(formatter, "{} reads, {} of {begun} snapshots", reads.len(), exports.len())

@@ -7,11 +7,13 @@ use anyhow::Result;
 use ledgerline_local::{Server, Service, find};
 use rand::{Rng, RngExt};
 use rustix::process::Signal;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Stage;
 use super::disks::{self, SyncedLengths};
 use super::network::Condition;
 use super::node::{Node, Process};
+use super::stranger::write_steadily;
 use crate::Stream;
 use crate::chaos::Fault;
 
@@ -44,6 +46,11 @@ impl Stage {
             }
             StoreOutage => return Ok(stop_server(&self.servers.s3, random.random())),
             KillBroker | PauseBroker | WipeBroker => return self.strike_broker(fault, random),
+            ForeignWriter => {
+                let writing = self.runtime.spawn(write_steadily(self.servers.bootstrap()));
+                self.stranger = Some(AbortOnDropHandle::new(writing));
+                return Ok("results".into());
+            }
             KillEverything => return self.kill_at_once(&self.servers.all(), true),
             PowerLoss | KafkaPowerLoss => return self.cut_power(fault == PowerLoss, random),
         }

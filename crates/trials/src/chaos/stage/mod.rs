@@ -9,6 +9,7 @@ mod disks;
 mod faults;
 mod network;
 mod node;
+mod stranger;
 
 use std::fs;
 use std::process::{Command, Stdio};
@@ -18,6 +19,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_kafka::Client;
 use ledgerline_local::{Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, shut_down};
 use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::changes::Applying;
 use self::network::{Condition, Link};
@@ -55,6 +57,7 @@ pub(super) struct Stage {
     servers: Servers,
     nodes: Vec<Node>,
     twin: Option<Process>,
+    stranger: Option<AbortOnDropHandle<()>>,
     /// How far the newest change moves each node's shard from its first.
     shard_shift: u16,
     applying: Option<Applying>,
@@ -79,6 +82,7 @@ impl Stage {
             servers,
             nodes: Vec::new(),
             twin: None,
+            stranger: None,
             shard_shift: 0,
             applying: None,
             ports,
@@ -112,7 +116,7 @@ impl Stage {
     /// Ends every fault. Nodes start first, so they meet servers that are not yet back.
     pub fn repair(&mut self) -> Result<()> {
         self.supervise()?;
-        self.twin = None;
+        (self.twin, self.stranger) = (None, None);
         for node in &self.nodes {
             node.links().for_each(|link| link.set(Condition::Sound));
             let peers = node.to_peers.iter().zip(&self.nodes);

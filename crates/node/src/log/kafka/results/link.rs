@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_engine::Partition;
-use ledgerline_engine::publisher::{Batch, Broker, End, Input, Leader, Outcome, Request};
+use ledgerline_engine::publisher::{
+    Batch, Broker, End, Found, Input, Look, Outcome, Request, Sequence,
+};
 use ledgerline_kafka::{
-    Acks, BatchWriter, Batches, Compression, Connection, ErrorCode, FetchLimits, FetchOutcome,
-    FetchPartition, Position, ProducerSequence,
+    Acks, Appended, BatchWriter, Compression, Connection, Ends, ErrorCode, FetchLimits,
+    FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
 };
 use tokio::time::Instant;
 
-use super::strangers::Census;
+use super::seal::{SEAL_HEADER, damaged};
 use super::topics::ResultsTopics;
 
 /// How long a partition with a stalled follower may hold up the others of its request. After that
@@ -21,27 +22,35 @@ use super::topics::ResultsTopics;
 const REPLICATION_WAIT: Duration = Duration::from_millis(100);
 /// Smaller batches save too little to pay for the broker's unpacking them.
 const COMPRESS_FROM_BYTES: usize = 2048;
-/// How far back to look for the records of other writers.
-const MOST_INSPECTED_BATCHES: usize = 10_000;
+/// Other partitions' batches wait for a read, so a long one is made in pieces.
+const READ_LIMITS: FetchLimits =
+    FetchLimits { wait: Duration::ZERO, partition_bytes: 1 << 20, total_bytes: 2 << 20 };
+/// For so long a broker's clock and ours keep in step to about a millisecond.
+const CLOCKS_AGREE_FOR: Duration = Duration::from_secs(10);
+/// Covers that, and the rounding of timestamps.
+const CLOCK_SLACK_MS: i64 = 2;
+/// The ways in which a broker says that another batch under the same producer id came first.
+const OUT_OF_SEQUENCE: [ErrorCode; 6] = [
+    ErrorCode::OutOfOrderSequenceNumber,
+    ErrorCode::DuplicateSequenceNumber,
+    ErrorCode::InvalidProducerEpoch,
+    ErrorCode::ProducerFenced,
+    ErrorCode::InvalidTxnState,
+    ErrorCode::UnknownProducerId,
+];
 
 pub struct Link {
     connection: Connection,
     topics: Arc<ResultsTopics>,
     writer: BatchWriter,
-    inspections: BTreeMap<Partition, Inspection>,
-}
-
-/// High watermarks of one partition.
-#[derive(Clone, Copy, Default)]
-struct Inspection {
-    last_read: u64,
-    /// The records before this one are accounted for.
-    passed: u64,
+    reads: usize,
+    /// The broker's clock had passed this many milliseconds by this instant.
+    clock: Option<(i64, Instant)>,
 }
 
 impl Link {
     pub fn new(connection: Connection, topics: Arc<ResultsTopics>) -> Link {
-        Link { connection, topics, writer: BatchWriter::default(), inspections: BTreeMap::new() }
+        Link { connection, topics, writer: BatchWriter::default(), reads: 0, clock: None }
     }
 
     pub fn broker(&self) -> Broker {
@@ -55,159 +64,135 @@ impl Link {
         started_at: Instant,
     ) -> Result<Option<Input>> {
         match request {
-            Request::ReadEnds(partitions) => self.read_ends(&partitions).await,
+            Request::ReadEnds(looks) => self.read_ends(&looks).await,
             Request::Produce { batches, expires } => {
                 self.produce(&batches, started_at + expires).await
             }
         }
     }
 
-    async fn read_ends(&mut self, partitions: &[(Partition, Leader)]) -> Result<Option<Input>> {
-        let asked: Vec<_> = (partitions.iter())
-            .map(|&(partition, leader)| (self.topics.partition(partition), leader.epoch))
+    /// Takes one round trip, unless records were deleted or a partition is held.
+    async fn read_ends(&mut self, looks: &[Look]) -> Result<Option<Input>> {
+        let asked: Vec<_> = (looks.iter())
+            .map(|look| (self.topics.partition(look.partition), look.leader.epoch))
             .collect();
-        let Some(answers) = unless_passing(self.connection.ends(&asked).await)? else {
+        // Only the first partition with anything to fetch is sure to get a batch of any size.
+        self.reads += 1;
+        let in_turn = looks.iter().cycle().skip(self.reads % looks.len().max(1)).take(looks.len());
+        let (fetching, wanted): (Vec<_>, Vec<_>) =
+            in_turn.filter_map(|look| Some((look.partition, self.fetch_of(look)?))).unzip();
+        let (ends, fetched) = tokio::join!(
+            biased;
+            self.connection.ends(&asked),
+            self.connection.fetch_uncommitted(&wanted, READ_LIMITS),
+        );
+        let (Some(ends), Some(fetched)) = (unless_passing(ends)?, unless_passing(fetched)?) else {
             return Ok(None);
         };
-        let mut ends = BTreeMap::new();
-        for (&(partition, leader), answer) in partitions.iter().zip(answers) {
-            if let Some(end) = unless_passing(answer)?
-                && self.inspect(partition, leader, end.high_watermark).await?
-            {
-                let foreign = self.topics.foreign_records(partition);
-                let [committed, appended] =
-                    [end.high_watermark, end.log_end].map(|end| end.saturating_sub(foreign));
-                ends.insert(partition, End { committed, appended });
-            }
+        let mut fetched: BTreeMap<_, _> = fetching.into_iter().zip(fetched).collect();
+        let mut answers = BTreeMap::new();
+        for (look, ends) in looks.iter().zip(ends) {
+            let fetched = fetched.remove(&look.partition);
+            let answer = async { self.end_of(look, ends?, fetched).await };
+            answers.extend(unless_passing(answer.await)?.map(|end| (look.partition, end)));
         }
-        Ok(Some(Input::Ends(self.broker(), ends)))
+        // Whatever is learnt holds for one connection, and this one may have broken meanwhile.
+        Ok((!self.connection.is_broken()).then(|| Input::Ends(self.broker(), answers)))
     }
 
-    /// Checks that there are just as many foreign records as the configuration says, as a
-    /// stranger's record would otherwise pass for a result. Returns whether `end` may be used.
-    ///
-    /// It looks when it first sees records, and whenever they stop coming. In between, the
-    /// broker's own check of sequences refuses whatever follows a stranger's record.
-    async fn inspect(&mut self, partition: Partition, leader: Leader, end: u64) -> Result<bool> {
-        let inspection = self.inspections.entry(partition).or_default();
-        let is_moving = std::mem::replace(&mut inspection.last_read, end) != end;
-        let known = self.topics.foreign_records(partition);
-        // A lost tail may have taken foreign records with it.
-        let may_skip =
-            is_moving && inspection.passed > 0 && (known == 0 || end > inspection.passed);
-        if end >= known && (end == inspection.passed || may_skip) {
-            return Ok(true);
-        }
-        match self.count_strangers(partition, leader, end).await? {
-            None => return Ok(false),
-            Some(found) if found != known => return Err(self.topics.shifted(partition, found)),
-            Some(_) => self.inspections.entry(partition).or_default().passed = end,
-        }
-        Ok(true)
+    fn fetch_of(&self, look: &Look) -> Option<FetchPartition> {
+        let from = look.from?;
+        Some(FetchPartition {
+            partition: self.topics.partition(look.partition),
+            topic_id: self.topics.topic_id(look.partition),
+            current_leader_epoch: look.leader.epoch,
+            from: Position { offset: from.offset as i64, leader_epoch: from.leader_epoch },
+        })
     }
 
-    /// Gives `None` if the broker cannot tell just now.
-    async fn count_strangers(
+    async fn end_of(
         &self,
-        partition: Partition,
-        leader: Leader,
-        end: u64,
-    ) -> Result<Option<u64>> {
-        if end == 0 {
-            return Ok(Some(0));
-        }
-        let known = self.topics.foreign_records(partition);
-        let mut census = Census::new(self.topics.producer_id, known, end);
-        for _ in 0..MOST_INSPECTED_BATCHES {
-            let bytes = match self.fetch_batch(partition, leader, census.reached - 1).await {
-                Ok(FetchOutcome::Records(fetched)) => fetched.bytes,
-                Err(error) if error.code() == Some(ErrorCode::OffsetOutOfRange) => {
-                    let retention_deleted_all = census.reached == end;
-                    if retention_deleted_all {
-                        return Ok(Some(known));
-                    }
-                    break;
-                }
-                other => return unless_passing(other).map(|_| None),
-            };
-            // A stranger's open transaction hides the batch until it ends.
-            let Some(batch) = Batches::new(&bytes).next().transpose()? else { return Ok(None) };
-            match census.take(&batch) {
-                None => {}
-                Some(total) if census.explains(total) => return Ok(Some(total)),
-                Some(_) => break,
+        look: &Look,
+        Ends { high_watermark: committed, log_end: appended }: Ends,
+        fetched: Option<ledgerline_kafka::Result<FetchOutcome<bytes::Bytes>>>,
+    ) -> ledgerline_kafka::Result<End> {
+        let (partition, signer) = (self.topics.partition(look.partition), self.topics.signer);
+        let found = match look.from.zip(fetched) {
+            None => Found::Batches(Vec::new()),
+            Some((from, Ok(FetchOutcome::Records(bytes)))) => {
+                Found::Batches(signer.sort(look.partition, &bytes, from, committed))
             }
-        }
-        let evidence = format!("its results from offset {} on are out of place", census.reached);
-        Err(self.topics.spoiled(partition, evidence))
-    }
-
-    async fn fetch_batch(
-        &self,
-        partition: Partition,
-        leader: Leader,
-        offset: u64,
-    ) -> ledgerline_kafka::Result<FetchOutcome> {
-        let wanted = FetchPartition {
-            partition: self.topics.partition(partition),
-            topic_id: self.topics.topic_id(partition),
-            current_leader_epoch: leader.epoch,
-            from: Position::at(offset as i64),
+            Some((_, Ok(FetchOutcome::Diverged(_)))) => Found::Diverged,
+            Some((_, Err(error))) if error.code() == Some(ErrorCode::OffsetOutOfRange) => {
+                let start = self.connection.offset(&partition, OffsetOf::Start).await?;
+                Found::OutOfRange { start: start as u64 }
+            }
+            Some((from, Err(ledgerline_kafka::Error::Damaged(_)))) => {
+                Found::Batches(Vec::from_iter(damaged(from.offset, 0, committed)))
+            }
+            Some((_, Err(error))) => return Err(error),
         };
-        let one_batch = FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
-        self.connection.fetch(&[wanted], one_batch).await?.swap_remove(0)
+        let mut producer = None;
+        if look.wants_producer || matches!(found, Found::OutOfRange { .. }) {
+            let next = self.connection.next_sequence(&partition, signer.producer_id).await?;
+            producer =
+                next.map(|it| Sequence { epoch: it.producer_epoch, number: it.base_sequence });
+        }
+        Ok(End { committed, appended, found, producer })
     }
 
     async fn produce(&mut self, batches: &[Batch], expires: Instant) -> Result<Option<Input>> {
         let encode = |batch: &Batch| (self.topics.partition(batch.partition), self.encode(batch));
         let encoded = batches.iter().map(encode).collect();
         // A pause after this check is bounded too: brokers close connections that stay silent.
-        if Instant::now() >= expires {
+        let sent_at = Instant::now();
+        if sent_at >= expires {
             return Ok(None);
         }
-        let answers = self.connection.produce_within(REPLICATION_WAIT, Acks::All, encoded).await;
+        let answers = self.connection.append_within(REPLICATION_WAIT, Acks::All, encoded).await;
         let Some(answers) = unless_passing(answers)? else { return Ok(None) };
-        let mut outcomes = BTreeMap::new();
-        for (batch, answer) in batches.iter().zip(answers) {
-            let outcome = match answer {
-                Err(error) if error.code() == Some(ErrorCode::OutOfOrderSequenceNumber) => {
+        let (earliest_ms, mut outcomes) = (self.earliest_append_ms(sent_at), BTreeMap::new());
+        for (batch, answer) in batches.iter().zip(&answers) {
+            let outcome = match answer.clone() {
+                Err(error) if error.code().is_some_and(|it| OUT_OF_SEQUENCE.contains(&it)) => {
                     Some(Outcome::OutOfSequence)
                 }
-                other => match unless_passing(other)? {
-                    Some(at) => Some(self.landed(batch, at as u64).await?),
-                    None => None,
-                },
+                other => {
+                    unless_passing(other)?.map(|Appended { offset, time_ms }| {
+                        match earliest_ms.is_some_and(|earliest_ms| time_ms >= earliest_ms) {
+                            true => Outcome::Committed { offset: offset as u64 },
+                            false => Outcome::Unconfirmed,
+                        }
+                    })
+                }
             };
             outcomes.extend(outcome.map(|outcome| (batch.partition, outcome)));
+        }
+        if let Some(time_ms) = answers.iter().flatten().map(|appended| appended.time_ms).max() {
+            self.clock = (time_ms >= earliest_ms.unwrap_or(0)).then(|| (time_ms, Instant::now()));
         }
         Ok(Some(Input::Produced(self.broker(), outcomes)))
     }
 
-    /// A batch that is out of place stops the node in any case. If strangers explain that, the
-    /// error here says how to go on, which the publisher's cannot.
-    async fn landed(&self, batch: &Batch, at: u64) -> Result<Outcome> {
-        let known = self.topics.foreign_records(batch.partition);
-        let offset = at.wrapping_sub(known);
-        if offset != batch.first {
-            let any_epoch = Leader { broker: self.broker(), epoch: -1 };
-            let end = at + batch.count as u64;
-            if let Ok(Some(found)) = self.count_strangers(batch.partition, any_epoch, end).await
-                && found != known
-            {
-                return Err(self.topics.shifted(batch.partition, found));
-            }
-        }
-        Ok(Outcome::Committed { offset })
+    /// A broker acknowledges any batch whose sequences repeat an earlier one's, whatever either
+    /// holds. It then gives the earlier batch's time, which is all that tells the two cases apart.
+    fn earliest_append_ms(&self, sent_at: Instant) -> Option<i64> {
+        let (time_ms, at) = self.clock?;
+        let passed = Some(sent_at - at).filter(|passed| *passed < CLOCKS_AGREE_FOR)?;
+        Some(time_ms + passed.as_millis() as i64 - CLOCK_SLACK_MS)
     }
 
     fn encode(&mut self, batch: &Batch) -> bytes::Bytes {
+        let signer = self.topics.signer;
+        let seal = signer.seal(batch.partition, batch.sequence, batch.first, batch.count as u64);
+        let mut headers = &[(SEAL_HEADER, seal.as_bytes())][..];
         for (key, value) in batch.iter() {
-            self.writer.push(key, Some(value), &[]);
+            self.writer.push(key, Some(value), std::mem::take(&mut headers));
         }
         let sequence = ProducerSequence {
-            producer_id: self.topics.producer_id,
-            producer_epoch: self.topics.producer_epoch,
-            base_sequence: batch.sequence(),
+            producer_id: signer.producer_id,
+            producer_epoch: batch.sequence.epoch,
+            base_sequence: batch.sequence.number,
         };
         let is_large = self.writer.size_bytes() >= COMPRESS_FROM_BYTES;
         self.writer

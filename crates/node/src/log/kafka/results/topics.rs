@@ -1,33 +1,28 @@
 //! Where in Kafka a shard's results go, and under whose name.
 
-use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::publisher::{Broker, Leader};
 use ledgerline_engine::{Layout, Partition, ShardId};
 use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
 
+use super::seal::Signer;
 use crate::identity::Identity;
 
 /// Where a ledger's results go.
 pub struct Destinations {
     /// Each stream's results topic, in the order of the streams.
     pub topics: Vec<String>,
-    /// How many records of other writers a partition holds, by `TOPIC-PARTITION`.
-    pub foreign_records: BTreeMap<String, u64>,
 }
 
 pub struct ResultsTopics {
     /// Each stream's results topic, with the id that it had when the ledger was created.
     topics: Vec<(Arc<str>, TopicId)>,
-    foreign_records: BTreeMap<String, u64>,
-    layout: Layout,
-    shard: ShardId,
-    pub producer_id: i64,
-    pub producer_epoch: i16,
+    pub layout: Layout,
+    pub shard: ShardId,
+    pub signer: Signer,
 }
 
 impl ResultsTopics {
@@ -44,11 +39,9 @@ impl ResultsTopics {
         };
         Ok(ResultsTopics {
             topics: destinations.topics.into_iter().map(with_id).collect::<Result<_>>()?,
-            foreign_records: destinations.foreign_records,
             layout: identity.layout.clone(),
             shard,
-            producer_id: kafka.producer_id,
-            producer_epoch: kafka.producer_epoch,
+            signer: Signer { ledger: identity.ledger, producer_id: kafka.producer_id },
         })
     }
 
@@ -79,52 +72,9 @@ impl ResultsTopics {
         leaders
     }
 
-    /// By how much a partition's offsets are ahead of the count of its results.
-    pub fn foreign_records(&self, partition: Partition) -> u64 {
-        if self.foreign_records.is_empty() {
-            return 0;
-        }
-        self.foreign_records.get(&self.setting_name(partition)).copied().unwrap_or(0)
-    }
-
-    fn setting_name(&self, partition: Partition) -> String {
-        format!("{}-{}", self.topics[usize::from(partition.stream.0)].0, partition.index)
-    }
-
-    /// The error for a write that did not land where it belongs.
-    pub fn disturbed(&self, partition: Partition, evidence: impl Display) -> anyhow::Error {
-        let advice = "start the node again: it then looks, and says how to go on";
-        self.stranger_in(partition, evidence, advice)
-    }
-
-    /// The error for a partition that holds `found` foreign records, and is otherwise sound.
-    pub fn shifted(&self, partition: Partition, found: u64) -> anyhow::Error {
-        let (name, expected) = (self.setting_name(partition), self.foreign_records(partition));
-        let advice = format!(
-            "set `\"{name}\" = {found}` under [kafka.foreign_records] for every node. No result \
-             is then lost or repeated, but consumers will meet those records"
-        );
-        let evidence = format!("other writers have {found} records there, and not {expected}");
-        self.stranger_in(partition, evidence, advice)
-    }
-
-    /// The error for a partition in which the ledger's own results can no longer be counted.
-    pub fn spoiled(&self, partition: Partition, evidence: impl Display) -> anyhow::Error {
-        let advice = "`init` a new ledger from `snapshot export --last-checkpoint`, which may \
-                      lack the latest events";
-        self.stranger_in(partition, evidence, advice)
-    }
-
-    fn stranger_in(
-        &self,
-        partition: Partition,
-        evidence: impl Display,
-        advice: impl Display,
-    ) -> anyhow::Error {
-        anyhow!(
-            "{} holds a record that does not belong there: {evidence}. Nothing but the ledger may \
-             write to a results topic. Stop the other writer, and {advice}",
-            self.partition(partition)
-        )
+    /// The partition as Kafka's tools name it, such as `transfers.results-3`.
+    pub fn name(&self, partition: Partition) -> String {
+        let TopicPartition { topic, index } = self.partition(partition);
+        format!("{topic}-{index}")
     }
 }

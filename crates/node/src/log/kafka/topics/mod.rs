@@ -167,7 +167,7 @@ async fn try_prepare(
     let identity = KafkaIdentity {
         topic_ids: topic_ids.collect(),
         producer_id,
-        producer_epoch: 0,
+        seals_all_results: true,
         created_sources,
     };
     Ok(Prepared { identity, starts })

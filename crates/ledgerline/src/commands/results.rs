@@ -1,0 +1,56 @@
+//! `results release`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_engine::Decision;
+use ledgerline_engine::publisher::{Hold, Mark};
+use ledgerline_node::config::Config;
+use ledgerline_node::status::{HeldResults, Status, Surveyor};
+
+use crate::decisions;
+
+/// What to do about a results partition.
+#[derive(Debug, clap::Subcommand)]
+pub enum Results {
+    /// Lets a held results partition go on, from a count of results that the ledger cannot prove.
+    Release {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The partition as `status` names it, such as `transfers.results-3`.
+        #[arg(long, value_name = "TOPIC-N")]
+        partition: String,
+        /// How many results the partition has had. With too few some are published twice, and
+        /// with too many some are never published.
+        #[arg(long, value_name = "N")]
+        count: u64,
+    },
+}
+
+impl Results {
+    pub(super) async fn run(self) -> Result<()> {
+        let Self::Release { config, partition: name, count } = self;
+        let config = Config::load(&config)?;
+        let overview = Surveyor::new(&config)?.survey(&config.nodes).await;
+        let statuses: Vec<&Status> = overview.nodes.iter().flat_map(|it| &it.status).collect();
+        ensure!(!statuses.is_empty(), "no node answers; start the ledger, and try again");
+        let holds = statuses.iter().flat_map(|status| &status.held_results);
+        // The replica with the best proof allows the fewest mistakes.
+        let best = (holds.filter(|held| held.name == name))
+            .max_by_key(|HeldResults { hold, .. }| (hold.least, hold.most));
+        let &HeldResults { partition, hold: Hold { resume, least, most, .. }, .. } = best
+            .with_context(|| format!("no node holds {name}; `status` lists those that are held"))?;
+        let offset = resume.place.offset;
+        if !(least..=most).contains(&count) {
+            bail!(
+                "{name} has had from {least} to {most} results before offset {offset}, so it \
+                 cannot be {count}. If the nodes are still catching up, try again afterwards"
+            );
+        }
+        let mark = Mark { count, ..resume };
+        decisions::record(&config, &Decision::ReleaseResults { partition, mark }).await?;
+        println!("Released {name}: result number {count} is the next, after offset {offset}");
+        Ok(())
+    }
+}

@@ -1,0 +1,80 @@
+//! Tells the ledger's batches from those of other writers.
+//!
+//! The first record of each batch has a header, its *seal*: `FIRST,COUNT,CHECK`. The numbers say
+//! which results the batch holds, for the nodes and for consumers alike. The check depends on the
+//! ledger's id and the batch's place in the producer's sequence, so a copy fits nowhere else.
+//! It is no signature: only an ACL keeps out a writer who sets out to deceive.
+
+use std::ops::ControlFlow;
+
+use ledgerline_engine::Partition;
+use ledgerline_engine::publisher::{Author, Place, Sequence, Stored};
+use ledgerline_kafka::{Batch, Batches, Scratch};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The name of the header.
+pub const SEAL_HEADER: &str = "ledgerline-results";
+
+/// Under whose name a ledger publishes.
+#[derive(Clone, Copy)]
+pub struct Signer {
+    pub ledger: u64,
+    pub producer_id: i64,
+}
+
+impl Signer {
+    /// The header's value for `count` results from number `first` on.
+    pub fn seal(&self, partition: Partition, sequence: Sequence, first: u64, count: u64) -> String {
+        let (stream, index) = (partition.stream.0, partition.index);
+        let Sequence { epoch, number } = sequence;
+        let facts = [stream.into(), index.into(), epoch as u64, number as u64, first, count];
+        let check = xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.ledger);
+        format!("{first},{count},{check:016x}")
+    }
+
+    /// Sorts out the batches that a fetch at `from` brought. Those of other producers are never
+    /// decoded, so nothing in them can get in the way.
+    pub fn sort(&self, partition: Partition, bytes: &[u8], from: Place, end: u64) -> Vec<Stored> {
+        let (mut stored, mut scratch, mut offset) = (Vec::new(), Scratch::default(), from.offset);
+        for batch in Batches::new(bytes) {
+            let Some(batch) = batch.as_ref().ok().filter(|batch| batch.verify().is_ok()) else {
+                // Its header may be wrong too, so the rest is fetched again from where it says.
+                let claimed = batch.map_or(0, |batch| batch.end_offset() as u64);
+                stored.extend(damaged(offset, claimed, end));
+                break;
+            };
+            let offsets = batch.first_offset().map_or(offset, |first| first as u64)
+                ..batch.end_offset() as u64;
+            let author = self.author(partition, batch, &mut scratch);
+            let leader_epoch = Some(batch.leader_epoch()).filter(|epoch| *epoch >= 0);
+            offset = offsets.end;
+            stored.push(Stored { offsets, leader_epoch, author });
+        }
+        stored
+    }
+
+    fn author(&self, partition: Partition, batch: &Batch, scratch: &mut Scratch) -> Author {
+        if batch.producer_id() != self.producer_id {
+            return Author::Foreign;
+        }
+        let sequence = Sequence { epoch: batch.producer_epoch(), number: batch.base_sequence() };
+        let count = (batch.end_offset() - batch.base_offset()) as u64;
+        let is_sealed = |seal: &[u8]| {
+            let first = str::from_utf8(seal).ok()?.split(',').next()?.parse().ok()?;
+            (self.seal(partition, sequence, first, count).as_bytes() == seal).then_some(first)
+        };
+        let mut first = None;
+        // An intact batch that cannot be decoded is not the ledger's.
+        let _ = batch.read(scratch, 0, |record| {
+            first = record.header(SEAL_HEADER).and_then(is_sealed);
+            ControlFlow::Break(())
+        });
+        Author::Ledger { sequence, first }
+    }
+}
+
+/// What cannot be read at `offset`, in a partition that ends at `end`.
+pub fn damaged(offset: u64, claimed_end: u64, end: u64) -> Option<Stored> {
+    let offsets = offset..claimed_end.max(offset + 1).min(end);
+    (offset < end).then_some(Stored { offsets, leader_epoch: None, author: Author::Unknown })
+}

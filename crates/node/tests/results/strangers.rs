@@ -1,0 +1,228 @@
+//! Whatever others write to a results partition or delete from it, no result is lost or repeated.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use ledgerline_engine::Epoch;
+use ledgerline_engine::publisher::{Doubt, Mark};
+use ledgerline_kafka::{Acks, BatchWriter, Compression, OffsetOf};
+use ledgerline_local::TestCluster;
+use rdkafka::ClientConfig;
+use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
+
+use crate::ledger::{Ledger, PATIENCE, PER_EPOCH, Replica, TOPIC, first_partition, record};
+use crate::{SetOnDrop, cut_power, race};
+
+fn disturbed(kafka: TestCluster) -> Ledger {
+    let mut ledger = Ledger::create(kafka);
+    ledger.is_disturbed = true;
+    ledger
+}
+
+/// A replica that has published the first two epochs.
+fn started(ledger: &Ledger) -> Replica {
+    let mut replica = ledger.replica();
+    replica.publish(1..3, true);
+    replica.await_published(2);
+    replica
+}
+
+/// Appends batches of one record to partition 0, all under way at once.
+fn flood(ledger: &Ledger, batches: usize) {
+    ledger.within_patience(async {
+        let connection = ledger.client.connect_to_leader(&first_partition()).await.unwrap();
+        let mut writer = BatchWriter::default();
+        let sends = (0..batches).map(|_| {
+            writer.push(None, Some(b"not a result"), &[]);
+            let batch = writer.finish(None, Compression::None);
+            connection.produce(Acks::Leader, vec![(first_partition(), batch)])
+        });
+        for answer in futures::future::join_all(sends).await {
+            answer.unwrap().remove(0).unwrap();
+        }
+    });
+}
+
+/// Runs `work` while a writer keeps partition 0's end ahead of its high watermark.
+fn beside_a_steady_writer<T>(ledger: &Ledger, work: impl FnOnce() -> T) -> T {
+    let done = AtomicBool::new(false);
+    flood(ledger, 1);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                flood(ledger, 200);
+            }
+        });
+        let _stop = SetOnDrop(&done);
+        work()
+    })
+}
+
+fn delete_everything(ledger: &Ledger) {
+    ledger.within_patience(async {
+        let end = ledger.client.offset(&first_partition(), OffsetOf::End).await.unwrap();
+        ledger.client.delete_records(&first_partition(), end).await.unwrap();
+    });
+}
+
+#[test]
+fn a_writer_that_never_pauses_costs_no_result_through_races_takeovers_and_restarts() {
+    let ledger = disturbed(TestCluster::kafka(3));
+    let last = beside_a_steady_writer(&ledger, || {
+        let last =
+            race(&mut [ledger.replica(), ledger.replica()], |await_progress| await_progress());
+        // Each of these must find the count by itself, and then write only what is missing.
+        for (more, leading) in [(2, true), (4, false)] {
+            let mut replica = ledger.replica();
+            replica.publish(1..last + more + 1, leading);
+            replica.await_published(last + more);
+            replica.await_alert("foreign_results");
+        }
+        last + 4
+    });
+    ledger.assert_holds(1..last + 1);
+}
+
+#[test]
+fn a_strangers_record_raises_an_alert_and_never_passes_for_a_result() {
+    let ledger = disturbed(TestCluster::steady_broker());
+    let mut running = started(&ledger);
+    assert_eq!(running.publishing.alerts(), []);
+    // They are exact copies of the results that are due next.
+    let due = (2 * PER_EPOCH..3 * PER_EPOCH).map(|count| record(0, count));
+    ledger.append(None, due).unwrap();
+    let alert = running.await_alert("foreign_results");
+    assert!(alert.contains("events.results-0 holds 40 foreign records"), "{alert}");
+    running.publish(3..5, true);
+    running.await_published(4);
+    flood(&ledger, 1);
+    let mut restarted = ledger.replica();
+    restarted.publish(1..7, true);
+    restarted.await_published(6);
+    ledger.assert_holds(1..7);
+}
+
+#[test]
+fn an_open_an_aborted_and_a_committed_transaction_are_stepped_over() {
+    let ledger = disturbed(TestCluster::steady_broker());
+    let mut config = ClientConfig::new();
+    config.set("bootstrap.servers", ledger.kafka.bootstrap()).set("transactional.id", "stranger");
+    let producer: BaseProducer = config.set("compression.type", "snappy").create().unwrap();
+    producer.init_transactions(PATIENCE).unwrap();
+    for (epoch, commits) in [(1, false), (2, true), (3, false)] {
+        producer.begin_transaction().unwrap();
+        producer.send(BaseRecord::to(TOPIC).partition(0).key("").payload(&[7; 9000][..])).unwrap();
+        producer.flush(PATIENCE).unwrap();
+        for epochs in [2 * epoch - 1, 2 * epoch] {
+            let mut replica = ledger.replica();
+            replica.publish(1..epochs + 1, true);
+            replica.await_published(epochs);
+        }
+        match commits {
+            true => producer.commit_transaction(PATIENCE).unwrap(),
+            false => producer.abort_transaction(PATIENCE).unwrap(),
+        }
+    }
+    ledger.assert_holds(1..7);
+}
+
+/// That version wrote no seals and saved no counts, and went on past foreign records when told to.
+#[test]
+fn a_partition_of_the_first_version_is_taken_over_behind_30000_foreign_batches() {
+    let mut ledger = disturbed(TestCluster::steady_broker());
+    ledger.identity.kafka.as_mut().unwrap().seals_all_results = false;
+    for first in [0, 25] {
+        let results = (first..first + 25).map(|count| record(0, count));
+        ledger.append(Some(ledger.sequence(0, first)), results).unwrap();
+        flood(&ledger, 3);
+    }
+    (0..30).for_each(|_| flood(&ledger, 1000));
+    started(&ledger);
+    ledger.assert_holds(1..3);
+}
+
+#[test]
+fn foreign_records_that_take_the_offsets_of_a_lost_tail_do_not_stand_in_for_it() {
+    let ledger = disturbed(TestCluster::kafka(1));
+    let mut replica = ledger.replica();
+    for epoch in 1..=10 {
+        replica.publish(epoch..epoch + 1, true);
+        replica.await_published(epoch);
+    }
+    ledger.save_marks();
+    drop(replica);
+    cut_power(&ledger, [50, 50, 0]);
+    ledger.append(None, (0..10 * PER_EPOCH).map(|count| record(0, count))).unwrap();
+    let mut replica = ledger.replica();
+    replica.publish(1..12, true);
+    replica.await_published(11);
+    ledger.assert_holds(1..12);
+}
+
+#[test]
+fn a_checkpoints_count_outlasts_the_deletion_of_the_last_result_and_of_foreign_records_after_it() {
+    let mut ledger = disturbed(TestCluster::steady_broker());
+    let running = started(&ledger);
+    ledger.checkpoint(2);
+    drop(running);
+    flood(&ledger, 5);
+    delete_everything(&ledger);
+    flood(&ledger, 5);
+    let mut replica = ledger.replica();
+    replica.publish(3..5, true);
+    replica.await_published(4);
+    ledger.assert_first_holds(3..5);
+}
+
+#[test]
+fn a_count_that_cannot_be_proven_holds_one_partition_until_it_is_released() {
+    let mut ledger = disturbed(TestCluster::steady_broker());
+    let mut running = started(&ledger);
+    ledger.checkpoint(2);
+    running.publish(3..4, true);
+    running.await_published(3);
+    drop(running);
+    flood(&ledger, 5);
+    delete_everything(&ledger);
+
+    let mut replica = ledger.replica();
+    replica.publish(3..7, true);
+    let (partition, hold) = replica.await_hold();
+    assert_eq!(hold.doubt, Doubt::Deleted);
+    assert_eq!((hold.least, hold.likely, hold.most), (80, Some(120), 125));
+    replica.await_published_but_first(6);
+    // The results that wait leave memory, and come back from this checkpoint.
+    ledger.checkpoint(6);
+    replica.publishing.archived(Epoch(6));
+    replica.publish(7..8, true);
+    replica.await_published_but_first(7);
+    ledger.assert_first_holds(4..4);
+
+    replica.publishing.release(partition, Mark { count: 120, ..hold.resume });
+    replica.await_published(7);
+    ledger.assert_first_holds(4..8);
+    assert_eq!(replica.publishing.held(), []);
+}
+
+#[test]
+fn a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_results_place() {
+    let ledger = disturbed(TestCluster::steady_broker());
+    let mut replica = started(&ledger);
+    // The broker takes the ledger's next batch for a repeat of the first of these.
+    let forgeries = [(0, 80, PER_EPOCH), (0, 160, 1), (1, 0, 3)];
+    for ((producer_epoch, number, records), epoch) in forgeries.into_iter().zip(3..) {
+        ledger.impersonate(ledger.sequence(producer_epoch, number), records);
+        // A forgery is told from the ledger's own batch by its time, so it must be the earlier.
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        replica.publish(epoch..epoch + 1, true);
+        let (partition, hold) = replica.await_hold();
+        assert_eq!((hold.doubt, hold.resume.count), (Doubt::Impersonated, (epoch - 1) * PER_EPOCH));
+        replica.await_published_but_first(epoch);
+        replica.publishing.release(partition, hold.resume);
+        replica.await_published(epoch);
+    }
+    // A replica that has not heard of the releases finds all that it needs in the partition.
+    let mut other = ledger.replica();
+    other.publish(1..8, true);
+    other.await_published(7);
+    ledger.assert_holds(1..8);
+}

@@ -67,6 +67,8 @@ pub(crate) struct Snapshot {
     pub assigned: Vec<Member>,
     /// How many lanes the log has, so that any one copy tells which others should exist.
     pub lanes: u16,
+    /// Drawn when the lane is created. A ledger that lost its log may create another.
+    pub creation: u64,
 }
 
 impl Snapshot {

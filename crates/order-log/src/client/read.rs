@@ -122,7 +122,8 @@ impl Merger {
         let (sender, mut events) = mpsc::channel(1);
         let mut directory = self.shared.directory.subscribe();
         let room = Arc::new(Semaphore::new(BUFFER_BYTES));
-        let (mut spare_at, mut compare_at) = (Instant::now() + SILENCE, Instant::now());
+        let mut spare_at = Instant::now() + SILENCE;
+        let mut compare_at = Instant::now() + COMPARE_EVERY;
         let mut is_at_end = false;
         loop {
             let (leader, holders) = {

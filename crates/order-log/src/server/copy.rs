@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::Shared;
 use super::machine::Machine;
 use super::network::Network;
-use crate::raft::{LeaderId, NOBODY, RaftId, Types};
+use crate::raft::{LeaderId, NOBODY, RaftId, Snapshot, Types};
 use crate::store::{RaftStorage, Store};
 use crate::{Lane, Member};
 
@@ -150,6 +150,12 @@ impl LaneCopy {
     /// One past the last entry that this copy knows to be committed.
     pub fn committed(&self) -> u64 {
         self.machine.committed.borrow().end()
+    }
+
+    /// The state as of the last entry in the log, whether that is committed or not.
+    pub fn latest(&self) -> Snapshot {
+        let committed = self.machine.committed.borrow().clone();
+        self.store.advance(committed, u64::MAX)
     }
 
     pub fn assigned(&self) -> Vec<Member> {

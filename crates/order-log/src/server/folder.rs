@@ -2,13 +2,17 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::config::{Settings, Tuning};
-use crate::store::files::sync_dir;
+use crate::store::files::{set_aside, sync_dir};
 use crate::{Error, Lane};
 
+/// Covers every file in the folder.
+const FORMAT: u32 = 1;
 const OWNER: &str = "owner";
 const LOCK: &str = "lock";
 /// Deleted when something else has filled the disk, because even trimming needs to write.
@@ -41,23 +45,45 @@ impl Folder {
                 "another log server is using {shown}; stop it, or give each a folder of its own"
             )),
         })?;
-        let owner = format!("log server {} of ledger {:016x}\n", config.name, config.ledger);
-        match fs::read(path.join(OWNER)) {
-            Ok(found) if found == owner.as_bytes() => {}
-            Ok(found) => {
+        let folder = Folder { path: path.clone(), room: AtomicU8::new(Room::Plenty as u8), lock };
+        let owner = format!(
+            "log server {} of ledger {:016x} in format {FORMAT}",
+            config.name, config.ledger
+        );
+        match folder.owner().map_err(disk)? {
+            None => folder.claim(&owner).map_err(disk)?,
+            Some(found) if found == owner => {}
+            Some(found) => {
                 return Err(Error::Invalid(format!(
-                    "{shown} belongs to {}, and this is {}; check the name and the configuration, \
-                     or give this server an empty folder",
-                    String::from_utf8_lossy(&found).trim_end(),
-                    owner.trim_end()
+                    "{shown} belongs to {found}, and this is {owner}; check the name, the \
+                     configuration and the release, or give this server an empty folder"
                 )));
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                claim(path, &owner).map_err(disk)?;
-            }
-            Err(error) => return Err(disk(error)),
         }
-        Ok(Folder { path: path.clone(), room: AtomicU8::new(Room::Plenty as u8), lock })
+        Ok(folder)
+    }
+
+    /// Whose the folder is, unless that is not written there, or is damaged.
+    fn owner(&self) -> io::Result<Option<String>> {
+        let text = match fs::read(self.path.join(OWNER)) {
+            Ok(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            Err(error) => return Err(error),
+        };
+        Ok(text.lines().next().filter(|owner| with_checksum(owner) == text).map(str::to_owned))
+    }
+
+    /// Any lanes in a folder without an owner could be another ledger's, so they are set aside.
+    fn claim(&self, owner: &str) -> io::Result<()> {
+        for lane in self.lanes()? {
+            tracing::warn!(lane, "the folder's `{OWNER}` file is damaged; setting this copy aside");
+            set_aside(&self.lane(lane))?;
+        }
+        sync_dir(&self.path)?;
+        let mut file = File::create(self.path.join(OWNER))?;
+        file.write_all(with_checksum(owner).as_bytes())?;
+        file.sync_all()?;
+        self.path.canonicalize()?.ancestors().take(2).try_for_each(sync_dir)
     }
 
     pub fn unlock(&self) {
@@ -108,11 +134,6 @@ impl Folder {
     }
 }
 
-fn claim(path: &Path, owner: &str) -> io::Result<()> {
-    let draft = path.join(OWNER).with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(owner.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, path.join(OWNER))?;
-    path.canonicalize()?.ancestors().take(2).try_for_each(sync_dir)
+fn with_checksum(line: &str) -> String {
+    format!("{line}\n{:016x}\n", xxh3_64(line.as_bytes()))
 }

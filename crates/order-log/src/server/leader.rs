@@ -21,7 +21,7 @@ const SHORTEST_TENURE: Duration = Duration::from_secs(2);
 const RETRY_HANDOVER: Duration = Duration::from_millis(200);
 /// A successor lacks no more than this, so that it can take over at once.
 const SUCCESSOR_LAG_BYTES: u64 = 2 << 20;
-const FULL_DISK_DELAY_MS: u32 = 3_600_000;
+const UNFIT_DELAY_MS: u32 = 3_600_000;
 
 pub(super) struct Leader {
     pub id: LeaderId,
@@ -38,6 +38,12 @@ struct Successor {
     rank: Option<usize>,
     delay_ms: u32,
     is_caught_up: bool,
+}
+
+impl Successor {
+    fn is_fit(&self) -> bool {
+        self.delay_ms < UNFIT_DELAY_MS
+    }
 }
 
 impl Leader {
@@ -86,8 +92,10 @@ impl Leader {
         let was_healthy = has_lasted(since, first_choice.is_some(), FIRST_CHOICE_HEALTHY_FOR);
 
         let is_assigned = copy.assigned().iter().any(|server| server.name == shared.config.name);
-        let successor = if !is_assigned || shared.is_leaving.load(Relaxed) {
+        let successor = if !is_assigned {
             first_choice.or(best)
+        } else if shared.is_leaving.load(Relaxed) {
+            best.filter(|best| best.is_fit())
         } else if was_slow && self.since.elapsed() > SHORTEST_TENURE {
             best
         } else {
@@ -130,15 +138,16 @@ impl LaneCopy {
     /// is the worst of leaders.
     pub fn delay_ms(&self, shared: &Shared) -> u32 {
         if shared.folder.room() < Room::Plenty || shared.is_leaving.load(Relaxed) {
-            return FULL_DISK_DELAY_MS;
+            return UNFIT_DELAY_MS;
         }
         let delay = self.store.delay() + shared.heartbeats.round_trip();
-        delay.as_millis().min(u128::from(FULL_DISK_DELAY_MS)) as u32
+        delay.as_millis().min(u128::from(UNFIT_DELAY_MS)) as u32
     }
 
     /// Whether it leads, and another voter could.
     pub fn can_hand_over(&self, shared: &Shared) -> bool {
         let metrics = self.inspect(RaftMetrics::clone).filter(|metrics| metrics.state.is_leader());
-        metrics.is_some_and(|metrics| !successors(shared, self, &metrics).is_empty())
+        metrics
+            .is_some_and(|metrics| successors(shared, self, &metrics).iter().any(Successor::is_fit))
     }
 }

@@ -41,7 +41,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Snapshot>> {
         let end = self.trim_before.load(Relaxed).min(self.committed.borrow().end());
-        let snapshot = self.store.snapshot_at(end);
+        let snapshot = self.store.advance(self.store.snapshot(), end);
         self.store.save_snapshot(Snapshot { first: snapshot.end(), ..snapshot });
         Ok(self.current())
     }

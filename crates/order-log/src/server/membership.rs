@@ -16,7 +16,9 @@ use super::copy::LaneCopy;
 use super::keeper::CALM_TICK;
 use super::{CALL_TIMEOUT, Shared};
 use crate::Member;
-use crate::raft::{Node, RaftId, Snapshot, TERMS_PER_HISTORY, Types, end_of, is_majority, voters};
+use crate::raft::{
+    LogId, Node, RaftId, Snapshot, TERMS_PER_HISTORY, Types, end_of, is_majority, voters,
+};
 use crate::wire::{Report, Request, Response};
 
 /// A learner has caught up when it holds all that was committed at most this long ago.
@@ -133,14 +135,18 @@ async fn admit(
     let asked = shared.peers.call(&server.name, Request::Report { lane, open: true }, CALL_TIMEOUT);
     let Ok(Response::Report(Some(report))) = asked.await else { return None };
     let (theirs, ours) = (report.term / TERMS_PER_HISTORY, term / TERMS_PER_HISTORY);
-    if theirs > ours {
+    let snapshot = copy.store.snapshot();
+    let is_foreign = report.creation.is_some_and(|creation| creation != snapshot.creation);
+    if theirs > ours && !is_foreign {
         return None;
     }
-    let has_diverged = report.committed.is_some_and(|id| {
-        id.leader_id.term < term
-            && end_of(Some(id)) >= copy.store.snapshot_end()
-            && copy.store.id_at(id.index) != Some(id)
-    });
+    let is_in_log = |id: LogId| match id.index < snapshot.end() {
+        true => Some(id) <= snapshot.meta.last_log_id,
+        false => copy.store.id_at(id.index) == Some(id) || id.index < copy.store.snapshot_end(),
+    };
+    // A later term than this leader's may only mean that it has been deposed.
+    let has_diverged =
+        is_foreign || report.committed.is_some_and(|id| id.leader_id.term < term && !is_in_log(id));
     if has_diverged || (theirs < ours && report.awake && report.last.is_some()) {
         let retire = Request::Retire { lane, id: report.id, set_aside: has_diverged };
         _ = shared.peers.call(&server.name, retire, CALL_TIMEOUT).await;

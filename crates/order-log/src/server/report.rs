@@ -54,12 +54,13 @@ impl Shared {
 
 impl LaneCopy {
     pub fn report(&self) -> Report {
-        let (latest, leads) = (self.store.snapshot_at(u64::MAX), self.leads().is_some());
+        let (latest, leads) = (self.latest(), self.leads().is_some());
         let halves = latest.meta.last_membership.membership().get_joint_config();
         let committed = self.machine.committed.borrow().clone();
         Report {
             id: self.id,
             disk: self.store.disk,
+            creation: latest.meta.last_log_id.map(|_| latest.creation),
             leads,
             term: self.store.vote().0.map_or(0, |vote| vote.leader_id.term),
             last: latest.meta.last_log_id,
@@ -80,7 +81,7 @@ impl LaneCopy {
     }
 
     fn status(&self, shared: &Shared) -> LaneStatus {
-        let latest = self.store.snapshot_at(u64::MAX);
+        let latest = self.latest();
         let membership = latest.meta.last_membership.membership();
         let (counts, committed, leads) = (self.counts(), self.committed(), self.leads().is_some());
         let role = match self.inspect(|metrics| metrics.state) {

@@ -22,7 +22,7 @@ use crate::raft::{
     Entry, LeaderId, LogId, Membership, Node, Snapshot, SnapshotMeta, StoredMembership,
     TERMS_PER_HISTORY, Vote, end_of, is_majority, voters,
 };
-use crate::wire::{Report, Request, Response};
+use crate::wire::{Failure, Report, Request, Response};
 
 /// How long a group that could still elect a leader is left to do so.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(5);
@@ -31,7 +31,7 @@ type Reports = BTreeMap<String, Report>;
 
 /// What the founder does about members that are absent or have lost their disks.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Terms {
+enum Terms {
     /// It waits for every member, and goes on only if a majority's disks cannot all be lost.
     LoseNothing,
     /// The group was created but has held no record, so empty disks have lost nothing.
@@ -87,14 +87,15 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
 /// A deposed leader's word would not do, but its log cannot be ahead of a later voter's.
 fn has_moved(shared: &Shared, copy: &LaneCopy, leader: &Report) -> bool {
     leader.settled
+        && leader.creation == Some(copy.latest().creation)
         && leader.committed >= copy.store.last()
         && leader.assigned.iter().all(|server| server.name != shared.config.name)
 }
 
 /// Asks every server that this one has heard of. Voters that have no copy open an empty one,
 /// unless somebody leads.
-pub(super) async fn survey(shared: &Shared, copy: &LaneCopy) -> Reports {
-    let latest = copy.store.snapshot_at(u64::MAX);
+async fn survey(shared: &Shared, copy: &LaneCopy) -> Reports {
+    let latest = copy.latest();
     let members = voters(latest.meta.last_membership.membership()).map(|(_, node)| &node.member);
     let members: Vec<_> = members.collect();
     members.iter().copied().chain(&latest.assigned).for_each(|server| shared.peers.learn(server));
@@ -132,7 +133,7 @@ async fn ask<'a>(
 }
 
 /// Founds the group on this copy's log, if the reports allow it. Gives the voters left out.
-pub(super) async fn found_again(
+async fn found_again(
     shared: &Shared,
     copy: &LaneCopy,
     mut reports: Reports,
@@ -143,9 +144,18 @@ pub(super) async fn found_again(
     if let Some((name, _)) = reports.iter().find(|(_, report)| report.leads) {
         return passing(format!("{name} leads lane {lane}"));
     }
-    let latest = copy.store.snapshot_at(u64::MAX);
+    let latest = copy.latest();
     let membership = latest.meta.last_membership.membership();
     let names: BTreeSet<_> = voters(membership).map(|(_, node)| &node.member.name).collect();
+    if let Some((name, _)) =
+        reports.iter().find(|(_, r)| r.creation.is_some_and(|c| c != latest.creation))
+    {
+        let [one, other] = if name < me { [name, me] } else { [me, name] };
+        return Err(Obstacle::Stuck(format!(
+            "lane {lane} has been created twice, and log servers {one} and {other} hold different \
+             ones; empty the folder of whichever missed the later creation"
+        )));
+    }
     let best = reports.iter().max_by_key(|(name, r)| (r.last, names.contains(name), *name));
     if let Some((name, _)) = best.filter(|(name, _)| *name != me) {
         return passing(format!("{name} has the most up-to-date copy of lane {lane}"));
@@ -270,6 +280,25 @@ async fn found(
         return passing(format!("another server has founded the group of lane {}", copy.lane));
     }
     raft.trigger().elect(false).await.or_else(passing)
+}
+
+/// Founds the group on this copy, without the voters that do not answer. Gives those.
+pub(super) async fn accept_data_loss(
+    shared: &Shared,
+    copy: &LaneCopy,
+) -> Result<Vec<String>, Obstacle> {
+    let reports = survey(shared, copy).await;
+    // A server that runs but is still reading its copy may hold the most.
+    let silent =
+        shared.peers.all().into_iter().filter(|server| !reports.contains_key(&server.name));
+    let request = Request::Report { lane: copy.lane, open: false };
+    let asked = silent.map(|server| shared.peers.call(&server.name, request.clone(), CALL_TIMEOUT));
+    let is_late =
+        |answer| matches!(answer, Err(Failure::Refused(_)) | Ok(Response::Report(Some(_))));
+    if join_all(asked.collect::<Vec<_>>()).await.into_iter().any(is_late) {
+        return passing(format!("a log server is still opening its copy of lane {}", copy.lane));
+    }
+    found_again(shared, copy, reports, Terms::AcceptDataLoss, false).await
 }
 
 /// Founds a new lane's group on empty copies, or finishes doing so.

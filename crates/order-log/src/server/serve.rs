@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::copy::{Fate, LaneCopy, Raft};
 use super::folder::Room;
-use super::resume::{self, Obstacle, Terms};
+use super::resume::{self, Obstacle};
 use super::{Shared, follower, subscription};
 use crate::client::check_servers;
 use crate::raft::{Command, Snapshot, Types, record_bytes};
@@ -33,7 +33,7 @@ const BACKLOG_ENTRIES: u64 = 8192;
 /// A connection whose records have waited this long is closed, in case its other end has gone.
 const LONGEST_HOLD: Duration = Duration::from_secs(2);
 const LONGEST_WATCH: Duration = Duration::from_secs(1);
-const POLL: Duration = Duration::from_millis(2);
+const POLL: Duration = Duration::from_millis(1);
 
 type Answer = Result<Response, String>;
 type Answers = mpsc::UnboundedSender<(u64, Response, OwnedSemaphorePermit)>;
@@ -158,12 +158,20 @@ async fn hold_back(shared: &Shared, request: &Request) {
         };
         let has_room = store.unsynced_bytes() < BACKLOG_BYTES
             && shared.folder.room() >= if is_new { Room::Plenty } else { Room::ForFollowers }
-            && !(is_new && is_backlogged());
+            && !(is_new && (is_backlogged() || is_unconfirmed(&copy)));
         if has_room || (is_new && !copy.raft().is_some_and(Raft::is_leader)) {
             return;
         }
         sleep(POLL).await;
     }
+}
+
+/// A new leader refuses appends until a majority has answered it. Holding them keeps their order.
+fn is_unconfirmed(copy: &LaneCopy) -> bool {
+    let is_unconfirmed = copy.inspect(|metrics| {
+        metrics.last_quorum_acked.is_none() && metrics.membership_config.voter_ids().count() > 1
+    });
+    is_unconfirmed == Some(true)
 }
 
 fn not_held(shared: &Shared, lane: Lane) -> String {
@@ -241,15 +249,15 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             check_servers(&members).map_err(text)?;
 
             let copy = opened(shared, lane, true).await?.ok_or_else(|| not_held(shared, lane))?;
-            let snapshot = Snapshot { assigned: members, lanes, ..Snapshot::default() };
+            let (assigned, creation) = (members, rand::random());
+            let snapshot = Snapshot { assigned, lanes, creation, ..Snapshot::default() };
             resume::create(shared, &copy, snapshot).await.map(|()| Response::Done).map_err(obstacle)
         }
         Request::RecoverAcceptingDataLoss { lane } => {
             let copy = held(lane)?;
             let end = copy.store.last().ok_or_else(|| not_held(shared, lane))?.index + 1;
-            let reports = resume::survey(shared, &copy).await;
-            let founded = resume::found_again(shared, &copy, reports, Terms::AcceptDataLoss, false);
-            founded.await.map(|absent| Response::Recovered { end, absent }).map_err(obstacle)
+            let absent = resume::accept_data_loss(shared, &copy).await.map_err(obstacle)?;
+            Ok(Response::Recovered { end, absent })
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::wire::frame::invalid;
 
 const WAL: &str = "wal";
 const DISK_ID: &str = "disk-id";
-const FORMAT: u8 = 1;
+
 const SECTOR_BYTES: usize = 512;
 
 pub(super) type Wal = RaftLog<WalTypes>;
@@ -51,7 +51,7 @@ pub(super) struct Stored<T>(pub T);
 
 impl<T: Serialize> Encode for Stored<T> {
     fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
-        let body = postcard::to_stdvec(&(FORMAT, &self.0)).map_err(invalid)?;
+        let body = postcard::to_stdvec(&self.0).map_err(invalid)?;
         let length = body.len() as u32;
         writer.write_all([length.to_le_bytes(), (!length).to_le_bytes()].as_flattened())?;
         writer.write_all(&body)?;
@@ -69,10 +69,7 @@ impl<T: DeserializeOwned> Decode for Stored<T> {
         }
         let mut body = vec![0; length as usize];
         reader.read_exact(&mut body)?;
-        match postcard::from_bytes(&body).map_err(invalid)? {
-            (FORMAT, value) => Ok(Stored(value)),
-            (other, _) => Err(invalid(format!("format {other} is unknown"))),
-        }
+        postcard::from_bytes(&body).map(Stored).map_err(invalid)
     }
 }
 

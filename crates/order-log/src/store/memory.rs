@@ -49,7 +49,7 @@ impl Memory {
     }
 
     /// Those entries of the range that are held.
-    pub fn entries(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = &Entry> {
+    pub fn entries(&self, range: Range<u64>) -> impl Iterator<Item = &Entry> {
         let start = self.position(range.start);
         self.slots.range(start..self.position(range.end).max(start)).map(|slot| &slot.entry)
     }
@@ -96,12 +96,5 @@ impl Memory {
             }
             self.evicted += 1;
         }
-    }
-
-    /// The snapshot, moved on through the entries before `end`.
-    pub fn snapshot_at(&self, end: u64) -> Snapshot {
-        let mut snapshot = self.snapshot.clone();
-        self.entries(snapshot.end()..end).for_each(|entry| snapshot.apply(entry));
-        snapshot
     }
 }

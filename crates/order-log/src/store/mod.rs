@@ -279,12 +279,17 @@ impl Store {
     }
 
     pub fn snapshot(&self) -> Snapshot {
-        self.snapshot_at(0)
+        self.state.lock().memory.snapshot.clone()
     }
 
-    /// The snapshot, moved on through the entries before `end`, whether committed or not.
-    pub fn snapshot_at(&self, end: u64) -> Snapshot {
-        self.state.lock().memory.snapshot_at(end)
+    /// Moves a state on through the entries before `end`.
+    pub fn advance(&self, mut state: Snapshot, end: u64) -> Snapshot {
+        let memory = &self.state.lock().memory;
+        if state.end() < memory.snapshot.end() {
+            state = memory.snapshot.clone();
+        }
+        memory.entries(state.end()..end).for_each(|entry| state.apply(entry));
+        state
     }
 
     /// Whether any record was ever appended to this copy.

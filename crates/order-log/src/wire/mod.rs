@@ -154,6 +154,8 @@ pub(crate) struct Beat {
 pub(crate) struct Report {
     pub id: RaftId,
     pub disk: u64,
+    /// Which creation of the lane it holds, if any.
+    pub creation: Option<u64>,
     /// Whether this id has taken any part in Raft.
     pub awake: bool,
     pub leads: bool,

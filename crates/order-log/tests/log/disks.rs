@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use ledgerline_order_log::{LogStatus, ServerReport};
+use ledgerline_order_log::{LogStatus, Plan, ServerReport};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, Load, Order, Settings, disk};
+use crate::harness::{Cluster, Load, Order, PATIENCE, Settings, disk};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_disk_in_turn_can_be_wiped_or_damaged_and_keeps_all_that_is_not_trimmed() {
@@ -24,6 +24,12 @@ async fn every_disk_in_turn_can_be_wiped_or_damaged_and_keeps_all_that_is_not_tr
             disk::damage(segment, &mut cluster.random);
         }
         cluster.start(server);
+        cluster.whole().await;
+    }
+    for file in ["owner", "lane-0/disk-id"] {
+        cluster.kill(0);
+        disk::damage(&cluster.folder(0).join(file), &mut cluster.random);
+        cluster.start(0);
         cluster.whole().await;
     }
     load.check(&cluster).await;
@@ -101,5 +107,29 @@ async fn a_paused_follower_does_not_hold_up_trimming() {
     load.trim(0).await.unwrap();
     cluster.until("old segments are deleted", |_| !oldest.exists()).await;
     cluster.resume(paused);
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_from_before_the_log_was_created_again_is_set_aside() {
+    let mut cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    cluster.lose_power(&[0, 1, 2]);
+    cluster.start_all();
+    load.progresses().await;
+    load.trim(0).await.unwrap();
+    cluster.whole().await;
+    sleep(Duration::from_millis(300)).await;
+    cluster.back_up(2).await;
+    drop(load);
+    (0..3).for_each(|server| cluster.wipe(server));
+    cluster.start_all();
+    cluster.client.create(&Plan { group_size: 3, lanes: 1 }, PATIENCE).await.unwrap();
+
+    cluster.restore(2);
+    cluster.start(2);
+    let load = Load::start(&cluster).await;
+    assert!(cluster.folder(2).join("lane-0.set-aside").exists());
+    cluster.kill(0);
     load.check(&cluster).await;
 }

@@ -52,6 +52,17 @@ async fn a_follower_that_loses_sight_of_the_leader_does_not_depose_it() {
     assert_eq!(highest_term(&cluster.whole().await), term);
 }
 
+/// In an idle lane the follower's log stays complete, so only the pre-vote stands in its way.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_hears_the_leader_supports_no_election() {
+    let cluster = Cluster::created(3, 3, 1, patient()).await;
+    let [leader, follower, _] = cluster.roles(0).await;
+    let term = highest_term(&cluster.whole().await);
+    cluster.cut(leader, follower);
+    sleep(2 * A_WHILE).await;
+    assert_eq!(highest_term(&cluster.client.status().await), term);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_whose_disk_hangs_hands_over_and_takes_its_lane_back_afterwards() {
     let mut cluster = Cluster::created(3, 3, 1, patient()).await;

@@ -1,5 +1,6 @@
 //! A measurement, which asserts nothing: the time until an epoch's slowest lane is read back,
-//! through each kind of failure, and the servers' CPU. It uses real fsyncs and no proxies.
+//! through each kind of failure, and the servers' CPU. It uses real fsyncs and no proxies, or with
+//! `SIMULATED=1` fsyncs of 3 ms and round trips of 3 to 4 ms.
 //!
 //! `LANES=8 BYTES=16000 cargo test --release --test log speed -- --ignored --nocapture`
 
@@ -11,7 +12,7 @@ use ledgerline_order_log::{Lane, Tuning};
 use parking_lot::Mutex;
 use tokio::time::{interval, sleep};
 
-use crate::harness::{Cluster, Settings};
+use crate::harness::{CLIENTS, Cluster, Order, Settings};
 
 const EPOCH: Duration = Duration::from_millis(10);
 const PHASE: Duration = Duration::from_secs(3);
@@ -34,8 +35,16 @@ fn cpu(cluster: &Cluster) -> u64 {
 async fn latency_through_failures() {
     let (lanes, bytes) = (setting("LANES", 8) as Lane, setting("BYTES", 16_000));
     let segment_bytes = Tuning::default().segment_bytes;
-    let settings = Settings { is_bare: true, segment_bytes, ..Settings::default() };
+    let is_bare = setting("SIMULATED", 0) == 0;
+    let settings = Settings { is_bare, segment_bytes, ..Settings::default() };
     let mut cluster = Cluster::created(3, 3, lanes, settings).await;
+    if !is_bare {
+        cluster.sync_millis = 3;
+        (0..3).for_each(|server| cluster.order(server, Order::SyncMillis(3)));
+        [0, 1, 2, CLIENTS]
+            .into_iter()
+            .for_each(|from| cluster.delay(from, Duration::from_millis(1)));
+    }
     let before = cpu(&cluster);
     sleep(PHASE).await;
     println!("idle: {}% of a core each", (cpu(&cluster) - before) / 3 / PHASE.as_secs());

@@ -25,6 +25,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
 - [exactly-once-results](exactly-once-results.md): the broker's duplicate check as a conditional append.
+- [foreign-results](foreign-results.md): a steady foreign writer lost results silently; counting by seals and marks, and holding a partition.
 - [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
 - [odd-batches](odd-batches.md): one odd batch stopped the ledger; reading as Java does, holding a partition, and skipping exactly.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.

@@ -20,22 +20,16 @@ The broker's check for duplicates becomes a conditional append. The early trials
 | how it fails | guard | test in `crates/node/tests/results` |
 | --- | --- | --- |
 | Overlapping batches get `OUT_OF_ORDER_SEQUENCE` | read the end, and go on from there | `racing_publishers_…` |
-| That error can reflect uncommitted data | write only when the log's end equals the high watermark; keep results until they are under it | the same, and `nothing_is_written_or_forgotten_…` in the engine |
+| That error can reflect uncommitted data | write only once the log's end has been counted up to; keep results until they are under it | the same, and `nothing_is_written_or_forgotten_…` in the engine |
 | A broker that forgot the producer takes any sequence | write only on an end asked for under 3 s ago, from the same leader, on the same connection | `a_publisher_that_wakes_…`, `publishing_goes_on_after_…` |
 | A power cut takes the tail, or everything | read ends every second; publish again from memory, then from checkpoints | `a_tail_lost_while_idle_…`, `new_results_never_land_…` |
-| Somebody else writes, or raises the producer's epoch | stop on a wrong offset, on refusals that no race explains, or on a last batch that is not ours | `a_strangers_record_…`, `a_raised_producer_epoch_…` |
+| Somebody else writes, or raises the producer's epoch | step over the records, or hold the partition; see [foreign-results](foreign-results.md) | `strangers.rs` |
 
-With the guards on stale ends taken out, `a_publisher_that_wakes_…` and `new_results_never_land_…` fail, the first
-with "Kafka put result number 80 at offset 200". Without idle reads and the look at the last batch,
-`a_tail_lost_while_idle_…` and `a_strangers_record_…` fail.
+With the guards on stale ends taken out, `a_publisher_that_wakes_…` and `new_results_never_land_…` failed, the first
+with result number 80 at offset 200. Without idle reads, `a_tail_lost_while_idle_…` failed.
 
 One gap remains, by reasoning: a pause between the last check and the write to the socket, longer than the broker
 remembers a producer. Brokers close silent connections long before that, and a starting node checks that they do.
-
-A stranger's record first stopped the ledger for good. But it shifts only offsets, and not the ledger's sequences, so
-going back from the end tells exactly how many there are. The operator puts that number into the configuration, and
-the shell subtracts it. Doing so unasked would hide that consumers are being given forged results. Draining into a new
-ledger instead would have lost the unpublished results (both reasoned, not measured).
 
 ## Racing or hedging
 
@@ -73,4 +67,4 @@ batches are the next thing to try.
   would then have been in neither memory nor the store. Results now stay until both hold, which costs little, as
   the engine keeps the same bytes for that checkpoint.
 - "The end is past my results" does not prove that they are published: a stranger's record looks the same.
-  Hence the look at the last batch.
+  A look at the last batch was [not enough either](foreign-results.md).

@@ -415,6 +415,24 @@ fn a_held_partition_keeps_no_checkpointed_result_in_memory_and_holds_back_no_eve
 }
 
 #[test]
+fn a_release_still_counts_when_kafka_loses_a_later_one() {
+    let mut story = Story::new();
+    let log = [unsealed(0..1, 0), unsealed(1..2, 1)];
+    story.wait();
+    for batches in 1..=2 {
+        story.reads(&log[..batches]);
+        let Hold { resume, .. } = story.hold();
+        story.reads(&log[..batches]);
+        story.handle(Input::Released(FIRST, resume));
+        assert_eq!(story.reads(&log[..batches]), "");
+        story.wait();
+    }
+    story.publish(1, 0..5, true);
+    story.finds(1..1, Found::Diverged, None);
+    assert_eq!(story.reads(&log[..1]), "write 0: 0..5");
+}
+
+#[test]
 fn a_damaged_batch_holds_the_partition_until_it_can_be_read() {
     let mut story = Story::new();
     story.wait();

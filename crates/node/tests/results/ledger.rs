@@ -209,7 +209,8 @@ impl Ledger {
         let (is_disturbed, own) =
             (self.is_disturbed && index == 0, self.sequence(0, 0).producer_id);
         self.within_patience(async {
-            let (mut offset, mut end) = (None, i64::MAX);
+            // A killed broker may bring deleted records back, so the log's start is a last resort.
+            let (mut offset, mut end) = ((!is_disturbed).then_some(counts.start as i64), i64::MAX);
             while !counts.is_empty() || offset < Some(end) {
                 let Ok((bytes, now_ends_at)) = self.fetch(&partition, &mut offset).await else {
                     self.client.refreshed().await;
@@ -225,7 +226,11 @@ impl Ledger {
                     let check = |found: ledgerline_kafka::Record| {
                         let count = counts.next().expect("more records than results");
                         let (key, value) = record(index, count);
-                        assert!(is_disturbed || found.offset as u64 == count);
+                        let at = found.offset as u64;
+                        assert!(
+                            is_disturbed || at == count,
+                            "result {count} is due, at offset {at}"
+                        );
                         assert_eq!(found.value.map(String::from_utf8_lossy), Some(value.into()));
                         assert_eq!(found.key, Some(key.as_bytes()));
                         ControlFlow::Continue(())

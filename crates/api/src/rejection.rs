@@ -22,7 +22,7 @@ impl Rejection {
     pub const UNDECLARED_ACCESS: &'static str = "undeclared_access";
     /// The application panicked.
     pub const PANICKED: &'static str = "panicked";
-    /// The event, its id, a key, a row or the result is over its size limit.
+    /// The event, its id, a key, a row, all of its rows or the result is over its size limit.
     pub const TOO_LARGE: &'static str = "too_large";
     /// The event declared more than [`MAX_KEYS`](crate::erased::MAX_KEYS) distinct keys.
     pub const TOO_MANY_KEYS: &'static str = "too_many_keys";

@@ -5,13 +5,13 @@
 
 use std::ops::Range;
 
-use crate::erased::{MAX_ROW_BYTES, Slots, TableSchema};
+use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Slots, TableSchema};
 use crate::keys::KeySet;
 use crate::{Record, Rejection, Table, stored};
 
 /// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
 ///
-/// Touching an undeclared key, or writing an oversized row, dooms the transaction: it is rejected
+/// Touching an undeclared key, or writing too many bytes, dooms the transaction: it is rejected
 /// for that reason and leaves nothing behind, whatever the application goes on to do or return.
 pub struct Transaction<'a> {
     tables: &'a [TableSchema],
@@ -115,6 +115,11 @@ impl<'a> Transaction<'a> {
             let what = format!("a row of {name}");
             return Err(Rejection::too_large(&what, range.len() as u64, MAX_ROW_BYTES));
         }
+        if range.end > MAX_TRANSACTION_BYTES && !self.writes.is_unlimited {
+            self.writes.bytes.truncate(start);
+            let what = "all that the event has put";
+            return Err(Rejection::too_large(what, range.end as u64, MAX_TRANSACTION_BYTES));
+        }
         self.writes.changes[index] = Change::Put(range);
         Ok(())
     }
@@ -155,6 +160,7 @@ pub(crate) struct Writes {
     changes: Vec<Change>,
     bytes: Vec<u8>,
     sought_key: Vec<u8>,
+    pub is_unlimited: bool,
 }
 
 #[derive(Clone)]

@@ -14,6 +14,8 @@ use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
 const VERSION: u8 = 1;
+/// Shares a byte with the boundary.
+const LIMITED: u8 = 0x80;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
 
@@ -32,6 +34,9 @@ pub(crate) struct Header {
     pub author: u8,
     /// What ends with the epoch. Only lane 0 says so.
     pub boundary: Boundary,
+    /// Whether the limits on a transaction's bytes apply. The first release had none, and its
+    /// batches must keep their results.
+    pub is_limited: bool,
     /// The ledger's time in the epoch. Only lane 0 says so.
     pub time: LedgerTime,
 }
@@ -72,7 +77,10 @@ impl Batch {
         out.put_number(header.lane.0.into());
         out.put_number(header.epoch.0);
         out.put_fixed(header.follows);
-        out.extend([header.author, header.boundary as u8]);
+        out.extend([
+            header.author,
+            header.boundary as u8 | (LIMITED * u8::from(header.is_limited)),
+        ]);
         out.put_number(header.time.0);
         out.put_count(runs.len());
         for chunks in runs {
@@ -111,13 +119,16 @@ impl Batch {
         if digest != xxh3_64(reader.0) {
             return Err(Malformed("its digest is wrong"));
         }
+        let (era, lane, epoch) = (reader.number()?, reader.number()?, reader.number()?);
+        let (follows, author, marks) = (reader.fixed()?, reader.byte()?, reader.byte()?);
         let header = Header {
-            era: reader.number()?,
-            lane: LaneId(reader.number()?),
-            epoch: Epoch(reader.number()?),
-            follows: reader.fixed()?,
-            author: reader.byte()?,
-            boundary: Boundary::read(reader)?,
+            era,
+            lane: LaneId(lane),
+            epoch: Epoch(epoch),
+            follows,
+            author,
+            boundary: Boundary::read(&mut Reader(&[marks & !LIMITED]))?,
+            is_limited: marks & LIMITED != 0,
             time: LedgerTime(reader.number()?),
         };
         let runs = reader.list(|reader| {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
-use crate::generation::Generation;
+use crate::generation::{Generation, Overflow};
 use crate::index::NextIndex;
-use crate::{Decision, Epoch, LaneId, Layout, Partition, Position, Results};
+use crate::{Decision, Epoch, LaneId, Layout, Partition, Position, Results, Spill};
 
 /// All that is needed to resume after an epoch, apart from the tables.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,7 +128,7 @@ impl Part {
         lanes: Vec<LaneState>,
         changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     ) -> Part {
-        let mut rows = Generation::new(NextIndex::default().take(0));
+        let mut rows = Generation::new(NextIndex::default().take(0), Overflow::default());
         for (key, row) in changes {
             let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
             rows.set(cell, row);
@@ -136,6 +136,11 @@ impl Part {
         let (time, rows) = (LedgerTime::START, Arc::new(rows));
         let (results, silent_replicas) = Default::default();
         Part { epoch, previous, time, ends_era: false, lanes, results, silent_replicas, rows }
+    }
+
+    /// Where to keep a copy of the rows, if they are too large for memory.
+    pub fn spill(&self) -> Option<&Spill> {
+        self.rows.spill()
     }
 
     /// No more rows than this were written since `previous`.

@@ -10,8 +10,9 @@ use crate::codec::{Put, Reader};
 #[derive(Clone, Debug, Default)]
 pub struct Fetch {
     pub(crate) epoch: Epoch,
-    /// The cell of the first key; the others follow it.
-    pub(crate) first_cell: u32,
+    /// The cell of the first key; the others follow it. `None` if the rows are not to be kept.
+    pub(crate) first_cell: Option<u32>,
+    pub(crate) most_bytes: usize,
     pub(crate) count: usize,
     pub(crate) keys: Vec<u8>,
 }
@@ -19,7 +20,7 @@ pub struct Fetch {
 impl Fetch {
     /// A fetch that belongs to no replica, for testing and measuring a store.
     pub fn of<'a>(keys: impl IntoIterator<Item = &'a [u8]>) -> Fetch {
-        let mut fetch = Fetch::default();
+        let mut fetch = Fetch { most_bytes: usize::MAX, ..Fetch::default() };
         keys.into_iter().for_each(|key| fetch.push(key));
         fetch
     }
@@ -35,7 +36,13 @@ impl Fetch {
         (0..self.count).map(move |_| reader.bytes().expect("a fetch holds what was pushed"))
     }
 
-    /// An empty answer, which must get one row for each key, in the keys' order.
+    /// The answer should end once its rows have this many bytes, though keys are left.
+    pub fn most_bytes(&self) -> usize {
+        self.most_bytes
+    }
+
+    /// An empty answer, which must get a row for each key in the keys' order, or else for the first
+    /// few: at least one, and at least [`Fetch::most_bytes`].
     pub fn answer(&self) -> Fetched {
         let rows = Vec::with_capacity(self.count * 16);
         Fetched { epoch: self.epoch, first_cell: self.first_cell, missing: self.count, rows }
@@ -46,7 +53,7 @@ impl Fetch {
 #[derive(Clone, Debug)]
 pub struct Fetched {
     pub(crate) epoch: Epoch,
-    pub(crate) first_cell: u32,
+    pub(crate) first_cell: Option<u32>,
     pub(crate) missing: usize,
     rows: Vec<u8>,
 }
@@ -57,6 +64,11 @@ impl Fetched {
     pub fn push(&mut self, row: Option<&[u8]>) {
         self.missing -= 1;
         self.rows.put_optional(row);
+    }
+
+    /// About the size of the rows pushed so far.
+    pub fn bytes(&self) -> usize {
+        self.rows.len()
     }
 
     /// The rows pushed so far.

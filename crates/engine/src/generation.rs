@@ -1,8 +1,12 @@
 //! A *generation* holds the rows that a shard has touched between two checkpoints. It is a map that
 //! only grows, in small steps, and is freed all at once.
 
+use std::collections::BTreeMap;
 use std::hint::black_box;
 
+use bytes::Bytes;
+
+use crate::Spill;
 use crate::index::{CellId, Index};
 
 const INDEX_BYTES_PER_CELL: usize = 16;
@@ -32,13 +36,21 @@ struct Cell {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     Unfilled,
+    /// The prefetch had no room for the row, and nothing has written it since.
+    InStore,
     Absent,
     Present,
 }
 
 impl Generation {
-    pub fn new(index: Index) -> Generation {
-        Generation { index, cells: Vec::new(), count: 0, arena: Arena::default() }
+    pub fn new(index: Index, overflow: Overflow) -> Generation {
+        let arena = Arena { overflow, ..Arena::default() };
+        Generation { index, cells: Vec::new(), count: 0, arena }
+    }
+
+    /// Where its bytes have gone, if it has outgrown its share of the memory.
+    pub fn spill(&self) -> Option<&Spill> {
+        (!self.arena.spilled.is_empty()).then_some(&self.arena.overflow.spill)
     }
 
     pub fn cells(&self) -> usize {
@@ -62,7 +74,9 @@ impl Generation {
         found.extend(hashes.iter().filter_map(|&hash| self.index.candidates(hash).next()));
         let cells = found.iter().map(|&cell| self.cell(cell));
         black_box(cells.clone().fold(0, |all, cell| all ^ cell.key_bytes));
-        let touch = |place: Place| self.arena.blocks[place.block as usize][place.offset as usize];
+        let touch = |Place { block, offset }| {
+            self.arena.blocks[block as usize].get(offset as usize).copied().unwrap_or(0)
+        };
         black_box(cells.fold(0, |all, cell| all ^ touch(cell.key) ^ touch(cell.row)));
     }
 
@@ -96,9 +110,16 @@ impl Generation {
         from
     }
 
+    /// A cell's row or absence. `None` if only the store knows.
     #[inline]
-    pub fn get(&self, cell: CellId) -> Option<&[u8]> {
-        self.row(self.cell(cell))
+    pub fn get(&self, cell: CellId) -> Option<Option<&[u8]>> {
+        let cell = self.cell(cell);
+        (cell.state != State::InStore).then(|| self.row(cell))
+    }
+
+    pub fn leave_in_store(&mut self, cell: CellId) {
+        let cell = cell as usize;
+        self.cells[cell / CELLS_PER_BLOCK][cell % CELLS_PER_BLOCK].state = State::InStore;
     }
 
     #[inline]
@@ -133,8 +154,10 @@ impl Generation {
         };
         cell.state = State::Present;
         cell.row_bytes = row.len() as u32;
-        if cell.row_bytes <= cell.room_bytes {
-            self.arena.get_mut(cell.row, row.len()).copy_from_slice(row);
+        if cell.row_bytes <= cell.room_bytes
+            && let Some(room) = self.arena.get_mut(cell.row, row.len())
+        {
+            room.copy_from_slice(row);
         } else {
             // With some slack, a row that keeps growing leaves little garbage behind.
             let room_bytes = row.len() + row.len() / 8 + 2;
@@ -158,7 +181,7 @@ impl Generation {
         match cell.state {
             State::Present => Some(self.arena.get(cell.row, cell.row_bytes as usize)),
             State::Absent => None,
-            State::Unfilled => panic!("a row was used before it was fetched"),
+            State::Unfilled | State::InStore => panic!("a row was used before it was fetched"),
         }
     }
 }
@@ -166,8 +189,18 @@ impl Generation {
 /// Bytes in blocks that never move.
 #[derive(Default)]
 struct Arena {
+    /// One that is spilled is empty here, and is never written again.
     blocks: Vec<Vec<u8>>,
+    spilled: BTreeMap<u32, Bytes>,
     bytes: usize,
+    overflow: Overflow,
+}
+
+/// What a generation does with its blocks once it is large.
+#[derive(Clone, Default)]
+pub(crate) struct Overflow {
+    pub after_bytes: u64,
+    pub spill: Spill,
 }
 
 #[derive(Clone, Copy)]
@@ -180,8 +213,7 @@ impl Arena {
     #[inline]
     fn push(&mut self, bytes: &[u8], room_bytes: usize) -> Place {
         if self.blocks.last().is_none_or(|block| block.capacity() - block.len() < room_bytes) {
-            let block_bytes = self.bytes.clamp(FIRST_BLOCK_BYTES, LARGEST_BLOCK_BYTES);
-            self.blocks.push(Vec::with_capacity(block_bytes.max(room_bytes)));
+            self.add_block(room_bytes);
         }
         let last = self.blocks.len() - 1;
         let block = &mut self.blocks[last];
@@ -192,13 +224,29 @@ impl Arena {
         Place { block: last as u32, offset: offset as u32 }
     }
 
-    #[inline]
-    fn get(&self, place: Place, length: usize) -> &[u8] {
-        &self.blocks[place.block as usize][place.offset as usize..][..length]
+    #[cold]
+    fn add_block(&mut self, least_bytes: usize) {
+        if self.bytes as u64 > self.overflow.after_bytes
+            && let Some(full) = self.blocks.last_mut()
+        {
+            let spilled = self.overflow.spill.keep(std::mem::take(full));
+            self.spilled.insert(self.blocks.len() as u32 - 1, spilled);
+        }
+        let block_bytes = self.bytes.clamp(FIRST_BLOCK_BYTES, LARGEST_BLOCK_BYTES);
+        self.blocks.push(Vec::with_capacity(block_bytes.max(least_bytes)));
     }
 
     #[inline]
-    fn get_mut(&mut self, place: Place, length: usize) -> &mut [u8] {
-        &mut self.blocks[place.block as usize][place.offset as usize..][..length]
+    fn get(&self, place: Place, length: usize) -> &[u8] {
+        let range = place.offset as usize..place.offset as usize + length;
+        let in_memory = self.blocks[place.block as usize].get(range.clone());
+        in_memory.unwrap_or_else(|| &self.spilled[&place.block][range])
+    }
+
+    /// `None` if its block is spilled.
+    #[inline]
+    fn get_mut(&mut self, place: Place, length: usize) -> Option<&mut [u8]> {
+        let start = place.offset as usize;
+        self.blocks[place.block as usize].get_mut(start..start + length)
     }
 }

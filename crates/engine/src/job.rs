@@ -1,9 +1,9 @@
 //! Work that needs none of a replica's state, and so can run beside it.
 
-use crate::groups::{Planned, Worked};
+use crate::groups::{Executed, Planned};
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::home::{Answers, Declared};
-use crate::{Data, Epoch, LaneId, Malformed};
+use crate::{Epoch, LaneId, Malformed};
 
 /// A pure computation: declaring a batch, planning, executing, or writing results.
 pub struct Job {
@@ -27,8 +27,7 @@ pub(crate) enum Product {
     Planned(Planned),
     /// From guesses at the declarations.
     PlannedEarly(Planned),
-    /// An executor's returns and outcomes, and its rows as they are now.
-    Executed(Vec<Data>, Worked),
+    Executed(Executed),
     Answers(LaneId, Answers),
 }
 

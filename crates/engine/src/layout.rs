@@ -128,6 +128,11 @@ impl Layout {
         self.all_lanes().filter(move |&lane| self.home_of(lane) == shard)
     }
 
+    /// What one batch's declared keys may take if its epoch is to be planned.
+    pub fn declared_bytes(&self) -> usize {
+        self.limits.declared_bytes / usize::from(self.lanes)
+    }
+
     /// The shard that plans an epoch.
     pub fn planner_of(&self, epoch: Epoch) -> ShardId {
         ShardId((epoch.0 % u64::from(self.shards)) as u16)

@@ -40,6 +40,7 @@ mod saving;
 mod settings;
 mod shard;
 mod source;
+mod spill;
 mod transaction;
 
 pub use checkpoint::{Checkpoint, LaneState, Part, SourceState};
@@ -58,3 +59,4 @@ pub use report::{Report, Trace, Wait};
 pub use results::Results;
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};
+pub use spill::Spill;

@@ -86,6 +86,10 @@ pub struct Trace {
     pub largest_group: u32,
     /// Whether the next epoch could lend before this one had returned.
     pub shortcut: bool,
+    /// Whether it declared too much to be planned, so that one executor ran it all.
+    pub unplanned: bool,
+    /// How many more times than once this shard lent, because executors ran in slices.
+    pub later_slices: u32,
     /// How many times it asked for data.
     pub asked: u32,
     /// When the replica learned that the epoch had begun.

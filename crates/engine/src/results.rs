@@ -5,7 +5,8 @@ use bytes::Bytes;
 use crate::codec::{Malformed, Put, Reader};
 use crate::{Epoch, Partition};
 
-/// The results of one partition's events in one epoch, in input order. Never empty.
+/// The results of one partition's events in one epoch, in input order, or a piece of them if they
+/// are large. Never empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Results {
     /// The partition that the events came from.
@@ -54,11 +55,20 @@ impl Results {
 
     /// Appends the form that [`Results::decode_all`] reads. The caller adds a checksum.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.put_partition(self.partition);
-        out.put_number(self.epoch.0);
-        out.put_number(self.first);
-        out.put_number(self.count.into());
-        out.put_bytes(&self.records);
+        Results::encode_joined(std::slice::from_ref(self), |bytes| out.extend_from_slice(bytes));
+    }
+
+    /// Gives `each` the bytes that [`Results::encode`] would for consecutive pieces as one whole.
+    pub fn encode_joined(pieces: &[Results], mut each: impl FnMut(&[u8])) {
+        let Some(first) = pieces.first() else { return };
+        let mut head = Vec::new();
+        head.put_partition(first.partition);
+        head.put_number(first.epoch.0);
+        head.put_number(first.first);
+        head.put_number(pieces.iter().map(|piece| u64::from(piece.count)).sum());
+        head.put_count(pieces.iter().map(Results::bytes).sum());
+        each(&head);
+        pieces.iter().for_each(|piece| each(&piece.records));
     }
 
     /// Reads back any number of encoded results.

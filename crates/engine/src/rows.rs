@@ -10,10 +10,13 @@
 //! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
 //! *closing*: it takes no new cells, and what the open one needs of it is copied at the seal.
 //!
+//! An epoch prefetches only so many bytes. A cell that is left over says that its row is in the
+//! store, and a large one is fetched again for each loan that needs it, until it is written.
+//!
 //! Rows of expiring tables get their deadlines here, and lose them as they are lent. An expired
 //! one is lent as absent, so nobody can tell whether this replica's store has dropped it yet.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ledgerline_api::Application;
@@ -21,7 +24,7 @@ use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::context::Context;
-use crate::generation::Generation;
+use crate::generation::{Generation, Overflow};
 use crate::index::{CellId, NextIndex};
 use crate::{Epoch, Fetch, Fetched, Output, Setup};
 
@@ -29,6 +32,8 @@ use crate::{Epoch, Fetch, Fetched, Output, Setup};
 const KEYS_PER_FETCH: usize = 1024;
 
 const KEYS_WARMED_TOGETHER: usize = 64;
+
+const MOST_KEPT_ROW_BYTES: usize = 128;
 
 /// Every sealed generation makes lookups slower, so only a few may wait for the store.
 const MOST_UNSTORED: usize = 4;
@@ -47,10 +52,20 @@ pub(crate) struct Rows {
     fetch: Fetch,
     /// The epoch of every fetch under way.
     fetching: Vec<Epoch>,
+    /// For each epoch, rows that a loan has asked for and has yet to take.
+    demanded: BTreeMap<Epoch, Fetched>,
+    overflow: Overflow,
     /// The application, if any of its tables expires.
     expiring: Option<Arc<Application>>,
     /// Where a row is put together with its deadline.
     stamped: Vec<u8>,
+}
+
+/// How a loan names a row. Only an epoch that has no plan, and so no cells, uses keys.
+#[derive(Clone, Copy)]
+pub(crate) enum Address<'a> {
+    Cell(CellId),
+    Key(&'a [u8]),
 }
 
 struct Closing {
@@ -61,29 +76,32 @@ struct Closing {
 }
 
 impl Rows {
-    pub fn new(Setup { application, ledger, .. }: &Setup) -> Rows {
-        let (sealed, fetch, fetching, stamped) = Default::default();
+    pub fn new(Setup { application, ledger, settings, spill, .. }: &Setup) -> Rows {
+        let (sealed, fetch, fetching, demanded, stamped) = Default::default();
+        let overflow = Overflow { after_bytes: settings.unsaved_bytes / 2, spill: spill.clone() };
         let expiring = application.expiring_tables().next().map(|_| application.clone());
         Rows {
             seed: *ledger,
-            open: Generation::new(NextIndex::default().take(0)),
+            open: Generation::new(NextIndex::default().take(0), overflow.clone()),
             closing: None,
             next_index: NextIndex::default(),
             usual_cells: 0,
             sealed,
             fetch,
             fetching,
+            demanded,
+            overflow,
             expiring,
             stamped,
         }
     }
 
     /// Finds or makes each key's cell, which is good for this epoch. Epochs reserve in order, each
-    /// ending with [`Rows::fetch_reserved`].
+    /// ending with [`Rows::fetch_reserved`]. It prefetches up to `row_bytes` a row, on average.
     pub fn reserve(
         &mut self,
         keys: &[&[u8]],
-        epoch: Epoch,
+        (epoch, row_bytes): (Epoch, usize),
         cells: &mut Vec<CellId>,
         context: &mut Context,
     ) {
@@ -96,7 +114,7 @@ impl Rows {
             self.closing.iter().for_each(|closing| closing.rows.warm(&hashes, &mut found));
             self.sealed.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
             for (key, &hash) in keys.iter().zip(&hashes) {
-                cells.push(self.reserve_one(key, hash, epoch, context));
+                cells.push(self.reserve_one(key, hash, (epoch, row_bytes), context));
             }
         }
     }
@@ -106,7 +124,7 @@ impl Rows {
         &mut self,
         key: &[u8],
         hash: u64,
-        epoch: Epoch,
+        (epoch, row_bytes): (Epoch, usize),
         context: &mut Context,
     ) -> CellId {
         if let Some(cell) = self.open.find(hash, key) {
@@ -121,16 +139,13 @@ impl Rows {
             self.open.fill(cell, None);
             return cell;
         }
-        for (_, older) in self.sealed.iter().rev() {
-            if let Some(found) = older.find(hash, key) {
-                self.open.fill(cell, older.get(found));
-                return cell;
-            }
+        if let Some(row) = find_sealed(&self.sealed, hash, key) {
+            self.open.fill(cell, row);
+            return cell;
         }
-        if self.fetch.count == 0 {
-            self.fetch.first_cell = cell;
-        }
+        self.fetch.first_cell.get_or_insert(cell);
         self.fetch.push(key);
+        self.fetch.most_bytes += row_bytes;
         if self.fetch.count == KEYS_PER_FETCH {
             self.fetch_reserved(epoch, context);
         }
@@ -146,16 +161,53 @@ impl Rows {
         }
     }
 
-    pub fn fill(&mut self, fetched: &Fetched) {
-        assert_eq!(fetched.missing, 0, "the store must answer every key of a fetch");
+    /// Asks the store for rows that are not in memory, up to about this size.
+    pub fn demand<'a>(
+        &mut self,
+        epoch: Epoch,
+        addresses: impl Iterator<Item = Address<'a>>,
+        most_bytes: usize,
+        context: &mut Context,
+    ) {
+        let most_bytes = most_bytes.min(context.layout().limits.slice_bytes);
+        let mut fetch = Fetch { epoch, most_bytes, ..Fetch::default() };
+        addresses.for_each(|address| fetch.push(self.key_of(address)));
+        self.fetching.push(epoch);
+        context.output(Output::Fetch(fetch));
+    }
+
+    pub fn take_demanded(&mut self, epoch: Epoch) -> Option<Fetched> {
+        self.demanded.remove(&epoch)
+    }
+
+    /// Gives a cell the row that was demanded for it, if that takes little more than the cell does.
+    pub fn keep_if_small(&mut self, address: Address, row: Option<&[u8]>) {
+        let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        if let Address::Cell(cell) = address
+            && rows.get(cell).is_none()
+            && row.is_none_or(|row| row.len() <= MOST_KEPT_ROW_BYTES)
+        {
+            rows.fill(cell, row);
+        }
+    }
+
+    pub fn fill(&mut self, fetched: Fetched) {
+        assert!(fetched.bytes() > 0, "the store must answer the first key of a fetch");
         let index = self.fetching.iter().position(|&epoch| epoch == fetched.epoch);
         self.fetching.swap_remove(index.expect("a fetch is answered once"));
+        let Some(mut cell) = fetched.first_cell else {
+            self.demanded.insert(fetched.epoch, fetched);
+            return;
+        };
         let closing = self.closing.as_mut().filter(|it| fetched.epoch <= it.checkpoint);
         let rows = closing.map_or(&mut self.open, |closing| &mut closing.rows);
-        let mut cell = fetched.first_cell;
         for row in fetched.rows() {
             cell = rows.next_unfilled(cell);
             rows.fill(cell, row);
+        }
+        for _ in 0..fetched.missing {
+            cell = rows.next_unfilled(cell);
+            rows.leave_in_store(cell);
         }
     }
 
@@ -166,16 +218,54 @@ impl Rows {
 
     /// Rows are lent from the oldest generation that is not sealed, and come back to it.
     #[inline]
-    pub fn get(&self, cell: CellId, now: LedgerTime) -> Option<&[u8]> {
-        let rows = self.closing.as_ref().map_or(&self.open, |closing| &closing.rows);
-        let stored = rows.get(cell)?;
-        let Some(application) = &self.expiring else { return Some(stored) };
-        schema_of(application, rows.key_of(cell))?.live_row(stored, now)
+    fn lending(&self) -> &Generation {
+        self.closing.as_ref().map_or(&self.open, |closing| &closing.rows)
     }
 
     #[inline]
-    pub fn set(&mut self, cell: CellId, row: Option<&[u8]>, now: LedgerTime) {
+    fn key_of<'a>(&'a self, address: Address<'a>) -> &'a [u8] {
+        match address {
+            Address::Cell(cell) => self.lending().key_of(cell),
+            Address::Key(key) => key,
+        }
+    }
+
+    /// A row as it is stored, or its absence. `None` if only the store knows.
+    #[inline]
+    pub fn get(&self, address: Address) -> Option<Option<&[u8]>> {
+        let key = match address {
+            Address::Cell(cell) => return self.lending().get(cell),
+            Address::Key(key) => key,
+        };
+        let hash = xxh3_64_with_seed(key, self.seed);
+        match self.lending().find(hash, key) {
+            Some(cell) => self.lending().get(cell),
+            None => find_sealed(&self.sealed, hash, key),
+        }
+    }
+
+    /// A stored row without its deadline, unless that has passed.
+    #[inline]
+    pub fn live<'a>(
+        &self,
+        address: Address,
+        stored: &'a [u8],
+        now: LedgerTime,
+    ) -> Option<&'a [u8]> {
+        let Some(application) = &self.expiring else { return Some(stored) };
+        schema_of(application, self.key_of(address))?.live_row(stored, now)
+    }
+
+    #[inline]
+    pub fn set(&mut self, address: Address, row: Option<&[u8]>, now: LedgerTime) {
         let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        let cell = match address {
+            Address::Cell(cell) => cell,
+            Address::Key(key) => {
+                let hash = xxh3_64_with_seed(key, self.seed);
+                rows.find(hash, key).unwrap_or_else(|| rows.add(hash, key))
+            }
+        };
         let table = self.expiring.as_ref().and_then(|it| schema_of(it, rows.key_of(cell)));
         let Some((table, row)) = table.zip(row) else { return rows.set(cell, row) };
         row.clone_into(&mut self.stamped);
@@ -195,7 +285,8 @@ impl Rows {
     pub fn close(&mut self, checkpoint: Epoch) -> bool {
         let closing = self.closing.get_or_insert_with(|| {
             self.usual_cells = self.open.cells();
-            let next = Generation::new(self.next_index.take(self.usual_cells));
+            let next =
+                Generation::new(self.next_index.take(self.usual_cells), self.overflow.clone());
             let rows = std::mem::replace(&mut self.open, next);
             Closing { checkpoint, rows, carried: Vec::new() }
         });
@@ -206,7 +297,12 @@ impl Rows {
     pub fn seal(&mut self, checkpoint: Epoch) {
         assert!(self.are_fetched(checkpoint) && self.close(checkpoint));
         let Closing { rows, carried, .. } = self.closing.take().expect("it has just been closed");
-        carried.into_iter().for_each(|(from, to)| self.open.fill(to, rows.get(from)));
+        for (from, to) in carried {
+            match rows.get(from) {
+                Some(row) => self.open.fill(to, row),
+                None => self.open.leave_in_store(to),
+            }
+        }
         self.sealed.push_back((checkpoint, Arc::new(rows)));
     }
 
@@ -233,6 +329,16 @@ impl Rows {
         unstored >= MOST_UNSTORED
             || (unstored > 0 && self.bytes_after(Epoch(0)) > context.settings().unsaved_bytes)
     }
+}
+
+/// A key's row or absence, if a sealed generation knows it.
+#[inline]
+fn find_sealed<'a>(
+    sealed: &'a VecDeque<(Epoch, Arc<Generation>)>,
+    hash: u64,
+    key: &[u8],
+) -> Option<Option<&'a [u8]>> {
+    sealed.iter().rev().find_map(|(_, older)| older.get(older.find(hash, key)?))
 }
 
 #[inline]

@@ -17,6 +17,11 @@ pub struct Settings {
     pub batch_bytes: usize,
     /// About the most keys that a batch declares, judged from the batches before it.
     pub batch_keys: usize,
+    /// About the most bytes of rows and outcomes that a batch comes to, judged likewise.
+    pub batch_work_bytes: usize,
+    /// Data that comes before it is needed is dropped, and asked for later, while this much of it
+    /// waits. Batches of later epochs likewise wait to be declared.
+    pub ahead_bytes: usize,
     /// A source partition is paused once this many of its bytes wait to be ordered.
     pub source_buffer_bytes: usize,
     /// A lane drops its oldest reads once those that wait take this much. Their clients ask again.
@@ -57,6 +62,8 @@ impl Default for Settings {
             batch_events: 4096,
             batch_bytes: 3 << 20,
             batch_keys: 100_000,
+            batch_work_bytes: 16 << 20,
+            ahead_bytes: 256 << 20,
             source_buffer_bytes: 2 << 20,
             read_buffer_bytes: 32 << 20,
             takeover_after: Duration::from_millis(25),

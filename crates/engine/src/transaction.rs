@@ -36,8 +36,12 @@ impl<'a> Key<'a> {
 pub(crate) enum Transaction<'a> {
     /// An event of a stream: its [origin](crate::guard::Origin), and then its packed form.
     Event(StreamId, &'a [u8]),
+    /// An event whose keys its home had no room for: its origin, and then its record's value.
+    Undeclared(StreamId, &'a [u8]),
     /// Its outcome is the rows themselves.
     Read,
+    /// A read that its executor has no room for.
+    DeferredRead,
 }
 
 impl<'a> Transaction<'a> {
@@ -45,19 +49,25 @@ impl<'a> Transaction<'a> {
     pub fn write(self, out: &mut Vec<u8>) {
         match self {
             Transaction::Read => out.put_number(0),
-            Transaction::Event(stream, packed) => {
-                out.put_number(u64::from(stream.0) + 1);
-                out.put_bytes(packed);
+            Transaction::DeferredRead => out.put_number(1),
+            Transaction::Event(stream, bytes) | Transaction::Undeclared(stream, bytes) => {
+                let is_undeclared = matches!(self, Transaction::Undeclared(..));
+                out.put_number((u64::from(stream.0) << 1 | u64::from(is_undeclared)) + 2);
+                out.put_bytes(bytes);
             }
         }
     }
 
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Transaction<'a>, Malformed> {
-        match reader.number::<u16>()?.checked_sub(1) {
-            None => Ok(Transaction::Read),
-            Some(stream) => Ok(Transaction::Event(StreamId(stream), reader.bytes()?)),
-        }
+        let bits = match reader.number::<u32>()? {
+            0 => return Ok(Transaction::Read),
+            1 => return Ok(Transaction::DeferredRead),
+            number => number - 2,
+        };
+        let stream = u16::try_from(bits >> 1).map_err(|_| Malformed("a stream is out of range"))?;
+        let kind = if bits & 1 == 0 { Transaction::Event } else { Transaction::Undeclared };
+        Ok(kind(StreamId(stream), reader.bytes()?))
     }
 }
 

@@ -90,7 +90,8 @@ fn echo(node: &Node) {
 /// Returns how long the sending took, and how long it took for all echoes to come.
 fn round(node: &Node, peers: &[NodeId], number: u32, body: &bytes::Bytes) -> (Duration, Duration) {
     let epoch = Epoch(number.into());
-    let data = Data::new(Name { epoch, step: Step::Return, from: 0, to: 0 }, body.clone());
+    let data =
+        Data::new(Name { epoch, slice: 0, step: Step::Return, from: 0, to: 0 }, body.clone());
     let started = Instant::now();
     for &peer in peers {
         node.mesh.handle(MeshCommand::Send(peer, Message::Data(data.clone())));

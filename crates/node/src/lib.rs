@@ -23,6 +23,7 @@ mod node;
 mod pace;
 pub mod poison;
 pub mod security;
+mod spill;
 pub mod status;
 pub mod store;
 mod stores;

@@ -34,7 +34,15 @@ impl Bench {
         let layout = layout(&application);
         let genesis = Checkpoint::genesis(&layout, []);
         let settings = Settings { unsaved_bytes: UNSAVED_BYTES, batch_keys: 2000, ..settings };
-        let setup = Setup { application, ledger: 1, era: 0, layout, node: NODE, settings };
+        let setup = Setup {
+            application,
+            ledger: 1,
+            era: 0,
+            layout,
+            node: NODE,
+            settings,
+            spill: Default::default(),
+        };
         let (now, unread, appended, is_reading, answered, saved) = Default::default();
         let replica = Replica::new(setup, &genesis, now);
         let mut bench = Bench { replica, now, unread, appended, is_reading, answered, saved };

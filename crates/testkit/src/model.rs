@@ -3,12 +3,13 @@
 //! It knows the rules of access and the size limits from the documents, and uses the application
 //! only to turn its rows into their stored form for comparison.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema};
+use ledgerline_engine::Limits;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::script::{Access, Content, Key, Script, Step, first_seen, letter, stir};
@@ -38,13 +39,21 @@ pub struct Model {
     time: LedgerTime,
     /// When each row of an expiring table goes.
     deadlines: BTreeMap<Key, u64>,
+    limits: Limits,
 }
 
 impl Model {
-    pub fn new(application: Arc<Application>, rows: &[(Key, Row)]) -> Model {
+    pub fn new(application: Arc<Application>, rows: &[(Key, Row)], limits: Limits) -> Model {
         let (stored, has_verdicts, time, deadlines) = Default::default();
-        let mut model =
-            Model { application, rows: BTreeMap::new(), stored, has_verdicts, time, deadlines };
+        let mut model = Model {
+            application,
+            rows: BTreeMap::new(),
+            stored,
+            has_verdicts,
+            time,
+            deadlines,
+            limits,
+        };
         rows.iter().for_each(|(key, row)| model.set(*key, Some(row.clone())));
         model
     }
@@ -77,6 +86,8 @@ impl Model {
 
     pub fn run(&mut self, content: &Content) -> Outcome {
         let script = match content {
+            // The application is never called for such an event, so it cannot be found to be poison.
+            Content::Script(script) if self.declares_too_much(script) => return Err("too_large"),
             _ if self.has_verdicts && crate::poison::is_condemned(content) => return Err("poison"),
             Content::Script(script) => script,
             Content::Garbage | Content::Null => return Err("malformed"),
@@ -88,6 +99,13 @@ impl Model {
             draft.changes.into_iter().for_each(|(key, row)| self.set(key, row));
         }
         outcome
+    }
+
+    fn declares_too_much(&self, script: &Script) -> bool {
+        let keys: BTreeSet<Key> = script.declared.iter().map(|(key, _)| *key).collect();
+        let row = |key| self.stored.get(stored_key(&self.application, key).as_slice());
+        let bytes: usize = keys.into_iter().filter_map(row).map(Bytes::len).sum();
+        bytes > self.limits.transaction_bytes
     }
 
     fn set(&mut self, key: Key, row: Option<Row>) {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::{Layout, Settings, publisher};
+use ledgerline_engine::{Layout, Limits, Settings, publisher};
 
 use crate::dice::{Dice, millis};
 use crate::verdict::{Failure, Summary};
@@ -39,6 +39,8 @@ pub struct Scenario {
     pub events_per_executor: u32,
     /// With more shards than this, data goes through relays.
     pub relay_above_shards: u16,
+    /// The bounds on an epoch's bytes, which are mostly tiny.
+    pub limits: Limits,
     /// The changes that are approved during the storm, in order.
     pub changes: Vec<Change>,
     /// The kinds of fault in the storm.
@@ -120,8 +122,9 @@ impl Scenario {
         // The cost of an epoch grows with the nodes, so large clusters get shorter runs.
         let brevity = 1 + u64::from(shards) * u64::from(replicas) / 16;
         let fault_percent = dice.pick(&[0, 15, 30, 30, 60, 100]);
-        Scenario {
+        let mut scenario = Scenario {
             seed,
+            limits: Limits::default(),
             shards,
             replicas,
             lanes,
@@ -155,7 +158,13 @@ impl Scenario {
                 fetch: Duration::from_micros(dice.pick(&[50, 2_000, 60_000])),
                 store: millis(dice.pick(&[2, 50, 400])),
             },
+        };
+        scenario.limits = draw_limits(dice);
+        for (settings, _) in &mut scenario.settings {
+            settings.batch_work_bytes = usual_or(dice, settings.batch_work_bytes, &[300, 5_000]);
+            settings.ahead_bytes = usual_or(dice, settings.ahead_bytes, &[0, 500]);
         }
+        scenario
     }
 
     /// Steady traffic with the usual settings, during which one replica is lost and comes back.
@@ -165,6 +174,7 @@ impl Scenario {
         let settings = Settings { checkpoint_interval: millis(2_000), ..Settings::default() };
         Scenario {
             course: Course::Failover,
+            limits: Limits::default(),
             storm: Duration::ZERO,
             settings: vec![(settings, usual_publisher_settings())],
             latencies: Latencies { mesh, kafka, job, fetch, store },
@@ -236,6 +246,22 @@ fn draw_shape(dice: &mut Dice) -> (u16, u8) {
         _ => dice.pick(&[16, 31, 64]),
     };
     (shards as u16, dice.pick(&[1, 2, 2, 3]))
+}
+
+/// Rows have a few bytes, or now and then a few thousand.
+fn draw_limits(dice: &mut Dice) -> Limits {
+    let usual = Limits::default();
+    if dice.one_in(4) {
+        return usual;
+    }
+    Limits {
+        transaction_bytes: dice.pick(&[30, 300, 5_000, usual.transaction_bytes]),
+        slice_bytes: dice.pick(&[100, 400, 2_000, 20_000]),
+        small_row_bytes: dice.pick(&[0, 4]),
+        declared_bytes: dice.pick(&[600, 6_000, usual.declared_bytes, usual.declared_bytes]),
+        read_bytes: dice.pick(&[20, 8_192]),
+        replies_bytes: dice.pick(&[1, 500]),
+    }
 }
 
 fn draw_settings(dice: &mut Dice) -> Settings {

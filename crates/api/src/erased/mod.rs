@@ -32,6 +32,8 @@ pub const MAX_ID_BYTES: usize = 1024;
 pub const MAX_KEYS: usize = 10_000;
 /// The limit on a stored row, not counting its deadline. A stored row is never empty.
 pub const MAX_ROW_BYTES: usize = 64 << 10;
+/// The limit on the rows that one event declares, in all, and also on all that it puts.
+pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 /// The limit on an outcome.
 pub const MAX_RESULT_BYTES: usize = 64 << 10;
 /// The table and slot with which every stored key starts.

@@ -46,6 +46,8 @@ pub(crate) struct Exchange {
     /// The bytes kept for each epoch after the complete checkpoint.
     kept: BTreeMap<Epoch, u64>,
     kept_bytes: u64,
+    /// The size of the data that has arrived and is not yet used.
+    unused_bytes: usize,
     /// Relayed data up to this epoch came too early. Which of its senders is alive is not known.
     dropped_from_relays: Epoch,
     /// Who has asked for data that may not be made yet.
@@ -57,12 +59,16 @@ struct Seen {
     /// Whose digest that is.
     witness: NodeId,
     content: Content,
+    /// Whether it came only after this replica had asked for it.
+    was_asked_for: bool,
 }
 
 enum Content {
     Missing,
     /// This peer has it, and is to be asked at this time.
     Offered(NodeId, Duration),
+    /// It came when there was no room, and is to be asked for as soon as it is needed.
+    Dropped,
     Arrived(Bytes),
     Used,
 }
@@ -81,6 +87,7 @@ impl Exchange {
             digests: BTreeMap::new(),
             kept: BTreeMap::new(),
             kept_bytes: 0,
+            unused_bytes: 0,
             dropped_from_relays: Epoch(0),
             promised: BTreeMap::new(),
         }
@@ -128,7 +135,17 @@ impl Exchange {
             }
             return Ok(());
         }
-        self.record(from, name, digest, body.filter(|_| name.epoch > context.done))
+        let body = body.filter(|_| name.epoch > context.done);
+        // Faster peers must not fill a slow replica with the later slices and epochs.
+        let is_full = self.unused_bytes >= context.settings().ahead_bytes;
+        if body.is_none() || !is_full || self.wanted.contains_key(&name) || sender == receiver {
+            return self.record(from, name, digest, body);
+        }
+        self.record(from, name, digest, None)?;
+        if let Some(Seen { content: content @ Content::Missing, .. }) = self.seen.get_mut(&name) {
+            *content = Content::Dropped;
+        }
+        Ok(())
     }
 
     fn record(
@@ -139,14 +156,17 @@ impl Exchange {
         body: Option<Bytes>,
     ) -> Result<(), Stop> {
         let body = body.or_else(|| self.confirmed_guess(name, digest));
-        let first = Seen { digest, witness: from, content: Content::Missing };
+        let first = Seen { digest, witness: from, content: Content::Missing, was_asked_for: false };
         let seen = self.seen.entry(name).or_insert(first);
         if seen.digest != digest {
             return Err(differ(seen.witness, from, name));
         }
-        if let (Content::Missing | Content::Offered(..), Some(body)) = (&seen.content, body) {
+        if let Some(body) = body
+            && !matches!(seen.content, Content::Arrived(_) | Content::Used)
+        {
+            self.unused_bytes += body.len();
             seen.content = Content::Arrived(body);
-            self.wanted.remove(&name);
+            seen.was_asked_for = self.wanted.remove(&name).is_some_and(|it| it.times_asked > 0);
             self.news.insert(name.epoch);
         }
         Ok(())
@@ -166,7 +186,9 @@ impl Exchange {
         self.guesses.retain(|name, _| name.epoch > context.done);
         let oldest = context.done.minus(COMPARED_EPOCHS);
         while let Some(entry) = self.seen.first_entry().filter(|entry| entry.key().epoch < oldest) {
-            entry.remove();
+            if let Content::Arrived(body) = entry.remove().content {
+                self.unused_bytes -= body.len();
+            }
         }
         while let Some(entry) = self.kept.first_entry().filter(|it| *it.key() <= context.complete) {
             self.kept_bytes -= entry.remove();

@@ -29,7 +29,7 @@ impl Exchange {
         let Some(grid) = grid.filter(|grid| all.len() > usize::from(grid.width)) else {
             return all.into_iter().try_for_each(|data| self.send(data, context));
         };
-        let remote = self.keep(all, context)?;
+        let remote = self.keep_for_relays(all, context)?;
         let (this, layout) = (context.shard(), context.layout());
         let relay_for = |data: &Data| grid.spreader_for(this, data.name.receiver(layout), epoch);
         by_shard(remote, relay_for).into_iter().try_for_each(|(relay, data)| {
@@ -48,8 +48,21 @@ impl Exchange {
             return all.into_iter().try_for_each(|data| self.send(data, context));
         };
         let relay = relay.grid.collector_for(context.shard(), epoch);
-        let data = self.keep(all, context)?;
+        let data = self.keep_for_relays(all, context)?;
         self.send_bundle(relay, Bundle { epoch, hop: Hop::Collect, data }, context)
+    }
+
+    /// Keeps data, sends what is too large for a bundle directly, and returns the rest.
+    fn keep_for_relays(
+        &mut self,
+        all: Vec<Data>,
+        context: &mut Context,
+    ) -> Result<Vec<Data>, Stop> {
+        let most_bytes = context.layout().limits.bundled_bytes();
+        let is_small = |data: &Data| data.body.len() <= most_bytes;
+        let (small, large): (Vec<_>, _) = self.keep(all, context)?.into_iter().partition(is_small);
+        large.into_iter().for_each(|data| self.push(data, false, context));
+        Ok(small)
     }
 
     /// Takes in the data that is for this shard itself. Keeps the rest, and returns it.

@@ -17,7 +17,7 @@ const MOST_BACKOFF: u32 = 8;
 
 pub(super) struct Wanted {
     ask_at: Duration,
-    times_asked: u32,
+    pub times_asked: u32,
     /// The one replica that was asked last time, if it was only one.
     asked_only: Option<NodeId>,
 }
@@ -40,7 +40,9 @@ impl Exchange {
             }
             let ask_at = match (content, self.peers.best_to_ask(sender, name.epoch)) {
                 (Some(Content::Offered(_, ask_at)), _) => *ask_at,
-                (_, Some(_)) => context.now,
+                (Some(Content::Dropped), _) | (_, Some(_)) => context.now,
+                // The sender is ahead within the epoch, and has probably sent this in vain too.
+                _ if self.was_asked_for_slice_before(name) => context.now,
                 _ if name.epoch <= self.dropped_from_relays => context.now,
                 (_, None) => context.now + context.settings().ask_after,
             };
@@ -48,6 +50,11 @@ impl Exchange {
             self.ask_at = self.ask_at.min(ask_at);
         }
         Gather { bodies: Vec::with_capacity(names.len()), names }
+    }
+
+    fn was_asked_for_slice_before(&self, name: Name) -> bool {
+        let before = name.slice.checked_sub(1).map(|slice| Name { slice, ..name });
+        before.and_then(|name| self.seen.get(&name)).is_some_and(|seen| seen.was_asked_for)
     }
 
     /// Once all the data of a gather is here, ends it and returns the bodies in its order.
@@ -58,7 +65,11 @@ impl Exchange {
             bodies.push(body.clone());
         }
         for name in names {
-            self.seen.entry(*name).and_modify(|seen| seen.content = Content::Used);
+            if let Some(seen) = self.seen.get_mut(name)
+                && let Content::Arrived(body) = std::mem::replace(&mut seen.content, Content::Used)
+            {
+                self.unused_bytes -= body.len();
+            }
         }
         gather.take().map(|gather| gather.bodies)
     }

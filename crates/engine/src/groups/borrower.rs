@@ -1,21 +1,30 @@
 //! What an executor waits for: its events, the rows that are lent, and then any that are forwarded.
+//! For each later slice it waits only for its lenders.
 
-use bytes::Bytes;
+use std::collections::BTreeMap;
 
-use super::executor::{self, Borrowing};
+use super::executor::Borrowing;
 use super::plan::Work;
 use super::shortcut;
+use super::slices::Slices;
 use crate::context::Urgency;
 use crate::exchange::Gather;
+use crate::job::Product;
 use crate::shard::Shard;
 use crate::{Epoch, Name, ShardId, Step, Stop};
 
-/// An executor that has yet to run.
+/// An executor that has a slice yet to run.
 pub(super) struct Borrower {
-    work: Work,
     awaited: Option<Gather>,
-    /// Once events and loans are here: those, and the shards that forward the rest.
-    arrived: Option<(Vec<Bytes>, Vec<ShardId>)>,
+    stage: Stage,
+}
+
+/// What is awaited.
+enum Stage {
+    EventsAndLoans(Work),
+    Loans(Box<Slices>),
+    /// From these shards.
+    Forwards(Box<Slices>, Borrowing, Vec<ShardId>),
 }
 
 impl Borrower {
@@ -25,32 +34,51 @@ impl Borrower {
             return None;
         }
         let to = shard.context.shard().0;
-        let name = |step, from| Name { epoch, step, from, to };
+        let name = |step, from| Name { epoch, slice: 0, step, from, to };
         let events = work.lanes.iter().map(|(lane, _)| name(Step::Events, lane.0));
         let rows = work.lenders.iter().map(|(owner, _)| name(Step::Lend, owner.0));
         let awaited = Some(shard.gather(events.chain(rows)));
-        Some(Borrower { work, awaited, arrived: None })
+        Some(Borrower { awaited, stage: Stage::EventsAndLoans(work) })
+    }
+
+    /// An executor that has asked for another slice.
+    pub fn resuming(epoch: Epoch, rest: Box<Slices>, shard: &mut Shard) -> Borrower {
+        let (slice, to) = (rest.number, shard.context.shard().0);
+        let name = |from: &ShardId| Name { epoch, slice, step: Step::Lend, from: from.0, to };
+        let awaited = Some(shard.gather(rest.lenders.iter().map(name)));
+        Borrower { awaited, stage: Stage::Loans(rest) }
     }
 
     /// Starts to run if everything is here, and otherwise goes on waiting.
     pub fn advance(mut self, epoch: Epoch, shard: &mut Shard) -> Result<Option<Borrower>, Stop> {
-        let Some(collected) = shard.exchange.collect(&mut self.awaited) else {
+        let Some(mut bodies) = shard.exchange.collect(&mut self.awaited) else {
             return Ok(Some(self));
         };
-        let Some((bodies, holders)) = self.arrived else {
-            let loans = &collected[self.work.lanes.len()..];
-            let holders = shortcut::holders_of(loans, shard.context.layout().shards)?;
-            let to = shard.context.shard().0;
-            let name = |from: &ShardId| Name { epoch, step: Step::Forward, from: from.0, to };
-            self.awaited = Some(shard.gather(holders.iter().map(name)));
-            self.arrived = Some((collected, holders));
-            return self.advance(epoch, shard);
+        let (slices, borrowing) = match self.stage {
+            Stage::EventsAndLoans(work) => {
+                let loans = bodies.split_off(work.lanes.len());
+                let holders = shortcut::holders_of(&loans, shard.context.layout().shards)?;
+                let slices = Box::new(Slices::new(epoch, work, &bodies)?);
+                let loans = slices.lenders.iter().copied().zip(loans).collect();
+                let borrowing = Borrowing { loans, forwards: BTreeMap::new() };
+                let (step, to) = (Step::Forward, shard.context.shard().0);
+                let name = |from: &ShardId| Name { epoch, slice: 0, step, from: from.0, to };
+                let awaited = Some(shard.gather(holders.iter().map(name)));
+                let stage = Stage::Forwards(slices, borrowing, holders);
+                return Borrower { awaited, stage }.advance(epoch, shard);
+            }
+            Stage::Forwards(slices, mut borrowing, holders) => {
+                borrowing.forwards = holders.into_iter().zip(bodies).collect();
+                shard.context.trace(epoch).borrowed = Some(shard.context.now);
+                (slices, borrowing)
+            }
+            Stage::Loans(slices) => {
+                let loans = slices.lenders.iter().copied().zip(bodies).collect();
+                (slices, Borrowing { loans, forwards: BTreeMap::new() })
+            }
         };
-        let borrowing =
-            Borrowing { bodies, forwards: holders.into_iter().zip(collected).collect() };
-        shard.context.trace(epoch).borrowed = Some(shard.context.now);
         shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
-            executor::execute(setup, epoch, &self.work, &borrowing, guard)
+            slices.run((setup, guard), &borrowing).map(Product::Executed)
         });
         Ok(None)
     }

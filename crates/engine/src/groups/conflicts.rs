@@ -22,6 +22,8 @@ const SAMPLED_KEYS: usize = 16;
 pub(super) struct Conflicts<'a> {
     pub boundary: Boundary,
     pub time: LedgerTime,
+    /// Whether some lane had no room for all of its keys.
+    pub is_incomplete: bool,
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
@@ -46,7 +48,7 @@ pub(super) struct Packing {
 }
 
 impl<'a> Conflicts<'a> {
-    /// Reads each lane's declaration: a boundary, a time, and then its transactions' keys.
+    /// Reads each lane's declaration: a boundary, a time, whether keys are left out, and the keys.
     pub fn read(declarations: &'a [Bytes], seed: u64) -> Result<Conflicts<'a>, Malformed> {
         let expected_keys = declarations.iter().map(Bytes::len).sum::<usize>() / 12;
         let mut this = Conflicts {
@@ -60,6 +62,7 @@ impl<'a> Conflicts<'a> {
             let mut reader = Reader(declaration);
             this.boundary = this.boundary.max(Boundary::read(&mut reader)?);
             this.time = this.time.max(LedgerTime(reader.number()?));
+            this.is_incomplete |= reader.flag()?;
             let first = this.transactions();
             while !reader.is_empty() {
                 for _ in 0..reader.count()? {

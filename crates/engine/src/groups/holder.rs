@@ -19,8 +19,8 @@ pub(super) struct Holder {
 impl Holder {
     /// `None` if the plan leaves this shard nothing to forward.
     pub fn after(plan: &Plan) -> Option<Holder> {
-        let returned_to = plan.work.lenders.iter().filter(|(_, returns)| *returns);
-        let owners: Vec<_> = returned_to.map(|&(owner, _)| owner).collect();
+        let changing = plan.work.lenders.iter().filter(|(_, writes)| *writes);
+        let owners: Vec<_> = changing.map(|&(owner, _)| owner).collect();
         let owes_rows = plan.shortcut && !owners.is_empty();
         owes_rows.then_some(Holder { owners, requests: None, worked: None })
     }
@@ -28,7 +28,8 @@ impl Holder {
     /// The epoch that the rows are for has opened.
     pub fn await_requests(&mut self, epoch: Epoch, shard: &mut Shard) {
         let to = shard.context.shard().0;
-        let name = |from: &ShardId| Name { epoch, step: Step::Redirect, from: from.0, to };
+        let name =
+            |from: &ShardId| Name { epoch, slice: 0, step: Step::Redirect, from: from.0, to };
         self.requests = Some(shard.gather(self.owners.iter().map(name)));
     }
 
@@ -41,8 +42,8 @@ impl Holder {
         let Some(worked) = &self.worked else { return Ok(false) };
         let Some(requests) = shard.exchange.collect(&mut self.requests) else { return Ok(false) };
         let requests = self.owners.iter().copied().zip(requests);
-        let (this, shards) = (shard.context.shard(), shard.context.layout().shards);
-        let forwards = shortcut::forward((epoch, this), worked, requests, shards)?;
+        let (this, layout) = (shard.context.shard(), shard.context.layout());
+        let forwards = shortcut::forward((epoch, this), worked, requests, layout)?;
         forwards.into_iter().try_for_each(|data| shard.send(data)).map(|()| true)
     }
 }

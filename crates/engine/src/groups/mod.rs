@@ -7,6 +7,7 @@
 //!
 //! Transactions joined by a row that one of them writes form a group, and each group runs whole on
 //! one executor. So a hot row crosses the network twice an epoch, and not once per transaction.
+//! An executor whose rows or outcomes are too large to hold at once works in [`slices`].
 //! This file follows one epoch through a shard's four roles.
 
 mod borrower;
@@ -14,24 +15,27 @@ mod conflicts;
 mod errand;
 mod executor;
 mod holder;
+mod loan;
 mod owner;
 mod plan;
 mod planner;
 mod planning;
+mod remainder;
 mod shortcut;
+mod slices;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::borrower::Borrower;
 use self::errand::Errand;
-pub(crate) use self::executor::Worked;
 use self::holder::Holder;
 use self::owner::Owner;
 use self::plan::Plan;
 pub(crate) use self::planner::Planned;
 use self::planning::Planning;
 pub(crate) use self::planning::send as send_plan;
+pub(crate) use self::slices::Executed;
 use crate::boundary::Boundary;
 use crate::codec::Malformed;
 use crate::exchange::Gather;
@@ -145,15 +149,21 @@ impl Groups {
             .handle_planned_early(epoch, planned, shard)
     }
 
-    /// This shard has run its groups of an epoch.
-    pub fn handle_worked(
+    /// This shard has run a slice of its groups of an epoch.
+    pub fn handle_executed(
         &mut self,
         epoch: Epoch,
-        worked: Worked,
+        Executed { data, worked, rest }: Executed,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
+        // The next epoch waits for what is forwarded, so that leaves first.
         self.holders.entry(epoch.next()).and_modify(|holder| holder.hold(worked));
-        self.forward(epoch.next(), shard)
+        self.forward(epoch.next(), shard)?;
+        shard.exchange.spread(epoch, data, &mut shard.context)?;
+        let Some(rest) = rest else { return Ok(()) };
+        let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
+        duties.borrower = Borrower::resuming(epoch, rest, shard).advance(epoch, shard)?;
+        Ok(())
     }
 
     fn forward(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
@@ -182,7 +192,7 @@ impl Groups {
 
 fn plan_name(epoch: Epoch, shard: &Shard) -> Name {
     let from = shard.context.layout().planner_of(epoch).0;
-    Name { epoch, step: Step::Plan, from, to: shard.context.shard().0 }
+    Name { epoch, slice: 0, step: Step::Plan, from, to: shard.context.shard().0 }
 }
 
 impl Duties {
@@ -190,11 +200,12 @@ impl Duties {
         let now = shard.context.now;
         let trace = shard.context.trace(epoch);
         (trace.planned, trace.time) = (Some(now), plan.time);
-        trace.shortcut = plan.shortcut;
+        (trace.shortcut, trace.unplanned) = (plan.shortcut, !plan.work.is_planned);
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
         for route in plan.routes {
             let errand = self.lanes.get_mut(&route.lane);
-            errand.ok_or(Malformed("the plan routes another home's lane"))?.route = Some(route);
+            let errand = errand.ok_or(Malformed("the plan routes another home's lane"))?;
+            (errand.route, errand.is_planned) = (Some(route), plan.work.is_planned);
         }
         self.borrower = Borrower::new(epoch, plan.work, shard);
         Ok(())

@@ -1,20 +1,22 @@
 //! An owner's part in each epoch: fetch rows ahead, lend them, and take them back.
 //!
 //! This is where epochs wait for each other. An epoch lends only when the one before has had its
-//! rows returned, or with the [short cut](super::shortcut), the one before that.
+//! rows returned, or with the [short cut](super::shortcut), the one before that. An executor that
+//! needs several [slices](super::slices) gets the later ones only once its epoch is the oldest.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 
-use super::plan::{Loan, Plan};
-use super::shortcut::{Away, Redirected};
+use super::loan::Loan;
+use super::plan::Plan;
+use super::shortcut::Away;
 use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
 use crate::index::CellId;
 use crate::shard::Shard;
-use crate::{Data, Epoch, Name, ShardId, Step, Stop};
+use crate::{Data, Epoch, Name, Step, Stop};
 
 /// Reserving goes in steps of this many keys, so that rows that come back don't wait for it.
 const KEYS_PER_STEP: usize = 2048;
@@ -24,8 +26,8 @@ pub(super) struct Owner {
     pub returned: Epoch,
     /// Epochs whose loans have no cells yet.
     planned: BTreeMap<Epoch, Lending>,
-    /// For epochs that have no plan yet, the keys of a guess at it that are still to be fetched.
-    guessed: BTreeMap<Epoch, Vec<Bytes>>,
+    /// For epochs that have no plan yet, the loans of a guess at it that are still to be fetched.
+    guessed: BTreeMap<Epoch, Vec<Loan>>,
     /// The epochs right after `returned`.
     reserved: VecDeque<Lending>,
     /// What the last epoch to find its cells lends, if the short cut follows it.
@@ -38,7 +40,13 @@ struct Lending {
     checkpoint: bool,
     /// Whether the next epoch takes the short cut from this one.
     shortcut: bool,
-    loans: Vec<ReservedLoan>,
+    /// Whether the plan names its rows. If not, its executor names them by key, slice by slice.
+    is_planned: bool,
+    /// The loans whose executors have yet to return the last slice.
+    loans: Vec<Loan>,
+    slice: u32,
+    /// The bodies of the first few loans for this slice, while the next waits for the store.
+    written: Vec<Data>,
     stage: Stage,
     returns: Option<Gather>,
 }
@@ -50,15 +58,6 @@ enum Stage {
     Lent,
 }
 
-struct ReservedLoan {
-    executor: ShardId,
-    returns: bool,
-    cells: Vec<CellId>,
-    /// The keys that have no cell yet.
-    keys_left: Bytes,
-    redirected: Redirected,
-}
-
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
         let (planned, guessed, reserved) = Default::default();
@@ -67,19 +66,15 @@ impl Owner {
 
     /// Takes a plan's loans.
     pub fn handle_plan(&mut self, epoch: Epoch, plan: &mut Plan) {
-        let unreserved = |Loan { executor, returns, keys }| ReservedLoan {
-            executor,
-            returns,
-            cells: Vec::new(),
-            keys_left: keys,
-            redirected: Redirected::default(),
-        };
         let lending = Lending {
             epoch,
             time: plan.time,
             checkpoint: plan.boundary.is_checkpoint(),
             shortcut: plan.shortcut,
-            loans: plan.loans.drain(..).map(unreserved).collect(),
+            is_planned: plan.work.is_planned,
+            loans: plan.loans.drain(..).map(Loan::new).collect(),
+            slice: 0,
+            written: Vec::new(),
             stage: Stage::Reserving,
             returns: None,
         };
@@ -89,10 +84,10 @@ impl Owner {
 
     /// A wrong guess only leaves some rows in memory that nobody writes.
     pub fn handle_guess(&mut self, epoch: Epoch, plan: Plan) {
-        self.guessed.insert(epoch, plan.loans.into_iter().map(|loan| loan.keys).collect());
+        self.guessed.insert(epoch, plan.loans.into_iter().map(Loan::new).collect());
     }
 
-    /// Lends the next epoch's rows, and says whether it could.
+    /// Goes on lending the next epoch's or slice's rows, and says whether it could.
     pub fn lend(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let is_ahead =
             self.reserved.front().is_some_and(|it| it.shortcut && it.stage == Stage::Lent);
@@ -104,19 +99,22 @@ impl Owner {
         Ok(ready)
     }
 
-    /// Takes the oldest epoch's rows back, and says whether it could.
+    /// Takes a slice of the oldest epoch's rows back, and says whether it could.
     pub fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
-        for (loan, body) in oldest.loans.iter().filter(|loan| loan.returns).zip(&bodies) {
-            let (mut reader, mut cells) = (Reader(body), loan.cells.iter());
-            while !reader.is_empty() {
-                let cell = cells.nth(reader.number()?);
-                let cell = cell.ok_or(Malformed("a row was returned that was not lent"))?;
-                shard.rows.set(*cell, reader.optional()?, oldest.time);
+        for (mut loan, body) in std::mem::take(&mut oldest.loans).into_iter().zip(&bodies) {
+            if loan.take_back(body, oldest.is_planned, oldest.time, &mut shard.rows)? {
+                oldest.loans.push(loan);
             }
+        }
+        if !oldest.loans.is_empty() {
+            (oldest.slice, oldest.stage) = (oldest.slice + 1, Stage::Fetching);
+            shard.context.trace(epoch).later_slices += 1;
+            oldest.await_returns(shard);
+            return Ok(true);
         }
         if oldest.checkpoint {
             shard.rows.seal(epoch);
@@ -132,8 +130,8 @@ impl Owner {
         if let Some(newest) = self.reserved.back_mut().filter(|it| it.stage == Stage::Reserving) {
             if !newest.reserve_more(shard)? {
                 newest.fetch_and_redirect(self.away.take(), shard)?;
-                let returning = newest.loans.iter().filter(|loan| loan.returns);
-                self.away = newest.shortcut.then(|| Away::new(returning.map(ReservedLoan::parts)));
+                let writing = newest.loans.iter().filter(|loan| loan.writes);
+                self.away = newest.shortcut.then(|| Away::new(writing.map(Loan::parts)));
             }
             return Ok(true);
         }
@@ -142,6 +140,8 @@ impl Owner {
         if !is_known
             || shard.context.is_beyond_era(epoch)
             || shard.rows.must_await_store(&shard.context)
+            // An epoch without a plan may yet write any row, so no later one can fetch ahead.
+            || self.reserved.back().is_some_and(|last| !last.is_planned)
         {
             return Ok(false);
         }
@@ -152,10 +152,7 @@ impl Owner {
         let Some(mut lending) = self.planned.remove(&epoch) else {
             return Ok(self.fetch_guessed(epoch, shard)?);
         };
-        let to = shard.context.shard().0;
-        let name = |from: ShardId| Name { epoch, step: Step::Return, from: from.0, to };
-        let returning = lending.loans.iter().filter(|loan| loan.returns);
-        lending.returns = Some(shard.gather(returning.map(|loan| name(loan.executor))));
+        lending.await_returns(shard);
         self.reserved.push_back(lending);
         Ok(true)
     }
@@ -163,15 +160,15 @@ impl Owner {
     /// Starts fetching some more rows of the next epoch's guess, and says whether there were any.
     fn fetch_guessed(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Malformed> {
         let mut loans = self.guessed.get_mut(&epoch).into_iter().flatten();
-        let Some(keys_left) = loans.find(|keys| !keys.is_empty()) else { return Ok(false) };
-        reserve_some(keys_left, epoch, &mut Vec::new(), shard)?;
+        let Some(loan) = loans.find(|loan| !loan.keys_left.is_empty()) else { return Ok(false) };
+        reserve_some(&mut loan.keys_left, (epoch, loan.row_bytes), &mut Vec::new(), shard)?;
         shard.rows.fetch_reserved(epoch, &mut shard.context);
         Ok(true)
     }
 }
 
 impl Lending {
-    fn next_unreserved(&mut self) -> Option<&mut ReservedLoan> {
+    fn next_unreserved(&mut self) -> Option<&mut Loan> {
         self.loans.iter_mut().find(|loan| !loan.keys_left.is_empty())
     }
 
@@ -179,7 +176,7 @@ impl Lending {
     fn reserve_more(&mut self, shard: &mut Shard) -> Result<bool, Malformed> {
         let epoch = self.epoch;
         let Some(loan) = self.next_unreserved() else { return Ok(false) };
-        reserve_some(&mut loan.keys_left, epoch, &mut loan.cells, shard)?;
+        reserve_some(&mut loan.keys_left, (epoch, loan.row_bytes), &mut loan.cells, shard)?;
         Ok(self.next_unreserved().is_some())
     }
 
@@ -188,30 +185,41 @@ impl Lending {
         self.stage = Stage::Fetching;
         shard.rows.fetch_reserved(self.epoch, &mut shard.context);
         let Some(away) = away else { return Ok(()) };
-        let loans = self.loans.iter().map(ReservedLoan::parts);
+        let loans = self.loans.iter().map(Loan::parts);
         let (redirected, requests) = away.redirect((self.epoch, shard.context.shard()), loans);
         self.loans.iter_mut().zip(redirected).for_each(|(loan, rows)| loan.redirected = rows);
         requests.into_iter().try_for_each(|request| shard.send(request))
     }
 
+    /// Even an executor that only reads answers, as it may need another slice.
+    fn await_returns(&mut self, shard: &mut Shard) {
+        let (epoch, slice, to) = (self.epoch, self.slice, shard.context.shard().0);
+        let name = |it: &Loan| Name { epoch, slice, step: Step::Return, from: it.executor.0, to };
+        self.returns = Some(shard.gather(self.loans.iter().map(name)));
+    }
+
+    /// Lends the current slice, or else gets as far as it can and asks the store for rows.
     fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
-        let (epoch, from) = (self.epoch, shard.context.shard().0);
-        let loans =
-            self.loans.iter().map(|ReservedLoan { executor, cells, redirected, .. }| {
-                let body = redirected.write_loan(cells, |cell| shard.rows.get(cell, self.time));
-                Data::new(Name { epoch, step: Step::Lend, from, to: executor.0 }, body)
-            });
-        shard.exchange.lend(epoch, loans.collect(), &mut shard.context)?;
-        shard.context.trace(epoch).lent = Some(shard.context.now);
+        let (epoch, slice, from) = (self.epoch, self.slice, shard.context.shard().0);
+        for loan in &mut self.loans[self.written.len()..] {
+            let Some(body) = loan.write(epoch, self.time, shard) else { return Ok(()) };
+            let name = Name { epoch, slice, step: Step::Lend, from, to: loan.executor.0 };
+            self.written.push(Data::new(name, body));
+        }
+        let loans = std::mem::take(&mut self.written);
         self.stage = Stage::Lent;
-        Ok(())
+        if slice > 0 {
+            return loans.into_iter().try_for_each(|loan| shard.send(loan));
+        }
+        shard.context.trace(epoch).lent = Some(shard.context.now);
+        shard.exchange.lend(epoch, loans, &mut shard.context)
     }
 }
 
 /// Takes one step's keys off the front, and finds their cells.
 fn reserve_some(
     keys_left: &mut Bytes,
-    epoch: Epoch,
+    (epoch, row_bytes): (Epoch, usize),
     cells: &mut Vec<CellId>,
     shard: &mut Shard,
 ) -> Result<(), Malformed> {
@@ -219,13 +227,7 @@ fn reserve_some(
     while !reader.is_empty() && keys.len() < KEYS_PER_STEP {
         keys.push(reader.stored_key()?);
     }
-    shard.rows.reserve(&keys, epoch, cells, &mut shard.context);
+    shard.rows.reserve(&keys, (epoch, row_bytes), cells, &mut shard.context);
     *keys_left = keys_left.slice_ref(reader.0);
     Ok(())
-}
-
-impl ReservedLoan {
-    fn parts(&self) -> (ShardId, &[CellId]) {
-        (self.executor, &self.cells)
-    }
 }

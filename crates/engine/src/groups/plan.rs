@@ -5,6 +5,7 @@ use ledgerline_api::erased::LedgerTime;
 
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
+use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::{LaneId, Layout, ShardId};
 
 #[derive(Default)]
@@ -27,10 +28,21 @@ pub(super) struct Plan {
 /// The rows that one owner lends to one executor.
 pub(super) struct Loan {
     pub executor: ShardId,
-    /// Whether any of them may be written, so that a return follows.
-    pub returns: bool,
+    /// Whether any of them may be written.
+    pub writes: bool,
+    /// How many there are.
+    pub rows: usize,
+    /// Once those lent have this many bytes, the rest are withheld for a later slice.
+    pub most_bytes: usize,
     /// The keys as byte strings, in the order in which the executor first uses them.
     pub keys: Bytes,
+}
+
+impl Loan {
+    /// How much to prefetch for each row. One that takes no more than its cell is always worth it.
+    pub fn row_bytes(&self) -> usize {
+        self.most_bytes.div_ceil(self.rows.max(1)).max(KEY_OVERHEAD_BYTES)
+    }
 }
 
 pub(super) struct Route {
@@ -43,9 +55,12 @@ pub(super) struct Route {
 
 #[derive(Default)]
 pub(super) struct Work {
+    /// False, on every shard, if the epoch declares too much to be planned. One executor then runs
+    /// all of it, every shard lends to it, and there are no uses.
+    pub is_planned: bool,
     /// The lanes that send transactions, in order, and how many each sends.
     pub lanes: Vec<(LaneId, u32)>,
-    /// The owners that lend rows, and whether each expects a return.
+    /// The owners that lend rows, and whether any of each one's may be written.
     pub lenders: Vec<(ShardId, bool)>,
     /// For each transaction, a count and that many [`Use`]s, one for each declared key.
     pub uses: Bytes,
@@ -98,7 +113,9 @@ impl Plan {
         out.put_number(self.largest_group.into());
         out.put_list(&self.loans, |out, loan| {
             out.put_number(loan.executor.0.into());
-            out.push(loan.returns.into());
+            out.push(loan.writes.into());
+            out.put_count(loan.rows);
+            out.put_count(loan.most_bytes);
             out.put_bytes(&loan.keys);
         });
         out.put_list(&self.routes, |out, route| {
@@ -106,13 +123,14 @@ impl Plan {
             out.put_list(&route.executors, |out, shard| out.put_number(shard.0.into()));
             out.put_bytes(&route.executor_of);
         });
+        out.push(self.work.is_planned.into());
         out.put_list(&self.work.lanes, |out, (lane, count)| {
             out.put_number(lane.0.into());
             out.put_number((*count).into());
         });
-        out.put_list(&self.work.lenders, |out, (shard, returns)| {
+        out.put_list(&self.work.lenders, |out, (shard, writes)| {
             out.put_number(shard.0.into());
-            out.push((*returns).into());
+            out.push((*writes).into());
         });
         out.put_bytes(&self.work.uses);
         out
@@ -130,13 +148,16 @@ impl Plan {
             transactions: reader.number()?,
             largest_group: reader.number()?,
             loans: reader.list(|item| {
-                Ok(Loan { executor: shard(item)?, returns: item.flag()?, keys: bytes(item)? })
+                let (executor, writes, rows) = (shard(item)?, item.flag()?, item.number()?);
+                let most_bytes = item.number::<u32>()? as usize;
+                Ok(Loan { executor, writes, rows, most_bytes, keys: bytes(item)? })
             })?,
             routes: reader.list(|item| {
                 let lane = lane(item)?;
                 Ok(Route { lane, executors: item.list(shard)?, executor_of: bytes(item)? })
             })?,
             work: Work {
+                is_planned: reader.flag()?,
                 lanes: reader.list(|item| Ok((lane(item)?, item.number()?)))?,
                 lenders: reader.list(|item| Ok((shard(item)?, item.flag()?)))?,
                 uses: bytes(reader)?,

@@ -22,8 +22,11 @@ pub(super) fn plan(
 ) -> Result<Planned, Malformed> {
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
-    let packing = conflicts.pack(layout.shards.into(), layout.events_per_executor as usize);
-    let shortcut = !conflicts.boundary.is_checkpoint()
+    let is_planned = !conflicts.is_incomplete;
+    let shards = if is_planned { layout.shards.into() } else { 1 };
+    let packing = conflicts.pack(shards, layout.events_per_executor as usize);
+    let shortcut = is_planned
+        && !conflicts.boundary.is_checkpoint()
         && shortcut::is_worthwhile(setup, conflicts.transactions());
     let blank = |_| Plan {
         shortcut,
@@ -31,6 +34,7 @@ pub(super) fn plan(
         time: conflicts.time,
         transactions: conflicts.transactions() as u32,
         largest_group: packing.largest_group,
+        work: Work { is_planned, ..Work::default() },
         ..Plan::default()
     };
     let mut planner = Planner {
@@ -45,7 +49,7 @@ pub(super) fn plan(
     (0..packing.executors).for_each(|executor| planner.assign(executor as u16));
 
     let from = setup.node.shard.0;
-    let name = |to| Name { epoch, step: Step::Plan, from, to };
+    let name = |to| Name { epoch, slice: 0, step: Step::Plan, from, to };
     let parts = (0..).zip(&planner.plans).map(|(to, plan)| Data::new(name(to), plan.encode()));
     Ok(Planned { parts: parts.collect(), sample: conflicts.sample(epoch) })
 }
@@ -87,25 +91,31 @@ impl Planner<'_> {
     /// Tells an executor what to run, and the owners what to lend to it.
     fn assign(&mut self, executor: u16) {
         let mut assignment = Assignment::new(executor, self.layout);
-        let mut lanes = Vec::new();
+        let (mut lanes, is_planned) = (Vec::new(), !self.conflicts.is_incomplete);
         for (lane, transactions) in self.layout.all_lanes().zip(&self.conflicts.lanes) {
             let mut count = 0;
             for transaction in transactions.clone() {
                 if self.packing.executor_of[transaction] == executor {
                     count += 1;
-                    self.borrow_rows(transaction, &mut assignment);
+                    if is_planned {
+                        self.borrow_rows(transaction, &mut assignment);
+                    }
                 }
             }
             lanes.extend((count > 0).then_some((lane, count)));
         }
         let executor = self.shards[usize::from(executor)];
-        let mut lenders = Vec::new();
-        for (&owner, (keys, returns)) in assignment.lenders.seen.iter().zip(assignment.loans) {
-            lenders.push((ShardId(owner), returns));
-            let loan = Loan { executor, returns, keys: keys.into() };
+        if !is_planned {
+            self.layout.all_shards().for_each(|owner| _ = assignment.loan_from(owner));
+        }
+        let (mut lenders, count) = (Vec::new(), assignment.loans.len());
+        for (&owner, (keys, rows, writes)) in assignment.lenders.seen.iter().zip(assignment.loans) {
+            lenders.push((ShardId(owner), writes));
+            let most_bytes = self.layout.limits.loan_bytes(rows, assignment.rows as usize, count);
+            let loan = Loan { executor, writes, rows, most_bytes, keys: keys.into() };
             self.plans[usize::from(owner)].loans.push(loan);
         }
-        let work = Work { lanes, lenders, uses: assignment.uses.into() };
+        let work = Work { is_planned, lanes, lenders, uses: assignment.uses.into() };
         self.plans[usize::from(executor.0)].work = work;
     }
 
@@ -122,13 +132,11 @@ impl Planner<'_> {
             (*lent_to, *number) = (assignment.executor, assignment.rows);
             assignment.rows += 1;
             let row = &self.conflicts.rows[row as usize];
-            let lender = assignment.lenders.index_of(self.layout.owner_of(row.key).0);
-            if lender == assignment.loans.len() {
-                assignment.loans.push(Default::default());
-            }
-            let (loan_keys, returns) = &mut assignment.loans[lender];
+            let lender = assignment.loan_from(self.layout.owner_of(row.key));
+            let (loan_keys, loan_rows, loan_writes) = &mut assignment.loans[lender];
             loan_keys.put_bytes(row.key);
-            *returns |= row.written;
+            *loan_rows += 1;
+            *loan_writes |= row.written;
             Use { row: RowRef::NextFrom(lender), writes }.write(&mut assignment.uses);
         }
     }
@@ -139,8 +147,8 @@ struct Assignment {
     executor: u16,
     rows: u32,
     lenders: FirstSeen,
-    /// For each lender, the keys and whether any is written.
-    loans: Vec<(Vec<u8>, bool)>,
+    /// For each lender, the keys, their number, and whether any is written.
+    loans: Vec<(Vec<u8>, usize, bool)>,
     uses: Vec<u8>,
 }
 
@@ -148,6 +156,16 @@ impl Assignment {
     fn new(executor: u16, layout: &Layout) -> Assignment {
         let lenders = FirstSeen::new(layout.shards.into());
         Assignment { executor, rows: 0, lenders, loans: Vec::new(), uses: Vec::new() }
+    }
+
+    /// The index of an owner's loan, which is begun if there is none.
+    #[inline]
+    fn loan_from(&mut self, owner: ShardId) -> usize {
+        let lender = self.lenders.index_of(owner.0);
+        if lender == self.loans.len() {
+            self.loans.push(Default::default());
+        }
+        lender
     }
 }
 

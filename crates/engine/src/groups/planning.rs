@@ -89,5 +89,5 @@ fn start(epoch: Epoch, declarations: Vec<Bytes>, wrap: fn(Planned) -> Product, s
 fn declaration_names(epoch: Epoch, shard: &Shard) -> impl Iterator<Item = Name> + use<> {
     let to = shard.context.shard().0;
     let lanes = shard.context.layout().all_lanes();
-    lanes.map(move |lane| Name { epoch, step: Step::Declare, from: lane.0, to })
+    lanes.map(move |lane| Name { epoch, slice: 0, step: Step::Declare, from: lane.0, to })
 }

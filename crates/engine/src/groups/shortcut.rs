@@ -9,6 +9,7 @@
 //! follows from the two plans alone, and never from what happens to have come back already.
 
 use std::collections::BTreeMap;
+use std::iter::Peekable;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
@@ -16,7 +17,7 @@ use hashbrown::HashTable;
 use super::executor::Worked;
 use crate::codec::{Malformed, Put, Reader};
 use crate::index::CellId;
-use crate::{Data, Epoch, Name, Setup, ShardId, Step};
+use crate::{Data, Epoch, Layout, Name, Setup, ShardId, Step};
 
 /// Smaller epochs come back soon enough, and are spared the messages.
 const LEAST_EXECUTORS_WORTH: usize = 3;
@@ -48,7 +49,7 @@ pub(super) struct Redirected {
 }
 
 impl Away {
-    /// `loans` are those that will be returned.
+    /// `loans` are those whose rows may be written.
     pub fn new<'a>(loans: impl Iterator<Item = (ShardId, &'a [CellId])> + Clone) -> Away {
         let count = loans.clone().map(|(_, cells)| cells.len()).sum();
         let mut away = Away { holders: Vec::new(), places: HashTable::with_capacity(count) };
@@ -87,7 +88,8 @@ impl Away {
             redirected
         };
         let redirected = loans.map(redirect_loan).collect();
-        let name = |to: &ShardId| Name { epoch, step: Step::Redirect, from: owner.0, to: to.0 };
+        let name =
+            |to: &ShardId| Name { epoch, slice: 0, step: Step::Redirect, from: owner.0, to: to.0 };
         let requests = self.holders.iter().zip(bodies).map(|(to, body)| Data::new(name(to), body));
         (redirected, requests.collect())
     }
@@ -107,25 +109,52 @@ impl Redirected {
         self.rows.push((place, index));
     }
 
-    /// A loan's body: its holders, and then for each cell either the row or its holder's index.
-    pub fn write_loan<'a>(
-        &self,
-        cells: &[CellId],
-        row_of: impl Fn(CellId) -> Option<&'a [u8]>,
-    ) -> Vec<u8> {
-        let mut body = Vec::with_capacity(cells.len() * 16);
+    /// A loan's body starts with its holders. Then comes, for each row, a [`Lent`] or a holder.
+    pub fn write_holders(&self, body: &mut Vec<u8>) {
         body.put_list(&self.holders, |body, holder| body.put_number(holder.0.into()));
-        let mut redirected = self.rows.iter().peekable();
-        for (place, &cell) in cells.iter().enumerate() {
-            if let Some((_, holder)) = redirected.next_if(|(at, _)| *at == place) {
-                body.put_count(holder << 1 | 1);
-            } else {
-                let row = row_of(cell);
-                body.put_count(row.map_or(0, |row| row.len() + 1) << 1);
-                body.extend_from_slice(row.unwrap_or_default());
-            }
-        }
-        body
+    }
+
+    /// Says in a loan's body that the next row comes from the holder with this index.
+    pub fn write_row(holder: usize, body: &mut Vec<u8>) {
+        body.put_count((holder + 1) << 1 | 1);
+    }
+
+    /// The place and the holder's index of each row, from this place on.
+    pub fn holders_from(&self, place: usize) -> Peekable<impl Iterator<Item = (usize, usize)>> {
+        let start = self.rows.partition_point(|(at, _)| *at < place);
+        self.rows[start..].iter().copied().peekable()
+    }
+
+    pub fn has(&self, place: usize) -> bool {
+        self.rows.binary_search_by_key(&place, |(at, _)| *at).is_ok()
+    }
+}
+
+/// What an executor gets for a row, from its owner or from a holder.
+#[derive(Clone, Copy)]
+pub(super) enum Lent<'a> {
+    Row(Option<&'a [u8]>),
+    /// There was no room for it. Its owner lends it with a later slice.
+    Withheld,
+}
+
+impl<'a> Lent<'a> {
+    #[inline]
+    pub fn write(self, body: &mut Vec<u8>) {
+        let Lent::Row(row) = self else { return body.put_count(1) };
+        body.put_count(row.map_or(0, |row| row.len() + 1) << 1);
+        body.extend_from_slice(row.unwrap_or_default());
+    }
+
+    /// Reads one, or else the index of the holder that has it.
+    #[inline]
+    fn read(reader: &mut Reader<'a>) -> Result<Result<Lent<'a>, usize>, Malformed> {
+        Ok(match reader.number::<usize>()? {
+            0 => Ok(Lent::Row(None)),
+            1 => Ok(Lent::Withheld),
+            bits if bits & 1 == 0 => Ok(Lent::Row(Some(reader.take((bits >> 1) - 1)?))),
+            bits => Err((bits >> 1) - 1),
+        })
     }
 }
 
@@ -134,24 +163,26 @@ pub(super) fn forward(
     (epoch, holder): (Epoch, ShardId),
     worked: &Worked,
     requests: impl Iterator<Item = (ShardId, Bytes)>,
-    shards: u16,
+    layout: &Layout,
 ) -> Result<Vec<Data>, Malformed> {
     let mut bodies: BTreeMap<u16, Vec<u8>> = BTreeMap::new();
     let mut rows = Vec::new();
     for (owner, request) in requests {
         let (loan, mut request) = (worked.loan_of(owner), Reader(&request));
         while !request.is_empty() {
-            let body = bodies.entry(request.below(shards)?).or_default();
+            let body = bodies.entry(request.below(layout.shards)?).or_default();
             let mut places = Reader(request.bytes()?);
             rows.clear();
             while !places.is_empty() {
-                rows.put_optional(loan(places.number()?)?);
+                let row = loan(places.number()?)?;
+                let has_room = body.len() + rows.len() < layout.limits.forward_bytes();
+                if has_room { row } else { Lent::Withheld }.write(&mut rows);
             }
             body.put_number(owner.0.into());
             body.put_bytes(&rows);
         }
     }
-    let name = |to| Name { epoch, step: Step::Forward, from: holder.0, to };
+    let name = |to| Name { epoch, slice: 0, step: Step::Forward, from: holder.0, to };
     Ok(bodies.into_iter().map(|(to, body)| Data::new(name(to), body)).collect())
 }
 
@@ -193,12 +224,11 @@ impl<'a> LoanReader<'a> {
     }
 
     #[inline]
-    pub fn next_row(&mut self) -> Result<Option<&'a [u8]>, Malformed> {
-        match self.lent.number::<usize>()? {
-            0 => Ok(None),
-            bits if bits & 1 == 0 => self.lent.take((bits >> 1) - 1).map(Some),
-            bits => self.forwarded.get_mut(bits >> 1).ok_or(NOT_FORWARDED)?.optional(),
-        }
+    pub fn next_row(&mut self) -> Result<Lent<'a>, Malformed> {
+        Lent::read(&mut self.lent)?.or_else(|holder| {
+            let forwarded = self.forwarded.get_mut(holder).ok_or(NOT_FORWARDED)?;
+            Lent::read(forwarded)?.map_err(|_| NOT_FORWARDED)
+        })
     }
 }
 

@@ -7,65 +7,86 @@ use bytes::Bytes;
 use super::declare::{Declared, Envelope};
 use crate::batch::POSITIONS_PER_LANE;
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, LaneId, NodeId, Reply, Results, Ticket};
+use crate::limits::USUAL_OUTCOME_BYTES;
+use crate::{Epoch, LaneId, NodeId, Reply, Results, Setup, Ticket};
 
 const REJECTED: &[u8] = br#""status":"rejected","reason":""#;
 
 /// The outcomes of a batch's transactions, as they came back from the shards that ran them.
 pub(crate) struct Outcomes {
-    /// Each holds some transactions' outcomes, in their order, as byte strings.
-    pub bodies: Vec<Bytes>,
-    /// For each transaction, the body that holds its outcome.
+    /// For each executor, its transactions' outcomes as byte strings, in their order, slice by slice.
+    pub bodies: Vec<Vec<Bytes>>,
+    /// For each transaction, the executor that has its outcome.
     pub body_of: Vec<u16>,
+    /// The bytes of the events' rows and outcomes.
+    pub weight: u64,
 }
 
 /// All that a batch's clients get.
 #[derive(Default)]
 pub(crate) struct Answers {
+    /// How many events there were, and the bytes of their rows and outcomes.
+    pub ran: (usize, usize),
     pub(super) results: Vec<Results>,
     pub(super) replies: BTreeMap<NodeId, Vec<Reply>>,
     pub(super) rejections: BTreeMap<Vec<u8>, u32>,
 }
 
 pub(super) fn answer(
+    setup: &Setup,
     (epoch, lane): (Epoch, LaneId),
     declared: &Declared,
     first_results: &[u64],
     outcomes: &Outcomes,
 ) -> Result<Answers, Malformed> {
-    let mut bodies: Vec<_> = outcomes.bodies.iter().map(|body| Reader(body)).collect();
+    let mut bodies: Vec<_> = outcomes.bodies.iter().map(|all| (Reader(&[]), all.iter())).collect();
     let mut body_of = outcomes.body_of.iter();
     let mut next_outcome = || {
         let body = body_of.next().and_then(|&body| bodies.get_mut(usize::from(body)));
-        body.ok_or(Malformed("a transaction has no outcome"))?.bytes()
+        let (body, later) = body.ok_or(Malformed("a transaction has no outcome"))?;
+        if body.is_empty()
+            && let Some(next) = later.next()
+        {
+            *body = Reader(next);
+        }
+        body.bytes()
     };
-    let mut answers = Answers::default();
+    let ran = (declared.events(), outcomes.weight as usize);
+    let mut answers = Answers { ran, ..Answers::default() };
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
     let mut envelopes = Reader(&declared.envelopes);
     let mut json = Vec::new();
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
-        let mut records = Vec::with_capacity(count as usize * 176);
-        let mut ticketed = Vec::new();
-        for _ in 0..count {
-            let envelope = Envelope::read(&mut envelopes)?;
-            let outcome = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
-            if let Some(rest) = outcome.strip_prefix(REJECTED) {
-                answers.count_rejection(rest.split(|&byte| byte == b'"').next().unwrap_or(rest));
+        let (mut first, end) = (first, first + u64::from(count));
+        while first < end {
+            let (mut records, mut count) = (Vec::with_capacity((end - first) as usize * 176), 0);
+            let mut ticketed = Vec::new();
+            while first + u64::from(count) < end
+                && records.len() < setup.layout.limits.results_bytes()
+            {
+                let envelope = Envelope::read(&mut envelopes)?;
+                let outcome = envelope.rejection.map_or_else(&mut next_outcome, Ok)?;
+                if let Some(rest) = outcome.strip_prefix(REJECTED) {
+                    answers
+                        .count_rejection(rest.split(|&byte| byte == b'"').next().unwrap_or(rest));
+                }
+                write_result(&mut json, &envelope, epoch, position, outcome);
+                (position, count) = (position + 1, count + 1);
+                records.put_optional(envelope.id);
+                records.put_bytes(&json);
+                let place = records.len() - json.len()..records.len();
+                ticketed.extend(envelope.ticket.map(|ticket| (ticket, place)));
             }
-            write_result(&mut json, &envelope, epoch, position, outcome);
-            position += 1;
-            records.put_optional(envelope.id);
-            records.put_bytes(&json);
-            let place = records.len() - json.len()..records.len();
-            ticketed.extend(envelope.ticket.map(|ticket| (ticket, place)));
-        }
-        let records = Bytes::from(records);
-        for (ticket, place) in ticketed {
-            answers.reply(ticket, records.slice(place));
-        }
-        if count > 0 {
+            let records = match records.len() > count as usize * USUAL_OUTCOME_BYTES {
+                true => setup.spill.keep(records),
+                false => Bytes::from(records),
+            };
+            for (ticket, place) in ticketed {
+                answers.reply(ticket, records.slice(place));
+            }
             answers.results.push(Results { partition, epoch, first, count, records });
+            first += u64::from(count);
         }
     }
     for (position, &ticket) in (position..).zip(&declared.reads) {

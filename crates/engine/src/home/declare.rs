@@ -8,9 +8,10 @@ use crate::batch::Batch;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
+use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::source::Record;
 use crate::transaction::{Key, Transaction};
-use crate::{Data, Epoch, LaneId, Layout, Name, Partition, Step, Ticket};
+use crate::{Data, Epoch, LaneId, Layout, Name, Partition, Setup, Step, Ticket};
 
 /// A batch, made ready to be planned and run.
 ///
@@ -28,6 +29,12 @@ pub(crate) struct Declared {
     pub transactions: Bytes,
     /// How many keys the events declare in all.
     pub event_keys: usize,
+    /// What those keys take in memory, with what the events grew by in being packed.
+    pub event_bytes: usize,
+    /// Whether that was too much, so that the later events are [`Transaction::Undeclared`].
+    is_incomplete: bool,
+    /// Whether the limits on a transaction's bytes apply.
+    pub is_limited: bool,
     pub(super) runs: Vec<(Partition, u32)>,
     /// An [`Envelope`] for each event.
     pub(super) envelopes: Vec<u8>,
@@ -39,9 +46,10 @@ impl Declared {
     pub fn for_planner(&self, epoch: Epoch, lane: LaneId, layout: &Layout) -> Data {
         let mut body = vec![self.boundary as u8];
         body.put_number(self.time.0);
+        body.push(self.is_incomplete.into());
         body.extend_from_slice(&self.keys);
         let to = layout.planner_of(epoch).0;
-        Data::new(Name { epoch, step: Step::Declare, from: lane.0, to }, body)
+        Data::new(Name { epoch, slice: 0, step: Step::Declare, from: lane.0, to }, body)
     }
 
     pub fn events(&self) -> usize {
@@ -79,7 +87,7 @@ impl<'a> Envelope<'a> {
 }
 
 pub(super) fn declare(
-    application: &Application,
+    Setup { application, layout, .. }: &Setup,
     batch: &Batch,
     guard: &dyn Guard,
 ) -> Result<Declared, Unfinished> {
@@ -88,6 +96,7 @@ pub(super) fn declare(
         keys: Vec::with_capacity(record_bytes / 2),
         transactions: Vec::with_capacity(record_bytes / 2),
         envelopes: Vec::with_capacity(record_bytes / 3),
+        most_bytes: layout.declared_bytes(),
         ..Buffers::default()
     };
     for run in &batch.runs {
@@ -112,6 +121,9 @@ pub(super) fn declare(
         keys: out.keys.into(),
         transactions: out.transactions.into(),
         event_keys: out.event_keys,
+        event_bytes: out.event_bytes,
+        is_incomplete: out.event_bytes > out.most_bytes,
+        is_limited: batch.header.is_limited,
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
         reads: batch.reads.iter().map(|read| read.ticket).collect(),
@@ -122,6 +134,8 @@ pub(super) fn declare(
 struct Buffers {
     count: usize,
     event_keys: usize,
+    event_bytes: usize,
+    most_bytes: usize,
     keys: Vec<u8>,
     transactions: Vec<u8>,
     envelopes: Vec<u8>,
@@ -162,14 +176,26 @@ impl Buffers {
         if rejection.is_none() {
             self.count += 1;
             self.event_keys += declaration.keys().len();
+            let start = self.keys.len();
             self.keys.put_count(declaration.keys().len());
             for (bytes, writes) in declaration.keys() {
                 Key { bytes, writes }.write(&mut self.keys);
             }
+            self.event_bytes += self.keys.len() - start
+                + declaration.keys().len() * KEY_OVERHEAD_BYTES
+                + declaration.packed().len().saturating_sub(event.len());
             self.parcel.clear();
             origin.write(&mut self.parcel);
-            self.parcel.extend_from_slice(declaration.packed());
-            Transaction::Event(partition.stream, &self.parcel).write(&mut self.transactions);
+            if self.event_bytes <= self.most_bytes {
+                self.parcel.extend_from_slice(declaration.packed());
+                Transaction::Event(partition.stream, &self.parcel).write(&mut self.transactions);
+            } else {
+                self.keys.truncate(start);
+                self.keys.put_count(0);
+                self.parcel.extend_from_slice(event);
+                Transaction::Undeclared(partition.stream, &self.parcel)
+                    .write(&mut self.transactions);
+            }
         }
         Ok(())
     }

@@ -51,14 +51,31 @@ impl Home {
         }
     }
 
+    /// Whether to declare a batch of this epoch now. One that is being declared may be of any size.
+    pub fn has_room(&self, epoch: Epoch, context: &Context) -> bool {
+        let most = context.layout().declared_bytes();
+        let bytes =
+            |declared: Option<&Declared>| declared.map_or(most, |it| it.event_bytes.min(most));
+        let ordered = self.batches.values().map(|stay| match &stay.stage {
+            Stage::Declaring => bytes(None),
+            Stage::Running(declared) => bytes(Some(declared)),
+            _ => 0,
+        });
+        let all = ordered.chain(self.early.values().map(|early| bytes(early.as_ref())));
+        context.open.contains_key(&epoch)
+            && (epoch == context.done.next() || all.sum::<usize>() < context.settings().ahead_bytes)
+    }
+
     /// Declares a batch that may never count.
     pub fn handle_cut(&mut self, lane: LaneId, cut: Cut, context: &mut Context) {
         let Cut { epoch, digest, record } = cut;
-        if let Entry::Vacant(entry) = self.early.entry((epoch, lane, digest)) {
+        if self.has_room(epoch, context)
+            && let Entry::Vacant(entry) = self.early.entry((epoch, lane, digest))
+        {
             entry.insert(None);
             context.spawn_guarded(epoch, Urgency::RunsBeside, move |setup, guard| {
                 let batch = Batch::decode(setup.ledger, &record)?.expect("this replica wrote it");
-                let declared = declare::declare(&setup.application, &batch, guard)?;
+                let declared = declare::declare(setup, &batch, guard)?;
                 Ok(Product::DeclaredEarly(lane, digest, declared))
             });
         }
@@ -91,7 +108,7 @@ impl Home {
             return early;
         }
         context.spawn_guarded(epoch, Urgency::RunsBeside, move |setup, guard| {
-            Ok(Product::Declared(lane, declare::declare(&setup.application, &batch, guard)?))
+            Ok(Product::Declared(lane, declare::declare(setup, &batch, guard)?))
         });
         None
     }
@@ -112,8 +129,9 @@ impl Home {
             panic!("outcomes come once, for a declared batch");
         };
         let first_results = std::mem::take(&mut stay.first_results);
-        context.spawn(epoch, Urgency::RunsBeside, move |_| {
-            let answers = answer::answer((epoch, lane), &declared, &first_results, &outcomes)?;
+        context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+            let answers =
+                answer::answer(setup, (epoch, lane), &declared, &first_results, &outcomes)?;
             Ok(Product::Answers(lane, answers))
         });
     }

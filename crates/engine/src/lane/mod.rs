@@ -151,9 +151,9 @@ impl Lane {
         self.waiting.push_back(Ordered { batch, first_results, state_after: state.clone() });
     }
 
-    /// The next batch, if its epoch is open.
-    pub fn next_ordered(&mut self, context: &Context) -> Option<Ordered> {
-        self.waiting.pop_front_if(|ordered| context.open.contains_key(&ordered.batch.header.epoch))
+    /// The next batch, if there is room for its epoch.
+    pub fn next_ordered(&mut self, has_room: impl Fn(Epoch) -> bool) -> Option<Ordered> {
+        self.waiting.pop_front_if(|ordered| has_room(ordered.batch.header.epoch))
     }
 
     /// Reads on if there is room, and appends if it is time.

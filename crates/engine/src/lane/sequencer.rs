@@ -69,6 +69,8 @@ pub(crate) struct Sequencer {
     /// When siblings last heard of it.
     announced_at: Duration,
     batch_events: usize,
+    /// How many events like those that ran last fit into a batch.
+    runnable_events: usize,
     /// The last checkpoint that this lane named, and when that was read.
     checkpoint: (Epoch, Duration),
     deadline: Duration,
@@ -98,6 +100,7 @@ impl Sequencer {
             appended_at: context.now,
             announced_at: context.now,
             batch_events: FIRST_BATCH_EVENTS.min(context.settings().batch_events),
+            runnable_events: usize::MAX,
             checkpoint: (context.done, context.now),
             deadline: Duration::MAX,
         }
@@ -126,12 +129,23 @@ impl Sequencer {
     }
 
     /// Keys are known only once a batch is declared, so each batch bounds the ones after it.
-    pub fn handle_declared(&mut self, events: usize, keys: usize, context: &Context) {
+    pub fn handle_declared(&mut self, events: usize, size: (usize, usize), context: &Context) {
         if events > 0 {
-            let settings = context.settings();
+            let (settings, (keys, bytes)) = (context.settings(), size);
             let most = settings.batch_events.min(POSITIONS_PER_LANE - MOST_READS);
             let fitting = settings.batch_keys.saturating_mul(events) / keys.max(1);
+            let plannable = context.layout().declared_bytes() * 2 / 3 * events / bytes.max(1);
+            let fitting = fitting.min(plannable).min(self.runnable_events);
             self.batch_events = fitting.min(self.batch_events * 2).clamp(1, most);
+        }
+    }
+
+    /// Likewise the bytes of rows and outcomes, which are known only once a batch has run.
+    pub fn handle_ran(&mut self, (events, bytes): (usize, usize), context: &Context) {
+        if events > 0 {
+            let fitting = context.settings().batch_work_bytes.saturating_mul(events) / bytes.max(1);
+            self.runnable_events = fitting.max(1);
+            self.batch_events = self.batch_events.min(self.runnable_events);
         }
     }
 
@@ -295,6 +309,7 @@ impl Sequencer {
             follows: self.under_way.back().map_or(head.state.digest, |last| last.digest),
             author: context.setup.node.replica,
             boundary,
+            is_limited: true,
             time: match self.lane {
                 LaneId(0) => self.clock.step(context.now),
                 _ => LedgerTime::START,

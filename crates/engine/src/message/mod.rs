@@ -30,7 +30,7 @@ pub enum Step {
     Redirect,
     /// That executor to one of this epoch: those rows.
     Forward,
-    /// Executor to owner: the rows that changed.
+    /// Executor to owner: the rows that changed, and any that it needs next.
     Return,
     /// Executor to lane: the events' outcomes.
     Outcomes,
@@ -41,6 +41,9 @@ pub enum Step {
 pub struct Name {
     /// The epoch.
     pub epoch: Epoch,
+    /// Counts the loans, returns or outcomes between the same two, if an executor needs several
+    /// slices. It is 0 for all other data.
+    pub slice: u32,
     /// The hop.
     pub step: Step,
     /// The sending shard, or lane if the step starts at one.
@@ -69,7 +72,8 @@ impl Name {
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?} {}->{} of epoch {}", self.step, self.from, self.to, self.epoch)
+        write!(f, "{:?} {}->{} of epoch {}", self.step, self.from, self.to, self.epoch)?;
+        if self.slice == 0 { Ok(()) } else { write!(f, ", slice {}", self.slice) }
     }
 }
 

@@ -165,6 +165,7 @@ impl Step {
 impl Name {
     fn write(&self, out: &mut Vec<u8>) {
         out.put_number(self.epoch.0);
+        out.put_number(self.slice.into());
         out.push(self.step as u8);
         out.put_number(self.from.into());
         out.put_number(self.to.into());
@@ -173,6 +174,7 @@ impl Name {
     fn read(reader: &mut Reader) -> Result<Name, Malformed> {
         Ok(Name {
             epoch: Epoch(reader.number()?),
+            slice: reader.number()?,
             step: reader.one_of(Step::ALL)?,
             from: reader.number()?,
             to: reader.number()?,

@@ -20,8 +20,8 @@ use crate::rows::Rows;
 use crate::saving::Saving;
 use crate::shard::Shard;
 use crate::{
-    Checkpoint, Epoch, Input, LaneId, Layout, Message, NodeId, Output, Progress, Settings, Stop,
-    Trace,
+    Checkpoint, Epoch, Input, LaneId, Layout, Message, NodeId, Output, Progress, Settings, Spill,
+    Stop, Trace,
 };
 
 /// What a replica is told once, at its start.
@@ -40,6 +40,8 @@ pub struct Setup {
     pub node: NodeId,
     /// Pacing and bounds.
     pub settings: Settings,
+    /// Where the rows and results of oversized epochs wait for a checkpoint.
+    pub spill: Spill,
 }
 
 /// One replica of one shard. Times are measured from any fixed moment, and never step back.
@@ -177,7 +179,7 @@ impl Replica {
         for lane in &mut self.lanes {
             let id = lane.id();
             lane.sequencer.cuts.drain(..).for_each(|cut| home.handle_cut(id, cut, context));
-            while let Some(ordered) = lane.next_ordered(context) {
+            while let Some(ordered) = lane.next_ordered(|epoch| home.has_room(epoch, context)) {
                 let epoch = ordered.batch.header.epoch;
                 declared.extend(home.handle_ordered(ordered, context).map(|it| (epoch, id, it)));
             }

@@ -46,8 +46,8 @@ impl Replica {
             }
             Input::Finished(finished) => self.handle_finished(finished)?,
             Input::Fetched(fetched) => {
-                self.shard.rows.fill(&fetched);
                 context.trace(fetched.epoch).fetched = Some(context.now);
+                self.shard.rows.fill(fetched);
             }
             Input::Read(read) => {
                 let home = context.layout().home_of(lane_for(&read, context.layout()));
@@ -140,12 +140,11 @@ impl Replica {
             Product::PlannedEarly(planned) => {
                 self.groups.handle_planned_early(epoch, planned, shard)
             }
-            Product::Executed(all, worked) => {
-                // The next epoch waits for what is forwarded, so that leaves first.
-                self.groups.handle_worked(epoch, worked, shard)?;
-                shard.exchange.spread(epoch, all, &mut shard.context)
-            }
+            Product::Executed(executed) => self.groups.handle_executed(epoch, executed, shard),
             Product::Answers(lane, answers) => {
+                if let Some(lane) = find(&mut self.lanes, lane) {
+                    lane.sequencer.handle_ran(answers.ran, &shard.context);
+                }
                 shard.home.handle_answers(epoch, lane, answers, &mut shard.context);
                 Ok(())
             }
@@ -161,8 +160,8 @@ impl Replica {
         let shard = &mut self.shard;
         shard.context.trace(epoch).declared = Some(shard.context.now);
         if let Some(lane) = find(&mut self.lanes, lane) {
-            let (events, keys) = (declared.events(), declared.event_keys);
-            lane.sequencer.handle_declared(events, keys, &shard.context);
+            let size = (declared.event_keys, declared.event_bytes);
+            lane.sequencer.handle_declared(declared.events(), size, &shard.context);
         }
         let declared = Arc::new(declared);
         shard.home.handle_declared(epoch, lane, declared.clone());

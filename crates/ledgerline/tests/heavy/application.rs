@@ -1,6 +1,7 @@
 //! A well-behaved application whose tiny events use rows, keys and results as large as documented.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::ops::Range;
 
 use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
@@ -34,7 +35,6 @@ pub struct Chore {
 
 #[derive(Serialize)]
 pub struct Report {
-    chore: u64,
     seen: u64,
     text: String,
 }
@@ -47,6 +47,10 @@ impl Chore {
 
 impl Event for Chore {
     type Output = Report;
+
+    fn id(&self) -> Option<impl Display> {
+        Some(self.id)
+    }
 
     fn declare(&self, keys: &mut Keys) {
         keys.write(MARKS, &self.id);
@@ -63,7 +67,7 @@ impl Event for Chore {
         let note = Note { text: char::from(letter(seen)).to_string().repeat(self.row_bytes) };
         self.writes.clone().for_each(|number| transaction.put(NOTES, &self.name(number), &note));
         transaction.put(MARKS, &self.id, &Mark { seen });
-        Ok(Report { chore: self.id, seen, text: "!".repeat(self.output_bytes) })
+        Ok(Report { seen, text: "!".repeat(self.output_bytes) })
     }
 }
 
@@ -77,13 +81,19 @@ pub fn build() -> Application {
 pub struct Model(pub BTreeMap<(usize, u64), (u8, usize)>);
 
 impl Model {
-    /// Returns what the chore sees.
-    pub fn run(&mut self, chore: &Chore) -> u64 {
-        let notes = chore.reads.clone().map(|it| self.0.get(&(chore.key_bytes, it)).copied());
-        let seen = notes.fold(chore.id, stir);
+    /// Returns what the chore sees, or `None` if it is too large. No test comes so close to the
+    /// limit that a row's framing would matter.
+    pub fn run(&mut self, chore: &Chore) -> Option<u64> {
+        let note = |number| self.0.get(&(chore.key_bytes, number)).copied();
+        let declared = chore.reads.clone().chain(chore.writes.clone());
+        let declared_bytes: usize = declared.filter_map(note).map(|(_, bytes)| bytes).sum();
+        if declared_bytes.max(chore.writes.clone().count() * chore.row_bytes) > 64 << 20 {
+            return None;
+        }
+        let seen = chore.reads.clone().map(note).fold(chore.id, stir);
         let note = (letter(seen), chore.row_bytes);
         self.0.extend(chore.writes.clone().map(|number| ((chore.key_bytes, number), note)));
-        seen
+        Some(seen)
     }
 }
 

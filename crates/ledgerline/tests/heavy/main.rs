@@ -19,7 +19,13 @@ const LARGE_BYTES: usize = 60_000;
 
 type Case = (&'static str, fn(&mut Site));
 
-const CASES: &[Case] = &[("many_large_reads_of_one_row", many_large_reads_of_one_row)];
+const CASES: &[Case] = &[
+    ("many_large_reads_of_one_row", many_large_reads_of_one_row),
+    ("reads_and_events_over_many_large_rows", reads_and_events_over_many_large_rows),
+    ("large_writes_and_outputs", large_writes_and_outputs),
+    ("very_many_and_very_long_keys", very_many_and_very_long_keys),
+    ("only_its_own_size_rejects_an_event", only_its_own_size_rejects_an_event),
+];
 
 /// Small events first, so that batches are as large as they get when the burst comes.
 fn run_small_events(site: &mut Site) {
@@ -62,6 +68,57 @@ fn many_large_reads_of_one_row(site: &mut Site) {
     site.check();
     read_at_once(site, vec![vec![1; 1000]; 48]);
     assert_eq!(read_at_once(site, vec![vec![1; 100]; 4]), 4);
+}
+
+fn reads_and_events_over_many_large_rows(site: &mut Site) {
+    const ROWS: u64 = 10_000;
+    site.send((0..ROWS).map(write_large_row));
+    site.check();
+    // After a restart the rows are in the store only.
+    site.checkpoint();
+    site.crash();
+    run_small_events(site);
+    let reads = |first| first..first + 3;
+    site.send((0..ROWS).map(|it| Chore { reads: reads(it * 7 % ROWS), ..Chore::default() }));
+    site.check();
+    let read = |count, reader: u64| (reader * 200..).take(count).collect();
+    read_at_once(site, (0..40).map(|reader| read(1000, reader)).collect());
+    assert_eq!(read_at_once(site, (0..4).map(|reader| read(100, reader)).collect()), 4);
+}
+
+/// Each event depends on an earlier one, and the nodes are killed in the midst of the burst.
+fn large_writes_and_outputs(site: &mut Site) {
+    site.send((1..=10_000).map(|number| Chore {
+        reads: number / 2..number / 2 + 1,
+        output_bytes: LARGE_BYTES,
+        ..write_large_row(number)
+    }));
+    site.crash();
+    site.check();
+}
+
+fn very_many_and_very_long_keys(site: &mut Site) {
+    let chore = |key_bytes, keys: u64, number: u64| Chore {
+        reads: number * keys / 2..number * keys / 2 + keys,
+        writes: (number + 1) * keys..(number + 1) * keys + 5,
+        key_bytes,
+        row_bytes: 10,
+        ..Chore::default()
+    };
+    site.send((0..400).map(|number| chore(0, 9990, number)));
+    site.send((0..600).map(|number| chore(1000, 1000, number)));
+    site.check();
+}
+
+/// 1,100 large rows are just under the limit of 64 MiB, and 1,130 are over it.
+fn only_its_own_size_rejects_an_event(site: &mut Site) {
+    let writes = |writes| Chore { writes, ..write_large_row(0) };
+    let reads = |reads| Chore { reads, ..Chore::default() };
+    site.send([writes(0..1100), writes(1100..2200), writes(2200..3330)]);
+    site.check();
+    site.send([reads(0..1100), reads(0..1130), reads(0..9000), reads(1100..3330), reads(5..6)]);
+    site.check();
+    assert_eq!(site.rejected, 3);
 }
 
 fn main() -> ExitCode {

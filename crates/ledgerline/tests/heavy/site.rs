@@ -25,8 +25,9 @@ pub struct Site {
     pub model: Model,
     /// The chores that were sent and are not yet checked.
     pending: BTreeMap<u64, Chore>,
-    /// What every checked chore saw.
-    marks: BTreeMap<u64, u64>,
+    /// What every checked chore saw, unless it was rejected.
+    marks: BTreeMap<u64, Option<u64>>,
+    pub rejected: usize,
 }
 
 enum Servers {
@@ -65,8 +66,9 @@ impl Site {
 
     fn start(servers: Servers) -> Site {
         let client = reqwest::blocking::Client::builder().no_proxy().timeout(PATIENCE);
-        let (model, pending, marks) = Default::default();
-        let mut site = Site { servers, client: client.build().unwrap(), model, pending, marks };
+        let (model, pending, marks, rejected) = Default::default();
+        let mut site =
+            Site { servers, client: client.build().unwrap(), model, pending, marks, rejected };
         site.launch();
         site
     }
@@ -94,6 +96,11 @@ impl Site {
             Servers::Embedded(embedded) => embedded.kill(),
         }
         self.launch();
+    }
+
+    pub fn checkpoint(&self) {
+        let (status, answer) = self.poster()("/v1/checkpoints", String::new());
+        assert_eq!(status, 200, "{answer}");
     }
 
     fn port(&self) -> u16 {
@@ -146,10 +153,14 @@ impl Site {
                     consumer.poll(Duration::from_secs(1)).and_then(Result::ok)
                 });
                 let result: Value = serde_json::from_slice(message.payload().unwrap()).unwrap();
-                assert_eq!(result["status"], "applied", "{result}");
-                let [epoch, position, id, seen] =
-                    ["epoch", "position", "chore", "seen"].map(|it| result[it].as_u64().unwrap());
-                assert_eq!(result["text"].as_str().unwrap().len(), pending[&id].output_bytes);
+                let [epoch, position] =
+                    ["epoch", "position"].map(|it| result[it].as_u64().unwrap());
+                let id: u64 = result["id"].as_str().unwrap().parse().unwrap();
+                let seen = result["seen"].as_u64();
+                match result["text"].as_str() {
+                    Some(text) => assert_eq!(text.len(), pending[&id].output_bytes),
+                    None => assert_eq!(result["reason"], "too_large", "{result}"),
+                }
                 assert!(results.insert((epoch, position), (id, seen)).is_none());
             }
             for (id, seen) in results.into_values() {
@@ -159,6 +170,7 @@ impl Site {
         } else {
             self.marks.extend(pending.iter().map(|(&id, chore)| (id, self.model.run(chore))));
         }
+        self.rejected = self.marks.values().filter(|seen| seen.is_none()).count();
         let marks: Vec<_> = self.marks.iter().collect();
         for marks in marks.chunks(1000) {
             let rows = marks.iter().map(|(id, _)| json!({"table": "marks", "key": id}));
@@ -167,7 +179,10 @@ impl Site {
                 let (status, answer) = self.poster()("/v1/reads", request.clone());
                 let answer: Value = serde_json::from_str(&answer).ok().filter(|_| status == 200)?;
                 let rows = answer["rows"].as_array().unwrap().iter();
-                rows.map(|row| row["seen"].as_u64()).collect::<Option<Vec<_>>>()
+                let found: Vec<_> = rows.map(|row| row["seen"].as_u64()).collect();
+                let has_run =
+                    marks.iter().zip(&found).all(|(it, seen)| it.1.is_none() || seen.is_some());
+                has_run.then_some(found)
             });
             assert!(marks.iter().map(|(_, seen)| *seen).eq(&found), "the marks are not serial");
         }

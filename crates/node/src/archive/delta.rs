@@ -1,16 +1,20 @@
 //! Sorting rows. Slots are hashes, so bucketing by table and slot leaves small, even buckets that
 //! sort inside the processor's cache, by comparing integers.
 
+use bytes::Bytes;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, SLOTS, TableId, slot_of, table_of};
+use ledgerline_engine::Spill;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::row_file::{Row, leading_bytes, put_row, rows_in, take_row};
 use crate::Pace;
 
+const SPILLED_PIECE_BYTES: usize = 4 << 20;
+
 /// The rows that one shard changed between two checkpoints, in key order.
 pub struct Delta {
-    /// Encoded rows by table, then by slot.
-    tables: Vec<Vec<Vec<u8>>>,
+    /// Encoded rows by table, in consecutive pieces.
+    tables: Vec<Vec<Bytes>>,
     rows: usize,
     digest: u64,
 }
@@ -41,7 +45,27 @@ impl Delta {
             hasher.update(bucket);
             pacer.count(sorter.entries.len());
         }
-        Self { tables, rows, digest: hasher.digest() }
+        let pieces = |slots: Vec<Vec<u8>>| slots.into_iter().map(Bytes::from).collect();
+        Self { tables: tables.into_iter().map(pieces).collect(), rows, digest: hasher.digest() }
+    }
+
+    /// The same for rows that are too large for memory. It sorts only references, and hands its
+    /// copy to `spill` piece by piece.
+    pub fn spilled<'a>(changes: impl IntoIterator<Item = Row<'a>>, spill: &Spill) -> Self {
+        let mut rows: Vec<_> = changes.into_iter().collect();
+        rows.sort_unstable_by_key(|(key, _)| *key);
+        let (mut tables, mut hasher, mut piece) = (Vec::new(), Xxh3::new(), Vec::new());
+        for (index, &(key, value)) in rows.iter().enumerate() {
+            put_row(&mut piece, key, value);
+            let table = table_of(key);
+            let ends_table = rows.get(index + 1).is_none_or(|(next, _)| table_of(next) != table);
+            if ends_table || piece.len() >= SPILLED_PIECE_BYTES {
+                hasher.update(&piece);
+                tables.resize_with(usize::from(table.0) + 1, Vec::new);
+                tables[usize::from(table.0)].push(spill.keep(std::mem::take(&mut piece)));
+            }
+        }
+        Self { tables, rows: rows.len(), digest: hasher.digest() }
     }
 
     /// Every row, in key order.

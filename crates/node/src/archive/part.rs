@@ -57,7 +57,10 @@ impl SortedPart {
             ends_era: part.ends_era,
             lanes: part.lanes.clone(),
             results: part.results.clone(),
-            delta: Arc::new(Delta::paced(part.changes(), pace)),
+            delta: Arc::new(match part.spill() {
+                None => Delta::paced(part.changes(), pace),
+                Some(spill) => Delta::spilled(part.changes(), spill),
+            }),
         }
     }
 }

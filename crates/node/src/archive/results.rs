@@ -144,12 +144,11 @@ impl ResultsSegment {
 }
 
 pub(super) fn digest_results(results: &[Results], mut pacer: Pacer) -> u64 {
-    let (mut hasher, mut encoded) = (Xxh3::new(), Vec::new());
-    for results in results {
-        encoded.clear();
-        results.encode(&mut encoded);
-        hasher.update(&encoded);
-        pacer.count(results.count as usize);
+    // The digest does not depend on how results are cut, as the first release did not cut them.
+    let mut hasher = Xxh3::new();
+    for pieces in results.chunk_by(|a, b| (a.epoch, a.partition) == (b.epoch, b.partition)) {
+        Results::encode_joined(pieces, |bytes| hasher.update(bytes));
+        pacer.count(pieces.iter().map(|piece| piece.count as usize).sum());
     }
     hasher.digest()
 }

@@ -54,6 +54,8 @@ impl Budget {
             unsaved_bytes: free_bytes as u64 / 4,
             batch_events: wanted.batch_events.min(batch_room / OPEN_EVENT_BYTES).max(1),
             batch_bytes: wanted.batch_bytes.min(batch_room / OPEN_COPIES).max(LEAST_BUFFER_BYTES),
+            batch_work_bytes: wanted.batch_work_bytes.min(batch_room),
+            ahead_bytes: wanted.ahead_bytes.min(self.memory_bytes / 16),
             source_buffer_bytes: wanted.source_buffer_bytes.min(source_room),
             read_buffer_bytes: wanted.read_buffer_bytes.min(read_room),
             ..wanted
@@ -74,6 +76,11 @@ impl Budget {
     /// How far to read ahead in each lane.
     pub(crate) fn read_ahead_bytes(self) -> usize {
         AMPLE_READ_AHEAD_BYTES.min(self.buffer_bytes(self.lanes * 2))
+    }
+
+    /// What oversized epochs leave behind gets a thirty-second, and beyond that goes to disk.
+    pub(crate) fn spill_bytes(self) -> usize {
+        self.buffer_bytes(1)
     }
 
     /// Results that Kafka has yet to take get a sixteenth.

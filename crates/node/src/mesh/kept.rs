@@ -188,6 +188,7 @@ fn retire(state: &mut MutexGuard<State>, epoch: Epoch) {
 }
 
 fn take_up_to<T>(all: &mut BTreeMap<Name, T>, epoch: Epoch) -> BTreeMap<Name, T> {
-    let later = all.split_off(&Name { epoch: epoch.next(), step: Step::Declare, from: 0, to: 0 });
+    let later =
+        all.split_off(&Name { epoch: epoch.next(), slice: 0, step: Step::Declare, from: 0, to: 0 });
     std::mem::replace(all, later)
 }

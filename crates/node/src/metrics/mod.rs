@@ -34,6 +34,8 @@ pub(crate) struct Metrics {
     events: Counter,
     rejected_events: Counter,
     jumps: Counter,
+    later_slices: Counter,
+    unplanned_epochs: Counter,
     epoch_events: Histogram,
     largest_group_events: Histogram,
     epoch_seconds: Histogram,
@@ -78,6 +80,10 @@ impl Metrics {
             events: Counter::<u64>::default(), "Events of this shard's lanes that got a result";
             rejected_events: Counter::<u64>::default(), "Those of them that were rejected";
             jumps: Counter::<u64>::default(), "Restarts from a checkpoint, for being too far behind";
+            later_slices: Counter::<u64>::default(),
+                "Times that this shard lent rows again within an epoch, which was too large for one slice";
+            unplanned_epochs: Counter::<u64>::default(),
+                "Epochs that declared too many keys to be planned, and ran on one executor";
             epoch_events: sizes(), "Events in an epoch, over all lanes";
             largest_group_events: sizes(), "Events in an epoch's largest group";
             epoch_seconds: durations(), "Time from an epoch's first stage here to its last";
@@ -90,6 +96,8 @@ impl Metrics {
 
     pub fn record_epoch(&self, trace: &Trace) {
         self.events.inc_by(trace.events.into());
+        self.later_slices.inc_by(trace.later_slices.into());
+        self.unplanned_epochs.inc_by(trace.unplanned.into());
         self.epoch_events.observe(trace.all_events.into());
         self.largest_group_events.observe(trace.largest_group.into());
         let passage = Passage::of(trace);

@@ -20,6 +20,7 @@ use crate::log::embedded::EmbeddedLog;
 use crate::log::kafka::KafkaLog;
 use crate::mesh::Mesh;
 use crate::poison::{Sentry, Tenure};
+use crate::spill::spill_into;
 use crate::store::Store;
 
 /// How many requests for a report may wait for the engine's thread.
@@ -72,6 +73,7 @@ impl Node {
             layout: identity.layout.clone(),
             node,
             settings: self.config.settings(self.budget(role)),
+            spill: spill_into(self.own.dir.join(KEPT_DATA_FOLDER), self.budget(role).spill_bytes()),
         };
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
         let (store, own_inputs) = (store.clone(), inputs.clone());

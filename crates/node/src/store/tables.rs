@@ -22,6 +22,9 @@ const ROWS_PER_MISS: u64 = 8;
 /// Less work than this is not worth a change of mind.
 const LEAST_WEIGHED_ROWS: u64 = 50_000;
 
+/// How many keys to look up together once a fetch has shown that its rows are large.
+const LARGE_ROWS_AT_ONCE: usize = 8;
+
 pub(super) struct Tables {
     pub slots: Range<u16>,
     pub cache: Cache,
@@ -61,10 +64,28 @@ impl Tables {
     pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
         self.folder.check_undamaged()?;
         let keys: Vec<&[u8]> = fetch.keys().collect();
-        let mut rows = FoundRows::for_keys(keys.len());
+        let mut fetched = fetch.answer();
+        if let Some(rows) = self.find(&keys, fetch.most_bytes())? {
+            rows.iter().for_each(|row| fetched.push(row));
+            return Ok(fetched);
+        }
+        // Rows are found in any order, and a short answer must have the first ones.
+        for keys in keys.chunks(LARGE_ROWS_AT_ONCE) {
+            let rows = self.find(keys, usize::MAX)?.expect("it has no bound");
+            rows.iter().for_each(|row| fetched.push(row));
+            if fetched.bytes() >= fetch.most_bytes() {
+                break;
+            }
+        }
+        Ok(fetched)
+    }
+
+    /// Gives up if the rows take more than `most_bytes`.
+    fn find(&self, keys: &[&[u8]], most_bytes: usize) -> Result<Option<FoundRows>> {
+        let mut rows = FoundRows::for_keys(keys.len(), most_bytes);
         let mut misses = Vec::new();
         let mut index = 0;
-        self.cache.look_up(&keys, |lookup| {
+        self.cache.look_up(keys, |lookup| {
             match lookup {
                 Lookup::Hit(Some(value)) => rows.set(index, value),
                 Lookup::Hit(None) => {}
@@ -76,12 +97,14 @@ impl Tables {
         self.missed_keys.fetch_add(misses.len() as u64, Relaxed);
         misses.sort_unstable_by_key(|&(table, ..)| table);
         for misses in misses.chunk_by(|left, right| left.0 == right.0) {
-            self.read_missed(&keys, misses, &mut rows)?;
+            self.read_missed(keys, misses, &mut rows)?;
         }
-        self.cache.count_lookups(keys.into_iter().zip(rows.ranges.iter().map(Option::is_some)));
-        let mut fetched = fetch.answer();
-        rows.iter().for_each(|row| fetched.push(row));
-        Ok(fetched)
+        if rows.is_over_bound {
+            return Ok(None);
+        }
+        let is_found = rows.ranges.iter().map(Option::is_some);
+        self.cache.count_lookups(keys.iter().copied().zip(is_found));
+        Ok(Some(rows))
     }
 
     fn read_missed(
@@ -93,6 +116,9 @@ impl Tables {
         self.recent_misses[usize::from(misses[0].0.0)].fetch_add(misses.len() as u64, Relaxed);
         // Each value pins its block in RocksDB's cache, so only a few are held at a time.
         for misses in misses.chunks(64) {
+            if rows.is_over_bound {
+                break;
+            }
             let values = self.database.get(misses[0].0, misses.iter().map(|miss| keys[miss.1]));
             for (&(_, index, miss), value) in misses.iter().zip(values) {
                 let value = value.map_err(|error| self.folder.tables_error("read a row", error))?;
@@ -155,15 +181,23 @@ impl Tables {
 struct FoundRows {
     bytes: Vec<u8>,
     ranges: Vec<Option<Range<usize>>>,
+    most_bytes: usize,
+    /// Whether a row was left out for want of room.
+    is_over_bound: bool,
 }
 
 impl FoundRows {
-    fn for_keys(count: usize) -> FoundRows {
-        FoundRows { bytes: Vec::with_capacity(count * 16), ranges: vec![None; count] }
+    fn for_keys(count: usize, most_bytes: usize) -> FoundRows {
+        let bytes = Vec::with_capacity(count * 16);
+        FoundRows { bytes, ranges: vec![None; count], most_bytes, is_over_bound: false }
     }
 
     #[inline]
     fn set(&mut self, index: usize, value: &[u8]) {
+        if self.bytes.len() > self.most_bytes {
+            self.is_over_bound = true;
+            return;
+        }
         self.ranges[index] = Some(self.bytes.len()..self.bytes.len() + value.len());
         self.bytes.extend_from_slice(value);
     }

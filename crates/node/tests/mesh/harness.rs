@@ -27,7 +27,7 @@ pub fn id(shard: u16) -> NodeId {
 }
 
 pub fn name(epoch: u64) -> Name {
-    Name { epoch: Epoch(epoch), step: Step::Lend, from: 0, to: 1 }
+    Name { epoch: Epoch(epoch), slice: 0, step: Step::Lend, from: 0, to: 1 }
 }
 
 pub fn data(epoch: u64, bytes: usize) -> Data {

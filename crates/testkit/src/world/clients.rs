@@ -136,6 +136,7 @@ impl World<'_> {
 
     fn start_reader(&mut self) {
         let keys = self.scenario.workload.read(&mut self.dice);
+        self.sizes.note_reader(&keys);
         let keys = keys.into_iter().map(|key| stored_key(&self.application, key)).collect();
         self.clients.readers_made += 1;
         self.clients.readers.insert(self.clients.readers_made, keys);
@@ -146,6 +147,7 @@ impl World<'_> {
     fn read(&mut self, reader: u64) {
         let Some(keys) = self.clients.readers.get(&reader).cloned() else { return };
         if let Some(id) = self.any_process() {
+            self.sizes.note_read(keys.len());
             let node = self.process(id).node;
             let ticket = self.ticket(node, Purpose::Read(reader, self.history.ask(keys.clone())));
             self.give_later(id, Duration::ZERO, Input::Read(Read { ticket, keys }));

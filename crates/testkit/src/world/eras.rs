@@ -34,6 +34,7 @@ pub fn all_eras(scenario: &Scenario) -> Vec<Era> {
         let layout = Layout {
             events_per_executor: scenario.events_per_executor,
             relay_above_shards: scenario.relay_above_shards,
+            limits: scenario.limits,
             ..Layout::new(&application, shards, replicas, scenario.lanes)
         };
         Era { application, layout, began: None }

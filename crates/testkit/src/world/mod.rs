@@ -5,6 +5,7 @@
 
 mod agenda;
 mod archive;
+mod bounds;
 mod clients;
 mod eras;
 mod expiry;
@@ -31,6 +32,7 @@ use ledgerline_engine::{Layout, NodeId, Partition};
 
 use self::agenda::Agenda;
 use self::archive::Archive;
+use self::bounds::Sizes;
 use self::clients::Clients;
 use self::eras::{Era, all_eras};
 use self::fan_out::Tally;
@@ -85,6 +87,7 @@ pub struct World<'a> {
     clients: Clients,
 
     history: History,
+    sizes: Sizes,
     coverage: Coverage,
     tally: Tally,
     trace: Trace,
@@ -113,6 +116,7 @@ impl<'a> World<'a> {
             archive: Archive::default(),
             clients: Clients::default(),
             history: History::default(),
+            sizes: Sizes::default(),
             coverage: Coverage::default(),
             tally: Tally::default(),
             trace: Trace::new(scenario.prints_trace),
@@ -124,7 +128,8 @@ impl<'a> World<'a> {
     }
 
     fn starting_model(&self) -> Model {
-        let mut model = Model::new(self.application.clone(), &self.starting_rows);
+        let mut model =
+            Model::new(self.application.clone(), &self.starting_rows, self.scenario.limits);
         model.has_verdicts = self.scenario.has_verdicts;
         model
     }

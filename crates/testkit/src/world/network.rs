@@ -80,6 +80,7 @@ impl World<'_> {
         match command {
             MeshCommand::Send(peer, message) => self.send(id, peer, &message)?,
             MeshCommand::Keep(data) => {
+                self.check_data_size(&data)?;
                 if data.name.step == Step::Forward {
                     self.coverage.note("rows forwarded");
                 }
@@ -113,6 +114,7 @@ impl World<'_> {
         if matches!(message, Message::Guess(guess) if guess.name.step == Step::Plan) {
             self.coverage.note("plans guessed");
         }
+        self.check_message_size(message)?;
         let working_on = self.process(id).done.next();
         self.tally.count([node, peer], message, working_on);
         let twins = self.listeners.len()..self.machines.len();

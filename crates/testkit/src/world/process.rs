@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_engine::publisher::{self, Publisher};
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Fetch, Input, LogCommand, NodeId, Output};
-use ledgerline_engine::{Partition, Replica, Setup, Stop};
+use ledgerline_engine::{Partition, Replica, Setup, Spill, Stop};
 
 use super::World;
 use super::agenda::Action;
@@ -117,7 +117,15 @@ impl World<'_> {
         let publishes = settings.publishes && layout.lanes_of(node.shard).next().is_some();
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
-        let setup = Setup { application, ledger: LEDGER, era: era as u32, layout, node, settings };
+        let setup = Setup {
+            application,
+            ledger: LEDGER,
+            era: era as u32,
+            layout,
+            node,
+            settings,
+            spill: Spill::default(),
+        };
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
             machine,
@@ -239,7 +247,12 @@ impl World<'_> {
             Output::Log(command) => return self.carry_out_for_log(id, command),
             Output::Mesh(command) => return self.carry_out_for_mesh(id, command),
             Output::Replies(replies) => return self.replied(node, replies),
-            Output::Save(part) => return self.save(id, &part),
+            Output::Save(part) => {
+                if part.spill().is_some() {
+                    self.coverage.note("rows spilled");
+                }
+                return self.save(id, &part);
+            }
             Output::Complete(epoch) => return self.learn_complete(id, epoch),
             Output::Job(job) => {
                 let delay = self.delay(self.scenario.latencies.job);
@@ -252,6 +265,10 @@ impl World<'_> {
                 self.later(id, delay, move |world| world.fetch(id, &fetch));
             }
             Output::Done(trace) => {
+                (0..trace.later_slices).for_each(|_| self.coverage.note("later slices"));
+                if trace.unplanned {
+                    self.coverage.note("epochs without a plan");
+                }
                 self.history.times.note(trace.epoch, trace.time, self.now)?;
                 let last = std::mem::replace(&mut self.process(id).done, trace.epoch);
                 let era = self.era_after(last);
@@ -280,6 +297,7 @@ impl World<'_> {
             LogCommand::ReadLog { lane, offset } => self.read_log(id, lane, offset),
             LogCommand::Append { lane, batch } => self.append(id, lane, &batch),
             LogCommand::Publish { results, leading } => {
+                self.check_results_size(&results)?;
                 if self.scenario.flaw.is_none() {
                     results.iter().try_for_each(|results| self.history.publishing(results))?;
                 }
@@ -305,6 +323,10 @@ impl World<'_> {
             let owns = self.layout_of(id).owner_of(key) == node.shard;
             check!(owns, Conduct, "{node} fetched another shard's row");
             fetched.push(self.row_on_disk(disk, key).as_deref());
+            if fetched.bytes() >= fetch.most_bytes() {
+                self.coverage.note("fetches cut short");
+                break;
+            }
         }
         let delay = self.delay(self.scenario.latencies.fetch);
         self.give_later(id, delay, Input::Fetched(fetched));

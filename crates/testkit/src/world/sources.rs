@@ -90,6 +90,7 @@ impl World<'_> {
             Content::Oversized => Some(OVERSIZED.clone()),
         };
         let record = Record { id: self.history.next_id(), value, ticket };
+        self.sizes.note_event(&content);
         self.history.sent(partition, self.sources[&partition].end.offset, content, self.now);
         self.extend(partition, 1, Some(record));
         if self.dice.one_in(15) {

@@ -1,0 +1,114 @@
+//! Where the results and written rows of oversized epochs wait for their checkpoint.
+//!
+//! They stay in memory while they fit into a share of it. Beyond that each piece is written to a
+//! file without a name and mapped, so that all its readers still see plain bytes. The system frees
+//! the file with the last of them, or with the process, and a restarted node recomputes it.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_engine::Spill;
+use memmap2::{Mmap, UncheckedAdvice};
+use parking_lot::Mutex;
+
+/// A smaller piece is not worth a file, and a process may have only so many mappings.
+const LEAST_FILE_BYTES: usize = 128 << 10;
+/// Pages that were read count as the process's own memory until they are let go.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(4);
+
+/// Keeps up to `memory_bytes` in memory, and the rest in `dir`, which is made when it is needed.
+pub fn spill_into(dir: PathBuf, memory_bytes: usize) -> Spill {
+    let (used_bytes, mapped, is_failing) = Default::default();
+    let spiller = Arc::new(Spiller { dir, memory_bytes, used_bytes, mapped, is_failing });
+    Spill::new(move |bytes| spiller.keep(bytes))
+}
+
+struct Spiller {
+    dir: PathBuf,
+    memory_bytes: usize,
+    used_bytes: AtomicUsize,
+    /// A thread sweeps these for as long as there are any.
+    mapped: Mutex<Vec<Weak<Mmap>>>,
+    is_failing: AtomicBool,
+}
+
+impl Spiller {
+    fn keep(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+        let fits = self.used_bytes.load(Relaxed) + bytes.len() <= self.memory_bytes;
+        if !fits && bytes.len() >= LEAST_FILE_BYTES {
+            let mapped = self.map(&bytes);
+            let was_failing = self.is_failing.swap(mapped.is_err(), Relaxed);
+            match mapped {
+                Ok(map) => return Bytes::from_owner(Mapped(map)),
+                Err(_) if was_failing => {}
+                Err(error) => tracing::warn!(
+                    "cannot spill large rows or results to {}: {error}. They stay in memory, \
+                     which may take the node over `memory_mib`; make room on that disk",
+                    self.dir.display()
+                ),
+            }
+        }
+        self.used_bytes.fetch_add(bytes.len(), Relaxed);
+        Bytes::from_owner(Counted(bytes, self.clone()))
+    }
+
+    fn map(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Arc<Mmap>> {
+        std::fs::create_dir_all(&self.dir)?;
+        let mut file = tempfile::tempfile_in(&self.dir)?;
+        file.write_all(bytes)?;
+        #[expect(unsafe_code, reason = "the file has no name, and its only handle is closed here")]
+        let map = Arc::new(unsafe { Mmap::map(&file) }?);
+        let mut mapped = self.mapped.lock();
+        if mapped.is_empty() {
+            let this = self.clone();
+            std::thread::Builder::new().name("spill".into()).spawn(move || this.sweep())?;
+        }
+        mapped.push(Arc::downgrade(&map));
+        Ok(map)
+    }
+
+    fn sweep(&self) {
+        loop {
+            std::thread::sleep(SWEEP_INTERVAL);
+            let mut mapped = self.mapped.lock();
+            mapped.retain(|map| map.strong_count() > 0);
+            if mapped.is_empty() {
+                return;
+            }
+            let all = mapped.clone();
+            drop(mapped);
+            for map in all.iter().filter_map(Weak::upgrade) {
+                #[expect(unsafe_code, reason = "a reader gets the same bytes again from the file")]
+                let _ = unsafe { map.unchecked_advise(UncheckedAdvice::DontNeed) };
+            }
+        }
+    }
+}
+
+struct Mapped(Arc<Mmap>);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// Bytes that take part of the memory's share until they are dropped.
+struct Counted(Bytes, Arc<Spiller>);
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.1.used_bytes.fetch_sub(self.0.len(), Relaxed);
+    }
+}

@@ -1,0 +1,145 @@
+//! The check that nothing the engine sends is larger than its limits and one transaction allow,
+//! however much its epoch holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_engine::{Data, Limits, Message, Results, Step};
+
+use super::World;
+use crate::script::{self, Content, Key};
+use crate::verdict::{Verdict, check};
+
+/// More than a key, a row without a text, or the framing of either takes.
+const ITEM_BYTES: usize = 16;
+/// More than any result of a script.
+const RESULT_BYTES: usize = 300;
+
+/// What clients have sent, from which it follows how large one transaction can be.
+#[derive(Default)]
+pub struct Sizes {
+    /// The keys of each event and read.
+    transactions: Vec<BTreeSet<Key>>,
+    /// How many letters each note may have grown by.
+    letters: BTreeMap<Key, usize>,
+    /// The keys of all tries of reads, and of all events, each with one more for itself.
+    read_keys: usize,
+    event_keys: usize,
+    /// No more than [`Sizes::transaction_bytes`], and much quicker.
+    known_bytes: usize,
+}
+
+impl Sizes {
+    pub fn note_event(&mut self, content: &Content) {
+        let Content::Script(script) = content else { return };
+        self.event_keys += script.declared.len() + 1;
+        self.transactions.push(script.declared.iter().map(|(key, _)| *key).collect());
+        for step in &script.steps {
+            if let script::Step::Grow((account, number), letters) = *step {
+                *self.letters.entry(Key::Note(account, number)).or_default() += letters;
+            }
+        }
+    }
+
+    pub fn note_reader(&mut self, keys: &[Key]) {
+        self.transactions.push(keys.iter().copied().collect());
+    }
+
+    pub fn note_read(&mut self, keys: usize) {
+        self.read_keys += keys + 1;
+    }
+
+    /// The most that any one transaction's rows can take.
+    fn transaction_bytes(&self) -> usize {
+        let row_bytes = |key| ITEM_BYTES + self.letters.get(key).copied().unwrap_or(0);
+        self.transactions.iter().map(|keys| keys.iter().map(row_bytes).sum()).max().unwrap_or(0)
+    }
+
+    /// Whether `bytes` is within `limit_bytes` and so many transactions.
+    fn allows(&mut self, bytes: usize, limit_bytes: usize, transactions: usize) -> bool {
+        if bytes > limit_bytes + transactions * self.known_bytes {
+            self.known_bytes = self.transaction_bytes();
+        }
+        bytes <= limit_bytes + transactions * self.known_bytes
+    }
+}
+
+impl World<'_> {
+    /// Forged and flawed runs send what no client asked for.
+    fn is_measured(&self) -> bool {
+        self.scenario.flaw.is_none() && self.scenario.forged_one_in.is_none()
+    }
+
+    pub(super) fn check_data_size(&mut self, Data { name, body, .. }: &Data) -> Verdict {
+        if !self.is_measured() {
+            return Ok(());
+        }
+        let Limits { slice_bytes, small_row_bytes, declared_bytes, .. } = self.scenario.limits;
+        let Sizes { read_keys, event_keys, .. } = self.sizes;
+        let (keys, shards) = (read_keys + event_keys, self.machines.len());
+        let (bytes, limit_bytes, transactions) = match name.step {
+            Step::Declare => (
+                body.len(),
+                declared_bytes + (read_keys + 1) * ITEM_BYTES + self.history.next_id(),
+                0,
+            ),
+            Step::Lend => {
+                let (rows, bytes) = lent_rows(body);
+                (bytes, slice_bytes * 5 / 4 + rows * small_row_bytes, 1)
+            }
+            Step::Forward => (body.len(), slice_bytes / 4 + keys + shards * ITEM_BYTES, 1),
+            // Each lender and holder may have gone over its share by a row.
+            Step::Return => {
+                let lent_bytes = slice_bytes * (5 + shards) / 4 + keys * (small_row_bytes + 3);
+                (body.len(), lent_bytes + slice_bytes * 3 / 2, 2 * shards + 3)
+            }
+            Step::Outcomes => (body.len(), slice_bytes + RESULT_BYTES, 1),
+            Step::Plan | Step::Events | Step::Redirect => return Ok(()),
+        };
+        let is_bounded = self.sizes.allows(bytes, limit_bytes, transactions);
+        check!(is_bounded, Bounded, "{name} has {bytes} bytes");
+        Ok(())
+    }
+
+    pub(super) fn check_message_size(&self, message: &Message) -> Verdict {
+        let limits = self.scenario.limits;
+        let is_bounded = match message {
+            Message::Bundle(bundle) if self.is_measured() => {
+                bundle.data.iter().all(|data| data.body.len() <= limits.bundled_bytes())
+            }
+            Message::Replies(replies) => {
+                let before_last = replies.iter().rev().skip(1).map(|reply| reply.body.len());
+                before_last.sum::<usize>() < limits.replies_bytes
+            }
+            _ => true,
+        };
+        check!(is_bounded, Bounded, "{message:?} is too large");
+        Ok(())
+    }
+
+    pub(super) fn check_results_size(&self, all: &[Results]) -> Verdict {
+        for results in all.iter().filter(|results| results.count > 1) {
+            let sizes = results.iter().map(|(_, json)| json.len()).take(results.count as usize - 1);
+            let is_bounded = sizes.sum::<usize>() < self.scenario.limits.results_bytes();
+            check!(is_bounded, Bounded, "a piece of results has {} bytes", results.bytes());
+        }
+        Ok(())
+    }
+}
+
+/// How many rows a loan names, and the bytes of those that it holds. A loan that only tells a size
+/// is one number, and comes to nothing here.
+fn lent_rows(mut body: &[u8]) -> (usize, usize) {
+    let number = |body: &mut &[u8]| {
+        let (number, rest) = postcard::take_from_bytes::<usize>(body).ok()?;
+        *body = rest;
+        Some(number)
+    };
+    let holders = number(&mut body).unwrap_or(0);
+    let _ = (0..holders).try_for_each(|_| number(&mut body).map(drop));
+    let (mut rows, mut bytes) = (0, 0);
+    while let Some(bits) = number(&mut body) {
+        let row_bytes = if bits % 2 == 0 { (bits / 2).saturating_sub(1) } else { 0 };
+        (rows, bytes, body) = (rows + 1, bytes + row_bytes, &body[row_bytes..]);
+    }
+    (rows, bytes)
+}

@@ -99,7 +99,9 @@ def write_bases(cluster, _clients):
 
 def unsynced_topics(admin, sources_are_synced):
     """The topics that brokers are promised to fsync, and are not told to."""
-    topics = ["tallyway.order-log", *(TOPICS if sources_are_synced else ())]
+    topics = list(TOPICS if sources_are_synced else ())
+    if not topics:
+        return []
     answers = admin.describe_configs([ConfigResource("topic", topic) for topic in topics])
     return [topic.name for topic, answer in answers.items() if answer.result()["flush.messages"].value != "1"]
 

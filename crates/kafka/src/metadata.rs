@@ -78,7 +78,7 @@ pub struct Topic {
 pub struct Metadata {
     pub(crate) brokers: BTreeMap<BrokerId, String>,
     pub(crate) topics: BTreeMap<String, Result<Topic, ErrorCode>>,
-    has_racks: bool,
+    racks: BTreeMap<BrokerId, String>,
     /// The broker that gave this view, or else some live one.
     pub(crate) answered_by: Option<BrokerId>,
 }
@@ -89,9 +89,9 @@ impl Metadata {
         self.brokers.iter().map(|(id, address)| (*id, address.as_str()))
     }
 
-    /// Whether brokers say where they stand, so that Kafka spreads replicas over racks or zones.
-    pub fn has_racks(&self) -> bool {
-        self.has_racks
+    /// The rack or zone in which a live broker says that it stands.
+    pub fn rack(&self, broker: BrokerId) -> Option<&str> {
+        self.racks.get(&broker).map(String::as_str)
     }
 
     /// Whether the cluster counts this broker as alive.
@@ -119,7 +119,9 @@ impl Metadata {
     /// The view after a response. Its broker may be behind the one that answered last, as after
     /// a pause, so whatever we know from a later leader epoch is kept.
     pub(crate) fn updated(&self, response: MetadataResponse, asked: &str) -> Self {
-        let has_racks = response.brokers.iter().any(|broker| broker.rack.is_some());
+        let racks = (response.brokers.iter())
+            .filter_map(|broker| Some((broker.node_id.0, broker.rack.as_ref()?.to_string())))
+            .collect();
         let mut topics = self.topics.clone();
         let mut brokers: BTreeMap<_, _> = (response.brokers.iter())
             .map(|broker| (broker.node_id.0, address(&broker.host, broker.port)))
@@ -140,7 +142,7 @@ impl Metadata {
         }
         let asked = brokers.iter().find(|(_, address)| *address == asked);
         let answered_by = asked.or(brokers.first_key_value()).map(|(id, _)| *id);
-        Self { brokers, topics, has_racks, answered_by }
+        Self { brokers, topics, racks, answered_by }
     }
 }
 

@@ -44,7 +44,7 @@ pub async fn apply_layout(
     if layout == running.layout && era.has_members_of(&running.era) {
         return change.find_nothing_to_do().await;
     }
-    ensure!(config.kafka.is_some(), "an embedded ledger's layout cannot be changed");
+    ensure!(config.is_cluster(), "an embedded ledger's layout cannot be changed");
     check_addresses(&running.configure(config), config)?;
     let identity = Identity { layout, era, ..running.clone() };
     change.carry_out(proposal(identity, version), progress).await.map(|()| true)

@@ -30,6 +30,8 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
     let store = StoreConfig { url, ..Default::default() };
     let config = Config {
         store,
+        order_log: Default::default(),
+        log_servers: Vec::new(),
         kafka: None,
         security: Default::default(),
         tuning: Default::default(),

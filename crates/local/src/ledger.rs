@@ -1,4 +1,5 @@
-//! A whole cluster for one test: an application's own binary, run as nodes on one real broker.
+//! A whole cluster for one test: an application's own binary, run as nodes and a log server,
+//! on one real broker.
 //!
 //! Every method blocks, and panics with the process's log if it fails.
 
@@ -25,15 +26,19 @@ const TUNING: &str = "memory_mib = 256\ncores = 2\ncheckpoint_interval_ms = 1000
 pub struct TestLedger {
     /// The nodes, shard by shard.
     pub nodes: Vec<TestNode>,
+    /// The log servers.
+    pub log_servers: Vec<TestNode>,
     /// The broker.
     pub kafka: TestCluster,
     _ports: Ports,
 }
 
-/// One node of a [`TestLedger`].
+/// One node or log server of a [`TestLedger`].
 #[derive(Debug)]
 pub struct TestNode {
     binary: PathBuf,
+    /// The command that runs it.
+    role: &'static str,
     name: String,
     dir: PathBuf,
     http_port: u16,
@@ -44,7 +49,7 @@ impl TestLedger {
     /// Runs `init` with these starting tables. The nodes are not started yet.
     pub fn create(binary: impl AsRef<Path>, shards: u16, replicas: u16, tables: &Path) -> Self {
         let kafka = TestCluster::steady_broker();
-        let ports = Ports::reserve(2 * shards * replicas).expect("free ports");
+        let ports = Ports::reserve(2 * (shards * replicas + 1)).expect("free ports");
         let mut config = format!(
             "[store]\nurl = 'store'\n[kafka]\nbrokers = ['{}']\nreplication = 1\n[tuning]\n{TUNING}\n",
             kafka.bootstrap()
@@ -55,11 +60,17 @@ impl TestLedger {
             _ = writeln!(config, "[[nodes]]\nname = '{name}'\nshard = {shard}\ndir = '{name}'");
             _ = writeln!(config, "http = '127.0.0.1:{http_port}'\nmesh = '127.0.0.1:{mesh_port}'");
             let (binary, dir) = (binary.as_ref().into(), kafka.dir().join(&name));
-            TestNode { binary, name, dir, http_port, mesh_port }
+            TestNode { binary, role: "node", name, dir, http_port, mesh_port }
         };
         let nodes: Vec<_> = (0..shards * replicas).map(node).collect();
+        let [http_port, mesh_port] = [0, 1].map(|place| ports.port(2 * shards * replicas + place));
+        _ = writeln!(config, "[[log_servers]]\nname = 'log'\ndir = 'log'");
+        _ = writeln!(config, "http = '127.0.0.1:{http_port}'\naddress = '127.0.0.1:{mesh_port}'");
+        let (binary, name, dir) = (binary.as_ref().into(), "log".into(), kafka.dir().join("log"));
+        let log_servers =
+            vec![TestNode { binary, role: "log-server", name, dir, http_port, mesh_port }];
         fs::write(nodes[0].config_file(), config).expect("the configuration can be written");
-        let ledger = TestLedger { nodes, kafka, _ports: ports };
+        let ledger = TestLedger { nodes, log_servers, kafka, _ports: ports };
         ledger.succeeds(&["init", "--from", &tables.to_string_lossy()]);
         ledger
     }
@@ -93,6 +104,7 @@ impl TestLedger {
 
     /// As [`launch`](Self::launch), for nodes that may end at once.
     pub fn try_launch(&self) -> Result<()> {
+        bring_up(&self.log_servers, Lifetime::TiedTo(self.kafka.reaper()), PATIENCE)?;
         bring_up(&self.nodes, Lifetime::TiedTo(self.kafka.reaper()), PATIENCE).map(drop)
     }
 
@@ -105,8 +117,11 @@ impl TestLedger {
     /// ledger. The old store becomes the folder `old-store`, and the topics stay.
     pub fn abandon(&self) {
         self.kill_nodes();
+        shut_down(&self.log_servers, Duration::ZERO);
         let old_store = self.kafka.dir().join("old-store");
-        for dir in self.nodes.iter().map(|node| &node.dir).chain([&old_store]) {
+        for dir in
+            self.nodes.iter().chain(&self.log_servers).map(|node| &node.dir).chain([&old_store])
+        {
             _ = fs::remove_dir_all(dir);
         }
         fs::rename(self.kafka.dir().join("store"), old_store).expect("the store can be moved");
@@ -131,9 +146,13 @@ pub fn sorted_rows(folder: &Path, table: &str) -> Vec<String> {
 impl Drop for TestLedger {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.nodes.iter().for_each(|node| eprintln!("{}", log_tail(node)));
+            self.nodes
+                .iter()
+                .chain(&self.log_servers)
+                .for_each(|node| eprintln!("{}", log_tail(node)));
         }
         shut_down(&self.nodes, Duration::ZERO);
+        shut_down(&self.log_servers, Duration::ZERO);
     }
 }
 
@@ -198,7 +217,7 @@ impl Service for TestNode {
 
     fn signature(&self) -> Vec<OsString> {
         let config_file = self.config_file().into();
-        vec!["node".into(), "--config".into(), config_file, "--name".into(), self.name().into()]
+        vec![self.role.into(), "--config".into(), config_file, "--name".into(), self.name().into()]
     }
 
     fn prepare(&self) -> Result<Command> {

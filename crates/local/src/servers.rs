@@ -91,5 +91,5 @@ impl Servers {
 }
 
 fn controller_count(brokers: u16) -> u16 {
-    if brokers >= 3 { 3 } else { 1 }
+    if brokers >= 3 { 3 } else { brokers.min(1) }
 }

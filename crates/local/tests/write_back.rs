@@ -27,7 +27,6 @@ fn what_nobody_syncs_is_written_out_once_as_it_grows() {
     let (root, mut write_back) = (root.path(), WriteBack::default());
     let (segment, _) = create(root, "broker/payments-0/0.log");
     create(root, "s3/bucket/a.rows");
-    create(root, "broker/tallyway.order-log-0/0.log");
     create(root, "node/tables/1.sst");
     assert_eq!(write_back.round(&folders(root)), 2 * BYTES as u64);
     File::options().append(true).open(&segment).unwrap().write_all(&[7; 1 << 20]).unwrap();
@@ -42,7 +41,7 @@ fn only_files_that_their_owners_are_done_with_are_freed() {
     let (object, downloading) = create(root, "s3/bucket/a.rows");
     let (moved, set_aside) = create(root, "node/tables/1.sst");
     let (wiped, in_use) = create(root, "broker/payments-0/0.log");
-    let retired = ["broker/tallyway.order-log-0/0.log", "node/tables/2.sst"];
+    let retired = ["broker/transfers-0/0.log", "node/tables/2.sst"];
     let retired = retired.map(|name| create(root, name));
     write_back.round(&folders(root));
     fs::remove_file(object).unwrap();

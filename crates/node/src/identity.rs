@@ -23,7 +23,7 @@ pub struct Identity {
     pub fingerprint: u64,
     /// The ledger's shape.
     pub layout: Layout,
-    /// `None` for an embedded ledger.
+    /// `None` for a ledger that only takes posted events.
     pub kafka: Option<KafkaIdentity>,
     /// The era that all this holds for.
     pub era: Era,
@@ -121,6 +121,17 @@ impl Identity {
         }
     }
 
+    /// Whether the ledger is a cluster's, and not an embedded one.
+    pub fn is_cluster(&self) -> bool {
+        self.kafka.is_some() || self.era.members.iter().any(|member| member.mesh.is_some())
+    }
+
+    /// The Kafka topic in which a ledger created by Ledgerline 0.1 began its order log.
+    pub fn order_log_topic(&self) -> Option<&str> {
+        let suffix = format!("{}.order-log", self.application);
+        self.kafka.as_ref()?.topic_ids.keys().map(String::as_str).find(|it| it.ends_with(&suffix))
+    }
+
     /// Refuses a binary or a configuration that is not this ledger's in any era.
     pub fn check(&self, application: &Application, config: &Config) -> Result<()> {
         ensure!(
@@ -132,16 +143,22 @@ impl Identity {
             application.name(),
         );
         ensure!(
-            self.kafka.is_some() == config.kafka.is_some(),
-            "an embedded ledger is run with `serve`, and a cluster's with `node` and a [kafka] \
-             section; the ledger at {} is of the other kind",
+            self.is_cluster() == config.is_cluster(),
+            "an embedded ledger is run with `serve`, and a cluster's with `node` and \
+             [[log_servers]]; the ledger at {} is of the other kind",
             config.store.url,
+        );
+        ensure!(
+            self.kafka.is_some() == config.kafka.is_some(),
+            "the ledger at {} was created {} a [kafka] section, and that cannot be changed",
+            config.store.url,
+            if self.kafka.is_some() { "with" } else { "without" },
         );
         let (ours, theirs) = (config.layout(application).lanes, self.layout.lanes);
         ensure!(
             ours == theirs,
             "the ledger has {theirs} lanes, but the configuration describes {ours}. Lanes cannot \
-             be changed; set `lanes` under [kafka] as the ledger was created with",
+             be changed; set `lanes` under [order_log] as the ledger was created with",
         );
         Ok(())
     }

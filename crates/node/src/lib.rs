@@ -16,6 +16,7 @@ mod http;
 pub mod identity;
 mod inputs;
 pub mod log;
+pub mod log_server;
 mod memory;
 pub mod mesh;
 mod metrics;

@@ -23,6 +23,18 @@ fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
+#[test]
+fn every_promise_holds_through_faults_of_log_servers() {
+    let faults = "kill-log,pause-log,wipe-log,old-log-disk,corrupt-log-disk,full-log-disk,slow-log,\
+                  isolate-log,mute-log,deafen-log,cut-log,kill-log-majority,kill-logs-and-wipe-one";
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
+    let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.stdout.starts_with(b"chaos passed"));
+}
+
 /// At the usual tuning, only epochs of thousands of events are guessed at, offered or forwarded.
 #[test]
 fn every_promise_holds_through_faults_when_every_epoch_is_treated_as_large() {

@@ -6,10 +6,10 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::ensure;
 use ledgerline_engine::Checkpoint;
 use ledgerline_node::archive::Archive;
-use ledgerline_node::config::Config;
+use ledgerline_node::config::{Config, NO_LOG_SERVERS};
 use ledgerline_node::identity::Identity;
 use ledgerline_node::log::kafka::{self, Start, TopicNames};
 
@@ -44,21 +44,25 @@ pub struct Init {
 impl Init {
     pub(super) async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
         let config = Config::load(&self.config)?;
-        let brokers = config.kafka.as_ref().with_context(|| {
-            let file = self.config.display();
-            format!(
-                "{file} has no [kafka] section; add one, or run an embedded ledger with `serve`"
-            )
-        })?;
+        ensure!(
+            config.is_cluster(),
+            "{} has no [kafka] section and no [[log_servers]]; add them, or run an embedded ledger with `serve`",
+            self.config.display()
+        );
+        if config.log_servers.is_empty() {
+            tracing::warn!("no node can run yet: {NO_LOG_SERVERS}");
+        }
         let archive = Archive::open(&config.store)?;
-        if self.fix_topics {
+        if let Some(brokers) = config.kafka.as_ref().filter(|_| self.fix_topics) {
             kafka::fix(brokers, &application).await?.iter().for_each(|it| println!("Set {it}"));
         }
         if archive.identity().await?.is_some() {
             let identity = archive.current_identity().await?;
             identity.check(&application, &config)?;
             identity.check_layout(&application, &config)?;
-            kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
+            if let Some(brokers) = &config.kafka {
+                kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
+            }
             let has_source = self.from.is_some() || self.from_store.is_some();
             let tables = if has_source { " No tables were loaded." } else { "" };
             println!(
@@ -71,6 +75,14 @@ impl Init {
         let origin = match &self.from_store {
             Some(named) => Origin::Store(open_store(named, &config.store)?, self.epoch),
             None => Origin::Folder(self.from),
+        };
+        let Some(brokers) = &config.kafka else {
+            let identity = Identity::draw(&application, &config, None);
+            let (tables, _) = origin.load(&application, &identity.layout, &archive).await?;
+            let genesis = Checkpoint::genesis(&identity.layout, []);
+            archive.create_ledger(&identity, &genesis, &tables).await?;
+            println!("Created the ledger in {}. It takes only posted events.", archive.url());
+            return Ok(());
         };
         let exported = origin.positions(&application).await?;
         let prepared = kafka::prepare(brokers, &application, &archive).await?;

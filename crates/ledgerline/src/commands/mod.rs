@@ -5,7 +5,9 @@ mod change;
 mod checkpoints;
 mod init;
 mod local;
+mod log_server;
 mod node;
+mod order_log;
 mod origin;
 mod poison;
 mod results;
@@ -24,14 +26,19 @@ use crate::Application;
 pub enum Command {
     /// Creates or checks a cluster's topics, and loads its starting tables.
     Init(init::Init),
-    /// Runs Kafka, an S3 server and nodes on this machine, for development and trials.
+    /// Runs Kafka, an S3 server, log servers and nodes on this machine, for development and trials.
     #[command(subcommand)]
     Local(local::Local),
     /// Runs a durable ledger in this process, behind the HTTP API. It needs no other server.
     Serve(crate::embedded::Options),
     /// Runs one node of a cluster.
     Node(node::Node),
-    /// Shows the progress, lag and health of every node.
+    /// Runs one of the servers that hold a cluster's order log.
+    LogServer(log_server::LogServer),
+    /// Changes which log servers hold the order log.
+    #[command(subcommand)]
+    OrderLog(order_log::OrderLog),
+    /// Shows the progress, lag and health of every node and log server.
     Status(status::Status),
     /// Releases a held source partition, by giving up offsets that were deleted or cannot be read.
     SkipInput(skip_input::SkipInput),
@@ -68,6 +75,8 @@ impl Command {
             Self::Results(command) => command.run().await,
             Self::Serve(options) => serve::run(options, application).await,
             Self::Node(command) => command.run(application).await,
+            Self::LogServer(command) => command.run().await,
+            Self::OrderLog(command) => command.run().await,
             Self::Status(command) => command.run().await,
             Self::SkipInput(command) => command.run(&application).await,
             Self::Layout(command) => command.run(application).await,

@@ -26,8 +26,8 @@ impl Node {
     pub(super) async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
         let config = Config::load(&self.config)?;
         ensure!(
-            config.kafka.is_some(),
-            "{} has no [kafka] section; run an embedded ledger with `serve`",
+            config.is_cluster(),
+            "{} has neither [[log_servers]] nor [kafka]; run an embedded ledger with `serve`",
             self.config.display()
         );
         let (_, own) = config.member(&self.name)?;

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use ledgerline_node::config::Config;
-use ledgerline_node::status::{NodeOverview, Overview, Phase, Surveyor};
+use ledgerline_node::status::{LaneOverview, NodeOverview, Overview, Phase, Surveyor};
 
 const HEADINGS: [&str; 10] =
     ["NODE", "SHARD", "PHASE", "EPOCH", "LAG", "CHECKPOINT", "QUEUED", "WAITING", "EVENTS", "UP"];
+const LANE_HEADINGS: [&str; 6] = ["LANE", "LEADER", "MEMBERS", "COUNTING", "LAG", "ELECTIONS"];
 
 /// Which ledger to describe, and how.
 #[derive(Debug, clap::Args)]
@@ -37,22 +38,48 @@ impl Status {
 }
 
 fn describe(overview: &Overview) -> String {
-    let headings = HEADINGS.map(String::from);
-    let rows: Vec<_> = [headings].into_iter().chain(overview.nodes.iter().map(row)).collect();
+    let mut text = table(HEADINGS, overview.nodes.iter().map(row));
+    if !overview.lanes.is_empty() {
+        text += "\n";
+        text += &table(LANE_HEADINGS, overview.lanes.iter().map(lane_row));
+    }
+    text.extend(overview.findings.iter().map(|finding| format!("{finding}\n")));
+    let are_nodes_ready = overview.nodes.iter().all(|node| node.ready);
+    text + match (overview.healthy, overview.serving) {
+        (true, _) => "Every node is ready.\n",
+        (false, true) if are_nodes_ready => {
+            "The ledger serves, but some log server does not count.\n"
+        }
+        (false, true) => "Every shard has a ready node, but some nodes are not ready.\n",
+        _ if overview.lanes.iter().all(LaneOverview::has_majority) => {
+            "Some shard has no ready node.\n"
+        }
+        _ => "The order log cannot take batches.\n",
+    }
+}
+
+fn table<const N: usize>(headings: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let widths: [usize; HEADINGS.len()] = std::array::from_fn(width);
+    let widths: [usize; N] = std::array::from_fn(width);
     let mut text = String::new();
     for row in &rows {
         let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
         text += cells.collect::<String>().trim_end();
         text += "\n";
     }
-    text.extend(overview.findings.iter().map(|finding| format!("{finding}\n")));
-    text + match (overview.healthy, overview.serving) {
-        (true, _) => "Every node is ready.\n",
-        (false, true) => "Every shard has a ready node, but some nodes are not ready.\n",
-        (false, false) => "Some shard has no ready node.\n",
-    }
+    text
+}
+
+fn lane_row(lane: &LaneOverview) -> [String; LANE_HEADINGS.len()] {
+    [
+        lane.lane.to_string(),
+        lane.leader.clone().unwrap_or("-".into()),
+        if lane.members.is_empty() { "-".into() } else { lane.members.join(",") },
+        lane.counting.len().to_string(),
+        lane.lag.to_string(),
+        lane.elections.to_string(),
+    ]
 }
 
 fn row(node: &NodeOverview) -> [String; HEADINGS.len()] {

@@ -34,7 +34,6 @@ const SLOW_PIECE: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_millis(500);
 /// Less than this is left to the kernel.
 const LEAST_BYTES: u64 = 64 << 10;
-const ORDER_LOG: &str = ".order-log-";
 
 /// A folder, by whose files it holds.
 #[derive(Clone, Debug)]
@@ -54,7 +53,7 @@ enum Kind {
     Segment,
     /// It stays in memory, as merges will read it.
     Object,
-    /// A segment of the order log or a file of RocksDB's, which its owner writes out.
+    /// A file of RocksDB's, which its owner writes out.
     Synced,
 }
 
@@ -126,8 +125,7 @@ impl Folder {
         let name = path.file_name()?.to_str()?;
         match self {
             Folder::Broker(_) if name.ends_with(".log") || name.ends_with(".log.deleted") => {
-                let is_order_log = path.parent()?.file_name()?.to_str()?.contains(ORDER_LOG);
-                Some(if is_order_log { Kind::Synced } else { Kind::Segment })
+                Some(Kind::Segment)
             }
             Folder::Objects(_) => Some(Kind::Object),
             Folder::Node(_) if name.ends_with(".sst") => Some(Kind::Synced),

@@ -3,6 +3,7 @@
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
 //! HALTED         only if replicas disagreed; no node starts while it exists
+//! order-log.json once the lanes exist on the log servers: where their offsets begin
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta and results
 //! layers/        the indexes of bases and other merged layers
@@ -41,6 +42,7 @@ mod manifest;
 mod marks;
 mod merge;
 mod objects;
+mod order_log;
 mod part;
 mod pin;
 mod plan;
@@ -54,6 +56,7 @@ mod uploads;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use ledgerline_engine::{LaneId, Partition};
 use parking_lot::Mutex;
@@ -72,6 +75,7 @@ use self::marks::LaneMarks;
 pub use self::merge::Merged;
 use self::objects::Objects;
 pub(crate) use self::objects::block_on;
+pub use self::order_log::OrderLogOrigin;
 pub use self::part::SortedPart;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
@@ -81,8 +85,11 @@ pub(crate) use self::staging::StagedTable;
 use crate::Pace;
 use crate::config::StoreConfig;
 
+const OUTAGE_RETRY: Duration = Duration::from_secs(1);
+
 const IDENTITY: &str = "ledger.json";
 const HALTED: &str = "HALTED";
+const ORDER_LOG: &str = "order-log.json";
 const MANIFESTS: &str = "manifests";
 const PARTS: &str = "parts";
 const LAYERS: &str = "layers";
@@ -145,5 +152,20 @@ impl Archive {
             String::from_utf8_lossy(&reason).trim_end(),
             self.objects.locate(HALTED),
         )))
+    }
+}
+
+/// Repeats a request until the checkpoint store answers it, or refuses it for good.
+pub(crate) async fn patiently<T, F: Future<Output = Result<T>>>(
+    ask: impl Fn() -> F,
+) -> anyhow::Result<T> {
+    loop {
+        match ask().await {
+            Err(error) if error.is_retryable() => {
+                tracing::warn!("waiting for the archive: {error}")
+            }
+            answer => return Ok(answer?),
+        }
+        tokio::time::sleep(OUTAGE_RETRY).await;
     }
 }

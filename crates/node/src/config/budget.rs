@@ -17,7 +17,6 @@ const OPEN_COPIES: usize = 3;
 /// A fetch is compressed, and a few are on their way before a partition can be paused.
 const FETCH_GROWTH: usize = 8;
 const LEAST_BUFFER_BYTES: usize = 16 << 10;
-const AMPLE_READ_AHEAD_BYTES: usize = 8 << 20;
 
 /// One node's memory, and how much work it is home to.
 #[derive(Clone, Copy, Debug)]
@@ -71,11 +70,6 @@ impl Budget {
             total_bytes: ample.total_bytes.min(self.buffer_bytes(FETCH_GROWTH)),
             ..ample
         }
-    }
-
-    /// How far to read ahead in each lane.
-    pub(crate) fn read_ahead_bytes(self) -> usize {
-        AMPLE_READ_AHEAD_BYTES.min(self.buffer_bytes(self.lanes * 2))
     }
 
     /// What oversized epochs leave behind gets a thirty-second, and beyond that goes to disk.

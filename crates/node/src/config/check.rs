@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ledgerline_api::erased::SLOTS;
 
-use super::{Config, Mechanism, Tuning};
+use super::{Config, LogServerConfig, Mechanism, Tuning};
 use crate::security::OR_ALLOW;
 
 /// What is wrong with one field.
@@ -21,11 +21,8 @@ impl Config {
         let is_flat = self.store.more.iter().all(|location| location.more.is_empty());
         require(is_flat, "more", 0, || "list every location as [[store.more]]".into())?;
         self.tuning.check()?;
-        let Some(kafka) = &self.kafka else {
-            return require(self.nodes.len() == 1, "name", 1, || {
-                "an embedded ledger has one node; add a [kafka] section for a cluster".into()
-            });
-        };
+        self.check_order_log()?;
+        let Some(kafka) = &self.kafka else { return Ok(()) };
         let reachable = !kafka.brokers.is_empty() && kafka.brokers.iter().all(|at| is_address(at));
         require(reachable, "brokers", 0, || "list at least one broker, as host:port".into())?;
         let is_plain = kafka.sasl.as_ref().is_some_and(|sasl| sasl.mechanism == Mechanism::Plain);
@@ -33,8 +30,34 @@ impl Config {
         require(guarded, "mechanism", 0, || {
             format!("PLAIN would send the password unencrypted; add [kafka.tls], {OR_ALLOW}")
         })?;
-        require(kafka.replication > 0, "replication", 0, || "give at least 1".into())?;
-        require((1..=1024).contains(&kafka.lanes), "lanes", 0, || "give 1 to 1024".into())
+        require(kafka.replication > 0, "replication", 0, || "give at least 1".into())
+    }
+
+    fn check_order_log(&self) -> Result<(), Mistake> {
+        if !self.is_cluster() {
+            return require(self.nodes.len() == 1, "name", 1, || {
+                "an embedded ledger has one node; add [[log_servers]] for a cluster".into()
+            });
+        }
+        require((1..=1024).contains(&self.lanes()), "lanes", 0, || "give 1 to 1024".into())?;
+        let (replication, servers) = (self.log_replication(), self.log_servers.len());
+        let is_sound = [1, 3, 5].contains(&replication) && (replication <= servers || servers == 0);
+        require(is_sound, "log_servers", 0, || {
+            format!(
+                "{servers} log servers cannot keep {replication} copies of a lane; list at least as \
+                 many as `replication` under [order_log], which is 3, 5, or 1 for trials"
+            )
+        })?;
+        let mut taken = BTreeSet::new();
+        for (index, server) in self.log_servers.iter().enumerate() {
+            let LogServerConfig { name, address, http, .. } = server;
+            require(taken.insert(name), "address", index, || format!("`{name}` is listed twice"))?;
+            let is_own = is_address(address) && is_address(http) && taken.insert(address);
+            require(is_own, "address", index, || {
+                format!("give `{name}` an `address` and an `http` of its own, each as host:port")
+            })?;
+        }
+        Ok(())
     }
 
     fn check_nodes(&self) -> Result<(), Mistake> {
@@ -46,7 +69,7 @@ impl Config {
             require(names.insert(name), "name", index, || format!("`{name}` is listed twice"))?;
             require(node.shard < SLOTS, "shard", index, || format!("give less than {SLOTS}"))?;
             require(is_address(&node.http), "http", index, || "write it as host:port".into())?;
-            let reachable = node.mesh.as_deref().map_or(self.kafka.is_none(), is_address);
+            let reachable = node.mesh.as_deref().map_or(!self.is_cluster(), is_address);
             require(reachable, "mesh", index, || format!("give `{name}` one, as host:port"))?;
             let replicas = replicas_of(node.shard);
             let even = replicas == replicas_of(node.shard.saturating_sub(1));

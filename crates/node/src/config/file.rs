@@ -21,8 +21,13 @@ impl Config {
         for node in &mut config.nodes {
             node.dir = folder.join(&node.dir).components().collect();
         }
+        for server in &mut config.log_servers {
+            server.dir = folder.join(&server.dir).components().collect();
+        }
         config.security.start_at(&folder);
-        if let Some(KafkaConfig { tls, sasl, .. }) = &mut config.kafka {
+        let lane_count = config.lanes();
+        if let Some(KafkaConfig { tls, sasl, lanes, .. }) = &mut config.kafka {
+            *lanes = lane_count;
             tls.iter_mut().for_each(|files| files.start_at(&folder));
             sasl.iter_mut().for_each(|sasl| sasl.password.start_at(&folder));
         }

@@ -3,6 +3,7 @@
 mod budget;
 mod check;
 mod file;
+mod order_log;
 mod tuning;
 
 use std::collections::BTreeMap;
@@ -17,8 +18,10 @@ use serde::{Deserialize, Serialize};
 
 pub use budget::Budget;
 pub use ledgerline_kafka::Mechanism;
+pub use order_log::{LogServerConfig, NO_LOG_SERVERS, OrderLogConfig};
 pub use tuning::{Tuning, machine_memory_bytes};
 
+use self::order_log::usual_lanes;
 use crate::security::SecurityConfig;
 
 /// A whole ledger.
@@ -27,14 +30,20 @@ use crate::security::SecurityConfig;
 pub struct Config {
     /// Where checkpoints go.
     pub store: StoreConfig,
-    /// Left out for an embedded ledger.
+    /// Left out for an embedded ledger, and for a cluster that only takes posted events.
     pub kafka: Option<KafkaConfig>,
+    /// The shape of a cluster's order log.
+    #[serde(default, skip_serializing_if = "OrderLogConfig::is_default")]
+    pub order_log: OrderLogConfig,
     /// TLS and tokens for the nodes' ports.
     #[serde(default, skip_serializing_if = "SecurityConfig::is_default")]
     pub security: SecurityConfig,
     /// Numbers that most users leave alone.
     #[serde(default)]
     pub tuning: Tuning,
+    /// The servers that hold the order log. An embedded ledger has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub log_servers: Vec<LogServerConfig>,
     /// Every node. A shard's replicas are numbered in the order in which they are listed.
     pub nodes: Vec<NodeConfig>,
 }
@@ -76,9 +85,13 @@ pub struct KafkaConfig {
     /// How many brokers hold each partition. Less than 3 is for trials only.
     #[serde(default = "default_replication")]
     pub replication: u8,
-    /// How many partitions the order log has. It is fixed when the ledger is created.
-    #[serde(default = "default_lanes")]
+    /// The same as `lanes` under `[order_log]`, which overrides it. Older files have it here.
+    #[serde(default = "usual_lanes", skip_serializing)]
     pub lanes: u16,
+    /// Leaves the placement of new topics to Kafka. Otherwise each lane's sources and results go on
+    /// one of several disjoint groups of brokers, so that a slow broker delays only its own group.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub let_kafka_place_partitions: bool,
     /// Allows sources that brokers do not fsync. They are faster, but a power cut on all of a
     /// partition's brokers can lose events that Kafka acknowledged.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -141,10 +154,6 @@ fn default_replication() -> u8 {
     3
 }
 
-fn default_lanes() -> u16 {
-    8
-}
-
 /// One node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -165,9 +174,8 @@ impl Config {
     /// The ledger's shape.
     pub fn layout(&self, application: &Application) -> Layout {
         let shards = self.shards();
-        let lanes = self.kafka.as_ref().map_or(1, |kafka| kafka.lanes);
         let replicas = (self.nodes.len() / usize::from(shards)) as u8;
-        let usual = Layout::new(application, shards, replicas, lanes);
+        let usual = Layout::new(application, shards, replicas, self.lanes());
         let Tuning { events_per_executor, relay_above_shards, .. } = self.tuning;
         Layout {
             events_per_executor: events_per_executor.unwrap_or(usual.events_per_executor),

@@ -74,10 +74,9 @@ impl Config {
     /// The engine's pacing and bounds.
     pub fn settings(&self, budget: Budget) -> Settings {
         let (tuning, usual) = (&self.tuning, Settings::default());
-        let (lanes, usual_interval) = match &self.kafka {
-            Some(kafka) => (usize::from(kafka.lanes), usual.epoch_interval),
-            None => (1, EMBEDDED_EPOCH_INTERVAL),
-        };
+        let lanes = usize::from(self.lanes());
+        let usual_interval =
+            if self.is_cluster() { usual.epoch_interval } else { EMBEDDED_EPOCH_INTERVAL };
         let epoch_events = tuning.epoch_events.unwrap_or(EPOCH_EVENTS);
         let epoch_interval = tuning.epoch_interval_ms.map(Duration::from_millis);
         let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);

@@ -63,7 +63,7 @@ impl Folder {
         }
         let file = self.config_file();
         ensure!(
-            Config::load(&file)?.kafka.is_none(),
+            !Config::load(&file)?.is_cluster(),
             "{} describes a cluster; run it with `node` or `local up`",
             file.display()
         );

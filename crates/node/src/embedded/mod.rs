@@ -134,6 +134,8 @@ fn first_config() -> Config {
     Config {
         store: StoreConfig { url: ARCHIVE_FOLDER.into(), ..StoreConfig::default() },
         kafka: None,
+        order_log: Default::default(),
+        log_servers: Vec::new(),
         security: SecurityConfig::default(),
         tuning: Tuning::default(),
         nodes: vec![NodeConfig { name, shard: 0, dir, mesh: None, http }],

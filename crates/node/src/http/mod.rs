@@ -32,6 +32,7 @@ use utoipa_axum::routes;
 
 use self::admission::{Admission, Room};
 use self::error::Kind;
+pub(crate) use self::operations::OPEN_METRICS;
 use self::operations::Survey;
 use self::web_pages::Hosts;
 use crate::config::Config;
@@ -62,17 +63,49 @@ pub(crate) fn serve(
     config: &Config,
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-    let security = &config.security;
+    let admission = Admission::for_memory(config.memory_bytes());
+    let api = Arc::new(Api { desk, admission, survey: Survey::new(config) });
+    accept(listener, router(api, config)?, config, closing)
+}
+
+/// Serves other routes than a node's, with the same TLS and tokens.
+pub(crate) fn serve_routes(
+    listener: TcpListener,
+    routes: Router,
+    config: &Config,
+    closing: CancellationToken,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    accept(listener, guard(routes, config)?, config, closing)
+}
+
+fn accept(
+    listener: TcpListener,
+    router: Router,
+    Config { security, .. }: &Config,
+    closing: CancellationToken,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     security.check_http(listener.local_addr()?)?;
     let acceptor = security.http.as_ref().map(TlsFiles::acceptor).transpose();
     let acceptor = acceptor.context("in [security.http]")?.unwrap_or_default();
-    let keys = security.tokens.as_ref().map(Tokens::read_all).transpose()?.map(Arc::from);
-    let admission = Admission::for_memory(config.memory_bytes());
-    let api = Arc::new(Api { desk, admission, survey: Survey::new(config) });
-    Ok(connections::serve(listener, acceptor, router(api, keys, Hosts::new(config)), closing))
+    Ok(connections::serve(listener, acceptor, router, closing))
 }
 
-fn router(api: Arc<Api>, keys: Option<access::Keys>, hosts: Hosts) -> Router {
+/// Lets only those with a token use the routes. Without tokens, it keeps out web pages.
+fn guard<S: Clone + Send + Sync + 'static>(
+    routes: Router<S>,
+    config: &Config,
+) -> anyhow::Result<Router<S>> {
+    let keys = config.security.tokens.as_ref().map(Tokens::read_all).transpose()?;
+    Ok(match keys.map(access::Keys::from) {
+        Some(keys) => routes.route_layer(middleware::from_fn_with_state(keys, access::check)),
+        None => {
+            let hosts = Hosts::new(config);
+            routes.route_layer(middleware::from_fn_with_state(hosts, web_pages::keep_out))
+        }
+    })
+}
+
+fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
     let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(events::send_event))
         .routes(routes!(events::send_batch))
@@ -90,18 +123,14 @@ fn router(api: Arc<Api>, keys: Option<access::Keys>, hosts: Hosts) -> Router {
         .routes(routes!(operations::metrics))
         .split_for_parts();
     let router = router.route("/openapi.json", get(async move || Json(document)));
-    let router = match keys {
-        Some(keys) => router.route_layer(middleware::from_fn_with_state(keys, access::check)),
-        None => router.route_layer(middleware::from_fn_with_state(hosts, web_pages::keep_out)),
-    };
-    router
+    Ok(guard(router, config)?
         .route_layer(middleware::from_fn_with_state(api.clone(), measure))
         .merge(console::router())
         .method_not_allowed_fallback(async || {
             Kind::WrongMethod.because("this route needs another method; see /openapi.json")
         })
         .fallback(async || Kind::NotFound.because("there is no such route; see /openapi.json"))
-        .with_state(api)
+        .with_state(api))
 }
 
 async fn measure(State(api): Shared, route: MatchedPath, request: Request, next: Next) -> Response {

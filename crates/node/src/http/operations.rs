@@ -18,7 +18,7 @@ use crate::config::{Config, NodeConfig};
 use crate::poison::Testimony;
 use crate::status::{Overview, Status, Surveyor};
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+pub(crate) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// However many consoles are open, the other nodes are asked no more often than this.
 const OVERVIEW_LIFETIME: Duration = Duration::from_millis(500);
 
@@ -158,7 +158,7 @@ pub(super) async fn status(State(api): Shared) -> Json<Status> {
 )]
 pub(super) async fn overview(State(api): Shared) -> Result<Json<Overview>, Error> {
     let config = &api.survey.config;
-    if config.kafka.is_none() {
+    if !config.is_cluster() {
         return Ok(Json(Overview::of_embedded(&config.nodes[0], api.desk.status().await)));
     }
     let failed = |error| Kind::Internal.because(format!("cannot ask the other nodes: {error:#}"));

@@ -37,7 +37,9 @@ impl Hosts {
         if config.security.allow_insecure_network {
             return Hosts::Any;
         }
-        Hosts::Local(config.nodes.iter().filter_map(|node| name_in(node.http.as_bytes())).collect())
+        let nodes = config.nodes.iter().map(|node| &node.http);
+        let addresses = nodes.chain(config.log_servers.iter().map(|server| &server.http));
+        Hosts::Local(addresses.filter_map(|address| name_in(address.as_bytes())).collect())
     }
 
     fn include(&self, host_header: &[u8]) -> bool {

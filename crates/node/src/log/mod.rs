@@ -1,10 +1,12 @@
 //! The sources, the order log and the results, as one thing that a replica gives commands to.
 //!
-//! A cluster keeps all three in Kafka. The embedded ledger queues its events in memory, keeps its
+//! A cluster keeps its order log on log servers, and the other two in Kafka. The embedded ledger queues its events in memory, keeps its
 //! order log in local files, and hands results only to the clients that wait for them.
 
+pub mod cluster;
 pub mod embedded;
 pub mod kafka;
+pub mod order;
 
 use std::ops::Range;
 
@@ -12,7 +14,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Checkpoint, Epoch, LogCommand, SourceState, Ticket};
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
+use crate::Inputs;
 use crate::status::{Alert, HeldResults, SourceLag};
 
 /// One replica's sources, order log and publisher. It answers through [`Inputs`](crate::Inputs),
@@ -93,4 +98,20 @@ pub enum SubmitError {
     /// Some or all of them may have been added, and then they will take effect.
     #[error("{0}")]
     Unknown(String),
+}
+
+type Tasks = JoinSet<anyhow::Result<()>>;
+
+/// Runs the tasks until the handle is dropped, and stops the node if any of them fails or panics.
+fn supervise(mut tasks: Tasks, inputs: &Inputs) -> AbortOnDropHandle<()> {
+    let inputs = inputs.clone();
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        while let Some(ended) = tasks.join_next().await {
+            match ended {
+                Ok(Err(error)) => return inputs.fail(error),
+                Err(error) if error.is_panic() => return inputs.fail(error.into()),
+                Ok(Ok(())) | Err(_) => {}
+            }
+        }
+    }))
 }

@@ -38,20 +38,23 @@ const REPEAT_REFUSAL_AFTER: Duration = Duration::from_secs(60);
 /// A listening socket that can be closed at once, without waiting for the task that uses it.
 pub(super) struct Listener(Mutex<Option<TcpListener>>);
 
+/// An IP address or `localhost` is bound as it is. Another name may mean one address here and
+/// another to peers, so for it the server listens on every interface.
+pub(crate) fn bind(address: &str) -> io::Result<TcpListener> {
+    address.parse().map(listen).unwrap_or_else(|_| {
+        let (host, port) = address.rsplit_once(':').ok_or(io::ErrorKind::InvalidInput)?;
+        let port = port.parse().map_err(|_| io::ErrorKind::InvalidInput)?;
+        let on = |ip: IpAddr| listen(SocketAddr::new(ip, port));
+        if host == "localhost" {
+            return on(Ipv4Addr::LOCALHOST.into());
+        }
+        on(Ipv6Addr::UNSPECIFIED.into()).or_else(|_| on(Ipv4Addr::UNSPECIFIED.into()))
+    })
+}
+
 impl Listener {
-    /// An IP address or `localhost` is bound as it is. Another name may mean one address here and
-    /// another to peers, so for it the node listens on every interface.
     pub fn bind(address: &str) -> anyhow::Result<Listener> {
-        let bound = address.parse().map(listen).unwrap_or_else(|_| {
-            let (host, port) = address.rsplit_once(':').ok_or(io::ErrorKind::InvalidInput)?;
-            let port = port.parse().map_err(|_| io::ErrorKind::InvalidInput)?;
-            let on = |ip: IpAddr| listen(SocketAddr::new(ip, port));
-            if host == "localhost" {
-                return on(Ipv4Addr::LOCALHOST.into());
-            }
-            on(Ipv6Addr::UNSPECIFIED.into()).or_else(|_| on(Ipv4Addr::UNSPECIFIED.into()))
-        });
-        let listener = bound.with_context(|| {
+        let listener = bind(address).with_context(|| {
             format!(
                 "cannot listen for peers at {address}; check that this node is not running \
                  already, and that its `mesh` address is a free port of this machine"

@@ -31,6 +31,7 @@ use tokio::task::JoinSet;
 
 use self::handshake::Credentials;
 use self::inbound::Listener;
+pub(crate) use self::inbound::bind;
 use self::intake::Intake;
 use self::kept::Kept;
 use self::link::Link;

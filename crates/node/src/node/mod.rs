@@ -25,7 +25,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
-use crate::archive::{Archive, ArchiveError};
+use crate::archive::{Archive, patiently};
 use crate::changes::Watch;
 use crate::config::{Config, NodeConfig};
 use crate::desk::Desk;
@@ -43,7 +43,6 @@ const KEPT_DATA_FOLDER: &str = "kept";
 /// How long each step of a shutdown may take. Cutting one short loses nothing that had a result.
 const SHUTDOWN_STEP: Duration = Duration::from_secs(3);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
-const ARCHIVE_RETRY: Duration = Duration::from_secs(1);
 
 /// A node whose HTTP API is up. It answers 503 until it runs.
 pub struct Node {
@@ -207,7 +206,7 @@ impl Node {
         match error.downcast_ref() {
             Some(StoreError::Jammed { .. }) => {}
             Some(StoreError::Disk { .. }) if is_mending => {}
-            Some(cause) if cause.is_full_disk() && self.config.kafka.is_some() => {}
+            Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}
             _ => return Err(error),
         }
         tracing::warn!("opening the store again: {error:#}");
@@ -314,19 +313,5 @@ impl Node {
     async fn close_http(&self) {
         self.http_closing.cancel();
         let _ = timeout(SHUTDOWN_STEP, self.http.wait()).await;
-    }
-}
-
-pub(crate) async fn patiently<T, F: Future<Output = Result<T, ArchiveError>>>(
-    ask: impl Fn() -> F,
-) -> Result<T> {
-    loop {
-        match ask().await {
-            Err(error) if error.is_retryable() => {
-                tracing::warn!("waiting for the archive: {error}")
-            }
-            answer => return Ok(answer?),
-        }
-        sleep(ARCHIVE_RETRY).await;
     }
 }

@@ -16,8 +16,8 @@ use crate::desk::Running;
 use crate::driver::{Driver, Shell, Workers};
 use crate::identity::Identity;
 use crate::log::Log;
+use crate::log::cluster::ClusterLog;
 use crate::log::embedded::EmbeddedLog;
-use crate::log::kafka::KafkaLog;
 use crate::mesh::Mesh;
 use crate::poison::{Sentry, Tenure};
 use crate::spill::spill_into;
@@ -107,10 +107,17 @@ impl Node {
         inputs: &Inputs,
     ) -> Result<Arc<dyn Log>> {
         let application = Arc::clone(application);
-        if let Some(kafka) = &self.config.kafka {
-            let (kafka, shard) = ((kafka, self.budget(role)), id.shard);
-            let log =
-                KafkaLog::start(kafka, &application, identity, shard, checkpoint, archive, inputs);
+        if self.config.is_cluster() {
+            let (config, shard) = ((&self.config, self.budget(role)), id.shard);
+            let log = ClusterLog::start(
+                config,
+                &application,
+                identity,
+                shard,
+                checkpoint,
+                archive,
+                inputs,
+            );
             return Ok(Arc::new(log.await?));
         }
         let (folder, ledger, inputs) =
@@ -123,8 +130,8 @@ impl Node {
         let folder = self.own.dir.join(KEPT_DATA_FOLDER);
         let config = role.identity.configure(&self.config);
         let start =
-            |_| Mesh::start(&config, (role.identity, cases), role.id, &folder, inputs.clone());
-        Ok(self.config.kafka.as_ref().map(start).transpose()?.map(Arc::new))
+            || Mesh::start(&config, (role.identity, cases), role.id, &folder, inputs.clone());
+        Ok(self.config.is_cluster().then(start).transpose()?.map(Arc::new))
     }
 }
 

@@ -38,7 +38,7 @@ pub(super) async fn warm_up_or_start_over(
     };
     let store = stores.of(identity, id.shard).await?;
     let warmed = warm_up(&store).await;
-    if !store.is_corrupt() || identity.kafka.is_none() {
+    if !store.is_corrupt() || !identity.is_cluster() {
         return warmed;
     }
     drop(store);

@@ -31,7 +31,7 @@ use self::sentry::Hang;
 pub(crate) use self::sentry::{Sentry, Tenure};
 pub use self::suspect::Exhibit;
 use self::suspect::Suspect;
-use crate::archive::{Archive, ArchiveError, Case, Finding};
+use crate::archive::{Archive, ArchiveError, Case, Finding, patiently};
 use crate::status::Alert;
 
 /// The stack of every thread that runs the application, on a node and in a trial.
@@ -157,9 +157,9 @@ impl Quarantine {
     ) -> Result<Arc<Sentry>> {
         let (build, archive) = (build().await?, &tenure.archive);
         if self.state.lock().build.is_none() {
-            crate::node::patiently(|| archive.note_build(node, build, checkpoint)).await?;
+            patiently(|| archive.note_build(node, build, checkpoint)).await?;
         }
-        crate::node::patiently(|| self.read_cases(archive)).await?;
+        patiently(|| self.read_cases(archive)).await?;
         let state = &mut *self.state.lock();
         let scope = (tenure.ledger, tenure.era, build);
         let is_open = |suspect: &Suspect| {

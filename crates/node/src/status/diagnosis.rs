@@ -24,7 +24,7 @@ pub(crate) fn stall(report: &Report) -> Option<String> {
 
 fn cure(wait: Wait) -> &'static str {
     match wait {
-        Wait::Batch(_) => "check the brokers of that partition, and their disks",
+        Wait::Batch(_) => "check the log servers of that lane, and their disks",
         Wait::Data(..) => "see that one of that shard's nodes runs, and what it waits for",
         Wait::Ingestion | Wait::Rows => "check this node's disk, and its log",
     }

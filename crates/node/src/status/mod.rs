@@ -3,6 +3,7 @@
 mod activity;
 mod alert;
 mod diagnosis;
+mod order_log;
 mod overview;
 
 use std::fmt;
@@ -16,6 +17,8 @@ use utoipa::ToSchema;
 pub use self::activity::{Activity, HotKey, RecentEpochs, SourceLag};
 pub use self::alert::{Alert, HeldResults};
 pub(crate) use self::diagnosis::stall;
+pub(crate) use self::order_log::log_server_trouble;
+pub use self::order_log::{LaneOverview, LogServerOverview};
 pub use self::overview::{NodeOverview, Overview, Surveyor};
 use crate::mesh::MeshReport;
 use crate::store::StoreReport;

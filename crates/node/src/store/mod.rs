@@ -86,7 +86,7 @@ impl Store {
         let expiry = Expiry::new(application);
         let open = || open_database(&folder, &names, &expiry, database_bytes, resources.cores);
         let (database, mark) = match open() {
-            Err(StoreError::Corrupt { problem, folder: path }) if identity.kafka.is_some() => {
+            Err(StoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
                 folder.set_aside()?;
                 open()?

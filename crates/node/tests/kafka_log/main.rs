@@ -2,7 +2,6 @@
 
 mod lost_answer;
 mod odd_sources;
-mod order;
 mod retention;
 mod sources;
 mod stock;
@@ -23,8 +22,8 @@ use ledgerline_node::Inputs;
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::{Budget, KafkaConfig, StoreConfig};
 use ledgerline_node::identity::Identity;
-use ledgerline_node::log::Log;
 use ledgerline_node::log::kafka::{self, KafkaLog, TopicNames};
+use ledgerline_node::log::order::CaughtUp;
 use parking_lot::Mutex;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -84,6 +83,7 @@ impl Ledger {
             fetch_interval_ms: None,
             allow_event_loss_on_power_cut: false,
             allow_event_loss_by_retention: false,
+            let_kafka_place_partitions: false,
             trim_sources_after_seconds: None,
             created_sources: Vec::new(),
             sync_inputs: None,
@@ -143,9 +143,10 @@ impl Ledger {
         let (sender, inputs) = Inputs::new();
         let Self { config, application, .. } = self;
         let config = (config, Budget::new(8 << 30, application, &identity.layout));
-        let log =
-            KafkaLog::start(config, application, identity, ShardId(0), genesis, &archive, &sender);
-        Ok(Node { log: log.await?, inputs })
+        let caught_up = CaughtUp::new(1);
+        let shard = (ShardId(0), caught_up.clone());
+        let log = KafkaLog::start(config, application, identity, shard, genesis, &archive, &sender);
+        Ok(Node { log: log.await?, caught_up, inputs })
     }
 
     async fn start(&self) -> Node {
@@ -155,6 +156,7 @@ impl Ledger {
 
 struct Node {
     log: KafkaLog,
+    caught_up: CaughtUp,
     inputs: Receiver<anyhow::Result<Input>>,
 }
 
@@ -222,23 +224,9 @@ impl Node {
         }
     }
 
-    /// One answer to `ReadLog`.
-    fn read_log(&self, offset: i64) -> (Vec<(i64, bytes::Bytes)>, bool) {
-        self.log.handle(LogCommand::ReadLog { lane: LANE, offset });
-        self.log_answer()
-    }
-
-    fn log_answer(&self) -> (Vec<(i64, bytes::Bytes)>, bool) {
-        self.wait_for(|input| match input {
-            Input::Log { records, at_end, .. } => Some((records, at_end)),
-            _ => None,
-        })
-    }
-
-    /// Reads an empty lane to its end and waits there, as a replica that has caught up does.
+    /// Plays a replica that has read its lane to the end.
     fn catch_up(&self) {
-        assert_eq!(self.read_log(0), (Vec::new(), true));
-        self.log.handle(LogCommand::ReadLog { lane: LANE, offset: 0 });
+        self.caught_up.set(LANE, true);
     }
 }
 

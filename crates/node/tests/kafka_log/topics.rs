@@ -1,5 +1,7 @@
 //! Topics that are missing, replaced, used or unsafe, and brokers that are down.
 
+use ledgerline_kafka::{BatchWriter, Compression, TopicPartition};
+
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -8,14 +10,12 @@ async fn creating_topics_may_be_repeated_and_syncs_what_it_should() {
     let ids = |ledger: &Ledger| ledger.created.clone().unwrap().0.kafka.unwrap().topic_ids;
     let first_ids = ids(&ledger);
     ledger.create().await.unwrap();
-    assert_eq!((ids(&ledger), first_ids.len()), (first_ids, 3));
+    assert_eq!((ids(&ledger), first_ids.len()), (first_ids, 2));
 
     let mut unsynced = Ledger::planned(shared_broker(), 1);
     unsynced.config.allow_event_loss_on_power_cut = true;
     unsynced.create().await.unwrap();
-    for (topic, fsyncs) in
-        [(ledger.names.order(), true), (ledger.source(), true), (unsynced.source(), false)]
-    {
+    for (topic, fsyncs) in [(ledger.source(), true), (unsynced.source(), false)] {
         let settings = ledger.client.topic_settings(topic).await.unwrap();
         assert_eq!(settings["flush.messages"] == "1", fsyncs, "{topic}");
     }
@@ -24,15 +24,13 @@ async fn creating_topics_may_be_repeated_and_syncs_what_it_should() {
 #[tokio::test(flavor = "multi_thread")]
 async fn every_unsafe_setting_is_refused_with_its_fix() {
     let mut ledger = Ledger::planned(shared_broker(), 1);
-    let (results, order) =
-        (ledger.names.results(STREAM).to_owned(), ledger.names.order().to_owned());
+    let results = ledger.names.results(STREAM).to_owned();
     let source = ledger.source().to_owned();
     ledger
         .create_topic(&source, 2, &[("cleanup.policy", "compact"), ("retention.ms", "60000")])
         .await;
     ledger.create_topic(&results, 2, &[("unclean.leader.election.enable", "true")]).await;
-    ledger.create_topic(&order, 1, &[("retention.bytes", "1000000")]).await;
-    (ledger.config.replication, ledger.config.lanes) = (3, 2);
+    ledger.config.replication = 3;
 
     let error = ledger.create().await.unwrap_err();
     for (topic, fix) in [
@@ -42,14 +40,10 @@ async fn every_unsafe_setting_is_refused_with_its_fix() {
         (&source, "min.insync.replicas=2"),
         (&results, "unclean.leader.election.enable=false"),
         (&results, "message.timestamp.type=LogAppendTime"),
-        (&order, "flush.messages=1"),
-        (&order, "retention.ms=-1"),
-        (&order, "retention.bytes=-1"),
-        (&order, "max.message.bytes=8388608"),
     ] {
         assert_says(&error, &[&format!("--topic {topic} --add-config {fix}")]);
     }
-    assert_says(&error, &["replication factor of 1", "has 1 partitions, but `lanes`"]);
+    assert_says(&error, &["replication factor of 1"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -72,10 +66,12 @@ async fn too_few_brokers_are_refused() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_topics_of_another_ledger_are_refused() {
     let mut ledger = Ledger::new().await;
-    let node = ledger.start().await;
-    node.log.handle(LogCommand::Append { lane: LANE, batch: "batch".into() });
-    while node.read_log(0).0.is_empty() {}
-    assert_says(ledger.create().await.unwrap_err(), &[ledger.names.order(), "topic_prefix"]);
+    let results = ledger.names.results(STREAM).to_owned();
+    let (partition, mut batch) = (TopicPartition::new(results.as_str(), 0), BatchWriter::default());
+    batch.push(None, Some(b"result"), &[]);
+    let leader = ledger.client.connect_to_leader(&partition).await.unwrap();
+    leader.produce_one(&partition, batch.finish(None, Compression::None)).await.unwrap();
+    assert_says(ledger.create().await.unwrap_err(), &[&results, "topic_prefix"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -118,7 +114,7 @@ async fn unreachable_brokers_fail_init_and_are_waited_for_by_a_node() {
         ledger.kafka.restart();
     };
     let (node, ()) = tokio::join!(ledger.start(), outage);
-    assert_eq!(node.read_log(0), (Vec::new(), true));
+    node.wait_for(|input| matches!(input, Input::Partition(_)).then_some(()));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -39,6 +39,8 @@ pub enum Fault {
     DeafenNode,
     /// A node reaches everything but Kafka.
     CutKafka,
+    /// A node reaches everything but the log servers.
+    CutLog,
     /// A node reaches everything but the object store.
     CutStore,
     /// The nodes fall into two sides that do not reach each other.
@@ -53,6 +55,30 @@ pub enum Fault {
     KillNodes,
     /// Every node is killed, and loses its disk.
     WipeNodes,
+    /// A log server is killed.
+    KillLog,
+    /// A log server is frozen.
+    PauseLog,
+    /// A log server is killed, and loses its disk.
+    WipeLog,
+    /// A log server is killed, and gets back the disk that it had earlier.
+    OldLogDisk,
+    /// A log server is killed, and some of its files are garbled or cut short.
+    CorruptLogDisk,
+    /// A log server can write no more to any file.
+    FullLogDisk,
+    /// All of a log server's connections are slow.
+    SlowLog,
+    /// A log server reaches nothing, and nothing reaches it.
+    IsolateLog,
+    /// A log server cannot call the others, though they can call it.
+    MuteLog,
+    /// The other log servers cannot call one, though it can call them.
+    DeafenLog,
+    /// Two of the three log servers are killed at once.
+    KillLogMajority,
+    /// Every log server is killed at once, and one of them loses its disk.
+    KillLogsAndWipeOne,
     /// The object store is killed or frozen.
     StoreOutage,
     /// A broker is killed.
@@ -63,7 +89,7 @@ pub enum Fault {
     WipeBroker,
     /// Every process is killed at once.
     KillEverything,
-    /// Nodes and brokers are killed at once, and topics that are not synced lose their tails.
+    /// Nodes, log servers and brokers are killed at once, and topics that are not synced lose their tails.
     PowerLoss,
     /// The same befalls Kafka alone, and the nodes live to see it.
     KafkaPowerLoss,
@@ -82,11 +108,13 @@ impl Fault {
         use Fault::*;
         match self {
             KillNode | PauseNode | WipeNode | CorruptDisk | OldDisk | FullDisk | Twin
-            | SlowNode | IsolateNode | MuteNode | DeafenNode | CutKafka | CutStore => {
+            | SlowNode | IsolateNode | MuteNode | DeafenNode | CutKafka | CutLog | CutStore => {
                 shape.replicas >= 2
             }
             KillBroker | PauseBroker | WipeBroker => shape.brokers >= 3,
-            StoreOutage | ForeignWriter => true,
+            KillLog | PauseLog | WipeLog | OldLogDisk | CorruptLogDisk | FullLogDisk | SlowLog
+            | IsolateLog | MuteLog | DeafenLog | StoreOutage | ForeignWriter => true,
+            KillLogMajority | KillLogsAndWipeOne => false,
             Split | CutLinks | KillShard | WipeShard | KillNodes | WipeNodes | KillEverything
             | PowerLoss | KafkaPowerLoss => false,
         }
@@ -96,6 +124,26 @@ impl Fault {
     fn strikes_kafka(self) -> bool {
         use Fault::*;
         matches!(self, KillBroker | PauseBroker | WipeBroker | KillEverything) || self.cuts_power()
+    }
+
+    /// Likewise for the order log.
+    fn strikes_log(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            KillLog
+                | PauseLog
+                | WipeLog
+                | OldLogDisk
+                | CorruptLogDisk
+                | FullLogDisk
+                | SlowLog
+                | IsolateLog
+                | MuteLog
+                | DeafenLog
+                | KillLogMajority
+                | KillLogsAndWipeOne
+        )
     }
 
     pub(super) fn cuts_power(self) -> bool {
@@ -125,7 +173,11 @@ pub struct Round {
 /// The rounds that a seed stands for, drawn from `faults`, which must not be empty.
 pub fn schedule(seed: u64, faults: &[Fault], rounds: usize) -> Vec<Round> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let extras: Vec<_> = faults.iter().copied().filter(|fault| !fault.strikes_kafka()).collect();
+    let extras: Vec<_> = faults
+        .iter()
+        .copied()
+        .filter(|fault| !fault.strikes_kafka() && !fault.strikes_log())
+        .collect();
     let mut deck = Vec::new();
     let deal = |_| {
         if deck.is_empty() {

@@ -5,21 +5,26 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_local::{
     BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Servers, Service, Size, bring_up, cores, find,
     shut_down,
 };
 use ledgerline_node::config::{
-    Config, KafkaConfig, Mechanism, SaslConfig, StoreConfig, Tuning, machine_memory_bytes,
+    Config, KafkaConfig, Mechanism, OrderLogConfig, SaslConfig, StoreConfig, Tuning,
+    machine_memory_bytes,
 };
 use ledgerline_node::security::SecurityConfig;
+use ledgerline_node::status::{LaneOverview, Overview, Surveyor};
 use ledgerline_security::TestFiles;
 use serde_json::{Value, json};
+use tokio::runtime::Handle;
 
+use super::log_server::LogServer;
 use super::node::{Node, loopback};
 use super::shape::Shape;
 use super::write_back::WriteBackProcess;
@@ -43,12 +48,14 @@ const SELDOM_FLUSH: &str = "log.flush.interval.ms=600000";
 pub const START_PATIENCE: Duration = Duration::from_secs(600);
 /// A broker that is killed instead has to check its logs at the next start.
 pub const STOP_PATIENCE: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Cluster {
     pub dir: PathBuf,
     pub shape: Shape,
     pub servers: Servers,
     write_back: WriteBackProcess,
+    pub log_servers: Vec<LogServer>,
     pub nodes: Vec<Node>,
 }
 
@@ -72,8 +79,17 @@ impl Cluster {
             probe: "/readyz",
             io_threads,
         });
+        let log_servers = shape.log_servers().map(|(name, [http, address])| LogServer {
+            dir: dir.join(&name),
+            name,
+            config_file: dir.join(CONFIG_FILE),
+            http: loopback(http),
+            address: loopback(address),
+            secured: secured.clone(),
+        });
+        let (nodes, log_servers) = (nodes.collect(), log_servers.collect());
         let write_back = WriteBackProcess::of(dir);
-        Cluster { dir: dir.to_owned(), servers, write_back, nodes: nodes.collect(), shape }
+        Cluster { dir: dir.to_owned(), servers, write_back, log_servers, nodes, shape }
     }
 
     /// The cluster in `dir`, if there is one.
@@ -104,6 +120,7 @@ impl Cluster {
     fn paths(&self) -> Vec<PathBuf> {
         let nodes = self.nodes.iter().map(|node| node.dir.clone());
         let servers = self.servers.all().into_iter().map(|server| server.dir);
+        let servers = servers.chain(self.log_servers.iter().map(|server| server.dir.clone()));
         let servers = servers.chain([self.write_back.dir().to_owned()]);
         let files = [CONFIG_FILE, LISTING_FILE, SHAPE_FILE].map(|file| self.dir.join(file));
         nodes.chain(servers).chain(self.secrets_dir()).chain(files).collect()
@@ -119,11 +136,31 @@ impl Cluster {
 
     pub fn start_servers(&self) -> Result<()> {
         bring_up(&self.servers.all(), Lifetime::Detached, START_PATIENCE)?;
+        bring_up(&self.log_servers, Lifetime::Detached, START_PATIENCE)?;
         bring_up(std::slice::from_ref(&self.write_back), Lifetime::Detached, START_PATIENCE)
     }
 
     pub fn start_nodes(&self) -> Result<()> {
-        bring_up(&self.nodes, Lifetime::Detached, START_PATIENCE)
+        bring_up(&self.nodes, Lifetime::Detached, START_PATIENCE)?;
+        self.await_order_log()
+    }
+
+    /// Nodes are ready with a majority of each lane. This waits for the other log servers too, so
+    /// that the cluster is ready for its next fault.
+    fn await_order_log(&self) -> Result<()> {
+        let config = Config::load(&self.config_file())?;
+        let (surveyor, deadline) = (Surveyor::new(&config)?, Instant::now() + START_PATIENCE);
+        let is_whole =
+            |lane: &LaneOverview| lane.is_whole() && lane.members.len() >= config.log_replication();
+        loop {
+            let Overview { lanes, findings, .. } = Handle::current().block_on(surveyor.survey(&[]));
+            if lanes.iter().all(is_whole) {
+                return Ok(());
+            }
+            let findings = findings.join("\n");
+            ensure!(Instant::now() < deadline, "some log server does not count yet.\n{findings}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
     }
 
     /// Brokers go before the controllers, which they need in order to stop cleanly.
@@ -132,6 +169,7 @@ impl Cluster {
         if let Some(next) = self.shape.next.clone() {
             shut_down(&Cluster::new(&self.dir, *next).nodes, patience);
         }
+        shut_down(&self.log_servers, patience);
         shut_down(&self.servers.brokers, patience);
         shut_down(&self.servers.all(), patience);
         shut_down(std::slice::from_ref(&self.write_back), Duration::ZERO);
@@ -172,7 +210,7 @@ impl Cluster {
                 anonymous: true,
                 ..StoreConfig::default()
             },
-            kafka: Some(KafkaConfig {
+            kafka: (self.shape.brokers > 0).then(|| KafkaConfig {
                 brokers: self.servers.brokers.iter().map(|broker| broker.address()).collect(),
                 topic_prefix: String::new(),
                 foreign_records: Default::default(),
@@ -180,6 +218,7 @@ impl Cluster {
                 lanes: self.shape.lanes,
                 allow_event_loss_on_power_cut: self.shape.unsynced_sources,
                 allow_event_loss_by_retention: false,
+                let_kafka_place_partitions: false,
                 trim_sources_after_seconds: None,
                 created_sources: Vec::new(),
                 sync_inputs: None,
@@ -191,6 +230,8 @@ impl Cluster {
                     password: files.kafka_password(),
                 }),
             }),
+            order_log: OrderLogConfig { lanes: Some(self.shape.lanes), replication: None },
+            log_servers: self.log_servers.iter().map(LogServer::config).collect(),
             security: secured.as_ref().map(SecurityConfig::for_trials).unwrap_or_default(),
             tuning,
             nodes: self.nodes.iter().map(Node::config).collect(),
@@ -208,11 +249,15 @@ impl Cluster {
     /// Writes `cluster.json`. A process that is down has a null `pid`.
     pub fn write_listing(&self) -> Result<()> {
         let servers = &self.servers;
-        let nodes = self.nodes.iter().map(|node| entry(node, "node", Some(node)));
+        let nodes = self.nodes.iter().map(|it| entry(it, "node", Some(it.shard), Some(it.http)));
         let processes: Vec<Value> = nodes
-            .chain(servers.brokers.iter().map(|broker| entry(broker, "broker", None)))
-            .chain(servers.controllers.iter().map(|server| entry(server, "controller", None)))
-            .chain([entry(&servers.s3, "s3", None), entry(&self.write_back, "write-back", None)])
+            .chain(self.log_servers.iter().map(|it| entry(it, "log", None, Some(it.http))))
+            .chain(servers.brokers.iter().map(|broker| entry(broker, "broker", None, None)))
+            .chain(servers.controllers.iter().map(|server| entry(server, "controller", None, None)))
+            .chain([
+                entry(&servers.s3, "s3", None, None),
+                entry(&self.write_back, "write-back", None, None),
+            ])
             .collect();
         let listing = json!({
             "kafka": servers.bootstrap(),
@@ -251,13 +296,18 @@ pub fn no_cluster_in(dir: &Path) -> anyhow::Error {
     anyhow!("{} holds no cluster; name the --dir that `local up` was given", dir.display())
 }
 
-fn entry(service: &impl Service, role: &str, node: Option<&Node>) -> Value {
+fn entry(
+    service: &impl Service,
+    role: &str,
+    shard: Option<u16>,
+    http: Option<SocketAddr>,
+) -> Value {
     json!({
         "name": service.name(),
         "role": role,
         "pid": find(service).map(|process| process.pid()),
         "dir": service.dir().to_string_lossy(),
-        "shard": node.map(|node| node.shard),
-        "http": node.map(|node| node.http),
+        "shard": shard,
+        "http": http,
     })
 }

@@ -1,6 +1,7 @@
 //! `local`: a whole cluster on one machine, or one of its servers, as separate processes.
 
 mod cluster;
+mod log_server;
 mod node;
 mod resize;
 mod shape;

@@ -48,18 +48,21 @@ impl Node {
             http: self.http.to_string(),
         }
     }
+}
 
-    fn readiness_status(&self) -> Result<[u8; 3]> {
-        let socket = TcpStream::connect_timeout(&self.http, PROBE_TIMEOUT)?;
+/// Whether a `GET` of this route gets a 200.
+pub fn answers_ok(http: SocketAddr, secured: Option<&TestFiles>, route: &str) -> bool {
+    let ask = || -> Result<_> {
+        let socket = TcpStream::connect_timeout(&http, PROBE_TIMEOUT)?;
         socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
-        let tls = self.secured.as_ref().map(|files| files.client().connector()).transpose()?;
-        let mut socket = tls.unwrap_or_default().secure_blocking(socket, &self.http.to_string())?;
-        socket.write_all(format!("GET {} HTTP/1.0\r\n\r\n", self.probe).as_bytes())?;
+        let tls = secured.map(|files| files.client().connector()).transpose()?;
+        let mut socket = tls.unwrap_or_default().secure_blocking(socket, &http.to_string())?;
+        socket.write_all(format!("GET {route} HTTP/1.0\r\n\r\n").as_bytes())?;
         let mut start = *b"HTTP/1.0 ???";
         socket.read_exact(&mut start)?;
-        let [.., hundreds, tens, ones] = start;
-        Ok([hundreds, tens, ones])
-    }
+        Ok(start)
+    };
+    ask().is_ok_and(|start| start.ends_with(b"200"))
 }
 
 impl Service for Node {
@@ -87,6 +90,6 @@ impl Service for Node {
     }
 
     fn is_serving(&self) -> bool {
-        self.readiness_status().is_ok_and(|status| &status == b"200")
+        answers_ok(self.http, self.secured.as_ref(), self.probe)
     }
 }

@@ -1,6 +1,7 @@
 //! How many of each process a local cluster has, and on which ports. It is kept in `local.json`.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,6 +9,7 @@ use ledgerline_local::{Servers, port_is_free};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_PORT_BASE: u16 = 19_092;
+const DEFAULT_LOG_SERVERS: u16 = 3;
 
 /// The flags that shape a cluster. On an existing folder, each may be left out.
 #[derive(Debug, clap::Args)]
@@ -18,10 +20,13 @@ pub struct ShapeFlags {
     /// How many nodes hold each shard [default: 2]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=3))]
     replicas: Option<u16>,
-    /// How many Kafka brokers to run [default: 3]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=32))]
+    /// How many Kafka brokers to run; with 0, the cluster takes only posted events [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(0..=32))]
     brokers: Option<u16>,
-    /// How many partitions the order log has [default: 4]
+    /// How many log servers hold the order log: 3 or more, or 1 with no second copy [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=32))]
+    log_servers: Option<u16>,
+    /// How many lanes the order log has [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     lanes: Option<u16>,
     /// Does not fsync the sources, so a power cut can lose events that Kafka acknowledged
@@ -40,6 +45,9 @@ pub struct Shape {
     pub shards: u16,
     pub replicas: u16,
     pub brokers: u16,
+    /// It is 0 in a cluster made by Ledgerline 0.1, until that has been migrated.
+    #[serde(default)]
+    pub log_servers: u16,
     pub lanes: u16,
     #[serde(default)]
     pub unsynced_sources: bool,
@@ -48,7 +56,8 @@ pub struct Shape {
     pub port_base: u16,
     /// False until `init` has succeeded. Until then the folder holds nothing worth keeping.
     pub created: bool,
-    /// Each past and present node's HTTP and mesh ports, once a resize has changed the usual pattern.
+    /// The HTTP and mesh ports of each log server. Once a resize has changed the usual pattern, also
+    /// those of each past and present node.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub ports: BTreeMap<String, [u16; 2]>,
     /// What a resize that is under way aims at.
@@ -69,21 +78,45 @@ impl Shape {
         })
     }
 
-    /// A name keeps its ports for ever, as running nodes may remember them. New ones get the first
-    /// that are free.
+    /// Each log server's name, and its HTTP port and its own.
+    pub fn log_servers(&self) -> impl Iterator<Item = (String, [u16; 2])> + '_ {
+        self.log_server_names().filter_map(|name| self.ports.get(&name).map(|it| (name, *it)))
+    }
+
+    fn log_server_names(&self) -> impl Iterator<Item = String> + use<> {
+        (0..self.log_servers).map(|index| format!("log-{index}"))
+    }
+
     pub fn resized(&self, shards: u16, replicas: u16) -> Result<Shape> {
+        let resized = Shape { shards, replicas, next: None, ..self.clone() };
+        let ports = self.ports_with(resized.nodes().map(|(_, name, _)| name))?;
+        Ok(Shape { ports, ..resized })
+    }
+
+    pub fn with_log_servers(&self, log_servers: u16) -> Result<Shape> {
+        ensure!(log_servers != 2, "two log servers survive no failure; give 1, or 3 or more");
+        let changed = Shape { log_servers, ..self.clone() };
+        Ok(Shape { ports: self.ports_with(changed.log_server_names())?, ..changed })
+    }
+
+    /// A name keeps its ports for ever, as running processes may remember them. New ones get the
+    /// first that are free.
+    fn ports_with(
+        &self,
+        names: impl Iterator<Item = String>,
+    ) -> Result<BTreeMap<String, [u16; 2]>> {
         let mut known = self.ports.clone();
         known.extend(self.nodes().map(|(_, name, ports)| (name, ports)));
-        let is_taken = |port| known.values().any(|ports| ports.contains(&port));
+        let taken: Vec<u16> = known.values().flatten().copied().collect();
         let ports = self.first_node_port()..=u16::MAX;
-        let mut free = ports.filter(|&port| !is_taken(port) && port_is_free(port));
-        let resized = Shape { shards, replicas, next: None, ..self.clone() };
-        let ports = resized.nodes().map(|(_, name, _)| {
-            let ports = known.get(&name).copied().or_else(|| Some([free.next()?, free.next()?]));
-            Ok((name, ports.context("there are no free ports for more nodes")?))
-        });
-        let ports = ports.chain(known.clone().into_iter().map(Ok)).collect::<Result<_>>()?;
-        Ok(Shape { ports, ..resized })
+        let mut free = ports.filter(|port| !taken.contains(port) && port_is_free(*port));
+        for name in names {
+            if let Entry::Vacant(entry) = known.entry(name) {
+                let ports = free.next().zip(free.next()).context("there are no more free ports")?;
+                entry.insert(ports.into());
+            }
+        }
+        Ok(known)
     }
 
     fn first_node_port(&self) -> u16 {
@@ -98,6 +131,7 @@ impl ShapeFlags {
             shards: self.shards.unwrap_or(2),
             replicas: self.replicas.unwrap_or(2),
             brokers: self.brokers.unwrap_or(3),
+            log_servers: 0,
             lanes: self.lanes.unwrap_or(4),
             unsynced_sources: self.unsynced_sources,
             secure: self.secure,
@@ -106,7 +140,8 @@ impl ShapeFlags {
             ports: BTreeMap::new(),
             next: None,
         };
-        let count = Servers::port_count(shape.brokers) + 2 * shape.shards * shape.replicas;
+        let count = Servers::port_count(shape.brokers)
+            + 2 * (shape.shards * shape.replicas + self.log_servers());
         let check = |base: u16| -> Result<u16> {
             let end = base.checked_add(count).context("there are no ports above 65535")?;
             match (base..end).find(|&port| !port_is_free(port)) {
@@ -124,7 +159,11 @@ impl ShapeFlags {
         shape.port_base = found.with_context(|| {
             format!("this cluster needs {count} free ports in a row; give another --port-base")
         })?;
-        Ok(shape)
+        shape.with_log_servers(self.log_servers())
+    }
+
+    pub fn log_servers(&self) -> u16 {
+        self.log_servers.unwrap_or(DEFAULT_LOG_SERVERS)
     }
 
     /// Refuses flags that describe another cluster.
@@ -132,6 +171,7 @@ impl ShapeFlags {
         same("--shards", self.shards, shape.shards)?;
         same("--replicas", self.replicas, shape.replicas)?;
         same("--brokers", self.brokers, shape.brokers)?;
+        same("--log-servers", self.log_servers, shape.log_servers)?;
         same("--lanes", self.lanes, shape.lanes)?;
         same("--port-base", self.port_base, shape.port_base)?;
         ensure!(

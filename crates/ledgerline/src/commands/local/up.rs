@@ -69,7 +69,9 @@ impl Up {
             None => self.create(&dir, tuning)?,
         };
         println!("The cluster is up.");
-        println!("  Kafka:   {}", cluster.servers.bootstrap());
+        if cluster.shape.brokers > 0 {
+            println!("  Kafka:   {}", cluster.servers.bootstrap());
+        }
         let scheme = if cluster.shape.secure { "https" } else { "http" };
         println!("  HTTP:    {scheme}://{} (the API and the console)", cluster.nodes[0].http);
         cluster.secrets_dir().inspect(|dir| println!("  secrets: {}", dir.display()));
@@ -125,7 +127,7 @@ impl Up {
             TestFiles::create(&dir, &["localhost".into(), "127.0.0.1".into()])?;
         }
         cluster.write_config(tuning)?;
-        eprintln!("Starting Kafka and the S3 server");
+        eprintln!("Starting the servers");
         cluster.start_servers()?;
 
         let mut init = this_executable()?;

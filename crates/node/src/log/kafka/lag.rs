@@ -16,8 +16,8 @@ use ledgerline_kafka::{
 };
 use parking_lot::Mutex;
 
-use super::order::Reader;
 use super::topics::{Audit, Topics};
+use crate::log::order::CaughtUp;
 use crate::status::{Alert, SourceLag};
 
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -71,7 +71,7 @@ impl Lag {
 pub struct Monitor {
     client: Client,
     topics: Arc<Topics>,
-    reader: Arc<Reader>,
+    caught_up: CaughtUp,
     layout: Layout,
     shard: ShardId,
     connections: BTreeMap<BrokerId, Connection>,
@@ -83,14 +83,14 @@ impl Monitor {
     pub fn new(
         client: &Client,
         topics: &Arc<Topics>,
-        reader: &Arc<Reader>,
+        caught_up: CaughtUp,
         layout: &Layout,
         shard: ShardId,
     ) -> Monitor {
         Monitor {
             client: client.clone(),
             topics: topics.clone(),
-            reader: reader.clone(),
+            caught_up,
             layout: layout.clone(),
             shard,
             connections: BTreeMap::new(),
@@ -228,7 +228,7 @@ impl Monitor {
         let names = &self.topics.names;
         let mut partitions: Vec<_> =
             names.streams().flat_map(|it| self.partitions_of(it)).collect();
-        partitions.retain(|partition| self.reader.is_caught_up(self.layout.lane_of(*partition)));
+        partitions.retain(|partition| self.caught_up.includes(self.layout.lane_of(*partition)));
         if partitions.is_empty() {
             return Ok(());
         }

@@ -1,16 +1,9 @@
-//! The log of a cluster: sources, the order log and results, all in Kafka.
-//!
-//! ```text
-//! HTTP -> submit -> source topics -> sources -> replica -> results -> results topics
-//!                                               |     ^
-//!                                               order log
-//! ```
+//! A cluster's sources and results, which are in Kafka.
 //!
 //! [`prepare`] creates the topics of a new ledger, and [`KafkaLog::start`] checks them before a
 //! replica may use them. Broker faults are waited out. Only what no retry can cure stops the node.
 
 mod lag;
-mod order;
 mod published;
 pub mod results;
 mod sources;
@@ -19,23 +12,17 @@ mod submit;
 mod topics;
 mod trim;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use ledgerline_api::Application;
-use ledgerline_engine::{
-    Checkpoint, Decision, Epoch, LaneId, Layout, LogCommand, ShardId, SourceState,
-};
+use ledgerline_engine::{Checkpoint, Decision, Epoch, Layout, LogCommand, ShardId, SourceState};
 use ledgerline_kafka::Client;
-use tokio::sync::watch;
-use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::lag::{Lag, Monitor};
-use self::order::{Appender, Reader};
 pub use self::published::published_epochs;
 use self::results::{Destinations, Publishing};
 pub use self::sources::skip_arguments;
@@ -46,7 +33,8 @@ use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{Prepared, TopicNames, check, fix, prepare, prepare_version};
 use self::trim::Trimmer;
 pub use self::trim::trimmed_sources;
-use super::{Log, Submission, SubmitError};
+use super::order::CaughtUp;
+use super::{Submission, SubmitError, Tasks, supervise};
 use crate::Inputs;
 use crate::archive::Archive;
 use crate::config::{Budget, KafkaConfig};
@@ -56,23 +44,17 @@ use crate::status::{Alert, HeldResults, SourceLag};
 /// The record header in which an event posted over HTTP carries its ticket.
 pub const TICKET_HEADER: &str = "ledgerline-ticket";
 
-type Tasks = JoinSet<anyhow::Result<()>>;
-
 /// One replica's use of Kafka.
 pub struct KafkaLog {
     client: Client,
     config: KafkaConfig,
     topics: Arc<Topics>,
     wishes: Arc<Wishes>,
-    reader: Arc<Reader>,
-    appenders: BTreeMap<LaneId, Arc<Appender>>,
     submitter: Submitter,
     publishing: Publishing,
     lag: Arc<Lag>,
     audit: Arc<Audit>,
     trimmer: Arc<Trimmer>,
-    /// For each of this shard's lanes, the offset before which nothing is needed.
-    retired: watch::Sender<Vec<(LaneId, i64)>>,
     _tasks: AbortOnDropHandle<()>,
 }
 
@@ -83,7 +65,7 @@ impl KafkaLog {
         (config, budget): (&KafkaConfig, Budget),
         application: &Application,
         identity: &Identity,
-        shard: ShardId,
+        (shard, caught_up): (ShardId, CaughtUp),
         checkpoint: &Checkpoint,
         archive: &Archive,
         inputs: &Inputs,
@@ -110,15 +92,11 @@ impl KafkaLog {
 
         let mut tasks = Tasks::new();
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
-        let reader = Reader::start(&client, topics.clone(), budget, inputs.clone(), &mut tasks);
-        let appenders = (identity.layout.lanes_of(shard))
-            .map(|lane| (lane, Appender::start(&client, names.lane(lane), &mut tasks)))
-            .collect();
         let sources = Sources::new(&client, topics.clone(), inputs.clone(), config, budget);
-        let wishes = start_sources(sources, reader.clone(), identity.layout.clone(), &mut tasks);
+        let wishes = start_sources(sources, caught_up.clone(), identity.layout.clone(), &mut tasks);
         checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));
         let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
-        let monitor = Monitor::new(&client, &topics, &reader, &identity.layout, shard);
+        let monitor = Monitor::new(&client, &topics, caught_up, &identity.layout, shard);
         let lag = Arc::new(Lag::at(checkpoint));
         let audit = Arc::new(Audit::new(config, topics.clone()));
         tasks.spawn(audit.clone().run(client.clone()));
@@ -126,39 +104,29 @@ impl KafkaLog {
         if shard == ShardId(0) {
             tasks.spawn(trimmer.clone().run());
         }
-        let retired = watch::Sender::default();
-        tasks.spawn(delete_retired(client.clone(), names, retired.subscribe()));
 
-        let _tasks = AbortOnDropHandle::new(tokio::spawn(supervise(tasks, inputs.clone())));
+        let _tasks = supervise(tasks, inputs);
         let config = config.clone();
         Ok(Self {
             client,
             config,
             topics,
             wishes,
-            reader,
-            appenders,
             submitter,
             publishing,
             lag,
             audit,
             trimmer,
-            retired,
             _tasks,
         })
     }
-}
 
-impl Log for KafkaLog {
-    fn handle(&self, command: LogCommand) {
+    /// Carries out a command about sources or results.
+    pub fn handle(&self, command: LogCommand) {
         match command {
             LogCommand::Follow { partition, from } => self.wishes.follow(partition, from),
             LogCommand::Pause(partition) => self.wishes.pause(partition),
-            LogCommand::ReadLog { lane, offset } => self.reader.read(lane, offset),
-            LogCommand::Append { lane, batch } => {
-                self.appenders[&lane].append(batch);
-                self.wishes.note_cut();
-            }
+            LogCommand::ReadLog { .. } | LogCommand::Append { .. } => {}
             LogCommand::Publish { results, leading } => self.publishing.publish(results, leading),
             LogCommand::PublishedElsewhere(counts) => self.publishing.published_elsewhere(counts),
             LogCommand::Decided(decision) => {
@@ -171,28 +139,33 @@ impl Log for KafkaLog {
         }
     }
 
-    fn submit(&self, events: Submission) -> BoxFuture<'static, Result<(), SubmitError>> {
+    /// See [`Log::submit`](super::Log::submit).
+    pub fn submit(&self, events: Submission) -> BoxFuture<'static, Result<(), SubmitError>> {
         self.submitter.submit(events)
     }
 
-    fn completed(&self, checkpoint: Epoch) {
+    /// See [`Log::completed`](super::Log::completed).
+    pub fn completed(&self, checkpoint: Epoch) {
         self.publishing.archived(checkpoint);
     }
 
-    fn retire(&self, oldest_kept: &Checkpoint) {
-        let ours = oldest_kept.lanes.iter().filter(|it| self.appenders.contains_key(&it.lane));
-        self.retired.send_replace(ours.map(|it| (it.lane, it.log_offset)).collect());
+    /// Says that the replica has just cut a batch, which sets the rhythm of its fetches.
+    pub fn note_cut(&self) {
+        self.wishes.note_cut();
     }
 
-    fn answered(&self, sources: Vec<SourceState>) {
+    /// See [`Log::answered`](super::Log::answered).
+    pub fn answered(&self, sources: Vec<SourceState>) {
         self.lag.advance(sources);
     }
 
-    fn lag(&self) -> Vec<SourceLag> {
+    /// See [`Log::lag`](super::Log::lag).
+    pub fn lag(&self) -> Vec<SourceLag> {
         self.lag.report()
     }
 
-    fn alerts(&self) -> Vec<Alert> {
+    /// See [`Log::alerts`](super::Log::alerts).
+    pub fn alerts(&self) -> Vec<Alert> {
         [
             self.audit.alerts(),
             self.lag.alerts(),
@@ -203,11 +176,13 @@ impl Log for KafkaLog {
         .concat()
     }
 
-    fn held_results(&self) -> Vec<HeldResults> {
+    /// See [`Log::held_results`](super::Log::held_results).
+    pub fn held_results(&self) -> Vec<HeldResults> {
         self.publishing.held()
     }
 
-    fn problem(&self) -> Option<String> {
+    /// See [`Log::problem`](super::Log::problem).
+    pub fn problem(&self) -> Option<String> {
         match self.client.outage() {
             Some(error) => Some(format!("{UNREACHABLE}: {error}")),
             None => self.topics.stalled(&self.client.metadata(), &self.config),
@@ -236,41 +211,12 @@ async fn wait_for_topics(
 
 fn start_sources(
     sources: Sources,
-    reader: Arc<Reader>,
+    caught_up: CaughtUp,
     layout: Layout,
     tasks: &mut Tasks,
 ) -> Arc<Wishes> {
     let wishes = Arc::new(sources.wishes());
-    let caught_up = move |partition| reader.is_caught_up(layout.lane_of(partition));
+    let caught_up = move |partition| caught_up.includes(layout.lane_of(partition));
     tasks.spawn(sources.run(wishes.clone(), caught_up));
     wishes
-}
-
-/// A deletion that fails is made good by the next one.
-async fn delete_retired(
-    client: Client,
-    names: TopicNames,
-    mut retired: watch::Receiver<Vec<(LaneId, i64)>>,
-) -> anyhow::Result<()> {
-    while retired.changed().await.is_ok() {
-        let lanes = retired.borrow_and_update().clone();
-        let deletions = lanes.into_iter().map(async |(lane, offset)| {
-            if let Err(error) = client.delete_batches(&names.lane(lane), offset).await {
-                tracing::warn!("the order log's retired records stay for now: {error}");
-            }
-        });
-        join_all(deletions).await;
-    }
-    Ok(())
-}
-
-/// Stops the node if any task fails or panics.
-async fn supervise(mut tasks: Tasks, inputs: Inputs) {
-    while let Some(ended) = tasks.join_next().await {
-        match ended {
-            Ok(Err(error)) => return inputs.fail(error),
-            Err(error) if error.is_panic() => return inputs.fail(error.into()),
-            Ok(Ok(())) | Err(_) => {}
-        }
-    }
 }

@@ -5,8 +5,10 @@ use std::path::PathBuf;
 
 use ledgerline_local::BUCKET;
 
+use super::log_servers::LogServer;
+use super::network::Link;
 use super::node::{Node, Process};
-use super::{Stage, loopback};
+use super::{LANES, Stage, loopback};
 
 /// Frequent checkpoints put more of them in the way of faults.
 const USUAL_TUNING: [&str; 3] = ["checkpoint_interval_ms = 2000", "memory_mib = 1024", "cores = 2"];
@@ -18,6 +20,28 @@ impl Stage {
 
     /// The configuration of a process that runs as the node of that index, or else that of clients.
     pub(super) fn config(&self, own: Option<(usize, &Process)>) -> String {
+        let links = own.map(|(index, _)| &self.nodes[index].to_log_servers[..]);
+        self.all_but_order_log(own) + &self.order_log_config(links, None)
+    }
+
+    pub(super) fn log_server_config(&self, index: usize) -> String {
+        let links = &self.log_servers[index].to_peers;
+        self.all_but_order_log(None) + &self.order_log_config(Some(links), Some(index))
+    }
+
+    fn order_log_config(&self, links: Option<&[Link]>, own: Option<usize>) -> String {
+        let mut text = format!("[order_log]\nlanes = {LANES}\n");
+        for (index, LogServer { process, .. }) in self.log_servers.iter().enumerate() {
+            let link = links.filter(|_| own != Some(index)).map(|links| &links[index]);
+            let address = loopback(link.map_or(process.mesh_port, |link| link.port));
+            let (name, http) = (process.name(), loopback(process.http_port));
+            _ = writeln!(text, "[[log_servers]]\nname = '{name}'\ndir = '{name}'");
+            _ = writeln!(text, "address = '{address}'\nhttp = '{http}'");
+        }
+        text
+    }
+
+    fn all_but_order_log(&self, own: Option<(usize, &Process)>) -> String {
         let links = own.map(|(index, _)| &self.nodes[index]);
         let store = loopback(links.map_or(self.servers.s3.port, |node| node.to_store.port));
         let brokers = self.servers.brokers.iter().enumerate().map(|(index, broker)| {

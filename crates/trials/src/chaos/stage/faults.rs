@@ -28,7 +28,7 @@ impl Stage {
                 strike_process(fault, &mut self.nodes[index].process, random)?;
             }
             Twin => self.start_twin(index, random)?,
-            SlowNode | IsolateNode | MuteNode | DeafenNode | CutKafka | CutStore => {
+            SlowNode | IsolateNode | MuteNode | DeafenNode | CutKafka | CutLog | CutStore => {
                 self.strike_links(fault, index);
             }
             Split => {
@@ -44,6 +44,10 @@ impl Stage {
             KillNodes | WipeNodes => {
                 return self.kill_nodes(|_| true, fault == WipeNodes).map(|()| "all".into());
             }
+            KillLog | PauseLog | WipeLog | OldLogDisk | CorruptLogDisk | FullLogDisk | SlowLog
+            | IsolateLog | MuteLog | DeafenLog | KillLogMajority | KillLogsAndWipeOne => {
+                return self.strike_log(fault, random);
+            }
             StoreOutage => return Ok(stop_server(&self.servers.s3, random.random())),
             KillBroker | PauseBroker | WipeBroker => return self.strike_broker(fault, random),
             ForeignWriter => {
@@ -57,9 +61,10 @@ impl Stage {
         Ok(self.nodes[index].process.name().into())
     }
 
-    /// Keeps a copy of each node's disk as a crash would leave it now, for [`Fault::OldDisk`].
+    /// Keeps a copy of each process's disk as a crash would leave it now, for [`Fault::OldDisk`]
+    /// and [`Fault::OldLogDisk`].
     pub fn copy_disks(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(|Node { process, .. }| {
+        self.processes().try_for_each(|process| {
             process.freeze();
             let copied = disks::copy(&process.dir, &process.old_dir());
             process.signal(Signal::CONT);
@@ -71,7 +76,7 @@ impl Stage {
         self.twin = None;
         let (http_port, mesh_port) = self.node_ports(self.nodes.len() as u16);
         let (name, dir) = (self.nodes[index].process.name(), self.trial.dir.join("twin"));
-        let mut twin = Process::new(name, dir, http_port, mesh_port);
+        let mut twin = Process::new("node", name, dir, http_port, mesh_port);
         twin.wipe()?;
         fs::write(twin.config_file(), self.config(Some((index, &twin))))?;
         twin.repair(&self.trial.binary, &self.reaper)?;
@@ -89,6 +94,7 @@ impl Stage {
             Fault::MuteNode => node.to_peers.iter().collect(),
             Fault::DeafenNode => inward.collect(),
             Fault::CutKafka => node.to_brokers.iter().collect(),
+            Fault::CutLog => node.to_log_servers.iter().collect(),
             Fault::CutStore => vec![&node.to_store],
             _ => node.links().chain(inward).collect(),
         };
@@ -120,6 +126,7 @@ impl Stage {
     fn kill_at_once(&mut self, servers: &[Server], nodes_too: bool) -> Result<String> {
         let servers: Vec<_> = servers.iter().filter_map(find).collect();
         servers.iter().for_each(|server| server.pause());
+        self.kill_log_servers(|_| nodes_too);
         self.kill_nodes(|_| nodes_too, false)?;
         servers.iter().for_each(|server| server.kill());
         Ok("all".into())
@@ -154,7 +161,11 @@ impl Stage {
     }
 }
 
-fn strike_process(fault: Fault, process: &mut Process, random: &mut impl Rng) -> Result<()> {
+pub(super) fn strike_process(
+    fault: Fault,
+    process: &mut Process,
+    random: &mut impl Rng,
+) -> Result<()> {
     match fault {
         Fault::PauseNode => process.freeze(),
         Fault::FullDisk => process.fill_disk()?,

@@ -7,6 +7,7 @@ mod changes;
 mod config;
 mod disks;
 mod faults;
+mod log_servers;
 mod network;
 mod node;
 mod stranger;
@@ -22,12 +23,14 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::changes::Applying;
+use self::log_servers::{LOG_SERVERS, LogServer};
 use self::network::{Condition, Link};
 use self::node::{Node, Process};
 use super::{Ledger, Trial};
 use crate::Stream;
 use crate::verify::Promise;
 
+const LANES: usize = 8;
 const SERVER_PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this many events a second, brokers need their full tuning.
@@ -55,13 +58,14 @@ pub(super) struct Stage {
     shape: Shape,
     runtime: Handle,
     servers: Servers,
+    log_servers: Vec<LogServer>,
     nodes: Vec<Node>,
     twin: Option<Process>,
     stranger: Option<AbortOnDropHandle<()>>,
     /// How far the newest change moves each node's shard from its first.
     shard_shift: u16,
     applying: Option<Applying>,
-    /// After the servers' ports come two for each node, and two for a twin.
+    /// After the servers' ports come two for each node, two for a twin, and two for each log server.
     ports: Ports,
     reaper: Reaper,
 }
@@ -71,7 +75,9 @@ impl Stage {
     pub fn start(trial: &Trial, shape: &Shape, runtime: &Handle) -> Result<Stage> {
         Jars::locate()?.fetch()?;
         let node_count = shape.shards * shape.replicas;
-        let ports = Ports::reserve(Servers::port_count(shape.brokers) + 2 * (node_count + 1))?;
+        let ports = Ports::reserve(
+            Servers::port_count(shape.brokers) + 2 * (node_count + 1 + LOG_SERVERS),
+        )?;
         let size = if trial.rate > SMALL_SERVERS_RATE { Size::Full } else { Size::Small };
         let mut servers = Servers::new(&trial.dir, shape.brokers, ports.base(), size);
         servers.keep_controllers(1);
@@ -80,6 +86,7 @@ impl Stage {
             shape: shape.clone(),
             runtime: runtime.clone(),
             servers,
+            log_servers: Vec::new(),
             nodes: Vec::new(),
             twin: None,
             stranger: None,
@@ -89,7 +96,12 @@ impl Stage {
             reaper: Reaper::start()?,
         };
         stage.nodes = (0..node_count).map(|index| stage.new_node(index)).collect::<Result<_>>()?;
+        stage.log_servers =
+            (0..LOG_SERVERS).map(|index| stage.new_log_server(index)).collect::<Result<_>>()?;
         fs::write(stage.config_file(), stage.config(None))?;
+        for (index, server) in stage.log_servers.iter().enumerate() {
+            fs::write(server.process.config_file(), stage.log_server_config(index))?;
+        }
         for (index, node) in stage.nodes.iter().enumerate() {
             fs::write(node.process.config_file(), stage.config(Some((index, &node.process))))?;
         }
@@ -122,6 +134,10 @@ impl Stage {
             let peers = node.to_peers.iter().zip(&self.nodes);
             peers.for_each(|(link, peer)| link.lead_to(peer.process.mesh_port));
         }
+        for server in &mut self.log_servers {
+            server.to_peers.iter().for_each(|link| link.set(Condition::Sound));
+            server.process.repair(&self.trial.binary, &self.reaper)?;
+        }
         for node in &mut self.nodes {
             node.process.repair(&self.trial.binary, &self.reaper)?;
         }
@@ -130,7 +146,9 @@ impl Stage {
 
     /// Restarts a node that has stopped over a damaged disk. Fails if one stops for no reason.
     pub fn supervise(&mut self) -> Result<()> {
-        for process in self.nodes.iter_mut().map(|node| &mut node.process).chain(&mut self.twin) {
+        let log_servers = self.log_servers.iter_mut().map(|server| &mut server.process);
+        let nodes = self.nodes.iter_mut().map(|node| &mut node.process);
+        for process in nodes.chain(&mut self.twin).chain(log_servers) {
             if process.has_stopped()? && !process.disk_is_full() {
                 process.repair(&self.trial.binary, &self.reaper)?;
             }
@@ -138,9 +156,10 @@ impl Stage {
         Ok(())
     }
 
-    /// Waits until every node serves, and every broker holds every partition.
+    /// Waits until every node serves, and every broker and log server holds all that it should.
     pub fn await_recovery(&mut self) -> Result<()> {
         self.await_brokers()?;
+        self.await_log_servers()?;
         let (patience, started) = (self.trial.patience, Instant::now());
         while let Some(node) = self.nodes.iter().find(|node| !node.process.is_ready()) {
             if started.elapsed() > patience {
@@ -153,16 +172,21 @@ impl Stage {
         Ok(())
     }
 
-    /// Writes what each node says about itself beside its log.
+    /// Writes what each node and log server says about itself beside its log.
     pub fn save_statuses(&self) -> Result<()> {
-        self.nodes.iter().try_for_each(|Node { process, .. }| {
+        self.processes().try_for_each(|process| {
             Ok(fs::write(process.dir.with_extension("status"), process.get("/v1/status"))?)
         })
     }
 
+    fn processes(&self) -> impl Iterator<Item = &Process> {
+        let log_servers = self.log_servers.iter().map(|server| &server.process);
+        self.nodes.iter().map(|node| &node.process).chain(log_servers)
+    }
+
     fn await_brokers(&self) -> Result<()> {
         let streams = Stream::ALL.into_iter().flat_map(|it| [it.name(), it.results_topic()]);
-        let topics: Vec<_> = streams.chain(["tallyway.order-log"]).collect();
+        let topics: Vec<_> = streams.collect();
         let wait = async {
             let client = Client::new([self.servers.bootstrap()]);
             let is_whole = async |name: &str| {
@@ -219,9 +243,10 @@ impl Stage {
         let broker_ports: Vec<_> = self.servers.brokers.iter().map(|broker| broker.port).collect();
         Ok(Node {
             shard: index / replicas,
-            process: Process::new(&name, self.trial.dir.join(&name), http_port, mesh_port),
+            process: Process::new("node", &name, self.trial.dir.join(&name), http_port, mesh_port),
             to_peers: (0..shards * replicas).map(to_peer).collect::<Result<_>>()?,
             to_brokers: Link::open_to_brokers(&broker_ports, &self.runtime)?,
+            to_log_servers: self.links_to_log_servers()?,
             to_store: Link::open(self.servers.s3.port, &self.runtime)?,
         })
     }
@@ -231,6 +256,7 @@ impl Drop for Stage {
     fn drop(&mut self) {
         // The reaper would kill them too, but they must be gone before their folders can be.
         self.nodes.clear();
+        self.log_servers.clear();
         shut_down(&self.servers.all(), Duration::ZERO);
     }
 }

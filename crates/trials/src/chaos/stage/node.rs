@@ -1,4 +1,4 @@
-//! One node's process, its folder and its links.
+//! The process of a node or a log server, and a node's links.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -16,8 +16,10 @@ use crate::verify::Promise;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A process that runs under a node's name. It is killed when this is dropped.
+/// A process that runs under the name of a node or a log server. It is killed when this is dropped.
 pub(super) struct Process {
+    /// The command that runs it.
+    role: &'static str,
     name: String,
     /// Its folder. Its configuration and its log lie beside it, and so survive a wipe.
     pub dir: PathBuf,
@@ -36,19 +38,31 @@ pub(super) struct Node {
     /// By node. The link to itself is never used.
     pub to_peers: Vec<Link>,
     pub to_brokers: Vec<Link>,
+    pub to_log_servers: Vec<Link>,
     pub to_store: Link,
 }
 
 impl Node {
     pub fn links(&self) -> impl Iterator<Item = &Link> {
-        self.to_peers.iter().chain(&self.to_brokers).chain([&self.to_store])
+        self.to_peers
+            .iter()
+            .chain(&self.to_brokers)
+            .chain(&self.to_log_servers)
+            .chain([&self.to_store])
     }
 }
 
 impl Process {
-    pub fn new(name: &str, dir: PathBuf, http_port: u16, mesh_port: u16) -> Process {
+    pub fn new(
+        role: &'static str,
+        name: &str,
+        dir: PathBuf,
+        http_port: u16,
+        mesh_port: u16,
+    ) -> Process {
         let name = name.into();
         Process {
+            role,
             name,
             dir,
             http_port,
@@ -84,10 +98,11 @@ impl Process {
         if self.child.is_none() {
             let log = File::options().create(true).append(true).open(self.log_file())?;
             let mut command = Command::new(binary);
-            command.args(["node", "--name", &self.name, "--config"]).arg(self.config_file());
+            command.args([self.role, "--name", &self.name, "--config"]).arg(self.config_file());
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
             reaper.adopt(&mut command);
-            self.child = Some(command.spawn().context("cannot start a node")?);
+            self.child =
+                Some(command.spawn().with_context(|| format!("cannot start {}", self.name))?);
         }
         Ok(())
     }

@@ -5,7 +5,6 @@
 
 mod audit;
 mod brokers;
-mod fetchers;
 mod placement;
 mod settings;
 mod watch;
@@ -25,7 +24,6 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::audit::Audit;
 pub use self::audit::fix;
-use self::fetchers::SyncingFetchers;
 use self::placement::Wanted;
 use self::settings::Role;
 pub(super) use self::watch::watch;
@@ -44,7 +42,6 @@ const LEADERLESS_RETRY: Duration = Duration::from_secs(1);
 pub struct TopicNames {
     sources: Vec<String>,
     results: Vec<String>,
-    order: String,
     group: String,
 }
 
@@ -56,7 +53,6 @@ impl TopicNames {
         Self {
             results: sources.clone().map(|source| format!("{source}.results")).collect(),
             sources: sources.collect(),
-            order: format!("{prefix}{}.order-log", application.name()),
             group: format!("{prefix}{}.ledgerline", application.name()),
         }
     }
@@ -69,11 +65,6 @@ impl TopicNames {
     /// The topic that a stream's results go to.
     pub fn results(&self, stream: StreamId) -> &str {
         &self.results[usize::from(stream.0)]
-    }
-
-    /// The order log.
-    pub fn order(&self) -> &str {
-        &self.order
     }
 
     /// The consumer group in which lag monitors find the sources' positions.
@@ -90,14 +81,10 @@ impl TopicNames {
         TopicPartition::new(self.source(partition.stream), partition.index as i32)
     }
 
-    pub(super) fn lane(&self, lane: LaneId) -> TopicPartition {
-        TopicPartition::new(self.order(), lane.0.into())
-    }
-
     fn all(&self) -> impl Iterator<Item = (&str, Role)> {
         let sources = self.sources.iter().map(|name| (name.as_str(), Role::Source));
         let results = self.results.iter().map(|name| (name.as_str(), Role::Results));
-        sources.chain(results).chain([(self.order(), Role::Order)])
+        sources.chain(results)
     }
 }
 
@@ -155,11 +142,7 @@ async fn try_prepare(
 ) -> anyhow::Result<Prepared> {
     let client = config.client()?;
     let names = TopicNames::new(config, application);
-    let (name, lanes, lane_of) = (names.order(), config.lanes, &|index| LaneId(index as u16));
-    let order_log = Wanted { name, role: Role::Order, partitions: lanes.into(), lanes, lane_of };
-    create(&client, config, order_log, &SyncingFetchers::default(), mark).await?;
     let starts = create_streams(&client, config, application, 0, mark).await?;
-    check_unused(&client, names.order()).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
     let created_sources = Some(topics.created_with(mark));
     let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
@@ -185,7 +168,9 @@ pub async fn prepare_version(
     let mut identity = running.kafka.clone().context("an embedded ledger has no topics")?;
     let known_streams = running.layout.first_lanes.len();
     // Under a wrong prefix, the topics would be made in the wrong place.
-    recorded_id(&identity, names.order())?;
+    for stream in names.streams().take(known_streams) {
+        recorded_id(&identity, names.source(stream))?;
+    }
     let starts = create_streams(&client, config, application, known_streams, mark).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
     identity.created_sources.iter_mut().for_each(|known| known.extend(topics.created_with(mark)));
@@ -206,29 +191,37 @@ async fn create_streams(
 ) -> anyhow::Result<Vec<(Partition, Position)>> {
     let (names, mut starts) = (TopicNames::new(config, application), Vec::new());
     let layout = Layout::new(application, 1, 1, config.lanes);
-    let syncing = SyncingFetchers::find(client, names.order()).await;
     for (stream, schema) in names.streams().zip(application.streams()).skip(skipped) {
         let (source, results) = (names.source(stream), names.results(stream));
         let (lanes, lane_of) = (config.lanes, &|index| layout.lane_of(Partition { stream, index }));
-        let create = |name, role, partitions| {
-            create(
-                client,
-                config,
-                Wanted { name, role, partitions, lanes, lane_of },
-                &syncing,
-                mark,
-            )
-        };
-        let count = create(source, Role::Source, schema.partitions).await?;
-        if create(results, Role::Results, count).await? < count {
-            client.grow_topic(results, count as i32).await?;
-        }
+        create_stream(client, config, (source, results), schema.partitions, (lanes, lane_of), mark)
+            .await?;
         check_unused(client, results).await?;
         for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
             starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
         }
     }
     Ok(starts)
+}
+
+/// Creates a source and its results topic, each partition of which goes where its source is.
+async fn create_stream(
+    client: &Client,
+    config: &KafkaConfig,
+    (source, results): (&str, &str),
+    partitions: u32,
+    (lanes, lane_of): (u16, &(dyn Fn(u32) -> LaneId + Sync)),
+    mark: u32,
+) -> anyhow::Result<()> {
+    let create = |name, role, partitions, settled| {
+        create(client, config, Wanted { name, role, partitions, lanes, lane_of, settled }, mark)
+    };
+    let count = create(source, Role::Source, partitions, Vec::new()).await?;
+    let settled = find(client, source).await?.partitions.into_iter().map(|it| it.replicas);
+    if create(results, Role::Results, count, settled.collect()).await? < count {
+        client.grow_topic(results, count as i32).await?;
+    }
+    Ok(())
 }
 
 async fn check_unused(client: &Client, name: &str) -> anyhow::Result<()> {
@@ -256,18 +249,20 @@ async fn create(
     client: &Client,
     config: &KafkaConfig,
     wanted: Wanted<'_>,
-    syncing: &SyncingFetchers,
     mark: u32,
 ) -> anyhow::Result<u32> {
     let Wanted { name, role, partitions, .. } = wanted;
     // Looking first lets `init` work where somebody else must create the topics.
     let metadata = client.describe(&[name]).await.context(UNREACHABLE)?;
     if metadata.topic(name).is_err() {
-        let brokers: Vec<_> = metadata.brokers().map(|(broker, _)| broker).collect();
-        // Keeping replicas in different racks matters more, and Kafka sees to that.
-        let placement = wanted.place(&brokers, config.replication.into(), syncing);
-        let placement = placement.filter(|_| !metadata.has_racks());
+        let brokers: Vec<_> = metadata.brokers().map(|(id, _)| (id, metadata.rack(id))).collect();
+        let placement = wanted.place(&brokers, config.replication.into());
+        let placement = placement.filter(|_| !config.let_kafka_place_partitions);
         let mut settings = settings::for_new_topic(role, config);
+        if let (Ok(extra), Role::Source) = (std::env::var("LEDGERLINE_SOURCE_SETTINGS"), role) {
+            let extra = extra.split(',').filter_map(|it| it.split_once('='));
+            settings.extend(extra.map(|(name, value)| (name.to_owned(), value.to_owned())));
+        }
         settings.extend((role == Role::Source).then(|| settings::creator_label(mark)));
         let topic = NewTopic {
             name: name.to_owned(),

@@ -1,23 +1,19 @@
 //! Which brokers get a new topic's partitions.
 //!
-//! A request costs a broker far more than a record does. If one broker leads all of a lane's
-//! sources and results, the lane's home needs one fetch and one produce an epoch, and not one for
-//! every broker. So the lanes are laid end to end, and that line is cut into a piece for each broker.
+//! Kafka waits for every in-sync replica, and a request waits for every partition in it. So a slow
+//! broker delays all partitions that share a leader with one of its own, which under Kafka's placement
+//! is nearly all. Here the brokers form disjoint *groups*, usually triples, and a lane's sources and
+//! results all lie in one group. The other groups then never notice.
 //!
-//! With few brokers that saves little, and sources are dealt out in turn. A producer that writes
-//! every fourth partition then uses all of the brokers, each of which takes one request at a time.
-//!
-//! Every epoch waits for every lane, so a hiccup of any broker that holds the order log delays all
-//! events. Where there are enough brokers, a few therefore hold the order log and nothing else.
+//! A request also costs a broker far more than a record does. So within a group the lanes are laid end
+//! to end, and that line is cut into a piece for each broker to lead. A lane then needs few requests.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_engine::LaneId;
 use ledgerline_kafka::BrokerId;
 
-use super::fetchers::SyncingFetchers;
 use super::settings::Role;
-
-/// Up to this many brokers are few.
-const FEW_BROKERS: usize = 3;
 
 /// A topic that is about to be created.
 pub(super) struct Wanted<'a> {
@@ -27,97 +23,141 @@ pub(super) struct Wanted<'a> {
     pub lanes: u16,
     /// It must deal the partitions out in turn.
     pub lane_of: &'a (dyn Fn(u32) -> LaneId + Sync),
+    /// The replicas of the first partitions, where that is settled already.
+    pub settled: Vec<Vec<BrokerId>>,
 }
 
+/// A live broker, with its rack if it names one.
+pub(super) type Broker<'a> = (BrokerId, Option<&'a str>);
+
 impl Wanted<'_> {
-    /// Each partition's replicas, its leader first. `None` if there are too few brokers.
-    pub fn place(
-        &self,
-        brokers: &[BrokerId],
-        copies: usize,
-        syncing: &SyncingFetchers,
-    ) -> Option<Vec<Vec<BrokerId>>> {
-        let brokers = Some(self.share_of(brokers, copies)).filter(|it| it.len() >= copies)?;
-        let mut leaders: Vec<_> =
-            (0..self.partitions).map(|index| brokers[self.leader(index, brokers.len())]).collect();
-        syncing.avoid(self.name, &mut leaders, brokers);
-        let replicas_of = |(leader, index)| {
-            let from_leader = brokers.iter().copied().cycle().skip_while(|&it| it != leader);
-            let mut replicas: Vec<_> = from_leader.take(copies).collect();
-            // When a leader fails, its lanes then go to different brokers.
-            replicas[1..].rotate_left(usize::from((self.lane_of)(index).0) % (copies - 1).max(1));
-            replicas
-        };
-        Some(leaders.into_iter().zip(0..).map(replicas_of).collect())
+    /// Each partition's replicas, its leader first. `None` leaves the choice to Kafka, as there are
+    /// too few brokers, or the groups would put copies into fewer racks than Kafka can.
+    pub fn place(&self, brokers: &[Broker], copies: usize) -> Option<Vec<Vec<BrokerId>>> {
+        let groups = groups(brokers, copies)?;
+        let group_of = |index| self.slot(index, groups.len()) % groups.len();
+        let mut line: Vec<u32> = (0..self.partitions).collect();
+        // With a single group, a producer that writes every fourth partition would otherwise get
+        // only one broker, which takes its requests one at a time.
+        let deals_in_turn = self.role == Role::Source && groups.len() == 1;
+        line.sort_by_key(|&index| (group_of(index), (self.lane_of)(index), index));
+        let mut placed = vec![Vec::new(); line.len()];
+        for piece in line.chunk_by(|&a, &b| group_of(a) == group_of(b)) {
+            let group = &groups[group_of(piece[0])];
+            for (place, &index) in piece.iter().enumerate() {
+                let in_line = (2 * place + 1) * group.len() / (2 * piece.len());
+                let mut leader = if deals_in_turn { index as usize } else { in_line };
+                if std::env::var_os("LEDGERLINE_SPLIT_LEADERS").is_some() {
+                    leader = if self.role == Role::Source { 2 * place / piece.len() } else { 2 };
+                }
+                let mut replicas: Vec<_> =
+                    group.iter().cycle().skip(leader).take(copies).copied().collect();
+                // When a leader fails, its partitions then go to different brokers.
+                replicas[1..].rotate_left(place % (copies - 1).max(1));
+                placed[index as usize] = replicas.iter().map(|(id, _)| *id).collect();
+                if racks(&replicas) < racks(brokers).min(copies) {
+                    return None;
+                }
+            }
+        }
+        let is_live = |id: &BrokerId| brokers.iter().any(|(live, _)| live == id);
+        if self.settled.iter().all(|it| it.len() == copies && it.iter().all(is_live)) {
+            let set = |replicas: &[BrokerId]| BTreeSet::from_iter(replicas.iter().copied());
+            let moved = placed.iter_mut().zip(&self.settled).filter(|(a, b)| set(a) != set(b));
+            moved.for_each(|(placed, settled)| placed.clone_from(settled));
+        }
+        Some(placed)
     }
 
-    fn share_of<'b>(&self, brokers: &'b [BrokerId], copies: usize) -> &'b [BrokerId] {
-        if brokers.len() < 3 * copies {
-            return brokers;
-        }
-        let (others, order) = brokers.split_at(brokers.len() - copies.max(brokers.len() / 4));
-        if self.role == Role::Order { order } else { others }
+    /// A partition's lane, unless there are more groups than lanes, which then each use several.
+    fn slot(&self, index: u32, groups: usize) -> usize {
+        let (lanes, lane) = (usize::from(self.lanes), usize::from((self.lane_of)(index).0));
+        if groups <= lanes { lane } else { lane + index as usize / lanes * lanes }
     }
+}
 
-    /// Which of so many brokers should lead a partition.
-    fn leader(&self, index: u32, brokers: usize) -> usize {
-        if self.role == Role::Source && brokers <= FEW_BROKERS {
-            return index as usize % brokers;
-        }
-        let lanes = usize::from(self.lanes);
-        let per_lane = (self.partitions as usize).div_ceil(lanes);
-        let place = usize::from((self.lane_of)(index).0) * per_lane + index as usize / lanes;
-        (2 * place + 1) * brokers / (2 * per_lane * lanes)
+/// As many disjoint groups as can each hold all copies. The last takes the brokers that are left over.
+fn groups<'a>(brokers: &[Broker<'a>], copies: usize) -> Option<Vec<Vec<Broker<'a>>>> {
+    let count = Some(brokers.len() / copies).filter(|count| *count > 0)?;
+    let mut seen: BTreeMap<_, usize> = BTreeMap::new();
+    let mut turn_of = |rack| *seen.entry(rack).and_modify(|turn| *turn += 1).or_default();
+    let mut in_turn: Vec<_> = brokers.iter().map(|&(id, rack)| (turn_of(rack), rack, id)).collect();
+    in_turn.sort_unstable();
+    let mut groups = vec![Vec::new(); count];
+    for (place, (_, rack, id)) in in_turn.into_iter().enumerate() {
+        groups[(place / copies).min(count - 1)].push((id, rack));
     }
+    Some(groups)
+}
+
+fn racks(brokers: &[Broker]) -> usize {
+    brokers.iter().map(|(_, rack)| rack).collect::<BTreeSet<_>>().len()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
-    fn leaders(role: Role, lanes: u16, brokers: i32, syncing: &SyncingFetchers) -> Vec<BrokerId> {
-        let (name, partitions) =
-            if role == Role::Order { ("log", lanes.into()) } else { ("a", 64) };
-        let lane_of = &|index| LaneId(index as u16 % lanes);
-        let brokers: Vec<_> = (0..brokers).collect();
-        let placed = Wanted { name, role, partitions, lanes, lane_of }.place(&brokers, 3, syncing);
-        placed.unwrap().iter().map(|replicas| replicas[0]).collect()
+    fn place(
+        role: Role,
+        racks: &[Option<&str>],
+        settled: Vec<Vec<BrokerId>>,
+    ) -> Option<Vec<Vec<BrokerId>>> {
+        let (brokers, lane_of): (Vec<_>, _) =
+            ((0..).zip(racks.iter().copied()).collect(), &|index| LaneId(index as u16 % 8));
+        Wanted { name: "a", role, partitions: 64, lanes: 8, lane_of, settled }.place(&brokers, 3)
     }
 
-    fn assert_even(leaders: &[BrokerId], brokers: usize) {
-        for broker in 0..brokers as BrokerId {
-            let led = leaders.iter().filter(|&&leader| leader == broker).count();
-            assert!(led.abs_diff(64 / brokers) <= 1, "{led} of 64 on {brokers} brokers");
-        }
-    }
-
-    fn of_every(step: usize, first: usize, leaders: &[BrokerId]) -> BTreeSet<BrokerId> {
-        leaders[first..].iter().step_by(step).copied().collect()
+    fn sorted(replicas: &[BrokerId]) -> BTreeSet<BrokerId> {
+        replicas.iter().copied().collect()
     }
 
     #[test]
-    fn leaders_are_spread_evenly_and_a_lane_has_few() {
-        for brokers in 3..=16 {
-            let leaders = leaders(Role::Results, 8, brokers, &SyncingFetchers::default());
-            let used = of_every(1, 0, &leaders).len();
-            assert_even(&leaders, used);
-            assert!((0..8).all(|lane| of_every(8, lane, &leaders).len() <= used.div_ceil(8) + 1));
+    fn a_lanes_sources_and_results_share_one_triple_and_every_broker_leads_its_share() {
+        for brokers in (3..=24).step_by(3) {
+            let sources = place(Role::Source, &vec![None; brokers], Vec::new()).unwrap();
+            let results = place(Role::Results, &vec![None; brokers], sources.clone()).unwrap();
+            for (index, (source, results)) in sources.iter().zip(&results).enumerate() {
+                let first = (index % 8 % (brokers / 3) * 3) as BrokerId;
+                assert_eq!(sorted(source), (first..first + 3).collect());
+                assert_eq!(sorted(results), sorted(source));
+            }
+            for (placed, broker) in [&sources, &results]
+                .into_iter()
+                .flat_map(|it| (0..brokers as BrokerId).map(move |id| (it, id)))
+            {
+                let held = placed.iter().filter(|it| it.contains(&broker)).count();
+                let led = placed.iter().filter(|it| it[0] == broker).count();
+                assert!(led > 0 && led.abs_diff(held / 3) <= 1, "{led} of {held}");
+            }
         }
     }
 
     #[test]
-    fn no_source_is_copied_by_a_thread_that_syncs_unless_threads_are_too_few() {
-        let lanes = leaders(Role::Order, 4, 3, &SyncingFetchers::default());
-        for per_leader in 1..=8 {
-            let syncing = SyncingFetchers::new("log", &lanes, per_leader);
-            let sources = leaders(Role::Source, 4, 3, &syncing);
-            assert_even(&sources, 3);
-            assert!((0..4).all(|producer| of_every(4, producer, &sources).len() > 1));
-            let mut indexed = (0..).zip(sources);
-            let are_apart = indexed.all(|(index, leader)| syncing.is_free("a", index, leader));
-            assert!(are_apart || per_leader < 4, "with {per_leader} threads");
+    fn any_number_of_brokers_is_used_in_full() {
+        assert_eq!(place(Role::Source, &[None; 2], Vec::new()), None);
+        for brokers in 3..=40 {
+            let placed = place(Role::Source, &vec![None; brokers], Vec::new()).unwrap();
+            assert!(placed.iter().all(|replicas| sorted(replicas).len() == 3));
+            assert_eq!(sorted(&placed.concat()).len(), brokers);
         }
+    }
+
+    #[test]
+    fn copies_lie_in_different_racks_or_kafka_chooses() {
+        let racks = ["a", "a", "b", "b", "c", "c"].map(Some);
+        let triples = BTreeSet::from([sorted(&[0, 2, 4]), sorted(&[1, 3, 5])]);
+        let placed = place(Role::Source, &racks, Vec::new()).unwrap();
+        assert_eq!(placed.iter().map(|it| sorted(it)).collect::<BTreeSet<_>>(), triples);
+        assert_eq!(
+            place(Role::Source, &["a", "a", "a", "a", "b", "c"].map(Some), Vec::new()),
+            None
+        );
+    }
+
+    #[test]
+    fn results_follow_a_source_that_somebody_else_placed() {
+        let source: Vec<_> = (0..64).map(|n| vec![n % 6, (n + 2) % 6, (n + 3) % 6]).collect();
+        assert_eq!(place(Role::Results, &[None; 6], source.clone()), Some(source));
     }
 }

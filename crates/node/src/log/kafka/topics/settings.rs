@@ -15,7 +15,6 @@ const CREATOR_LABEL: &str = "delete.retention.ms";
 pub enum Role {
     Source,
     Results,
-    Order,
     /// Kafka's own topic, which decides whether a transactional producer's events count.
     TransactionState,
 }
@@ -90,22 +89,6 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
             stamped(OnlyThat, "a slow clock can make brokers take a result twice"),
             rule(MAX_BATCH_BYTES, &(2 * MIB), AtLeast(MIB), "batches of results do not fit"),
         ]),
-        Role::Order => rules.extend([
-            synced(),
-            rule("retention.ms", &-1, OnlyThat, "Kafka can delete what recovery needs"),
-            rule("retention.bytes", &-1, OnlyThat, "Kafka can delete what recovery needs"),
-            rule(MAX_BATCH_BYTES, &(8 * MIB), AtLeast(8 * MIB), "large batches do not fit"),
-            // Disk is freed a whole segment at a time, and freeing a large one delays fsyncs.
-            rule("segment.bytes", &(16 * MIB), Anything, ""),
-            // Each entry of the index dirties two more files, which the fsync then has to write.
-            rule("index.interval.bytes", &(MIB / 4), Anything, ""),
-            // The kernel may zero all of a new segment's indexes while an append waits.
-            rule("segment.index.bytes", &(MIB / 64), Anything, ""),
-            rule("segment.ms", &HOUR_MS, Anything, ""),
-            rule("compression.type", &"producer", Anything, ""),
-            // Brokers refuse a record whose own timestamp is far from their clock.
-            stamped(Anything, ""),
-        ]),
     }
     rules
 }
@@ -175,13 +158,6 @@ pub fn problems(
     settings: &Settings,
 ) -> Vec<String> {
     let mut problems = Vec::new();
-    let (partitions, lanes) = (topic.partitions.len(), usize::from(config.lanes));
-    if role == Role::Order && partitions < lanes {
-        problems.push(format!(
-            "topic `{name}` has {partitions} partitions, but `lanes` under [kafka] is {lanes}. \
-             Fix: add partitions, or lower `lanes`"
-        ));
-    }
     let copies = topic.partitions.iter().map(|it| it.replicas.len()).min().unwrap_or(0);
     if copies < config.replication.into() {
         problems.push(format!(

@@ -1,6 +1,4 @@
 //! Compressing the order log's batches with Zstandard. Every byte saved is three that need no fsync.
-//!
-//! Kafka's own compression is not used, since a broker would unpack each batch to look at it.
 
 use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};
@@ -11,13 +9,17 @@ const PACK_FROM_BYTES: usize = 1024;
 /// No batch is this large.
 const MOST_UNPACKED_BYTES: u64 = 16 << 20;
 
+/// Makes records of batches.
 pub struct Packer(Compressor<'static>);
 
-impl Packer {
-    pub fn new() -> Packer {
+impl Default for Packer {
+    fn default() -> Packer {
         Packer(Compressor::new(LEVEL).expect("the level is valid"))
     }
+}
 
+impl Packer {
+    /// A small batch is left as it is.
     pub fn pack(&mut self, batch: &Bytes) -> Bytes {
         if batch.len() < PACK_FROM_BYTES {
             return batch.clone();
@@ -26,15 +28,16 @@ impl Packer {
     }
 }
 
+/// Makes batches of records.
 #[derive(Default)]
 pub struct Unpacker(Decompressor<'static>);
 
 impl Unpacker {
     /// What is not a sound zstd frame is left as it is, for the engine to use or skip.
-    pub fn unpack(&mut self, record: &[u8]) -> Bytes {
-        let size = get_frame_content_size(record).ok().flatten();
+    pub fn unpack(&mut self, record: Bytes) -> Bytes {
+        let size = get_frame_content_size(&record).ok().flatten();
         let size = size.filter(|&size| size <= MOST_UNPACKED_BYTES);
-        let unpacked = size.and_then(|size| self.0.decompress(record, size as usize).ok());
-        unpacked.map_or_else(|| Bytes::copy_from_slice(record), Bytes::from)
+        let unpacked = size.and_then(|size| self.0.decompress(&record, size as usize).ok());
+        unpacked.map_or(record, Bytes::from)
     }
 }

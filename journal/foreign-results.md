@@ -56,6 +56,7 @@ If Kafka loses a marked tail, others fill it, and records are then deleted up to
   reports the deletion and not the loss, so the true count was refused. The bound now needs the same leader.
 - A release was dropped once the count had passed it. In 2 of 12,000 seeds a lost tail brought the same hold back, and the order
   log ignored the same decision as a repeat. Releases are now kept for as long as Kafka has their place.
+- `verify` waited for librdkafka to report a partition's end, which takes an empty fetch and so never came beside a steady writer.
 - We expected deleted records to stay deleted. A broker that is killed soon afterwards brings them back.
 
 ## What now catches its kind

@@ -145,6 +145,7 @@ impl Topics {
             sieve,
             consumer: None,
             at_end: false,
+            known_end: 0,
         })
     }
 }
@@ -184,6 +185,8 @@ struct PartitionFeed {
     /// Made at the first read, so that all histories connect at once on their own threads.
     consumer: Option<QuietConsumer>,
     at_end: bool,
+    /// Where the partition ended when that was last asked.
+    known_end: i64,
 }
 
 impl PartitionFeed {
@@ -209,13 +212,20 @@ impl Feed for PartitionFeed {
             None => self.consumer.insert(self.connect()?),
         };
         let mut deadline = Instant::now() + self.patience;
-        let mut last_error = None;
+        let (mut last_error, mut knows_end) = (None, false);
         while expected || !self.at_end {
             match consumer.poll(Duration::from_millis(200)) {
                 Some(Ok(message))
                     if self.sieve.as_mut().is_some_and(|it| is_foreign(it, &message)) =>
                 {
-                    // Only a result that is awaited at the partition's end can be overdue.
+                    // Beside a steady foreign writer, the library never reports the partition's end.
+                    if !self.at_end && message.offset() >= self.known_end {
+                        self.at_end = knows_end;
+                        let ends =
+                            consumer.fetch_watermarks(&self.topic, self.partition, self.patience);
+                        (self.known_end, knows_end) =
+                            ends.map_or((0, false), |(_, end)| (end, true));
+                    }
                     deadline = if self.at_end { deadline } else { Instant::now() + self.patience };
                 }
                 Some(Ok(message)) => {

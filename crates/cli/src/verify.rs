@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use ledgerline::Application;
 use ledgerline::snapshot::{self, CsvStream, Format};
+use ledgerline_node::archive::Archive;
 use ledgerline_node::config::Config;
+use ledgerline_trials::Stream;
 use ledgerline_trials::model::{Lines, Model};
 use ledgerline_trials::verify::kafka::Topics;
 use ledgerline_trials::verify::{SerialRun, Snapshot, recording};
@@ -47,7 +49,11 @@ impl Verify {
     pub async fn run(self, application: Arc<Application>) -> Result<()> {
         let started = Instant::now();
         let config = self.config.as_deref().map(Config::load).transpose()?;
-        let mut run = tokio::task::block_in_place(|| self.replay(config.as_ref()))?;
+        let posted = match config.as_ref().filter(|_| self.recording.is_none()) {
+            Some(config) => posted_counts(config).await?,
+            None => Vec::new(),
+        };
+        let mut run = tokio::task::block_in_place(|| self.replay(config.as_ref(), &posted))?;
         if let Some(config) = config.as_ref().filter(|_| self.stream_snapshot) {
             eprintln!("Streaming and checking a final snapshot");
             let stream = snapshot::stream(&application, config).await?;
@@ -68,7 +74,7 @@ impl Verify {
         Ok(())
     }
 
-    fn replay(&self, config: Option<&Config>) -> Result<SerialRun> {
+    fn replay(&self, config: Option<&Config>, posted: &[(Stream, u32, u64)]) -> Result<SerialRun> {
         let snapshots = self.snapshots.iter().map(|folder| Snapshot::open(folder));
         let snapshots = snapshots.collect::<Result<_>>()?;
         let (histories, topics) = match &self.recording {
@@ -79,7 +85,8 @@ impl Verify {
                 )?;
                 let patience = Duration::from_secs(self.patience.into());
                 let (brokers, security) = (kafka.brokers.join(","), kafka.security()?);
-                let topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
+                let mut topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
+                topics.await_posted(posted)?;
                 (topics.histories(), Some(topics))
             }
         };
@@ -91,6 +98,18 @@ impl Verify {
         topics.as_ref().map(Topics::ensure_quiet).transpose()?;
         verdict.map(|()| run)
     }
+}
+
+/// How many posted events the newest checkpoint counts, which Kafka may not have yet.
+async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
+    let lanes = Archive::open(&config.store)?.newest_manifest().await?.checkpoint.lanes;
+    let counts = lanes.iter().flat_map(|state| {
+        let streams = state.posted.iter();
+        streams.filter_map(|(stream, &count)| {
+            Some((*Stream::ALL.get(usize::from(stream.0))?, state.lane.0.into(), count))
+        })
+    });
+    Ok(counts.collect())
 }
 
 /// A snapshot that is read straight from the store.

@@ -1,7 +1,7 @@
 //! A record of the order log: one lane's share of one epoch.
 //!
 //! ```text
-//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary time | runs | reads | decisions
+//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary time | runs | reads | decisions | pieces
 //! ```
 
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
+use crate::posted::{Piece, Pieces};
 use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
@@ -37,7 +38,7 @@ pub(crate) struct Header {
     /// Whether the limits on a transaction's bytes apply. The first release had none, and its
     /// batches must keep their results.
     pub is_limited: bool,
-    /// The ledger's time in the epoch. Only lane 0 says so.
+    /// The lane's time, by which it forgets keys. Lane 0's is also the ledger's time in the epoch.
     pub time: LedgerTime,
 }
 
@@ -48,9 +49,10 @@ pub(crate) struct Batch {
     pub runs: Vec<Run>,
     pub reads: Vec<Read>,
     pub proposals: Vec<Proposal>,
+    pub posted: Pieces,
 }
 
-/// A batch's records from one source partition; possibly none, if only the position moved.
+/// A batch's records from one partition; possibly none, if only the position moved.
 pub(crate) struct Run {
     pub partition: Partition,
     pub to: Position,
@@ -66,9 +68,12 @@ impl Batch {
         runs: &[Vec<Chunk>],
         reads: &[Read],
         proposals: &[Proposal],
+        posted: &Pieces,
     ) -> (Bytes, u64) {
         let record_bytes: usize = runs.iter().flatten().map(Chunk::bytes).sum();
-        let mut out = Vec::with_capacity(record_bytes + 64 + 40 * runs.len());
+        let mut out = Vec::with_capacity(
+            record_bytes + 64 + 40 * runs.len() + Piece::BYTES * posted.pieces.len(),
+        );
         out.extend_from_slice(MAGIC);
         out.push(VERSION);
         out.put_fixed(ledger);
@@ -94,8 +99,11 @@ impl Batch {
         }
         out.put_count(reads.len());
         reads.iter().for_each(|read| read.write(&mut out));
-        if !proposals.is_empty() {
+        if !proposals.is_empty() || !posted.pieces.is_empty() {
             out.put_list(proposals, |out, proposal| proposal.write(out));
+        }
+        if !posted.pieces.is_empty() {
+            posted.write(&mut out);
         }
         let digest = xxh3_64(&out[CONTENT_AT..]);
         out[DIGEST_AT..CONTENT_AT].copy_from_slice(&digest.to_le_bytes());
@@ -140,11 +148,25 @@ impl Batch {
         })?;
         let reads = reader.list(Read::decode)?;
         let proposals = if reader.is_empty() { Vec::new() } else { reader.list(Proposal::read)? };
-        let batch = Batch { header, digest, runs, reads, proposals };
+        let posted = if reader.is_empty() { Pieces::default() } else { Pieces::read(reader)? };
+        let batch = Batch { header, digest, runs, reads, proposals, posted };
+        if !batch.pieces_match_runs() {
+            return Err(Malformed("its posted events and their requests do not match"));
+        }
         if batch.events() + batch.reads.len() > POSITIONS_PER_LANE {
             return Err(Malformed("it holds too many events"));
         }
         Ok(Some(batch))
+    }
+
+    fn pieces_match_runs(&self) -> bool {
+        let runs = self.runs.iter().filter(|run| run.partition.is_posted());
+        let by_stream = self.posted.pieces.chunk_by(|a, b| a.stream == b.stream).map(|pieces| {
+            let count: u64 = pieces.iter().map(|piece| u64::from(piece.count)).sum();
+            (Partition::posted(pieces[0].stream, self.header.lane), count)
+        });
+        self.posted.pieces.is_sorted_by_key(|piece| piece.stream)
+            && runs.map(|run| (run.partition, run.count.into())).eq(by_stream)
     }
 
     pub fn events(&self) -> usize {

@@ -1,13 +1,16 @@
 //! What a replica starts from, and what it hands over when the log names a checkpoint.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{LedgerTime, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::generation::{Generation, Overflow};
 use crate::index::NextIndex;
-use crate::{Decision, Epoch, LaneId, Layout, Partition, Position, Results, Spill};
+use crate::{
+    Decision, Epoch, KeyRecords, KeyWindow, LaneId, Layout, Partition, Position, Results, Spill,
+};
 
 /// All that is needed to resume after an epoch, apart from the tables.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +60,7 @@ pub struct LaneState {
     pub log_offset: i64,
     /// That batch's digest, which the next batch must name.
     pub digest: u64,
-    /// That batch's time, which only lane 0 keeps.
+    /// That batch's time. Lane 0's is the ledger's.
     #[serde(default)]
     pub time: LedgerTime,
     /// The lane's partitions, sorted. One that is missing is at its start, with no results.
@@ -65,6 +68,12 @@ pub struct LaneState {
     /// What operators have decided about those partitions, oldest first and without repeats.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub decisions: Vec<Decision>,
+    /// How many events have been posted to each stream through this lane.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub posted: BTreeMap<StreamId, u64>,
+    /// Which of their requests' keys it remembers.
+    #[serde(default, skip_serializing_if = "KeyWindow::is_unused")]
+    pub keys: KeyWindow,
 }
 
 /// How far one source partition has been ordered.
@@ -82,7 +91,15 @@ impl LaneState {
     /// A lane before its first batch.
     pub fn empty(lane: LaneId) -> LaneState {
         let (time, sources, decisions) = (LedgerTime::START, Vec::new(), Vec::new());
-        LaneState { lane, log_offset: 0, digest: 0, time, sources, decisions }
+        let (posted, keys) = Default::default();
+        LaneState { lane, log_offset: 0, digest: 0, time, sources, decisions, posted, keys }
+    }
+
+    /// How many results each of the lane's partitions has, those of posted events included.
+    pub fn result_counts(&self) -> impl Iterator<Item = (Partition, u64)> + Clone {
+        let sources = self.sources.iter().map(|source| (source.partition, source.results));
+        let posted = self.posted.iter();
+        sources.chain(posted.map(|(&stream, &count)| (Partition::posted(stream, self.lane), count)))
     }
 
     pub(crate) fn source_mut(&mut self, partition: Partition) -> &mut SourceState {
@@ -111,8 +128,11 @@ pub struct Part {
     pub ends_era: bool,
     /// The lanes that this shard is home to, as of `epoch`.
     pub lanes: Vec<LaneState>,
-    /// Those lanes' results since `previous`, by epoch. Empty if the ledger publishes none.
+    /// Those lanes' results since `previous`, by epoch. A ledger that publishes none keeps only
+    /// those of posted events.
     pub results: Vec<Results>,
+    /// The keys of the requests that those lanes have ordered since `previous`, by epoch.
+    pub keys: Vec<KeyRecords>,
     /// The shard's other replicas that this one has not heard from of late, which need not be given
     /// time to upload. It is only a hint.
     pub silent_replicas: Vec<u8>,
@@ -134,8 +154,8 @@ impl Part {
             rows.set(cell, row);
         }
         let (time, rows) = (LedgerTime::START, Arc::new(rows));
-        let (results, silent_replicas) = Default::default();
-        Part { epoch, previous, time, ends_era: false, lanes, results, silent_replicas, rows }
+        let (results, keys, silent_replicas) = Default::default();
+        Part { epoch, previous, time, ends_era: false, lanes, results, keys, silent_replicas, rows }
     }
 
     /// Where to keep a copy of the rows, if they are too large for memory.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use crate::guard::{Guard, Unfinished};
 use crate::job::Product;
 use crate::{
-    Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output, Reply,
-    Settings, Setup, ShardId, Trace,
+    Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output, PostOutcome,
+    PostReply, Reply, Settings, Setup, ShardId, Ticket, Trace,
 };
 
 pub(crate) struct Context {
@@ -31,6 +31,8 @@ pub(crate) struct Context {
     /// The epochs after `done` that have begun and fit into the window.
     pub open: BTreeMap<Epoch, OpenEpoch>,
     pub outputs: VecDeque<Output>,
+    /// Gathered for each gateway, so that one message carries many.
+    pub post_replies: BTreeMap<NodeId, Vec<PostReply>>,
 }
 
 pub(crate) struct OpenEpoch {
@@ -128,6 +130,10 @@ impl Context {
             }
             self.tell([node], Message::Replies(message));
         }
+    }
+
+    pub fn reply_to_post(&mut self, Ticket { node, number }: Ticket, outcome: PostOutcome) {
+        self.post_replies.entry(node).or_default().push(PostReply { number, outcome });
     }
 
     pub fn tell_everyone(&mut self, message: Message) {

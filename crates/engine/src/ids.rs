@@ -67,16 +67,38 @@ impl fmt::Display for NodeId {
     }
 }
 
-/// One partition of one stream's source, and the matching partition of its results.
+/// One partition of one stream's source, and the matching partition of its results. The events
+/// that are posted to a stream through one lane also count as a partition: [`Partition::posted`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Partition {
     /// The stream.
     pub stream: StreamId,
-    /// The partition's number in its topic.
+    /// The partition's number in its topic, unless it is of posted events.
     pub index: u32,
 }
 
-/// Travels with an event or a read, so that its answer finds the node where a client waits.
+impl Partition {
+    /// Kafka's partition numbers are below this.
+    const POSTED: u32 = 1 << 31;
+
+    /// The events posted to a stream through a lane. They have no source, and their results go to
+    /// the lane's partition of `<stream>.posted`.
+    pub fn posted(stream: StreamId, lane: LaneId) -> Partition {
+        Partition { stream, index: Self::POSTED | u32::from(lane.0) }
+    }
+
+    /// Whether its events were posted, and not read from a source.
+    pub fn is_posted(self) -> bool {
+        self.index >= Self::POSTED
+    }
+
+    /// Its number in the topic that its results go to.
+    pub fn number(self) -> u32 {
+        self.index % Self::POSTED
+    }
+}
+
+/// Travels with a posted request or a read, so that its answer finds the node where a client waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket {
     /// The node that gets the reply.
@@ -89,7 +111,11 @@ impl Ticket {
     /// The length of [`Ticket::to_bytes`].
     pub const BYTES: usize = 11;
 
-    /// The ticket as it is written in a record header and in the order log.
+    /// Sorts before all others.
+    pub(crate) const FIRST: Ticket =
+        Ticket { node: NodeId { shard: ShardId(0), replica: 0 }, number: 0 };
+
+    /// The ticket as it is written in messages and in the order log.
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         bytes[..2].copy_from_slice(&self.node.shard.0.to_le_bytes());

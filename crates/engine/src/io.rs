@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::publisher::Published;
 use crate::{
     Chunk, Data, Decision, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId,
-    Part, Partition, Position, Proposal, Read, Reply, Results, Trace,
+    Part, Partition, Position, Post, PostReply, Proposal, Read, Reply, Results, Trace,
 };
 
 /// Something that happened.
@@ -33,6 +33,16 @@ pub enum Input {
     Fetched(Fetched),
     /// A client of this node wants to read. The reply may never come; then ask with a new ticket.
     Read(Read),
+    /// A client of this node has posted events. The replica sees to it that they run once, and
+    /// that [`Output::Posted`] answers them, unless it ends first.
+    Post {
+        /// The request, with a ticket of this node.
+        post: Post,
+        /// False if an earlier replica was given it too.
+        is_new: bool,
+    },
+    /// The client of the posted request with this ticket number has given up. It may still run.
+    Withdraw(u64),
     /// An operator has decided something. The reply may never come; then propose it again.
     Propose(Proposal),
     /// A client wants a checkpoint at or after this epoch. Repeat it until one is complete.
@@ -59,8 +69,12 @@ pub enum Output {
     Job(Job),
     /// Read these rows from the store on any thread, and answer with [`Input::Fetched`].
     Fetch(Fetch),
-    /// Answers to this node's tickets. One may come twice, or be meant for an earlier process.
+    /// Answers to this node's reads and proposals. One may come twice, or be meant for an earlier
+    /// process.
     Replies(Vec<Reply>),
+    /// Answers to this replica's [`Input::Post`]s. A request gets its lines' results once each and
+    /// in order, until it has them all or is refused.
+    Posted(Vec<PostReply>),
     /// Upload this part. Once its checkpoint is complete, put it into the local store and answer
     /// with [`Input::CheckpointStored`]. Keep the part until after that answer.
     Save(Part),

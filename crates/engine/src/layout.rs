@@ -6,7 +6,7 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{SLOTS, slot_of};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, LaneId, Limits, NodeId, Partition, ShardId};
+use crate::{Epoch, LaneId, Limits, NodeId, Partition, RequestKey, ShardId};
 
 /// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,10 +112,18 @@ impl Layout {
         self.owner_of_slot(slot_of(key))
     }
 
-    /// The lane that orders a source partition. Adding partitions moves none of the others.
+    /// The lane that orders a partition. Adding partitions moves none of the others.
     pub fn lane_of(&self, partition: Partition) -> LaneId {
-        let first = self.first_lanes[usize::from(partition.stream.0)];
-        LaneId(((u64::from(first) + u64::from(partition.index)) % u64::from(self.lanes)) as u16)
+        let first = match partition.is_posted() {
+            true => 0,
+            false => self.first_lanes[usize::from(partition.stream.0)],
+        };
+        LaneId(((u64::from(first) + u64::from(partition.number())) % u64::from(self.lanes)) as u16)
+    }
+
+    /// The lane that orders the requests with this key. Each lane has a range of slots.
+    pub fn lane_of_key(&self, key: RequestKey) -> LaneId {
+        LaneId((u32::from(key.slot()) * u32::from(self.lanes) / u32::from(SLOTS)) as u16)
     }
 
     /// The shard that fills a lane and publishes its results.

@@ -9,6 +9,8 @@
 //!    between shards through the `exchange`.
 //! 4. `home` makes its result, and the [`publisher`] writes that exactly once.
 //! 5. `saving` hands the changed rows to a checkpoint.
+//!
+//! An event that comes over HTTP takes the same path, and `posted` brings it to its lane.
 
 mod batch;
 mod boundary;
@@ -31,6 +33,7 @@ mod lane;
 mod layout;
 mod limits;
 mod message;
+mod posted;
 pub mod publisher;
 mod replica;
 mod report;
@@ -54,6 +57,10 @@ pub use job::{Finished, Job};
 pub use layout::Layout;
 pub use limits::Limits;
 pub use message::{Bundle, Data, Hop, Message, Name, Progress, Read, ReadAnswer, Reply, Step};
+pub use posted::{
+    Inquiry, KeyRecords, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
+    RestoredKeys,
+};
 pub use replica::{Replica, Setup};
 pub use report::{Report, Trace, Wait};
 pub use results::Results;

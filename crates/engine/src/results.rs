@@ -1,8 +1,11 @@
 //! Finished results, as they go to a results partition and into checkpoints.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use crate::codec::{Malformed, Put, Reader};
+use crate::home::result_in;
 use crate::{Epoch, Partition};
 
 /// The results of one partition's events in one epoch, in input order, or a piece of them if they
@@ -51,6 +54,16 @@ impl Results {
     pub fn iter(&self) -> impl Iterator<Item = (Option<&[u8]>, &[u8])> {
         let mut reader = Reader(&self.records);
         std::iter::from_fn(move || Some((reader.optional().ok()?, reader.bytes().ok()?)))
+    }
+
+    /// Appends those of the posted events' results with these numbers that it holds, as a client
+    /// gets them: each on a line.
+    pub fn write_lines(&self, numbers: Range<u64>, out: &mut Vec<u8>) {
+        let numbered = (self.first..numbers.end).zip(self.iter());
+        for (_, (_, record)) in numbered.filter(|(number, _)| *number >= numbers.start) {
+            out.extend_from_slice(result_in(record));
+            out.push(b'\n');
+        }
     }
 
     /// Appends the form that [`Results::decode_all`] reads. The caller adds a checksum.

@@ -7,15 +7,16 @@ use ledgerline_api::erased::LedgerTime;
 
 use crate::context::Context;
 use crate::shard::Shard;
-use crate::{Epoch, LaneState, MeshCommand, Output, Part, Results};
+use crate::{Epoch, KeyRecords, LaneState, MeshCommand, Output, Part, Results};
 
 pub(crate) struct Saving {
     /// The checkpoint in the local store.
     pub stored: Epoch,
     /// The last checkpoint that this replica has passed.
     passed: Epoch,
-    /// The results since then, and their size.
+    /// The results and the keys since then, and their size.
     results: Vec<Results>,
+    keys: Vec<KeyRecords>,
     results_bytes: u64,
     /// The size of the results in each part that was handed over and is not yet complete.
     incomplete: VecDeque<(Epoch, u64)>,
@@ -29,6 +30,7 @@ impl Saving {
             stored: checkpoint,
             passed: checkpoint,
             results: Vec::new(),
+            keys: Vec::new(),
             results_bytes: 0,
             incomplete: VecDeque::new(),
             stuck_since: None,
@@ -40,23 +42,37 @@ impl Saving {
         &mut self,
         time: LedgerTime,
         lanes: Vec<LaneState>,
-        results: Vec<Results>,
+        (results, keys): (Vec<Results>, Vec<KeyRecords>),
         shard: &mut Shard,
     ) {
         let Context { done: epoch, complete, now, .. } = shard.context;
         self.stuck_since = (complete > epoch).then_some(now);
-        self.results_bytes += results.iter().map(|results| results.bytes() as u64).sum::<u64>();
+        // A lane also keeps each posted event's answer, which is no larger than its record.
+        let size = |it: &Results| it.bytes() << u8::from(it.partition.is_posted());
+        let sizes = results.iter().map(size).chain(keys.iter().map(KeyRecords::bytes));
+        self.results_bytes += sizes.sum::<usize>() as u64;
         self.results.extend(results);
+        self.keys.extend(keys);
         shard.rows.prepare_for_checkpoint();
         if let Some(rows) = shard.rows.sealed_at(epoch) {
             let previous = std::mem::replace(&mut self.passed, epoch);
-            let results = std::mem::take(&mut self.results);
+            let (results, keys) =
+                (std::mem::take(&mut self.results), std::mem::take(&mut self.keys));
             let results_bytes = std::mem::take(&mut self.results_bytes);
             self.incomplete.extend((epoch > complete).then_some((epoch, results_bytes)));
             let ends_era = shard.context.last == Some(epoch);
             let silent_replicas = shard.exchange.peers.silent_siblings(&shard.context);
-            let part =
-                Part { epoch, previous, time, ends_era, lanes, results, silent_replicas, rows };
+            let part = Part {
+                epoch,
+                previous,
+                time,
+                ends_era,
+                lanes,
+                results,
+                keys,
+                silent_replicas,
+                rows,
+            };
             shard.context.output(Output::Save(part));
         }
     }

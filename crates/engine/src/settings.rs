@@ -26,6 +26,16 @@ pub struct Settings {
     pub source_buffer_bytes: usize,
     /// A lane drops its oldest reads once those that wait take this much. Their clients ask again.
     pub read_buffer_bytes: usize,
+    /// A lane takes no more posted requests while those that wait take this much.
+    pub post_buffer_bytes: usize,
+    /// The least time for which a lane remembers a client's key, from when it orders the request.
+    pub key_window: Duration,
+    /// How much longer it keeps any key, for copies that are still on their way to it.
+    pub key_grace: Duration,
+    /// About the most keys that a lane remembers. New requests then wait, or are turned away.
+    pub most_keys: u64,
+    /// How long a gateway waits for a posted request's answer before it asks what has become of it.
+    pub inquire_after: Duration,
     /// How long a lane's author may be silent before a sibling appends in its place.
     pub takeover_after: Duration,
     /// How long an appended batch may take to show in the log before it is appended again.
@@ -49,7 +59,7 @@ pub struct Settings {
     /// A checkpoint is begun early once any node must keep this much, or a quarter of
     /// `unsaved_bytes`. So a node's memory, and its replay, don't grow with the rate.
     pub checkpoint_bytes: u64,
-    /// Whether results go to results partitions, and not only to tickets.
+    /// Whether results go to Kafka, and not only to clients. All nodes must agree on this one.
     pub publishes: bool,
 }
 
@@ -66,6 +76,11 @@ impl Default for Settings {
             ahead_bytes: 256 << 20,
             source_buffer_bytes: 2 << 20,
             read_buffer_bytes: 32 << 20,
+            post_buffer_bytes: 32 << 20,
+            key_window: Duration::from_secs(135),
+            key_grace: Duration::from_secs(30),
+            most_keys: 32 << 20,
+            inquire_after: Duration::from_millis(20),
             takeover_after: Duration::from_millis(25),
             append_again_after: Duration::from_millis(400),
             offer_from_bytes: 8 << 10,

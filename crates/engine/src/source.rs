@@ -6,8 +6,8 @@ use bytes::Bytes;
 use ledgerline_api::erased::{MAX_EVENT_BYTES, Payload};
 use serde::{Deserialize, Serialize};
 
+use crate::Partition;
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Partition, Ticket};
 
 /// A point between two records of a source partition.
 ///
@@ -55,6 +55,7 @@ const VALUE: u8 = 0;
 const NULL: u8 = 1;
 const OVERSIZED: u8 = 2;
 const UNREADABLE: u8 = 3;
+/// Batches of the first version may hold a ticket after a record. It is skipped.
 const HAS_TICKET: u8 = 4;
 
 impl ChunkBuilder {
@@ -65,7 +66,7 @@ impl ChunkBuilder {
 
     /// Adds a record; offsets must rise. Of an oversized value only the length is kept.
     #[inline]
-    pub fn push(&mut self, offset: i64, value: Option<&[u8]>, ticket: Option<Ticket>) {
+    pub fn push(&mut self, offset: i64, value: Option<&[u8]>) {
         let payload = match value {
             None => Payload::Null,
             Some(value) if value.len() > MAX_EVENT_BYTES => {
@@ -73,44 +74,44 @@ impl ChunkBuilder {
             }
             Some(value) => Payload::Value(value),
         };
-        self.push_payload(offset, payload, ticket);
+        self.push_payload(offset, payload);
     }
 
     /// Adds a record that cannot be decoded, so that it is rejected as malformed.
     pub fn push_unreadable(&mut self, offset: i64) {
-        self.push_payload(offset, Payload::Unreadable, None);
+        self.push_payload(offset, Payload::Unreadable);
     }
 
     /// Adds a record whose value was too large to be read at all.
     pub fn push_oversized(&mut self, offset: i64, bytes: u64) {
-        self.push_payload(offset, Payload::Oversized { bytes }, None);
+        self.push_payload(offset, Payload::Oversized { bytes });
     }
 
     #[inline]
-    fn push_payload(&mut self, offset: i64, payload: Payload<'_>, ticket: Option<Ticket>) {
-        let flags = if ticket.is_some() { HAS_TICKET } else { 0 };
+    fn push_payload(&mut self, offset: i64, payload: Payload<'_>) {
         self.count += 1;
         self.records.put_number(offset as u64);
         match payload {
-            Payload::Null => self.records.push(NULL | flags),
+            Payload::Null => self.records.push(NULL),
             Payload::Unreadable => self.records.push(UNREADABLE),
             Payload::Oversized { bytes } => {
-                self.records.push(OVERSIZED | flags);
+                self.records.push(OVERSIZED);
                 self.records.put_number(bytes);
             }
             Payload::Value(value) => {
-                self.records.push(VALUE | flags);
+                self.records.push(VALUE);
                 self.records.put_bytes(value);
             }
-        }
-        if let Some(ticket) = ticket {
-            self.records.extend_from_slice(&ticket.to_bytes());
         }
     }
 
     /// The bytes collected so far.
     pub fn bytes(&self) -> usize {
         self.records.len()
+    }
+
+    pub(crate) fn into_records(self) -> (usize, Bytes) {
+        (self.count, self.records.into())
     }
 
     /// Finishes the chunk. `from` is where the reader's last chunk ended, or where it was told to
@@ -131,12 +132,12 @@ impl Chunk {
         self.from..self.to
     }
 
-    /// Each record's offset, value and ticket.
-    pub fn records(&self) -> impl Iterator<Item = (i64, Payload<'_>, Option<Ticket>)> {
+    /// Each record's offset and value.
+    pub fn records(&self) -> impl Iterator<Item = (i64, Payload<'_>)> {
         let mut reader = Reader(&self.records);
         (0..self.count).map(move |_| {
             let record = Record::read(&mut reader).expect("a chunk holds what was pushed");
-            (record.offset, record.payload, record.ticket)
+            (record.offset, record.payload)
         })
     }
 
@@ -150,7 +151,6 @@ impl Chunk {
 pub(crate) struct Record<'a> {
     pub offset: i64,
     pub payload: Payload<'a>,
-    pub ticket: Option<Ticket>,
 }
 
 impl<'a> Record<'a> {
@@ -165,7 +165,9 @@ impl<'a> Record<'a> {
             OVERSIZED => Payload::Oversized { bytes: reader.number()? },
             _ => return Err(Malformed("a record is of an unknown kind")),
         };
-        let ticket = if tag & HAS_TICKET == 0 { None } else { Some(reader.ticket()?) };
-        Ok(Record { offset, payload, ticket })
+        if tag & HAS_TICKET != 0 {
+            reader.ticket()?;
+        }
+        Ok(Record { offset, payload })
     }
 }

@@ -159,10 +159,22 @@ impl Drop for TestLedger {
 impl TestNode {
     /// Makes one HTTP request, and returns the status and the body of its answer.
     pub fn request(&self, method: &str, path: &str, body: &str) -> io::Result<(u16, String)> {
+        self.request_with(method, path, &[], body.as_bytes())
+    }
+
+    /// As [`request`](Self::request), with these headers.
+    pub fn request_with(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: &[u8],
+    ) -> io::Result<(u16, String)> {
         let mut socket = TcpStream::connect((Ipv4Addr::LOCALHOST, self.http_port))?;
         socket.set_read_timeout(Some(PATIENCE))?;
-        let head = format!("{method} {path} HTTP/1.0\r\nContent-Length: {}\r\n\r\n", body.len());
-        socket.write_all((head + body).as_bytes())?;
+        let mut head = format!("{method} {path} HTTP/1.0\r\nContent-Length: {}\r\n", body.len());
+        headers.iter().for_each(|(name, value)| _ = write!(head, "{name}: {value}\r\n"));
+        socket.write_all(&[head.as_bytes(), b"\r\n", body].concat())?;
         let mut answer = String::new();
         socket.read_to_string(&mut answer)?;
         let parse = || {

@@ -80,6 +80,7 @@ fn time_delta(archive: &Archive, table: &TableSchema, one_in: u64) -> Result<()>
 
     let (previous, lanes, start) = (newest.epoch(), newest.checkpoint.lanes, Instant::now());
     let part = SortedPart {
+        keys: Vec::new(),
         epoch: previous.next(),
         previous,
         ends_era: false,

@@ -96,8 +96,15 @@ async fn fill(archive: &Archive, identity: &Identity, sizes: &[(u8, u64)]) -> Re
                 Rows::of((first..count.min(first + PART_ROWS)).map(|number| (table, number)));
             let (epoch, lanes, delta) =
                 (previous.next(), genesis.lanes.clone(), rows.sorted().into());
-            let part =
-                SortedPart { epoch, previous, ends_era: false, lanes, results: Vec::new(), delta };
+            let part = SortedPart {
+                epoch,
+                previous,
+                ends_era: false,
+                lanes,
+                results: Vec::new(),
+                keys: Vec::new(),
+                delta,
+            };
             archive.upload_part(ShardId(0), &part).await?;
             previous = epoch;
         }

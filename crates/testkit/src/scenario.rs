@@ -117,6 +117,16 @@ impl Scenario {
 
     /// A scenario with this many shards and replicas, in which the seed decides the rest.
     pub fn with_shape(seed: u64, shards: u16, replicas: u8) -> Scenario {
+        let mut scenario = Scenario::draw(seed, shards, replicas);
+        let dice = &mut Dice::new(seed.rotate_left(24) ^ 4);
+        let forgets_soon = dice.one_in(2);
+        for (settings, _) in &mut scenario.settings {
+            draw_posting_settings(dice, forgets_soon, settings);
+        }
+        scenario
+    }
+
+    fn draw(seed: u64, shards: u16, replicas: u8) -> Scenario {
         let dice = &mut Dice::new(!seed);
         let lanes = dice.pick(&[1, 2, 3, 4, 8, shards.min(12)]);
         // The cost of an epoch grows with the nodes, so large clusters get shorter runs.
@@ -222,7 +232,7 @@ impl Scenario {
         Scenario { lifetime: Some(lifetime), flaw: None, ..self }
     }
 
-    /// An embedded ledger gives results only to tickets.
+    /// An embedded ledger has no sources, and gives results only to its clients.
     pub(crate) fn is_embedded(&self) -> bool {
         (self.shards, self.replicas, self.lanes) == (1, 1, 1)
     }
@@ -284,6 +294,17 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),
         unsaved_bytes: usual_or(dice, usual.unsaved_bytes, &[4_000, 40_000]),
         ..usual
+    }
+}
+
+/// A lane with room for few keys goes on only if it forgets them soon.
+fn draw_posting_settings(dice: &mut Dice, forgets_soon: bool, settings: &mut Settings) {
+    settings.post_buffer_bytes = usual_or(dice, settings.post_buffer_bytes, &[1, 3_000]);
+    settings.inquire_after = usual_or(dice, settings.inquire_after, &[millis(4), millis(200)]);
+    if forgets_soon {
+        settings.key_window = millis(dice.pick(&[100, 800, 3_000]));
+        settings.key_grace = millis(dice.pick(&[20, 300, 2_000]));
+        settings.most_keys = usual_or(dice, settings.most_keys, &[2, 16]);
     }
 }
 

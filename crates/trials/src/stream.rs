@@ -30,6 +30,11 @@ impl Stream {
         ["transfers.results", "payments.results", "refunds.results"][self as usize]
     }
 
+    /// The Kafka topic that holds the stream's posted events, with their results.
+    pub fn posted_topic(self) -> &'static str {
+        ["transfers.posted", "payments.posted", "refunds.posted"][self as usize]
+    }
+
     /// What the `entries` table calls one event of this stream.
     pub fn kind(self) -> &'static str {
         ["transfer", "payment", "refund"][self as usize]

@@ -83,8 +83,12 @@ impl Story {
     fn run(&mut self, id: &str, position: u64) -> Answer {
         let (event, Partition { inputs, results, .. }) = (transfer(id), &mut self.partition);
         let (offset, place) = (inputs.len() as u64, Place { epoch: self.epoch, position });
-        let answer =
-            Answer { offset, place, id: Some(event.id), outcome: self.model.apply(&event) };
+        let answer = Answer {
+            offset: Some(offset),
+            place,
+            id: Some(event.id),
+            outcome: self.model.apply(&event),
+        };
         inputs.push((offset, Some(event)));
         results.push((results.len() as u64, answer));
         answer
@@ -93,7 +97,7 @@ impl Story {
     fn produce(&mut self, id: &str) {
         self.epoch += 1;
         let (offset, answer) = (self.partition.results.len() as u64, self.run(id, 0));
-        self.send(id, Fate::Acknowledged { partition: 0, offset: answer.offset });
+        self.send(id, Fate::Acknowledged { partition: 0, offset: answer.offset.unwrap() });
         self.record.seen.push(Seen { partition: PARTITION, offset, answer, at: self.now(500) });
     }
 

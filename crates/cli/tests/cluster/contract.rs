@@ -52,7 +52,7 @@ fn the_conformance_vectors_pass_through_a_stock_client_and_end_in_their_snapshot
 #[test]
 fn any_node_takes_an_event_and_every_node_then_reads_its_effect() {
     let ledger = start(2, 2);
-    let results = Results::new(&ledger);
+    let results = Results::posted(&ledger);
     let wallets = json!({"rows": [{"table": "wallets", "key": 1}, {"table": "wallets", "key": 2}]});
     let balances =
         |found: &Value| [0, 1].map(|row| found["rows"][row]["balance"].as_i64().unwrap());
@@ -70,6 +70,7 @@ fn any_node_takes_an_event_and_every_node_then_reads_its_effect() {
             let entry = reader.request("GET", &format!("/v1/tables/entries/rows/{id}"), "");
             assert_eq!(json(&entry.unwrap().1)["status"], "applied");
         }
-        assert_eq!(results.next().result, result, "Kafka's consumers see it too");
+        let record = json!({"event": event.to_string(), "result": result});
+        assert_eq!(results.next().result, record, "Kafka's consumers see it too");
     }
 }

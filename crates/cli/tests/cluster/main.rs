@@ -7,6 +7,7 @@ mod foreign;
 mod memory;
 mod odd_sources;
 mod operations;
+mod posted;
 mod restarts;
 mod stock;
 

@@ -46,13 +46,22 @@ pub struct Results(BaseConsumer);
 
 impl Results {
     pub fn new(ledger: &TestLedger) -> Results {
+        Results::of(ledger, Stream::results_topic)
+    }
+
+    /// The topics of posted events, whose records hold an event and its result.
+    pub fn posted(ledger: &TestLedger) -> Results {
+        Results::of(ledger, Stream::posted_topic)
+    }
+
+    fn of(ledger: &TestLedger, topic_of: fn(Stream) -> &'static str) -> Results {
         let mut config = config(ledger);
         config.set("group.id", "test").set("enable.auto.commit", "false");
         let consumer: BaseConsumer = config.create().unwrap();
         let mut partitions = TopicPartitionList::new();
-        for stream in Stream::ALL {
-            for index in 0..stream.partitions() as i32 {
-                let topic = stream.results_topic();
+        for topic in Stream::ALL.map(topic_of) {
+            let metadata = consumer.fetch_metadata(Some(topic), PATIENCE).unwrap();
+            for index in 0..metadata.topics()[0].partitions().len() as i32 {
                 partitions.add_partition_offset(topic, index, Offset::Offset(0)).unwrap();
             }
         }
@@ -76,7 +85,7 @@ impl Results {
     }
 }
 
-fn config(ledger: &TestLedger) -> ClientConfig {
+pub fn config(ledger: &TestLedger) -> ClientConfig {
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", ledger.kafka.bootstrap());
     config

@@ -4,6 +4,7 @@ mod api;
 mod bad_input;
 mod crashes;
 mod hostile;
+mod idempotency;
 mod limits;
 mod operations;
 mod support;

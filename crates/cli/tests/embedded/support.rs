@@ -184,6 +184,13 @@ impl Client {
         Ok((response.status(), response.text()?))
     }
 
+    pub fn post_with(&self, path: &str, headers: &[(&str, &str)], body: &str) -> Answer {
+        let request = self.http.post(format!("http://{}{path}", self.address));
+        let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
+        let response = request.body(body.to_owned()).send().unwrap();
+        (response.status(), response.text().unwrap())
+    }
+
     /// The body of an answer that must be 200.
     pub fn get(&self, path: &str) -> String {
         body_of_success(self.try_get(path).unwrap())

@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::declare::{Declared, Envelope};
+use super::posted::{Lines, Passage};
 use crate::batch::POSITIONS_PER_LANE;
 use crate::codec::{Malformed, Put, Reader};
 use crate::limits::USUAL_OUTCOME_BYTES;
+use crate::source::Record;
 use crate::{Epoch, LaneId, NodeId, Reply, Results, Setup, Ticket};
 
 const REJECTED: &[u8] = br#""status":"rejected","reason":""#;
@@ -28,6 +30,8 @@ pub(crate) struct Answers {
     /// How many events there were, and the bytes of their rows and outcomes.
     pub ran: (usize, usize),
     pub(super) results: Vec<Results>,
+    /// The answers to posted requests, in the order of their pieces.
+    pub(super) posted: Vec<Passage>,
     pub(super) replies: BTreeMap<NodeId, Vec<Reply>>,
     pub(super) rejections: BTreeMap<Vec<u8>, u32>,
 }
@@ -55,13 +59,17 @@ pub(super) fn answer(
     let mut answers = Answers { ran, ..Answers::default() };
     let mut position = usize::from(lane.0) * POSITIONS_PER_LANE;
     let mut envelopes = Reader(&declared.envelopes);
-    let mut json = Vec::new();
+    let (mut posted_runs, mut json) = (declared.posted.iter(), Vec::new());
+    let (mut lines, publishes) = (Lines::new(&declared.pieces), setup.settings.publishes);
 
     for (&(partition, count), &first) in declared.runs.iter().zip(first_results) {
+        let posted = partition.is_posted().then(|| posted_runs.next()).flatten();
+        let mut events = posted.map(|records| Reader(records));
         let (mut first, end) = (first, first + u64::from(count));
+        let usual_bytes = if posted.is_some() && publishes { 320 } else { 176 };
         while first < end {
-            let (mut records, mut count) = (Vec::with_capacity((end - first) as usize * 176), 0);
-            let mut ticketed = Vec::new();
+            let mut records = Vec::with_capacity((end - first) as usize * usual_bytes);
+            let mut count = 0;
             while first + u64::from(count) < end
                 && records.len() < setup.layout.limits.results_bytes()
             {
@@ -71,21 +79,32 @@ pub(super) fn answer(
                     answers
                         .count_rejection(rest.split(|&byte| byte == b'"').next().unwrap_or(rest));
                 }
-                write_result(&mut json, &envelope, epoch, position, outcome);
+                let offset = posted.is_none().then_some(envelope.offset);
+                write_result(&mut json, (offset, envelope.id), epoch, position, outcome);
                 (position, count) = (position + 1, count + 1);
-                records.put_optional(envelope.id);
+                if let Some(events) = &mut events {
+                    lines.push(&json);
+                    if publishes {
+                        lines.wrap(&mut json, Record::read(events)?.payload);
+                    }
+                }
+                records.put_optional(envelope.id.filter(|_| publishes));
                 records.put_bytes(&json);
-                let place = records.len() - json.len()..records.len();
-                ticketed.extend(envelope.ticket.map(|ticket| (ticket, place)));
             }
-            let records = match records.len() > count as usize * USUAL_OUTCOME_BYTES {
-                true => setup.spill.keep(records),
-                false => Bytes::from(records),
+            let keep = |bytes: Vec<u8>| match bytes.len() > count as usize * USUAL_OUTCOME_BYTES {
+                true => setup.spill.keep(bytes),
+                false => Bytes::from(bytes),
             };
-            for (ticket, place) in ticketed {
-                answers.reply(ticket, records.slice(place));
+            lines.finish(keep, &mut answers.posted);
+            if publishes || posted.is_some() {
+                answers.results.push(Results {
+                    partition,
+                    epoch,
+                    first,
+                    count,
+                    records: keep(records),
+                });
             }
-            answers.results.push(Results { partition, epoch, first, count, records });
             first += u64::from(count);
         }
     }
@@ -118,20 +137,24 @@ impl Answers {
 #[inline]
 fn write_result(
     json: &mut Vec<u8>,
-    event: &Envelope,
+    (offset, id): (Option<i64>, Option<&[u8]>),
     epoch: Epoch,
     position: usize,
     outcome: &[u8],
 ) {
     let mut digits = itoa::Buffer::new();
     json.clear();
-    json.extend_from_slice(br#"{"offset":"#);
-    json.extend_from_slice(digits.format(event.offset).as_bytes());
-    json.extend_from_slice(br#","epoch":"#);
+    json.push(b'{');
+    if let Some(offset) = offset {
+        json.extend_from_slice(br#""offset":"#);
+        json.extend_from_slice(digits.format(offset).as_bytes());
+        json.push(b',');
+    }
+    json.extend_from_slice(br#""epoch":"#);
     json.extend_from_slice(digits.format(epoch.0).as_bytes());
     json.extend_from_slice(br#","position":"#);
     json.extend_from_slice(digits.format(position).as_bytes());
-    if let Some(id) = event.id {
+    if let Some(id) = id {
         json.extend_from_slice(br#","id":"#);
         write_string(json, id);
     }

@@ -39,6 +39,10 @@ pub(crate) struct Declared {
     /// An [`Envelope`] for each event.
     pub(super) envelopes: Vec<u8>,
     pub(super) reads: Vec<Ticket>,
+    /// The records of each run of posted events.
+    pub(super) posted: Vec<Bytes>,
+    /// How many of them each piece has.
+    pub(super) pieces: Vec<u16>,
 }
 
 impl Declared {
@@ -61,7 +65,6 @@ impl Declared {
 pub(super) struct Envelope<'a> {
     pub offset: i64,
     pub id: Option<&'a [u8]>,
-    pub ticket: Option<Ticket>,
     /// The outcome, if the event never became a transaction.
     pub rejection: Option<&'a [u8]>,
 }
@@ -71,7 +74,6 @@ impl<'a> Envelope<'a> {
     fn write(&self, out: &mut Vec<u8>) {
         out.put_number(self.offset as u64);
         out.put_optional(self.id);
-        out.put_optional(self.ticket.map(Ticket::to_bytes).as_ref().map(|bytes| &bytes[..]));
         out.put_optional(self.rejection);
     }
 
@@ -80,7 +82,6 @@ impl<'a> Envelope<'a> {
         Ok(Envelope {
             offset: reader.number()?,
             id: reader.optional()?,
-            ticket: reader.optional()?.and_then(Ticket::from_bytes),
             rejection: reader.optional()?,
         })
     }
@@ -114,9 +115,10 @@ pub(super) fn declare(
         read.keys.iter().for_each(|bytes| Key { bytes, writes: false }.write(&mut out.keys));
         Transaction::Read.write(&mut out.transactions);
     }
+    let posted = batch.runs.iter().filter(|run| run.partition.is_posted());
     Ok(Declared {
         boundary: batch.header.boundary,
-        time: batch.header.time,
+        time: if batch.header.lane == LaneId(0) { batch.header.time } else { LedgerTime::START },
         count: out.count,
         keys: out.keys.into(),
         transactions: out.transactions.into(),
@@ -127,6 +129,8 @@ pub(super) fn declare(
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
         reads: batch.reads.iter().map(|read| read.ticket).collect(),
+        posted: posted.map(|run| run.records.clone()).collect(),
+        pieces: batch.posted.pieces.iter().map(|piece| piece.count).collect(),
     })
 }
 
@@ -171,8 +175,7 @@ impl Buffers {
             Ruling::Reject => (None, Some(POISON)),
             Ruling::Hold => return Err(Unfinished::Held),
         };
-        Envelope { offset: record.offset, id, ticket: record.ticket, rejection }
-            .write(&mut self.envelopes);
+        Envelope { offset: record.offset, id, rejection }.write(&mut self.envelopes);
         if rejection.is_none() {
             self.count += 1;
             self.event_keys += declaration.keys().len();

@@ -2,6 +2,7 @@
 
 mod answer;
 mod declare;
+mod posted;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 
 pub(crate) use self::answer::{Answers, Outcomes};
 pub(crate) use self::declare::Declared;
+pub(crate) use self::posted::{Passage, result_in};
 use crate::batch::Batch;
 use crate::context::{Context, Urgency};
 use crate::job::Product;
@@ -16,6 +18,8 @@ use crate::lane::{Cut, Ordered};
 use crate::{Epoch, LaneId, LaneState, LogCommand, Results};
 
 pub(crate) struct Home {
+    /// Released answers to posted events, for their lanes to take.
+    pub posted_answers: Vec<(Epoch, LaneId, Vec<Passage>)>,
     /// For each of this shard's lanes, the last epoch whose answers have left.
     released: BTreeMap<LaneId, Epoch>,
     batches: BTreeMap<(Epoch, LaneId), Stay>,
@@ -45,6 +49,7 @@ impl Home {
     pub fn new(context: &Context) -> Home {
         let lanes = context.layout().lanes_of(context.shard());
         Home {
+            posted_answers: Vec::new(),
             released: lanes.map(|lane| (lane, context.done)).collect(),
             batches: BTreeMap::new(),
             early: BTreeMap::new(),
@@ -154,6 +159,8 @@ impl Home {
         {
             *released = released.next();
             context.trace(*released).answered = Some(context.now);
+            let posted = std::mem::take(&mut answers.posted);
+            self.posted_answers.extend((!posted.is_empty()).then_some((*released, lane, posted)));
             stay.stage = Stage::Released(release(std::mem::take(answers), stay.ours, context));
         }
     }
@@ -166,7 +173,7 @@ impl Home {
         self.released.values().all(|&released| released >= epoch)
     }
 
-    /// Forgets a done epoch. Returns each lane's state after it, and the results that it published.
+    /// Forgets a done epoch. Returns each lane's state after it, and the results to save.
     pub fn close(&mut self, epoch: Epoch) -> (Vec<LaneState>, Vec<Results>) {
         let (mut states, mut all_results) = (Vec::new(), Vec::new());
         while let Some(entry) = self.batches.first_entry().filter(|entry| entry.key().0 == epoch) {
@@ -185,14 +192,13 @@ impl Home {
     }
 }
 
-/// Sends answers on their way, and returns the results that were published.
+/// Sends answers on their way, and returns the results for the next checkpoint.
 fn release(answers: Answers, leading: bool, context: &mut Context) -> Vec<Results> {
     for (node, replies) in answers.replies {
         context.reply(node, replies);
     }
-    if !context.settings().publishes || answers.results.is_empty() {
-        return Vec::new();
+    if context.settings().publishes && !answers.results.is_empty() {
+        context.log(LogCommand::Publish { results: answers.results.clone(), leading });
     }
-    context.log(LogCommand::Publish { results: answers.results.clone(), leading });
     answers.results
 }

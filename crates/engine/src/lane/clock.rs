@@ -1,4 +1,5 @@
-//! The ledger's time, which lane 0's batches carry and by which rows expire.
+//! A lane's time, which its batches carry and by which it forgets keys. Lane 0's is also the
+//! ledger's time, by which rows expire.
 //!
 //! An author adds what its own monotonic clock has measured since the batch before. So no two
 //! machines' clocks are ever compared, none needs to be set right, and the ledger's time runs no

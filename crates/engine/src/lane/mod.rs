@@ -4,8 +4,11 @@
 //! that names the batch before it; all others are skipped, the same on every replica. So any
 //! replica may append at any time, and a wrong guess about who should costs only a wasted record.
 
+mod answers;
 mod author;
 mod clock;
+mod post_queue;
+mod posts;
 mod queue;
 mod reads;
 mod sequencer;
@@ -18,7 +21,9 @@ pub(crate) use self::sequencer::{Cut, Pace, Sequencer};
 use crate::batch::Batch;
 use crate::boundary::Boundary;
 use crate::context::Context;
-use crate::{Epoch, LaneId, LaneState, Layout, LogCommand, Proposal, Reply, Stop};
+use crate::home::Passage;
+use crate::posted::KeyTable;
+use crate::{Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop};
 
 pub(crate) struct Lane {
     pub sequencer: Sequencer,
@@ -50,9 +55,9 @@ pub(crate) struct Ordered {
 }
 
 impl Lane {
-    pub fn new(state: LaneState, context: &Context) -> Lane {
+    pub fn new(state: LaneState, keys: KeyTable, context: &Context) -> Lane {
         Lane {
-            sequencer: Sequencer::new(&state, context),
+            sequencer: Sequencer::new(&state, keys, context),
             next_offset: state.log_offset,
             head: Head { epoch: context.done, state, at_end: false },
             waiting: VecDeque::new(),
@@ -69,6 +74,27 @@ impl Lane {
     /// The last epoch whose batch has been read.
     pub fn logged(&self) -> Epoch {
         self.head.epoch
+    }
+
+    pub fn handle_post(&mut self, post: Post, context: &mut Context) {
+        let leads = self.speaks_for_lane(post.request.after, context);
+        self.sequencer.posts.handle_post(post, &self.head, leads, context);
+    }
+
+    pub fn handle_inquiry(&mut self, inquiry: Inquiry, context: &mut Context) {
+        let leads = self.speaks_for_lane(inquiry.request.after, context);
+        self.sequencer.posts.handle_inquiry(inquiry, &self.head, leads, context);
+    }
+
+    /// Whether this replica leads the lane. One that has been cut off may only think so, which shows
+    /// when it has not read as far as the gateway that asks.
+    fn speaks_for_lane(&self, gateway_has: Epoch, context: &Context) -> bool {
+        self.sequencer.is_undisputed(context) && self.head.epoch >= gateway_has
+    }
+
+    /// Takes an epoch's answers to posted events.
+    pub fn handle_answered(&mut self, epoch: Epoch, passages: Vec<Passage>, context: &mut Context) {
+        self.sequencer.posts.handle_answered(epoch, passages, &self.head, context);
     }
 
     pub fn handle_records(
@@ -129,6 +155,9 @@ impl Lane {
         state.digest = batch.digest;
         state.log_offset = self.next_offset;
         let first_results = batch.runs.iter().map(|run| {
+            if run.partition.is_posted() {
+                return state.posted.get(&run.partition.stream).copied().unwrap_or(0);
+            }
             let source = state.source_mut(run.partition);
             let first = source.results;
             source.position = run.to;
@@ -148,7 +177,9 @@ impl Lane {
             context.last = Some(*epoch);
         }
         self.sequencer.handle_ordered(&batch, context);
-        self.waiting.push_back(Ordered { batch, first_results, state_after: state.clone() });
+        self.sequencer.posts.handle_ordered(&batch, &mut self.head, context);
+        let state_after = self.head.state.clone();
+        self.waiting.push_back(Ordered { batch, first_results, state_after });
     }
 
     /// The next batch, if there is room for its epoch.

@@ -9,16 +9,17 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_api::erased::LedgerTime;
 
 use super::Head;
 use super::author::Author;
 use super::clock::{Clock, IDLE_STEP};
+use super::posts::Posts;
 use super::queue::{Queue, Room};
 use super::reads::{MOST_READS, Reads};
 use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
 use crate::boundary::Boundary;
 use crate::context::Context;
+use crate::posted::{KeyTable, Pieces};
 use crate::{
     Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Proposal, Read, Stop,
 };
@@ -30,13 +31,18 @@ const FIRST_BATCH_EVENTS: usize = 256;
 /// this replica holds records of it, the author probably cannot reach that source.
 const PATIENCE_WITH_A_SOURCE: u32 = 40;
 
+/// While requests wait for keys to be forgotten, an epoch moves the time on this often.
+const TICK: Duration = Duration::from_millis(100);
+
 /// The most decisions that wait for a batch. Whoever proposed one that is dropped asks again.
 const MOST_PROPOSALS: usize = 256;
 
 /// What the rest of the replica asks of its lanes.
 pub(crate) struct Pace {
-    /// No new events, only reads and checkpoints.
+    /// No new events from sources.
     pub holding: bool,
+    /// No new posted events.
+    pub holding_posts: bool,
     /// No reads either, as their rows and data are kept too.
     pub holding_reads: bool,
     /// The time to leave between two epochs.
@@ -56,6 +62,7 @@ pub(crate) struct Cut {
 
 pub(crate) struct Sequencer {
     pub cuts: Vec<Cut>,
+    pub posts: Posts,
     lane: LaneId,
     queues: BTreeMap<Partition, Queue>,
     reads: Reads,
@@ -85,11 +92,12 @@ struct UnderWay {
 }
 
 impl Sequencer {
-    pub(super) fn new(state: &LaneState, context: &Context) -> Sequencer {
+    pub(super) fn new(state: &LaneState, keys: KeyTable, context: &Context) -> Sequencer {
         let queues =
             state.sources.iter().map(|s| (s.partition, Queue::new(s.partition, s.position)));
         Sequencer {
             cuts: Vec::new(),
+            posts: Posts::new(keys, state),
             lane: state.lane,
             queues: queues.collect(),
             reads: Reads::new(context.settings().read_buffer_bytes),
@@ -159,8 +167,12 @@ impl Sequencer {
         if batch.header.boundary.is_checkpoint() {
             self.checkpoint = (batch.header.epoch, context.now);
         }
-        for run in &batch.runs {
+        for run in batch.runs.iter().filter(|run| !run.partition.is_posted()) {
             self.queue(run.partition).handle_ordered(run.to, context.now);
+        }
+        let bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
+        if batch.events() < self.batch_events / 2 && bytes < context.settings().batch_bytes / 2 {
+            self.posts.queue.passed_over += 1;
         }
         self.reads.handle_ordered(&batch.reads);
         self.proposals.retain(|waiting| !batch.proposals.contains(waiting));
@@ -168,6 +180,7 @@ impl Sequencer {
 
     /// Another replica's batch counted, so none of those under way ever will.
     fn give_up_under_way(&mut self) {
+        self.posts.queue.give_up_under_way();
         while let Some(lost) = self.under_way.pop_back() {
             for chunks in lost.runs {
                 self.queue(chunks[0].partition).put_back(chunks);
@@ -197,8 +210,13 @@ impl Sequencer {
         !self.under_way.is_empty() || self.author.is_this_replica(context)
     }
 
+    /// Whether it leads, and no sibling says that it does.
+    pub fn is_undisputed(&self, context: &Context) -> bool {
+        self.is_leading(context) && !self.author.has_announced()
+    }
+
     pub fn queued_events(&self) -> usize {
-        self.queues.values().map(|queue| queue.events).sum()
+        self.queues.values().map(|queue| queue.events).sum::<usize>() + self.posts.queue.events
     }
 
     pub fn deadline(&self) -> Duration {
@@ -208,7 +226,7 @@ impl Sequencer {
     fn watch_author(&mut self, head: &Head, pace: &Pace, context: &Context) {
         let due_at = match self.author.has_announced() {
             true => Some(context.now),
-            false => self.due_at(head.epoch.next(), pace, context),
+            false => self.due_at(head.epoch.next(), head, pace, context),
         };
         self.deadline = self.author.watch(due_at, context);
         let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE;
@@ -216,12 +234,15 @@ impl Sequencer {
         if !pace.holding && unserved_since.is_some_and(|since| since + patience <= context.now) {
             self.author.step_in();
         }
+        if !pace.holding_posts && self.posts.are_neglected(patience, head, context) {
+            self.author.step_in();
+        }
     }
 
     fn append_due(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
         self.deadline = loop {
             let epoch = head.epoch.plus(self.under_way.len() as u64).next();
-            match self.due_at(epoch, pace, context) {
+            match self.due_at(epoch, head, pace, context) {
                 Some(due_at) if due_at <= context.now => self.append(epoch, head, pace, context),
                 due_at => break due_at.unwrap_or(Duration::MAX),
             }
@@ -252,7 +273,13 @@ impl Sequencer {
     }
 
     /// When the batch for `epoch` should be cut, if anything calls for one.
-    fn due_at(&self, epoch: Epoch, pace: &Pace, context: &Context) -> Option<Duration> {
+    fn due_at(
+        &self,
+        epoch: Epoch,
+        head: &Head,
+        pace: &Pace,
+        context: &Context,
+    ) -> Option<Duration> {
         if context.is_beyond_era(epoch) {
             return None;
         }
@@ -264,12 +291,17 @@ impl Sequencer {
         }
         let has_events = !pace.holding && self.queues.values().any(|queue| !queue.is_empty());
         let has_reads = !pace.holding_reads && !self.reads.is_empty();
-        let wanted_at = match has_events || has_reads || !self.proposals.is_empty() {
+        let has_posts = !pace.holding_posts && self.posts.are_due(head, context);
+        let wanted_at = match has_events || has_posts || has_reads || !self.proposals.is_empty() {
             true => context.now,
             // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
             // would then come after it, and call for another.
             false if !self.under_way.is_empty() => return None,
-            false => self.checkpoint_due_at(epoch, pace, context)?,
+            false => {
+                let needs_time = !pace.holding_posts && self.posts.need_time(head, context);
+                let tick_at = needs_time.then_some(context.begun_at + TICK);
+                self.checkpoint_due_at(epoch, pace, context).into_iter().chain(tick_at).min()?
+            }
         };
         // Waiting makes batches larger, unless they are full.
         let least = context.settings().epoch_interval;
@@ -310,10 +342,7 @@ impl Sequencer {
             author: context.setup.node.replica,
             boundary,
             is_limited: true,
-            time: match self.lane {
-                LaneId(0) => self.clock.step(context.now),
-                _ => LedgerTime::START,
-            },
+            time: self.clock.step(context.now),
         };
         if epoch > context.begun {
             begin(epoch, context);
@@ -323,10 +352,14 @@ impl Sequencer {
         let mut room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
         let reads =
             if pace.holding_reads { Vec::new() } else { self.take_reads(&mut room, context) };
-        let runs = if pace.holding { Vec::new() } else { self.take_runs(room) };
+        let (pieces, posted_runs) = self.take_posts(&mut room, head, pace, context);
+        let mut runs = if pace.holding { Vec::new() } else { self.take_runs(room) };
+        let source_runs = runs.len();
+        runs.extend(posted_runs);
         let proposals = std::mem::take(&mut self.proposals);
         let (record, digest) =
-            Batch::encode(context.setup.ledger, header, &runs, &reads, &proposals);
+            Batch::encode(context.setup.ledger, header, &runs, &reads, &proposals, &pieces);
+        runs.truncate(source_runs);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
         if context.is_guessing() {
             self.cuts.push(Cut { epoch, digest, record: record.clone() });
@@ -342,6 +375,26 @@ impl Sequencer {
         let (reads, bytes) = self.reads.take(room.bytes / 2, context.settings().batch_keys / 2);
         room.bytes = room.bytes.saturating_sub(bytes);
         reads
+    }
+
+    /// Posted events leave the sources up to half of the room, as far as those need it.
+    fn take_posts(
+        &mut self,
+        room: &mut Room,
+        head: &Head,
+        pace: &Pace,
+        context: &mut Context,
+    ) -> (Pieces, Vec<Vec<Chunk>>) {
+        if pace.holding_posts {
+            return Default::default();
+        }
+        let queues = self.queues.values().filter(|_| !pace.holding);
+        let events = queues.clone().map(|queue| queue.events).sum::<usize>().min(room.events / 2);
+        let bytes = queues.map(|queue| queue.bytes).sum::<usize>().min(room.bytes / 2);
+        *room = Room { events: room.events - events, bytes: room.bytes - bytes };
+        let taken = self.posts.take(room, head, context);
+        *room = Room { events: room.events + events, bytes: (room.bytes + bytes).max(1) };
+        taken
     }
 
     /// Shares the room fairly: short queues go first, and leave what they don't need to the rest.

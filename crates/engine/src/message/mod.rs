@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{Malformed, Put, Reader};
 use crate::publisher::Published;
-use crate::{Epoch, LaneId, Layout, Proposal, ShardId, Ticket};
+use crate::{Epoch, Inquiry, LaneId, Layout, Post, PostReply, Proposal, ShardId, Ticket};
 
 /// One of the hops of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -136,7 +136,7 @@ pub struct Progress {
 pub struct Reply {
     /// The ticket's number.
     pub number: u64,
-    /// An event's result as JSON, or what [`crate::ReadAnswer::decode`] reads.
+    /// What [`crate::ReadAnswer::decode`] reads, or nothing for a proposal.
     pub body: Bytes,
 }
 
@@ -227,6 +227,12 @@ pub enum Message {
     Published(Vec<Published>),
     /// To a home: order this read.
     Read(Read),
+    /// To a sequencer: order these events, unless their key has been ordered.
+    Post(Post),
+    /// To a sequencer: what has become of these requests?
+    Inquiries(Vec<Inquiry>),
+    /// To a gateway: this is what has become of its requests.
+    PostReplies(Vec<PostReply>),
     /// To a home: order this decision.
     Propose(Proposal),
     /// To lane 0's home: a checkpoint at or after this epoch is wanted.

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{Bundle, Data, Hop, Message, Name, Progress, Read, Reply, Step};
 use crate::codec::{Malformed, Put, Reader};
 use crate::publisher::Published;
-use crate::{Epoch, LaneId, Proposal};
+use crate::{Epoch, Inquiry, LaneId, Post, PostReply, Proposal};
 
 /// A message's first byte.
 mod kind {
@@ -26,6 +26,9 @@ mod kind {
     pub const GUESS: u8 = 14;
     pub const COVER: u8 = 15;
     pub const PROPOSE: u8 = 16;
+    pub const POST: u8 = 32;
+    pub const INQUIRIES: u8 = 33;
+    pub const POST_REPLIES: u8 = 34;
 }
 
 impl Message {
@@ -63,6 +66,14 @@ impl Message {
             Message::Read(read) => {
                 out.push(kind::READ);
                 read.write(out);
+            }
+            Message::Post(post) => {
+                out.push(kind::POST);
+                post.write(out);
+            }
+            Message::Inquiries(all) => put_list(out, kind::INQUIRIES, all, |out, it| it.write(out)),
+            Message::PostReplies(replies) => {
+                put_list(out, kind::POST_REPLIES, replies, |out, reply| reply.write(out))
             }
             Message::Propose(proposal) => {
                 out.push(kind::PROPOSE);
@@ -120,6 +131,11 @@ impl Message {
             }
             kind::PUBLISHED => Message::Published(reader.list(Published::read)?),
             kind::READ => Message::Read(Read::decode(reader)?),
+            kind::POST => Message::Post(Post::read(reader)?),
+            kind::INQUIRIES => Message::Inquiries(reader.list(Inquiry::read)?),
+            kind::POST_REPLIES => {
+                Message::PostReplies(reader.list(|item| PostReply::read(item, bytes))?)
+            }
             kind::PROPOSE => Message::Propose(Proposal::read(reader)?),
             kind::WANT_CHECKPOINT => Message::WantCheckpoint(Epoch(reader.number()?)),
             kind::REPLIES => Message::Replies(reader.list(|item| {

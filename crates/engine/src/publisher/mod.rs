@@ -36,7 +36,7 @@ pub use io::{
 pub use mark::{Mark, Marks, Place, Published, Sequence};
 use outlet::{Need, Outlet};
 
-use crate::{Checkpoint, Decision, Epoch, Layout, Partition, ShardId};
+use crate::{Checkpoint, Decision, Epoch, LaneState, Layout, Partition, ShardId};
 
 /// The publishing side of one node. Times are spans since any fixed moment.
 pub struct Publisher {
@@ -74,10 +74,10 @@ impl Publisher {
         checkpoint: &Checkpoint,
     ) -> Publisher {
         let lanes = checkpoint.lanes.iter().filter(|lane| layout.home_of(lane.lane) == shard);
-        let sources = lanes.clone().flat_map(|lane| &lane.sources);
+        let counts = lanes.clone().flat_map(LaneState::result_counts);
         let mut publisher = Publisher {
-            outlets: sources
-                .map(|source| (source.partition, Outlet::new(source.results, &settings)))
+            outlets: counts
+                .map(|(partition, count)| (partition, Outlet::new(count, &settings)))
                 .collect(),
             settings,
             links: BTreeMap::new(),

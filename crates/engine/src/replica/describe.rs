@@ -7,8 +7,7 @@ use crate::{Report, Wait};
 impl Replica {
     /// Describes the replica's state.
     pub fn report(&self) -> Report {
-        let Shard { context, exchange, home, .. } = &self.shard;
-        let mut others = context.layout().all_shards().filter(|&shard| shard != context.shard());
+        let Shard { context, home, .. } = &self.shard;
         let leading = self.lanes.iter().filter(|lane| lane.sequencer.is_leading(context));
         let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
         Report {
@@ -17,9 +16,7 @@ impl Replica {
             begun: context.begun,
             complete: context.complete,
             stored: self.saving.stored,
-            caught_up: context.begun <= context.done.plus(2 * context.settings().epochs_in_flight)
-                && self.lanes.iter().all(|lane| lane.reached_end)
-                && others.all(|shard| exchange.peers.has_heard_from(shard)),
+            caught_up: self.is_caught_up(),
             holding: self.pace().holding,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
@@ -27,6 +24,15 @@ impl Replica {
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
         }
+    }
+
+    /// [`Report::caught_up`], without the cost of a report.
+    pub fn is_caught_up(&self) -> bool {
+        let Shard { context, exchange, .. } = &self.shard;
+        let mut others = context.layout().all_shards().filter(|&shard| shard != context.shard());
+        context.begun <= context.done.plus(2 * context.settings().epochs_in_flight)
+            && self.lanes.iter().all(|lane| lane.reached_end)
+            && others.all(|shard| exchange.peers.has_heard_from(shard))
     }
 
     fn waiting_for(&self) -> Vec<Wait> {

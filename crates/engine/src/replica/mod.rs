@@ -1,8 +1,10 @@
 //! One replica of one shard, which opens epochs, steps them on, and closes them in order.
 //!
-//! `route` hands each input to the part that it concerns, and `describe` makes the report.
+//! `route` hands each input to the part that it concerns, `posting` carries posted requests, and
+//! `describe` makes the report.
 
 mod describe;
+mod posting;
 mod route;
 
 use std::sync::Arc;
@@ -16,12 +18,13 @@ use crate::exchange::Exchange;
 use crate::groups::Groups;
 use crate::home::Home;
 use crate::lane::{Lane, Pace};
+use crate::posted::Gateway;
 use crate::rows::Rows;
 use crate::saving::Saving;
 use crate::shard::Shard;
 use crate::{
-    Checkpoint, Epoch, Input, LaneId, Layout, Message, NodeId, Output, Progress, Settings, Spill,
-    Stop, Trace,
+    Checkpoint, Epoch, Input, LaneId, Layout, Message, NodeId, Output, Progress, RestoredKeys,
+    Settings, Spill, Stop, Trace,
 };
 
 /// What a replica is told once, at its start.
@@ -51,6 +54,7 @@ pub struct Setup {
 pub struct Replica {
     shard: Shard,
     lanes: Vec<Lane>,
+    gateway: Gateway,
     groups: Groups,
     saving: Saving,
     cadence: Cadence,
@@ -66,8 +70,20 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Resumes after `checkpoint`, which the local store must hold.
+    /// As [`Replica::resume`], from a checkpoint that remembers no keys of posted requests.
     pub fn new(setup: Setup, checkpoint: &Checkpoint, now: Duration) -> Replica {
+        let keys = RestoredKeys::new(checkpoint, &setup.layout, setup.node.shard);
+        Replica::resume(setup, checkpoint, keys, now)
+    }
+
+    /// Resumes after `checkpoint`, which the local store must hold, with all of its keys.
+    pub fn resume(
+        setup: Setup,
+        checkpoint: &Checkpoint,
+        mut keys: RestoredKeys,
+        now: Duration,
+    ) -> Replica {
+        assert!(keys.is_complete(), "a forgotten key could run a request twice");
         assert!(setup.settings.window_epochs > setup.settings.epochs_in_flight);
         let done = checkpoint.epoch;
         let context = Context {
@@ -82,11 +98,13 @@ impl Replica {
             era_is_over: false,
             open: Default::default(),
             outputs: Default::default(),
+            post_replies: Default::default(),
         };
         let state_of = |lane: LaneId| checkpoint.lanes[usize::from(lane.0)].clone();
         let lanes = context.layout().lanes_of(context.shard());
         Replica {
-            lanes: lanes.map(|lane| Lane::new(state_of(lane), &context)).collect(),
+            lanes: lanes.map(|lane| Lane::new(state_of(lane), keys.take(lane), &context)).collect(),
+            gateway: Gateway::default(),
             groups: Groups::new(done),
             cadence: Cadence::default(),
             saving: Saving::new(done),
@@ -133,11 +151,17 @@ impl Replica {
         }
         let lanes = self.lanes.iter().map(|lane| lane.sequencer.deadline());
         let others = [self.shard.exchange.deadline(), self.saving.jump_at(&self.shard.context)];
-        lanes.chain(others).fold(self.tell_progress_at, Duration::min)
+        lanes
+            .chain(others)
+            .chain([self.gateway.deadline()])
+            .fold(self.tell_progress_at, Duration::min)
     }
 
     /// Takes the most pressing step, and says whether there was one.
     fn step(&mut self) -> Result<bool, Stop> {
+        if self.carry_posts() {
+            return Ok(true);
+        }
         self.open_epochs();
         self.take_batches()?;
         if let Some(epoch) = self.shard.exchange.next_news() {
@@ -156,7 +180,7 @@ impl Replica {
             return Ok(true);
         }
         self.keep_time();
-        Ok(false)
+        Ok(!self.shard.context.post_replies.is_empty())
     }
 
     fn open_epochs(&mut self) {
@@ -202,7 +226,9 @@ impl Replica {
         (context.done, context.done_events) = (epoch, trace.all_events);
         context.output(Output::Done(trace));
         exchange.settle(context);
-        self.saving.handle_done(time, lanes, results, &mut self.shard);
+        let (complete, posts) = (context.complete, self.lanes.iter_mut());
+        let keys = posts.filter_map(|lane| lane.sequencer.posts.close(epoch, complete)).collect();
+        self.saving.handle_done(time, lanes, (results, keys), &mut self.shard);
         // The home that names checkpoints may have more memory, and see no need for one yet.
         if self.saving.unsaved_bytes(&self.shard) > self.shard.context.settings().unsaved_bytes {
             self.want_checkpoint(epoch);
@@ -244,6 +270,7 @@ impl Replica {
         Pace {
             interval: self.cadence.interval(context.settings().epoch_interval),
             holding: self.backlog || unsaved_bytes > most,
+            holding_posts: self.backlog || unsaved_bytes > most,
             holding_reads: unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),
             ends_era: self.ends_era,

@@ -54,6 +54,8 @@ impl Replica {
                 context.tell(context.layout().nodes_of(home), Message::Read(read.clone()));
                 self.queue_read(read);
             }
+            Input::Post { post, is_new } => self.gateway.handle_post(post, is_new, context),
+            Input::Withdraw(number) => self.gateway.handle_withdrawn(number),
             Input::Propose(proposal) if context.layout().knows(proposal.decision.partition()) => {
                 let lane = context.layout().lane_of(proposal.decision.partition());
                 let home = context.layout().nodes_of(context.layout().home_of(lane));
@@ -112,6 +114,9 @@ impl Replica {
             }
             Message::Published(counts) => context.log(LogCommand::PublishedElsewhere(counts)),
             Message::Read(read) => self.queue_read(read),
+            Message::Post(post) => self.queue_post(post),
+            Message::Inquiries(inquiries) => self.answer_inquiries(inquiries),
+            Message::PostReplies(replies) => self.gateway.handle_replies(replies, context),
             Message::Propose(proposal) => self.queue_proposal(proposal),
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
@@ -146,6 +151,7 @@ impl Replica {
                     lane.sequencer.handle_ran(answers.ran, &shard.context);
                 }
                 shard.home.handle_answers(epoch, lane, answers, &mut shard.context);
+                self.answer_posts();
                 Ok(())
             }
         }
@@ -170,6 +176,7 @@ impl Replica {
 
     fn handle_complete(&mut self, epoch: Epoch) {
         if self.saving.handle_complete(epoch, &mut self.shard.context) {
+            self.lanes.iter_mut().for_each(|lane| lane.sequencer.posts.retire(epoch));
             let progress = self.refresh_progress();
             self.shard.exchange.spread_progress(progress, &mut self.shard.context);
         }

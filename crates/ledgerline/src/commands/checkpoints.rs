@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use ledgerline_engine::SourceState;
+use ledgerline_engine::{LaneState, Partition, SourceState};
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::StoreConfig;
 use serde_json::json;
@@ -25,21 +25,25 @@ impl Checkpoints {
     pub(super) async fn run(self, application: &Application) -> Result<()> {
         let archive = open_store(&self.store, &StoreConfig::default())?;
         ensure!(archive.identity().await?.is_some(), "{} holds no ledger", archive.url());
-        let describe = |SourceState { partition, position, .. }: &SourceState| {
-            let stream = application.streams().get(usize::from(partition.stream.0));
-            let name = stream.map(|stream| &stream.name);
-            json!({"stream": name, "partition": partition.index, "offset": position.offset})
-        };
+        let name =
+            |of: Partition| application.streams().get(usize::from(of.stream.0)).map(|it| &it.name);
+        let describe = |&SourceState { partition, position, .. }: &SourceState| json!({"stream": name(partition), "partition": partition.index, "offset": position.offset});
+        let describe_posted = |(partition, events): (Partition, u64)| json!({"stream": name(partition), "partition": partition.number(), "events": events});
         for epoch in archive.checkpoints().await? {
             let manifest = match archive.manifest(epoch).await {
                 Err(collected) if collected.is_missing() => continue,
                 manifest => manifest?,
             };
             let sources = manifest.checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
-            let events: u64 = sources.clone().map(|source| source.results).sum();
+            let counts = manifest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
+            let events: u64 = counts.clone().map(|(_, count)| count).sum();
             if self.json {
                 let sources: Vec<_> = sources.map(describe).collect();
-                println!("{}", json!({"epoch": epoch, "events": events, "sources": sources}));
+                let posted = counts.filter(|(partition, _)| partition.is_posted());
+                let posted: Vec<_> = posted.map(describe_posted).collect();
+                let line =
+                    json!({"epoch": epoch, "events": events, "sources": sources, "posted": posted});
+                println!("{line}");
             } else {
                 println!("epoch {epoch}, after {events} events");
             }

@@ -61,7 +61,13 @@ impl Init {
             identity.check(&application, &config)?;
             identity.check_layout(&application, &config)?;
             if let Some(brokers) = &config.kafka {
-                kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
+                let version = identity.version_in(&application)?;
+                let added = kafka::add_posted_topics(brokers, version, &identity).await?;
+                if !added.is_empty() {
+                    archive.add_topics(&added).await?;
+                    added.keys().for_each(|name| println!("Added the topic {name}"));
+                }
+                kafka::check(brokers, version, &archive.current_identity().await?).await?;
             }
             let has_source = self.from.is_some() || self.from_store.is_some();
             let tables = if has_source { " No tables were loaded." } else { "" };

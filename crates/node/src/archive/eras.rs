@@ -7,13 +7,15 @@
 //! A number is taken only when all since the running era's are cancelled. So an era has at most one
 //! approved successor, and that was proposed with this era in view.
 
+use std::collections::BTreeMap;
+
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_engine::{Epoch, Partition, Position};
 use serde::{Deserialize, Serialize};
 
 use super::layer::LayerName;
 use super::row_file::RowFile;
-use super::{Archive, ArchiveError, ERAS, Manifest, Result, document};
+use super::{ADDED_TOPICS, Archive, ArchiveError, ERAS, Manifest, Result, document};
 use crate::identity::Identity;
 
 /// An era that may follow the running one.
@@ -58,10 +60,20 @@ fn verdict_path(era: u32) -> String {
 impl Archive {
     /// The ledger's identity in an era that a manifest names.
     pub async fn identity_in(&self, era: u32) -> Result<Identity> {
-        match era {
-            0 => self.identity().await?.ok_or_else(|| self.holds_no_ledger()),
-            _ => Ok(self.objects.read::<Proposal>(&proposal_path(era)).await?.identity),
+        let mut identity = match era {
+            0 => self.identity().await?.ok_or_else(|| self.holds_no_ledger())?,
+            _ => self.objects.read::<Proposal>(&proposal_path(era)).await?.identity,
+        };
+        if let Some(kafka) = &mut identity.kafka {
+            let added: Option<BTreeMap<String, String>> = self.objects.find(ADDED_TOPICS).await?;
+            kafka.topic_ids.extend(added.unwrap_or_default());
         }
+        Ok(identity)
+    }
+
+    /// Records the ids of topics that the ledger was created without. Only the first call counts.
+    pub async fn add_topics(&self, ids: &BTreeMap<String, String>) -> Result<()> {
+        self.objects.create(ADDED_TOPICS, document::encode(ids)).await.map(drop)
     }
 
     /// The ledger's identity after its newest complete checkpoint.

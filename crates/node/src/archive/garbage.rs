@@ -143,7 +143,8 @@ impl Archive {
         for name in catalog.layers.iter().chain(&catalog.abandoned) {
             if slots.contains(&name.slots.start)
                 && survey.is_superseded(name, catalog)
-                && (name.table.is_some() || self.has_released_results(name).await?)
+                && (name.table.is_some()
+                    || !survey.remembers_keys_of(name) && self.has_released_results(name).await?)
             {
                 deleted.push(name.clone());
             }
@@ -176,6 +177,12 @@ impl Archive {
 }
 
 impl Survey {
+    /// Whether a kept checkpoint may remember keys of this part, and so need their results too.
+    fn remembers_keys_of(&self, part: &LayerName) -> bool {
+        let mut lanes = self.oldest.checkpoint.lanes.iter();
+        lanes.any(|lane| lane.keys.oldest_epoch().is_some_and(|oldest| oldest <= part.to))
+    }
+
     fn is_superseded(&self, name: &LayerName, catalog: &Catalog) -> bool {
         let tables = (0..=u8::MAX).take(self.oldest.tables.len()).map(TableId);
         let mut held = tables.filter(|&table| name.holds(table)).peekable();

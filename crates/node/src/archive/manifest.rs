@@ -1,7 +1,7 @@
 //! A checkpoint is complete when its manifest exists.
 
 use ledgerline_api::erased::TableId;
-use ledgerline_engine::{Checkpoint, Epoch, Layout};
+use ledgerline_engine::{Checkpoint, Epoch, LaneState, Layout};
 use serde::{Deserialize, Serialize};
 
 use super::{Archive, ArchiveError, Lineage, MANIFESTS, Result};
@@ -67,8 +67,8 @@ impl Archive {
             return Err(self.objects.corrupt(&path, "it describes another epoch"));
         }
         let Manifest { checkpoint, layout, .. } = &manifest;
-        let mut sources = checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
-        if !layout.is_sound() || !sources.all(|source| layout.knows(source.partition)) {
+        let is_known = |lane: &LaneState| lane.result_counts().all(|(it, _)| layout.knows(it));
+        if !layout.is_sound() || !checkpoint.lanes.iter().all(is_known) {
             return Err(self.objects.corrupt(&path, "its layout is impossible"));
         }
         self.objects.settle(MANIFESTS).await?;

@@ -2,12 +2,13 @@
 //!
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
+//! topics.json    only if `init` added topics to an existing ledger: their ids
 //! HALTED         only if replicas disagreed; no node starts while it exists
 //! order-log.json once the lanes exist on the log servers: where their offsets begin
 //! manifests/     one per complete checkpoint
-//! parts/         one per shard and checkpoint: its digests, lanes, delta and results
+//! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
 //! layers/        the indexes of bases and other merged layers
-//! data/SLOTS/    row files and results files
+//! data/SLOTS/    row files, results files and key files
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
@@ -35,6 +36,7 @@ mod error;
 mod folder;
 mod garbage;
 mod genesis;
+mod keys;
 mod layer;
 mod lineage;
 mod location;
@@ -88,6 +90,7 @@ use crate::config::StoreConfig;
 const OUTAGE_RETRY: Duration = Duration::from_secs(1);
 
 const IDENTITY: &str = "ledger.json";
+const ADDED_TOPICS: &str = "topics.json";
 const HALTED: &str = "HALTED";
 const ORDER_LOG: &str = "order-log.json";
 const MANIFESTS: &str = "manifests";

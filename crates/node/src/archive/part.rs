@@ -10,9 +10,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{Checkpoint, Epoch, LaneState, Part, Results, ShardId};
+use ledgerline_engine::{Checkpoint, Epoch, KeyRecords, LaneState, Part, Results, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::keys::{KeysFile, digest_keys, write_keys};
 use super::layer::{LayerName, LayerWriter};
 use super::manifest::manifest_path;
 use super::objects::{REQUESTS_AT_ONCE, block_on, spawn_blocking};
@@ -39,6 +40,8 @@ pub struct SortedPart {
     pub lanes: Vec<LaneState>,
     /// Those lanes' results since `previous`, by epoch.
     pub results: Vec<Results>,
+    /// The keys of the requests that those lanes have ordered since `previous`, by epoch.
+    pub keys: Vec<KeyRecords>,
     /// The rows changed since `previous`.
     pub delta: Arc<Delta>,
 }
@@ -57,6 +60,7 @@ impl SortedPart {
             ends_era: part.ends_era,
             lanes: part.lanes.clone(),
             results: part.results.clone(),
+            keys: part.keys.clone(),
             delta: Arc::new(match part.spill() {
                 None => Delta::paced(part.changes(), pace),
                 Some(spill) => Delta::spilled(part.changes(), spill),
@@ -72,6 +76,8 @@ pub(super) struct PartRecord {
     /// The delta, each file with its table.
     pub files: Vec<(u8, RowFile)>,
     pub results: Vec<ResultsSegment>,
+    #[serde(default)]
+    pub keys: Vec<KeysFile>,
 }
 
 /// What all replicas must agree on.
@@ -81,6 +87,8 @@ struct Summary {
     lanes: Vec<LaneState>,
     rows_digest: u64,
     results_digest: u64,
+    #[serde(default)]
+    keys_digest: u64,
 }
 
 impl Summary {
@@ -89,6 +97,7 @@ impl Summary {
             (self.lanes != other.lanes, "where their lanes stand"),
             (self.rows_digest != other.rows_digest, "the changed rows"),
             (self.results_digest != other.results_digest, "the results"),
+            (self.keys_digest != other.keys_digest, "the keys of posted requests"),
         ];
         checks.into_iter().find_map(|(differs, what)| differs.then_some(what))
     }
@@ -116,11 +125,13 @@ impl Archive {
         let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part);
         let path = name.index_path();
         let (results, pacer) = (part.results.clone(), self.pace.pass(DIGEST_SHARE));
+        let keys = part.keys.clone();
         let summary = Summary {
             previous: part.previous,
             lanes: part.lanes.clone(),
             rows_digest: part.delta.digest(),
             results_digest: spawn_blocking(move || digest_results(&results, pacer)).await,
+            keys_digest: spawn_blocking(move || digest_keys(&keys)).await,
         };
         let first: PartRecord = match self.objects.find(&path).await? {
             Some(first) => first,
@@ -207,6 +218,7 @@ fn write(
     let (mut writer, mut pacer) = (LayerWriter::new(objects, name.clone()), pace.pass(1.0));
     writer.uploads.spreads = pace.is_leisurely();
     let results = write_results(&mut writer.uploads, name, &part.results, &mut pacer)?;
+    let keys = write_keys(&mut writer.uploads, name, &part.keys)?;
     let mut files = Vec::new();
     for table in part.delta.tables() {
         for (key, value) in part.delta.rows_of(table) {
@@ -216,6 +228,6 @@ fn write(
         files.extend(writer.end_table()?.into_iter().map(|file| (table.0, file)));
     }
     writer.uploads.finish()?;
-    let record = document::encode(&PartRecord { summary, files, results });
+    let record = document::encode(&PartRecord { summary, files, results, keys });
     block_on(objects.create(&name.index_path(), record))
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use ledgerline_engine::{Epoch, Partition, Results, ShardId};
+use ledgerline_engine::{Epoch, LaneState, Partition, Results, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;
@@ -53,9 +53,21 @@ impl Archive {
         count: u64,
         epoch: Option<Epoch>,
     ) -> Result<Vec<Results>> {
+        let mut results = self.results_around(partition, count, epoch).await?;
+        results.retain(|results| results.end() > count);
+        Ok(results)
+    }
+
+    /// As [`Archive::results_after`], with the earlier results that were read along with those.
+    pub async fn results_around(
+        &self,
+        partition: Partition,
+        count: u64,
+        epoch: Option<Epoch>,
+    ) -> Result<Vec<Results>> {
         let newest = self.newest_manifest().await?;
-        let mut sources = newest.checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
-        if !sources.any(|source| source.partition == partition && source.results > count) {
+        let mut counts = newest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
+        if !counts.any(|(it, results)| it == partition && results > count) {
             return Ok(Vec::new());
         }
         let home = newest.layout.slots_of(newest.layout.home_of(newest.layout.lane_of(partition)));
@@ -74,13 +86,12 @@ impl Archive {
             let wanted =
                 |it: &ResultsSegment| it.partition == partition && it.counts.contains(&count);
             if let Some(segment) = segments.find(wanted) {
-                let mut results = self.read_segment(segment).await?;
-                results.retain(|results| results.end() > count);
-                return Ok(results);
+                return self.read_segment(segment).await;
             }
         }
-        let (url, Partition { stream, index }) = (self.url(), partition);
-        let what = format!("result {count} of stream {}, partition {index}, in {url}", stream.0);
+        let (url, stream, index) = (self.url(), partition.stream.0, partition.number());
+        let kind = if partition.is_posted() { "posted result" } else { "result" };
+        let what = format!("{kind} {count} of stream {stream}, partition {index}, in {url}");
         Err(ArchiveError::Missing { what })
     }
 

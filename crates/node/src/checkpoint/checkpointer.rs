@@ -191,7 +191,8 @@ impl Uploader {
             self.inputs.send(Input::CheckpointComplete(part.epoch));
             // The archive has the results now, and the store can take seconds over the rows.
             let results = [&mut part.results, &mut sorted.results].map(std::mem::take);
-            background::spawn("free", move || drop(results));
+            let keys = [&mut part.keys, &mut sorted.keys].map(std::mem::take);
+            background::spawn("free", move || drop((results, keys)));
             let newest = persist("storing a checkpoint", || self.archive.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
             drop(hurry_on_drop.replace(hurry_if_dropped));

@@ -16,5 +16,5 @@ mod restore;
 mod tidy;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};
-pub use self::restore::restore;
+pub use self::restore::{restore, restore_keys};
 pub use self::tidy::Retire;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use ledgerline_engine::Checkpoint;
+use ledgerline_engine::{Checkpoint, Layout, RestoredKeys, ShardId};
 use tokio_util::sync::CancellationToken;
 
 use super::failure::{Backoff, Failure, persist};
@@ -55,6 +55,27 @@ pub async fn restore(
         }
         last_round = round;
     }
+}
+
+/// The keys that `shard`'s lanes remember at `checkpoint`. It is `None` if some were collected
+/// because newer checkpoints have replaced that one. It waits out outages.
+pub async fn restore_keys(
+    archive: &Archive,
+    checkpoint: &Checkpoint,
+    layout: &Layout,
+    shard: ShardId,
+) -> anyhow::Result<Option<RestoredKeys>> {
+    const STEP: &str = "restoring the keys of posted requests";
+    let restore = async {
+        match persist(STEP, || archive.keys_at(checkpoint, layout, shard)).await {
+            Err(missing @ Failure::Archive(ArchiveError::Missing { .. })) => {
+                let kept = persist(STEP, || archive.checkpoints()).await?;
+                if kept.contains(&checkpoint.epoch) { Err(missing) } else { Ok(None) }
+            }
+            outcome => outcome.map(Some),
+        }
+    };
+    restore.await.map_err(Failure::into_cause).context("cannot restore the keys of posted requests")
 }
 
 async fn reach_newest(

@@ -16,6 +16,8 @@ const OPEN_EVENT_BYTES: usize = 1024;
 const OPEN_COPIES: usize = 3;
 /// A fetch is compressed, and a few are on their way before a partition can be paused.
 const FETCH_GROWTH: usize = 8;
+/// The most that a remembered key takes, in a hash table that has just grown.
+const KEY_BYTES: usize = 120;
 const LEAST_BUFFER_BYTES: usize = 16 << 10;
 
 /// One node's memory, and how much work it is home to.
@@ -43,7 +45,7 @@ impl Budget {
     /// Lowers the engine's bounds to fit: a sixteenth of the memory for the epochs in flight, and a
     /// sixty-fourth each for the events and the reads that wait for one. What no checkpoint holds
     /// yet gets a quarter, as the checkpoint before it and its sorted copy can take as much again
-    /// until they are stored.
+    /// until they are stored. Posted requests that wait get a sixteenth, and their keys an eighth.
     pub(super) fn fit(self, wanted: Settings) -> Settings {
         let batch_room = self.memory_bytes / 16 / self.lanes / wanted.epochs_in_flight as usize;
         let source_room = self.buffer_bytes(self.partitions * 2);
@@ -57,6 +59,8 @@ impl Budget {
             ahead_bytes: wanted.ahead_bytes.min(self.memory_bytes / 16),
             source_buffer_bytes: wanted.source_buffer_bytes.min(source_room),
             read_buffer_bytes: wanted.read_buffer_bytes.min(read_room),
+            post_buffer_bytes: wanted.post_buffer_bytes.min(self.memory_bytes / 16 / self.lanes),
+            most_keys: (self.memory_bytes / 8 / self.lanes / KEY_BYTES) as u64,
             ..wanted
         }
     }

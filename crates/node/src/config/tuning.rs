@@ -8,10 +8,12 @@ use ledgerline_engine::Settings;
 use serde::{Deserialize, Serialize};
 
 use super::{Budget, Config, NodeConfig};
+use crate::desk::WINDOW_SLACK;
 
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
 const EPOCH_EVENTS: usize = 32_768;
 const MOST_BATCH_EVENTS: usize = 16_384;
+const IDEMPOTENCY_WINDOW_S: u64 = 120;
 const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Numbers that most users leave alone.
@@ -39,6 +41,8 @@ pub struct Tuning {
     pub checkpoint_mib: Option<u64>,
     /// The time between checkpoints while events arrive. By default 10,000.
     pub checkpoint_interval_ms: Option<u64>,
+    /// For how long a request with an `Idempotency-Key` may be sent again. By default 120.
+    pub idempotency_window_s: Option<u64>,
     /// An epoch gets one executor for about this many events, by default 1,500. It is part of
     /// the layout.
     pub events_per_executor: Option<u32>,
@@ -71,6 +75,11 @@ impl Config {
         self.tuning.cores.unwrap_or_else(available)
     }
 
+    /// For how long a request with a key may be sent again.
+    pub fn idempotency_window(&self) -> Duration {
+        Duration::from_secs(self.tuning.idempotency_window_s.unwrap_or(IDEMPOTENCY_WINDOW_S))
+    }
+
     /// The engine's pacing and bounds.
     pub fn settings(&self, budget: Budget) -> Settings {
         let (tuning, usual) = (&self.tuning, Settings::default());
@@ -90,6 +99,7 @@ impl Config {
             guess_from_events: tuning.guess_from_events.unwrap_or(usual.guess_from_events),
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
+            key_window: self.idempotency_window() + WINDOW_SLACK,
             ..usual
         })
     }

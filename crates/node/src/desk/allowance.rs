@@ -4,7 +4,6 @@
 //! own, so that large answers never cost an ordinary request its results.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -13,13 +12,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub(crate) struct Allowance {
     typical_bytes: usize,
     extra: Mutex<OwnedSemaphorePermit>,
-    exceeded: AtomicBool,
 }
 
 impl Allowance {
     pub fn new(typical_bytes: usize, pool: &Arc<Semaphore>) -> Arc<Allowance> {
         let nothing = pool.clone().try_acquire_many_owned(0).expect("the pool is never closed");
-        Arc::new(Allowance { typical_bytes, extra: Mutex::new(nothing), exceeded: false.into() })
+        Arc::new(Allowance { typical_bytes, extra: Mutex::new(nothing) })
     }
 
     /// Makes room for an answer of this size in all, if there is any.
@@ -28,16 +26,10 @@ impl Allowance {
         bytes <= self.typical_bytes || self.grow_to(bytes - self.typical_bytes)
     }
 
-    /// Whether room was ever refused.
-    pub fn was_exceeded(&self) -> bool {
-        self.exceeded.load(Relaxed)
-    }
-
     fn grow_to(&self, extra_bytes: usize) -> bool {
         let mut extra = self.extra.lock();
         let missing = u32::try_from(extra_bytes.saturating_sub(extra.num_permits()));
         let more = extra.semaphore().clone().try_acquire_many_owned(missing.unwrap_or(u32::MAX));
-        self.exceeded.fetch_or(more.is_err(), Relaxed);
         more.map(|more| extra.merge(more)).is_ok()
     }
 }

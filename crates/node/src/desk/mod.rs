@@ -4,17 +4,19 @@
 //! as long as the process, and so do its tickets and metrics.
 
 mod allowance;
+mod posting;
+mod posts;
+mod stored;
 mod tickets;
 
-use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use ledgerline_api::Application;
-use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{
     Decision, Epoch, Input, NodeId, Proposal, Read, ReadAnswer, Report, Ticket,
 };
@@ -23,11 +25,14 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::allowance::Allowance;
+pub(crate) use self::posting::{LONGEST_PAUSE, Moment, Submission, WINDOW_SLACK};
+use self::posts::Posts;
+use self::stored::StoredAnswers;
 use self::tickets::Tickets;
 use crate::Inputs;
 use crate::archive::Archive;
 use crate::config::NodeConfig;
-use crate::log::{Log, Submission, SubmitError};
+use crate::log::Log;
 use crate::mesh::Mesh;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
@@ -44,15 +49,18 @@ const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
 const READ_WAITS_MS: [u64; 5] = [500, 1000, 2000, 4000, 8000];
 const NO_ROOM_FOR_READS: &str = "too many large reads are waiting; send fewer at once";
-const NO_ROOM_FOR_RESULTS: &str = "the results are too large to keep; send smaller batches";
 
 /// Why a request got no answer from the ledger.
 #[derive(Debug)]
 pub(crate) enum Failure {
     /// It had no effect, and may succeed later.
     Unavailable(String),
-    /// It had no effect, and never will succeed.
-    TooLarge(String),
+    /// It had no effect, since its lane has more than it can take.
+    Busy,
+    /// It had no effect, since its key belongs to another request.
+    KeyReused,
+    /// It is too old for the ledger to know whether it has run.
+    Expired,
     /// Its events may or may not take effect.
     OutcomeUnknown(String),
 }
@@ -84,6 +92,12 @@ pub(crate) struct Desk {
     /// The newest version in this binary.
     application: Arc<Application>,
     pub tickets: Tickets,
+    pub posts: Posts,
+    stored: StoredAnswers,
+    /// The newest epoch that every lane is known to have logged.
+    logged: AtomicU64,
+    /// Whether the running replica has caught up since its start.
+    has_caught_up: watch::Sender<bool>,
     pub metrics: Metrics,
     pub quarantine: Arc<Quarantine>,
     name: String,
@@ -102,6 +116,10 @@ impl Desk {
         Desk {
             application,
             tickets: Tickets::new(),
+            posts: Posts::new(),
+            stored: StoredAnswers::new(),
+            logged: AtomicU64::new(0),
+            has_caught_up: watch::Sender::new(false),
             metrics: Metrics::new(),
             quarantine: Arc::default(),
             name: name.into(),
@@ -117,6 +135,8 @@ impl Desk {
 
     /// Sends requests to this replica from now on.
     pub fn open(&self, running: Running) {
+        self.has_caught_up.send_replace(false);
+        self.posts.hand_over(running.node, &running.inputs);
         self.state.send_replace(State::Running(running));
     }
 
@@ -133,7 +153,7 @@ impl Desk {
                 other => other,
             }
         });
-        while !self.tickets.are_all_settled() {
+        while !self.tickets.are_all_settled() || !self.posts.are_all_settled() {
             sleep(DRAIN_POLL).await;
         }
     }
@@ -168,42 +188,11 @@ impl Desk {
     }
 
     pub fn note_complete(&self, epoch: Epoch) {
+        self.note_logged(epoch);
         let raise = |newest: &mut Epoch| std::mem::replace(newest, epoch.max(*newest)) < epoch;
         if self.newest_complete.send_if_modified(raise) {
             self.metrics.record_checkpoint();
         }
-    }
-
-    /// Runs the events at `ranges` of `body`, in order, and returns their durable results.
-    pub async fn send_events(
-        &self,
-        stream: StreamId,
-        body: Bytes,
-        ranges: Vec<Range<usize>>,
-        allowance: &Arc<Allowance>,
-    ) -> Result<Vec<Bytes>, Failure> {
-        let submit = |running: &Running| {
-            let claim = self.tickets.claim(running.node, ranges.len(), Some(allowance.clone()));
-            let events = Submission { stream, first_ticket: claim.first, body, ranges };
-            (claim, running.log.submit(events))
-        };
-        let (claim, submitting) = self.with_replica(submit).await?;
-        let results = async {
-            let reason = match submitting.await {
-                Ok(()) => "the node stopped before the results came".into(),
-                Err(SubmitError::Unavailable(reason)) => return Err(Failure::Unavailable(reason)),
-                Err(SubmitError::TooLarge(reason)) => return Err(Failure::TooLarge(reason)),
-                // If the events did arrive, their results will.
-                Err(SubmitError::Unknown(reason)) => reason,
-            };
-            claim.replies().await.ok_or_else(|| match allowance.was_exceeded() {
-                true => Failure::OutcomeUnknown(NO_ROOM_FOR_RESULTS.into()),
-                false => Failure::OutcomeUnknown(reason),
-            })
-        };
-        timeout(RESULT_PATIENCE, results).await.unwrap_or_else(|_| {
-            Err(Failure::OutcomeUnknown(format!("no result came within {RESULT_PATIENCE:?}")))
-        })
     }
 
     /// Reads stored keys at one point of the serial order, later than any result already seen.
@@ -236,14 +225,14 @@ impl Desk {
         let mut tries = FuturesUnordered::new();
         for wait_ms in READ_WAITS_MS {
             let ask = |running: &Running| {
-                let claim = self.tickets.claim(running.node, 1, None);
-                running.inputs.send(request(claim.first));
+                let claim = self.tickets.claim(running.node);
+                running.inputs.send(request(claim.ticket));
                 claim
             };
-            tries.push(self.with_replica(ask).await?.replies());
+            tries.push(self.with_replica(ask).await?.reply());
             let reply = timeout(Duration::from_millis(wait_ms), tries.next()).await;
-            if let Ok(Some(Some(mut replies))) = reply {
-                return Ok(replies.swap_remove(0));
+            if let Ok(Some(Some(reply))) = reply {
+                return Ok(reply);
             }
         }
         Err(Failure::Unavailable("the ledger is stalled; `status` says what it waits for".into()))

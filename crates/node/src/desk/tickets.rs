@@ -1,17 +1,11 @@
-//! Matches replies to the requests that wait for them.
-//!
-//! A request takes a run of ticket numbers, one for each of its events, and is woken once, when the
-//! last reply is in.
+//! Matches replies to the reads and proposals that wait for them.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_engine::{NodeId, Reply, Ticket};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-
-use super::Allowance;
 
 pub(crate) struct Tickets {
     issued: Mutex<Issued>,
@@ -19,23 +13,15 @@ pub(crate) struct Tickets {
 
 struct Issued {
     next_number: u64,
-    /// By the number of their first ticket.
-    waiters: BTreeMap<u64, Waiter>,
+    /// By the number of their ticket.
+    waiters: BTreeMap<u64, oneshot::Sender<Bytes>>,
 }
 
-struct Waiter {
-    replies: Vec<Option<Bytes>>,
-    missing: usize,
-    bytes: usize,
-    allowance: Option<Arc<Allowance>>,
-    wake: Option<oneshot::Sender<()>>,
-}
-
-/// A run of tickets. Replies that come after it is dropped are ignored.
+/// A ticket. Replies that come after it is dropped are ignored.
 pub(crate) struct Claim<'a> {
     tickets: &'a Tickets,
-    pub first: Ticket,
-    woken: oneshot::Receiver<()>,
+    pub ticket: Ticket,
+    reply: oneshot::Receiver<Bytes>,
 }
 
 impl Tickets {
@@ -45,46 +31,21 @@ impl Tickets {
         Tickets { issued: Mutex::new(Issued { next_number, waiters: BTreeMap::new() }) }
     }
 
-    /// Takes `count` tickets in the name of `node`; at least one.
-    pub fn claim(
-        &self,
-        node: NodeId,
-        count: usize,
-        allowance: Option<Arc<Allowance>>,
-    ) -> Claim<'_> {
-        let (wake, woken) = oneshot::channel();
-        let waiter = Waiter {
-            replies: vec![None; count],
-            missing: count,
-            bytes: 0,
-            allowance,
-            wake: Some(wake),
-        };
+    /// Takes a ticket in the name of `node`.
+    pub fn claim(&self, node: NodeId) -> Claim<'_> {
+        let (wake, reply) = oneshot::channel();
         let mut issued = self.issued.lock();
         let number = issued.next_number;
-        issued.next_number += count as u64;
-        issued.waiters.insert(number, waiter);
-        Claim { tickets: self, first: Ticket { node, number }, woken }
+        issued.next_number += 1;
+        issued.waiters.insert(number, wake);
+        Claim { tickets: self, ticket: Ticket { node, number }, reply }
     }
 
     pub fn deliver(&self, replies: Vec<Reply>) {
         let mut issued = self.issued.lock();
-        let mut replies = replies.into_iter().peekable();
-        while let Some(number) = replies.peek().map(|reply| reply.number) {
-            let waiter = issued.waiters.range_mut(..=number).next_back();
-            let waiter = waiter.filter(|(first, it)| number - **first < it.replies.len() as u64);
-            let Some((&first, waiter)) = waiter else {
-                replies.next();
-                continue;
-            };
-            let numbers = first..first + waiter.replies.len() as u64;
-            while let Some(reply) = replies.next_if(|reply| numbers.contains(&reply.number)) {
-                waiter.accept((reply.number - first) as usize, reply.body);
-            }
-            if waiter.allowance.as_ref().is_some_and(|it| !it.covers(waiter.bytes)) {
-                issued.waiters.remove(&first);
-            } else if let Some(wake) = waiter.wake.take_if(|_| waiter.missing == 0) {
-                let _ = wake.send(());
+        for Reply { number, body } in replies {
+            if let Some(wake) = issued.waiters.remove(&number) {
+                let _ = wake.send(body);
             }
         }
     }
@@ -93,36 +54,21 @@ impl Tickets {
         self.issued.lock().waiters.is_empty()
     }
 
-    /// Wakes every request without its replies.
+    /// Wakes every request without its reply.
     pub fn abandon_all(&self) {
         self.issued.lock().waiters.clear();
     }
 }
 
-impl Waiter {
-    fn accept(&mut self, index: usize, body: Bytes) {
-        if self.replies[index].is_none() {
-            (self.missing, self.bytes) = (self.missing - 1, self.bytes + body.len());
-            self.replies[index] = Some(body);
-        }
-    }
-}
-
 impl Claim<'_> {
-    /// Every ticket's reply, in order; or `None` if the node stops first, or they outgrow their
-    /// allowance.
-    pub async fn replies(mut self) -> Option<Vec<Bytes>> {
-        (&mut self.woken).await.ok()?;
-        self.withdraw()?.replies.into_iter().collect()
-    }
-
-    fn withdraw(&self) -> Option<Waiter> {
-        self.tickets.issued.lock().waiters.remove(&self.first.number)
+    /// The ticket's reply, or `None` if the node stops first.
+    pub async fn reply(mut self) -> Option<Bytes> {
+        (&mut self.reply).await.ok()
     }
 }
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
-        self.withdraw();
+        self.tickets.issued.lock().waiters.remove(&self.ticket.number);
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Select, TryRecvError};
-use ledgerline_engine::{Checkpoint, Fetch, Input, Job, Output, Replica, Report, Setup, Stop};
+use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop};
 use tokio::sync::oneshot;
 
 use self::pool::Pool;
@@ -87,15 +87,13 @@ pub(crate) struct Driver {
 }
 
 impl Driver {
-    /// The replica runs for as long as `questions` has a sender.
+    /// The replica runs for as long as `questions` has a sender. Its time must start at zero.
     pub fn new(
-        setup: Setup,
-        checkpoint: &Checkpoint,
+        replica: Replica,
         inputs: Receiver<Result<Input>>,
         questions: Receiver<oneshot::Sender<Report>>,
         shell: Shell,
     ) -> Driver {
-        let replica = Replica::new(setup, checkpoint, Duration::ZERO);
         Driver { replica, started: Instant::now(), inputs, questions, shell }
     }
 
@@ -119,6 +117,7 @@ impl Driver {
     }
 
     fn drive_to_end(&mut self) -> Result<Ending> {
+        let mut has_caught_up = false;
         loop {
             self.shell.memory.wait_for_room();
             for input in self.inputs.try_iter().take(INPUTS_PER_POLL) {
@@ -133,6 +132,10 @@ impl Driver {
                 if may_yield && !self.inputs.is_empty() {
                     break;
                 }
+            }
+            if !has_caught_up && self.replica.is_caught_up() {
+                has_caught_up = true;
+                self.shell.desk.note_caught_up();
             }
             match self.questions.try_recv() {
                 Ok(asker) => drop(asker.send(self.replica.report())),
@@ -168,6 +171,7 @@ impl Shell {
             Output::Job(job) => self.workers.other_jobs.run(job),
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),
             Output::Replies(replies) => self.desk.tickets.deliver(replies),
+            Output::Posted(replies) => self.desk.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),
             Output::Complete(epoch) => {
                 self.checkpointer.completed(epoch);
@@ -175,6 +179,7 @@ impl Shell {
                 self.desk.note_complete(epoch);
             }
             Output::Done(mut trace) => {
+                self.desk.note_logged(trace.epoch);
                 self.log.answered(std::mem::take(&mut trace.sources));
                 // Keys are clients' data, and stay out of the log.
                 self.desk.metrics.record_sample(std::mem::take(&mut trace.sample));

@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use ledgerline_security::Acceptor;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
+
+use super::pauses::{Connection, HEARTBEAT, Pauses};
 
 /// Further clients wait in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 8192;
@@ -31,16 +34,30 @@ pub(super) async fn serve(
     router: Router,
     closing: CancellationToken,
 ) {
-    let mut connections = JoinSet::new();
+    let (mut connections, pauses, mut made_after) = (JoinSet::new(), Pauses::new(), 0);
+    let mut heartbeat = interval(HEARTBEAT);
+    heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let start = |socket, made_after| {
+        let connection = Connection { pauses: pauses.clone(), made_after };
+        converse((socket, connection), acceptor.clone(), router.clone(), closing.child_token())
+    };
     loop {
+        let count = pauses.count();
+        if count > made_after {
+            tracing::warn!(
+                "the process was paused; dropping the events that were posted meanwhile"
+            );
+            for socket in std::iter::from_fn(|| accept_waiting(&listener)) {
+                connections.spawn(start(socket, made_after));
+            }
+            made_after = count;
+        }
         tokio::select! {
             () = closing.cancelled() => break,
+            _ = heartbeat.tick() => {}
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                Ok((socket, _)) => {
-                    let (acceptor, router) = (acceptor.clone(), router.clone());
-                    connections.spawn(converse(socket, acceptor, router, closing.child_token()));
-                }
+                Ok((socket, _)) => _ = connections.spawn(start(socket, made_after)),
                 Err(error) => {
                     tracing::warn!(%error, "could not accept an HTTP connection");
                     tokio::time::sleep(ACCEPT_RETRY).await;
@@ -52,9 +69,15 @@ pub(super) async fn serve(
     while connections.join_next().await.is_some() {}
 }
 
+/// Asks the kernel itself, since the runtime may not have heard yet of those that wait.
+fn accept_waiting(listener: &TcpListener) -> Option<TcpStream> {
+    let socket = std::net::TcpStream::from(rustix::net::accept(listener).ok()?);
+    socket.set_nonblocking(true).and_then(|()| TcpStream::from_std(socket)).ok()
+}
+
 /// A connection's errors are its client's business, so they are not reported.
 async fn converse(
-    socket: TcpStream,
+    (socket, about): (TcpStream, Connection),
     acceptor: Acceptor,
     router: Router,
     closing: CancellationToken,
@@ -64,11 +87,16 @@ async fn converse(
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNREAD_PATIENCE_MS);
     let handshake = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket));
     let Some(Ok(Ok(socket))) = closing.run_until_cancelled(handshake).await else { return };
+    let service = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request| {
+        request.extensions_mut().insert(about.clone());
+        service.call(request)
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_PATIENCE)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router));
+        .serve_connection(TokioIo::new(socket), service);
     let mut connection = std::pin::pin!(connection);
     if closing.run_until_cancelled(connection.as_mut()).await.is_none() {
         connection.as_mut().graceful_shutdown();

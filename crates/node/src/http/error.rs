@@ -15,9 +15,12 @@ pub(super) struct Error {
     error: Kind,
     /// What happened, for people.
     message: String,
+    /// Present and true if the request is too old, so that sending it again tells nothing more.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expired: Option<bool>,
 }
 
-/// Only after `outcome_unknown` can the request have had any effect.
+/// Only after `outcome_unknown` can this copy of the request have had any effect.
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub(super) enum Kind {
@@ -27,6 +30,7 @@ pub(super) enum Kind {
     NotFound,
     WrongMethod,
     TooLarge,
+    KeyReused,
     Overloaded,
     Unavailable,
     OutcomeUnknown,
@@ -35,7 +39,7 @@ pub(super) enum Kind {
 
 impl Kind {
     pub fn because(self, message: impl Into<String>) -> Error {
-        Error { error: self, message: message.into() }
+        Error { error: self, message: message.into(), expired: None }
     }
 }
 
@@ -43,10 +47,24 @@ impl From<Failure> for Error {
     fn from(failure: Failure) -> Error {
         match failure {
             Failure::Unavailable(reason) => Kind::Unavailable.because(reason),
-            Failure::TooLarge(reason) => Kind::TooLarge.because(reason),
+            Failure::Busy => Kind::Overloaded.because(
+                "the ledger has more requests waiting, or more keys to remember, than it has room \
+                 for; wait, and send fewer and larger batches. `status` says if it is stalled",
+            ),
+            Failure::KeyReused => Kind::KeyReused.because(
+                "this Idempotency-Key belongs to a request with another body, stream or route; \
+                 give each request a key of its own",
+            ),
+            Failure::Expired => {
+                let message = "the request is from before the window in which keys are kept, so \
+                    the ledger cannot tell whether it has run, and does not run it now. Read the \
+                    tables to find out. If the request is new, check the clock that set its \
+                    Idempotency-Time";
+                Error { expired: Some(true), ..Kind::OutcomeUnknown.because(message) }
+            }
             Failure::OutcomeUnknown(reason) => Kind::OutcomeUnknown.because(format!(
-                "{reason}. The events may still take effect; send them again only if the \
-                 application rejects repeats"
+                "{reason}. The events may still take effect; send them again only with the same \
+                 Idempotency-Key, or if the application rejects repeats"
             )),
         }
     }
@@ -67,6 +85,7 @@ impl IntoResponse for Error {
             Kind::NotFound => StatusCode::NOT_FOUND,
             Kind::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Kind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Kind::KeyReused => StatusCode::UNPROCESSABLE_ENTITY,
             Kind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Kind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Kind::OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,

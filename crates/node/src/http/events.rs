@@ -1,29 +1,31 @@
-//! Posting events. A single event is a batch of one, and a batch travels as one piece: its lines
-//! are never parsed, copied one by one or waited for separately here.
+//! Posting events. A single event is a batch of one, and a batch travels as one request: its lines
+//! are never parsed or waited for separately here.
 
 use std::ops::Range;
 
-use axum::body::Body;
 use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
-use axum::response::Response;
+use axum::extract::{Path, Request, State};
+use axum::http::header::CONNECTION;
+use axum::response::{IntoResponse, Response};
 use ledgerline_api::erased::StreamId;
 use utoipa::ToSchema;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::error::{Error, Kind};
-use super::{JSON, Shared, answer};
+use super::idempotency::Idempotency;
+use super::pauses::Connection;
+use super::{Api, JSON, Shared, answer};
+use crate::desk::Submission;
 
 const NDJSON: &str = "application/x-ndjson";
-const MAX_BATCH_EVENTS: usize = 50_000;
-/// About what an event costs beside its bytes: its ticket, its reply and its line of the answer.
+const MAX_BATCH_EVENTS: usize = ledgerline_engine::Request::MAX_LINES;
+/// About what an event costs beside its bytes: its reply and its line of the answer.
 const EVENT_BYTES: usize = 256;
 
 /// An event's result. The application adds fields of its own to an applied one.
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "the engine writes results; this only describes them")]
 struct EventResult {
-    /// The event's offset in its source partition.
-    offset: u64,
     /// The epoch, and then the position, give the serial order.
     epoch: u64,
     position: u64,
@@ -43,7 +45,11 @@ struct EventResult {
 #[utoipa::path(
     post,
     path = "/v1/streams/{stream}/events",
-    params(("stream" = String, Path)),
+    params(
+        ("stream" = String, Path),
+        ("Idempotency-Key" = Option<String>, Header, description = "Makes it safe to send copies"),
+        ("Idempotency-Time" = Option<u64>, Header, description = "When it was first sent, in ms"),
+    ),
     request_body(content = Object),
     responses(
         (status = 200, body = EventResult, description = "Its result, which may be a rejection"),
@@ -54,15 +60,9 @@ struct EventResult {
 pub(super) async fn send_event(
     State(api): Shared,
     path: Result<Path<String>, PathRejection>,
-    body: Body,
+    request: Request,
 ) -> Result<Response, Error> {
-    let Path(stream) = path?;
-    let (body, mut room) = api.admission.receive(body).await?;
-    let stream = find_stream(&api, &stream).await?;
-    let whole = 0..body.len();
-    let allowance = api.admission.allow(&mut room, EVENT_BYTES);
-    let results = api.desk.send_events(stream, body, vec![whole], &allowance).await?;
-    Ok(answer(JSON, room, lines(&results)))
+    post(&api, &path?.0, Route::Event, request).await
 }
 
 /// Run a batch of events
@@ -72,7 +72,11 @@ pub(super) async fn send_event(
 #[utoipa::path(
     post,
     path = "/v1/streams/{stream}/batch",
-    params(("stream" = String, Path)),
+    params(
+        ("stream" = String, Path),
+        ("Idempotency-Key" = Option<String>, Header, description = "Makes it safe to send copies"),
+        ("Idempotency-Time" = Option<u64>, Header, description = "When it was first sent, in ms"),
+    ),
     request_body(content = String, content_type = NDJSON),
     responses(
         (status = 200, body = EventResult, content_type = NDJSON, description = "A result per line"),
@@ -83,22 +87,41 @@ pub(super) async fn send_event(
 pub(super) async fn send_batch(
     State(api): Shared,
     path: Result<Path<String>, PathRejection>,
-    body: Body,
+    request: Request,
 ) -> Result<Response, Error> {
-    let Path(stream) = path?;
-    let (body, mut room) = api.admission.receive(body).await?;
-    let stream = find_stream(&api, &stream).await?;
-    let events = split_lines(&body)?;
-    if events.is_empty() {
-        return Ok(answer(NDJSON, room, Vec::new()));
-    }
-    room.grow(events.len() * EVENT_BYTES)?;
-    let allowance = api.admission.allow(&mut room, events.len() * EVENT_BYTES);
-    let results = api.desk.send_events(stream, body, events, &allowance).await?;
-    Ok(answer(NDJSON, room, lines(&results)))
+    post(&api, &path?.0, Route::Batch, request).await
 }
 
-async fn find_stream(api: &super::Api, name: &str) -> Result<StreamId, Error> {
+#[derive(Clone, Copy)]
+enum Route {
+    Event,
+    Batch,
+}
+
+async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result<Response, Error> {
+    let (head, body) = request.into_parts();
+    let (body, mut room) = api.admission.receive(body).await?;
+    let Some(received_at) = head.extensions.get().and_then(Connection::receipt) else {
+        let refusal = "the node was paused, and this request may be an old one; send it again";
+        return Ok(([(CONNECTION, "close")], Kind::Unavailable.because(refusal)).into_response());
+    };
+    let stream = find_stream(api, stream).await?;
+    let Idempotency { key, sent_ms } = Idempotency::read(&head.headers, api.idempotency_window)?;
+    let (content_type, ranges) = match route {
+        Route::Event => (JSON, Vec::from_iter(std::iter::once(0..body.len()))),
+        Route::Batch => (NDJSON, split_lines(&body)?),
+    };
+    if ranges.is_empty() {
+        return Ok(answer(content_type, room, Vec::new()));
+    }
+    room.grow(ranges.len() * EVENT_BYTES)?;
+    let allowance = api.admission.allow(&mut room, ranges.len() * EVENT_BYTES);
+    let fingerprint = xxh3_64_with_seed(&body, u64::from(stream.0) << 8 | route as u64);
+    let events = Submission { stream, key, sent_ms, fingerprint, received_at, body, ranges };
+    Ok(answer(content_type, room, api.desk.post(events, &allowance).await?))
+}
+
+async fn find_stream(api: &Api, name: &str) -> Result<StreamId, Error> {
     let application = api.desk.application().await?;
     application.stream_named(name).ok_or_else(|| {
         let names: Vec<&str> = application.streams().iter().map(|it| &*it.name).collect();
@@ -116,13 +139,4 @@ fn split_lines(body: &[u8]) -> Result<Vec<Range<usize>>, Error> {
         return Err(Kind::TooLarge.because(format!("a batch may have {MAX_BATCH_EVENTS} lines")));
     }
     Ok(lines)
-}
-
-fn lines(results: &[bytes::Bytes]) -> Vec<u8> {
-    let mut lines = Vec::with_capacity(results.iter().map(|result| result.len() + 1).sum());
-    for result in results {
-        lines.extend_from_slice(result);
-        lines.push(b'\n');
-    }
-    lines
 }

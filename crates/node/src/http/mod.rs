@@ -9,12 +9,14 @@ mod connections;
 mod console;
 mod error;
 mod events;
+mod idempotency;
 mod operations;
+mod pauses;
 mod rows;
 mod web_pages;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use axum::extract::{MatchedPath, Request, State};
@@ -52,6 +54,7 @@ struct Api {
     desk: Arc<Desk>,
     admission: Admission,
     survey: Survey,
+    idempotency_window: Duration,
 }
 
 type Shared = State<Arc<Api>>;
@@ -64,7 +67,12 @@ pub(crate) fn serve(
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let admission = Admission::for_memory(config.memory_bytes());
-    let api = Arc::new(Api { desk, admission, survey: Survey::new(config) });
+    let api = Arc::new(Api {
+        desk,
+        admission,
+        survey: Survey::new(config),
+        idempotency_window: config.idempotency_window(),
+    });
     accept(listener, router(api, config)?, config, closing)
 }
 

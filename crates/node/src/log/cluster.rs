@@ -7,7 +7,6 @@
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use futures::future::BoxFuture;
 use ledgerline_api::Application;
 use ledgerline_engine::{Checkpoint, Epoch, Input, LogCommand, Results, ShardId, SourceState};
 use parking_lot::Mutex;
@@ -15,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::kafka::KafkaLog;
 use super::order::OrderLog;
-use super::{Log, Submission, SubmitError, Tasks, supervise};
+use super::{Log, Tasks, supervise};
 use crate::Inputs;
 use crate::archive::Archive;
 use crate::config::{Budget, Config};
@@ -155,13 +154,6 @@ impl Log for ClusterLog {
                 self.started_kafka().into_iter().for_each(KafkaLog::note_cut);
             }
             other => self.kafka.iter().for_each(|kafka| kafka.handle(other.clone())),
-        }
-    }
-
-    fn submit(&self, events: Submission) -> BoxFuture<'static, Result<(), SubmitError>> {
-        match self.started_kafka() {
-            Some(kafka) => kafka.submit(events),
-            None => Box::pin(async { Err(SubmitError::Unavailable(WAITING_FOR_KAFKA.into())) }),
         }
     }
 

@@ -1,19 +1,14 @@
 //! The sources, the order log and the results, as one thing that a replica gives commands to.
 //!
-//! A cluster keeps its order log on log servers, and the other two in Kafka. The embedded ledger queues its events in memory, keeps its
-//! order log in local files, and hands results only to the clients that wait for them.
+//! A cluster keeps its order log on log servers, and the other two in Kafka. The embedded ledger has
+//! no sources, keeps its order log in local files, and hands results only to their clients.
 
 pub mod cluster;
 pub mod embedded;
 pub mod kafka;
 pub mod order;
 
-use std::ops::Range;
-
-use bytes::Bytes;
-use futures::future::BoxFuture;
-use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Checkpoint, Epoch, LogCommand, SourceState, Ticket};
+use ledgerline_engine::{Checkpoint, Epoch, LogCommand, SourceState};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,11 +21,10 @@ pub trait Log: Send + Sync {
     /// Carries out a command of the replica.
     fn handle(&self, command: LogCommand);
 
-    /// Adds events, in their order, to one partition of their stream's source. None is added twice.
-    ///
-    /// Success promises nothing yet: only a ticket's reply says that its event is durable. The
-    /// caller bounds how much is submitted and unanswered, and drops the future when it gives up.
-    fn submit(&self, events: Submission) -> BoxFuture<'static, Result<(), SubmitError>>;
+    /// Why posted events should be turned away at once, if the order log is known to take none.
+    fn refusal(&self) -> Option<String> {
+        None
+    }
 
     /// Says that a checkpoint is complete, so that the results up to it need not stay in memory.
     fn completed(&self, _checkpoint: Epoch) {}
@@ -61,43 +55,6 @@ pub trait Log: Send + Sync {
     fn problem(&self) -> Option<String> {
         None
     }
-}
-
-/// Events that one client posted to one stream.
-#[derive(Clone, Debug)]
-pub struct Submission {
-    /// The stream.
-    pub stream: StreamId,
-    /// The first event's ticket. The others have the numbers that follow it.
-    pub first_ticket: Ticket,
-    /// The request's body.
-    pub body: Bytes,
-    /// Where in `body` each event is. There is at least one.
-    pub ranges: Vec<Range<usize>>,
-}
-
-impl Submission {
-    /// Each event with its ticket. An event may be empty, or over the size limit.
-    pub fn events(&self) -> impl ExactSizeIterator<Item = (Ticket, &[u8])> {
-        self.ranges.iter().enumerate().map(|(index, range)| {
-            let number = self.first_ticket.number + index as u64;
-            (Ticket { number, ..self.first_ticket }, &self.body[range.clone()])
-        })
-    }
-}
-
-/// Why events could not be added to a source.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SubmitError {
-    /// None of them was added, and the same request may succeed later.
-    #[error("{0}")]
-    Unavailable(String),
-    /// None of them was added, because the source does not take so much at once.
-    #[error("{0}")]
-    TooLarge(String),
-    /// Some or all of them may have been added, and then they will take effect.
-    #[error("{0}")]
-    Unknown(String),
 }
 
 type Tasks = JoinSet<anyhow::Result<()>>;

@@ -15,7 +15,7 @@ use crate::identity::Identity;
 
 const MAGIC: [u8; 8] = *b"LDGRMESH";
 /// Covers the frames and the messages in them. Every version starts with a hello of the same shape.
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 const WELCOME: u8 = 0;
 
 /// The magic, the version, ledger, application, layout, era and sender, receiver, and a checksum.

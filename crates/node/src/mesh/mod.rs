@@ -180,7 +180,6 @@ impl Drop for Mesh {
 
 impl Shared {
     fn send(&self, peer: NodeId, message: &ledgerline_engine::Message) {
-        // A ticket is read from a source record, so it may name a node that does not exist.
         let Some(link) = self.links.get(&peer) else { return };
         if let Err(error) = link.send(message) {
             self.inputs.fail(error.context(format!("cannot send to {peer}")));

@@ -141,6 +141,7 @@ impl Node {
         let outcome = self.run_replicas(&ledger, stopping).await;
         self.desk.close(Phase::Stopping);
         self.desk.tickets.abandon_all();
+        self.desk.posts.abandon_all();
         let _ = tokio::join!(
             self.close_http(),
             timeout(SHUTDOWN_STEP, ledger.stores.close()),
@@ -211,7 +212,7 @@ impl Node {
         }
         tracing::warn!("opening the store again: {error:#}");
         self.desk.close(Phase::Restoring);
-        // Events that were queued in an embedded ledger's replica went with it.
+        // Reads that were queued in an embedded ledger's replica went with it.
         self.desk.tickets.abandon_all();
         tokio::join!(ledger.stores.clone().close(), sleep(REOPEN_AFTER));
         Ok(true)

@@ -1,10 +1,12 @@
 //! Connecting a new replica to its log, mesh, checkpointer and workers. They last until it jumps.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_api::Application;
-use ledgerline_engine::{Checkpoint, NodeId, Setup};
+use ledgerline_api::erased::StreamId;
+use ledgerline_engine::{Checkpoint, Layout, NodeId, Partition, Replica, Setup};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_DATA_FOLDER, Node, ORDER_LOG_FOLDER};
@@ -37,7 +39,7 @@ pub(super) struct Role<'a> {
 
 impl Node {
     /// Restores the store, and connects a new replica to everything around it. `None` if the era
-    /// has ended meanwhile.
+    /// has ended meanwhile, or the checkpoint is no longer kept.
     pub(super) async fn start_replica(
         &self,
         role: &Role<'_>,
@@ -48,6 +50,8 @@ impl Node {
         let Some(checkpoint) = checkpoint::restore(store, archive, era).await? else {
             return Ok(None);
         };
+        let keys = checkpoint::restore_keys(archive, &checkpoint, &identity.layout, node.shard);
+        let Some(keys) = keys.await? else { return Ok(None) };
         self.desk.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
         let tenure =
@@ -75,6 +79,9 @@ impl Node {
             settings: self.config.settings(self.budget(role)),
             spill: spill_into(self.own.dir.join(KEPT_DATA_FOLDER), self.budget(role).spill_bytes()),
         };
+        if !setup.settings.publishes {
+            release_posted_results(archive, &identity.layout);
+        }
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
         let (store, own_inputs) = (store.clone(), inputs.clone());
         let members = identity.configure(&self.config).nodes;
@@ -91,8 +98,8 @@ impl Node {
             archive: archive.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
-        let driver = Driver::new(setup, &checkpoint, input_queue, question_queue, shell);
-        Ok(Some((driver, own_inputs, sentry)))
+        let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO);
+        Ok(Some((Driver::new(replica, input_queue, question_queue, shell), own_inputs, sentry)))
     }
 
     fn budget(&self, role: &Role) -> Budget {
@@ -122,7 +129,7 @@ impl Node {
         }
         let (folder, ledger, inputs) =
             (self.own.dir.join(ORDER_LOG_FOLDER), identity.ledger, inputs.clone());
-        let start = move || EmbeddedLog::start(&folder, ledger, &application, &inputs);
+        let start = move || EmbeddedLog::start(&folder, ledger, &inputs);
         Ok(Arc::new(spawn_blocking(start).await??))
     }
 
@@ -132,6 +139,15 @@ impl Node {
         let start =
             || Mesh::start(&config, (role.identity, cases), role.id, &folder, inputs.clone());
         Ok(self.config.is_cluster().then(start).transpose()?.map(Arc::new))
+    }
+}
+
+/// With no Kafka to wait for, results are kept only for as long as their requests' keys.
+fn release_posted_results(archive: &Archive, layout: &Layout) {
+    for stream in (0..).map(StreamId).take(layout.first_lanes.len()) {
+        for lane in layout.all_lanes() {
+            archive.release_results(Partition::posted(stream, lane), u64::MAX);
+        }
     }
 }
 

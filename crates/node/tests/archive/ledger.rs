@@ -137,7 +137,10 @@ impl Ledger {
             let lanes: Vec<_> = self.layout.lanes_of(shard).map(state).collect();
             let results = lanes.iter().map(|_| results.clone()).collect();
             let (ends_era, delta) = (self.ends_era, Arc::new(delta));
-            (shard, SortedPart { epoch, previous, ends_era, lanes, results, delta })
+            (
+                shard,
+                SortedPart { epoch, previous, ends_era, lanes, results, keys: Vec::new(), delta },
+            )
         });
         parts.collect()
     }

@@ -1,11 +1,9 @@
 //! The Kafka log on real brokers. The tests play the replica: they give commands, and read inputs.
 
-mod lost_answer;
 mod odd_sources;
 mod retention;
 mod sources;
 mod stock;
-mod submit;
 mod topics;
 
 use std::sync::{Arc, Weak};
@@ -14,7 +12,7 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use ledgerline_api::erased::{Payload, StreamId};
 use ledgerline_engine::{
-    Checkpoint, Decision, Input, LaneId, Layout, LogCommand, Partition, Position, ShardId, Ticket,
+    Checkpoint, Decision, Input, LaneId, Layout, LogCommand, Partition, Position, ShardId,
 };
 use ledgerline_kafka::Client;
 use ledgerline_local::TestCluster;
@@ -160,8 +158,8 @@ struct Node {
     inputs: Receiver<anyhow::Result<Input>>,
 }
 
-/// A record's offset, its value if it has one of a lawful size, and its ticket.
-type Event = (i64, Option<String>, Option<Ticket>);
+/// A record's offset, and its value if it has one of a lawful size.
+type Event = (i64, Option<String>);
 
 impl Node {
     fn follow(&self, index: u32, from: Position) {
@@ -189,22 +187,22 @@ impl Node {
     /// Takes chunks up to the record `last`, checks that they join up from `at`, and moves `at` on.
     fn events_until(&self, at: &mut Position, last: &str) -> Vec<Event> {
         let mut events: Vec<Event> = Vec::new();
-        while !events.iter().any(|(_, value, _)| value.as_deref() == Some(last)) {
+        while !events.iter().any(|(_, value)| value.as_deref() == Some(last)) {
             let chunk =
                 self.wait_for(|it| if let Input::Source(it) = it { Some(it) } else { None });
             assert!(chunk.span().start == *at && chunk.span().end > *at, "{:?}", chunk.span());
             *at = chunk.span().end;
-            events.extend(chunk.records().map(|(offset, payload, ticket)| match payload {
-                Payload::Value(value) => (offset, String::from_utf8(value.to_vec()).ok(), ticket),
-                Payload::Unreadable => (offset, Some(UNREADABLE.into()), ticket),
-                Payload::Null | Payload::Oversized { .. } => (offset, None, ticket),
+            events.extend(chunk.records().map(|(offset, payload)| match payload {
+                Payload::Value(value) => (offset, String::from_utf8(value.to_vec()).ok()),
+                Payload::Unreadable => (offset, Some(UNREADABLE.into())),
+                Payload::Null | Payload::Oversized { .. } => (offset, None),
             }));
         }
         events
     }
 
     fn values_until(&self, at: &mut Position, last: &str) -> Vec<String> {
-        self.events_until(at, last).into_iter().filter_map(|(_, value, _)| value).collect()
+        self.events_until(at, last).into_iter().filter_map(|(_, value)| value).collect()
     }
 
     /// Other tests on the same broker may cause alerts about other things.

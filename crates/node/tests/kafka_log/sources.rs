@@ -51,7 +51,7 @@ async fn a_batch_that_expands_to_hundreds_of_megabytes_arrives_without_its_giant
     let node = ledger.start().await;
     node.follow(0, START);
     let events = node.events_until(&mut { START }, &numbers[89_999]);
-    let expected = (0..).zip(values).map(|(at, value)| (at, (at > 0).then(|| value.clone()), None));
+    let expected = (0..).zip(values).map(|(at, value)| (at, (at > 0).then(|| value.clone())));
     assert!(events.into_iter().eq(expected));
 }
 
@@ -63,7 +63,7 @@ async fn null_empty_and_oversized_values_are_records_too() {
     let node = ledger.start().await;
     node.follow(0, START);
     let expected = [(0, None), (1, Some("".into())), (2, None), (3, Some("last".into()))];
-    assert_eq!(node.events_until(&mut { START }, "last"), expected.map(|(at, it)| (at, it, None)));
+    assert_eq!(node.events_until(&mut { START }, "last"), expected);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -80,7 +80,7 @@ async fn an_open_transaction_holds_up_only_its_partition_and_an_aborted_one_leav
 
     transaction.inner.abort_transaction(PATIENCE).unwrap();
     let mut at = START;
-    assert_eq!(node.events_until(&mut at, "behind"), [(1, Some("behind".into()), None)]);
+    assert_eq!(node.events_until(&mut at, "behind"), [(1, Some("behind".into()))]);
     assert_eq!(at.offset, 3, "the position passes the marker, so that it may be deleted");
 }
 
@@ -153,7 +153,7 @@ async fn a_source_that_reuses_lost_offsets_has_none_of_its_new_records_skipped()
     lose_tail(&ledger.kafka, ledger.source(), synced_bytes);
     let new = ["new 1", "new 2", "new 3"];
     ledger.send(0, &new);
-    let expected: Vec<_> = (1..).zip(new).map(|(at, it)| (at, Some(it.into()), None)).collect();
+    let expected: Vec<_> = (1..).zip(new).map(|(at, it)| (at, Some(it.into()))).collect();
     assert_eq!(running.events_until(&mut { ordered }, "new 3"), expected);
 
     // To a node that starts now, its offset looks perfectly valid.

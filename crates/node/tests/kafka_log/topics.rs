@@ -10,7 +10,7 @@ async fn creating_topics_may_be_repeated_and_syncs_what_it_should() {
     let ids = |ledger: &Ledger| ledger.created.clone().unwrap().0.kafka.unwrap().topic_ids;
     let first_ids = ids(&ledger);
     ledger.create().await.unwrap();
-    assert_eq!((ids(&ledger), first_ids.len()), (first_ids, 2));
+    assert_eq!((ids(&ledger), first_ids.len()), (first_ids, 3));
 
     let mut unsynced = Ledger::planned(shared_broker(), 1);
     unsynced.config.allow_event_loss_on_power_cut = true;
@@ -30,6 +30,8 @@ async fn every_unsafe_setting_is_refused_with_its_fix() {
         .create_topic(&source, 2, &[("cleanup.policy", "compact"), ("retention.ms", "60000")])
         .await;
     ledger.create_topic(&results, 2, &[("unclean.leader.election.enable", "true")]).await;
+    let posted = ledger.names.posted(STREAM).to_owned();
+    ledger.create_topic(&posted, 2, &[]).await;
     ledger.config.replication = 3;
 
     let error = ledger.create().await.unwrap_err();
@@ -40,6 +42,8 @@ async fn every_unsafe_setting_is_refused_with_its_fix() {
         (&source, "min.insync.replicas=2"),
         (&results, "unclean.leader.election.enable=false"),
         (&results, "message.timestamp.type=LogAppendTime"),
+        (&posted, "message.timestamp.type=LogAppendTime"),
+        (&posted, "max.message.bytes=8388608"),
     ] {
         assert_says(&error, &[&format!("--topic {topic} --add-config {fix}")]);
     }

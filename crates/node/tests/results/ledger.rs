@@ -117,7 +117,10 @@ impl Ledger {
         let (inputs, heard) = Inputs::new();
         let publishing = Publishing::start(
             &Client::new([self.kafka.bootstrap()]),
-            (Destinations { topics: vec![TOPIC.to_owned()] }, Default::default()),
+            (
+                Destinations { topics: vec![TOPIC.to_owned()], posted: Vec::new() },
+                Default::default(),
+            ),
             &self.identity,
             ShardId(0),
             &self.checkpoint,
@@ -134,6 +137,7 @@ impl Ledger {
         self.checkpoint.lanes[0].sources =
             partitions().map(|partition| SourceState { partition, position, results }).collect();
         let part = SortedPart {
+            keys: Vec::new(),
             ends_era: false,
             epoch: Epoch(epoch),
             previous,

@@ -10,20 +10,27 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_engine::{Epoch, Partition, ReadAnswer, Results};
 use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use crate::script::Content;
 use crate::times::Times;
 use crate::verdict::{Verdict, broken, check};
+use crate::world::value_of;
 
 /// A point in the serial order: after this epoch's events of a lower position.
 type Point = (Epoch, u64);
 
-/// One source record. Its index is its script's id.
+/// One source record or posted event. Its index is its script's id.
 pub struct Event {
     pub partition: Partition,
-    pub offset: i64,
+    /// `None` if it was posted.
+    pub offset: Option<i64>,
+    /// Whether it is a later line of a request, and so must run after the event before it.
+    follows: bool,
+    /// The first line of another request with the same key. They must not both run within a window.
+    rival: Option<usize>,
     pub content: Content,
-    /// Kafka lost it. It needs no result, but has one if it was ordered in time.
+    /// Kafka lost it, or it was posted. It needs no result, but has one if it was ordered.
     lost: bool,
     /// How far answers had come when it was sent.
     sent_at: Point,
@@ -33,13 +40,21 @@ pub struct Event {
 
 #[derive(Deserialize)]
 struct Fields {
-    offset: i64,
+    offset: Option<i64>,
     epoch: Epoch,
     position: u64,
     id: Option<String>,
     status: String,
     reason: Option<String>,
     seen: Option<u64>,
+}
+
+/// A record of `<stream>.posted`.
+#[derive(Deserialize)]
+struct PostedRecord<'a> {
+    event: String,
+    #[serde(borrow)]
+    result: &'a RawValue,
 }
 
 /// A read as it was asked for.
@@ -84,16 +99,37 @@ impl History {
             self.nameless.insert((partition, offset), self.events.len());
         }
         self.unanswered += 1;
+        self.add(partition, Some(offset), content, now);
+    }
+
+    pub fn posted(&mut self, partition: Partition, follows: bool, content: Content, now: Duration) {
+        let event = self.add(partition, None, content, now);
+        (event.lost, event.follows) = (true, follows);
+    }
+
+    pub fn are_rivals(&mut self, first: usize, second: usize) {
+        self.events[second].rival = Some(first);
+    }
+
+    fn add(
+        &mut self,
+        partition: Partition,
+        offset: Option<i64>,
+        content: Content,
+        now: Duration,
+    ) -> &mut Event {
         let (sent_at, sent_time) = (self.newest, now);
-        self.events.push(Event {
+        self.events.push_mut(Event {
             partition,
             offset,
+            follows: false,
+            rival: None,
             content,
             lost: false,
             sent_at,
             sent_time,
             result: None,
-        });
+        })
     }
 
     pub fn lost(&mut self, id: usize) {
@@ -124,7 +160,7 @@ impl History {
         let has_id = matches!(event.content, Content::Script(_));
         let is_its =
             fields.offset == event.offset && fields.id == has_id.then(|| format!("\"{id}\""));
-        check!(is_its, Serial, "event {id} at offset {} got {}", event.offset, text(json));
+        check!(is_its, Serial, "event {id} at offset {:?} got {}", event.offset, text(json));
         let (point, sent_at) = ((fields.epoch, fields.position), event.sent_at);
         check!(
             point >= sent_at,
@@ -139,8 +175,21 @@ impl History {
 
     /// A replica gave these to its publisher, or put them into a checkpoint.
     pub fn publishing(&mut self, results: &Results) -> Verdict {
+        self.take_results(results, true)
+    }
+
+    /// A replica that publishes nothing put these into a checkpoint.
+    pub fn saving(&mut self, results: &Results) -> Verdict {
+        self.take_results(results, false)
+    }
+
+    fn take_results(&mut self, results: &Results, publishes: bool) -> Verdict {
         let partition = results.partition;
-        for (count, (key, json)) in (results.first as usize..).zip(results.iter()) {
+        for (count, (key, record)) in (results.first as usize..).zip(results.iter()) {
+            let (event, json) = match partition.is_posted() && publishes {
+                true => unwrap_posted(record).map(|(event, json)| (Some(event), json))?,
+                false => (None, record),
+            };
             let known = self.published.entry(partition).or_default();
             check!(count <= known.len(), ExactlyOnce, "{partition:?} skips to result {count}");
             let id = match known.get(count) {
@@ -148,8 +197,10 @@ impl History {
                 None => self.append(partition, json)?,
             };
             self.resulted(id, json)?;
+            let is_its = |event: String| value_of(&self.events[id].content) == Some(event.into());
+            check!(event.is_none_or(is_its), Serial, "{} is not event {id}", text(record));
             let (_, fields) = self.events[id].result.as_ref().expect("it has just had a result");
-            let labelled = key == fields.id.as_deref().map(str::as_bytes);
+            let labelled = !publishes || key == fields.id.as_deref().map(str::as_bytes);
             check!(
                 labelled && fields.epoch == results.epoch,
                 Serial,
@@ -165,7 +216,9 @@ impl History {
         let fields = parse(json)?;
         let id = match fields.id {
             Some(id) => id.trim_matches('"').parse().ok(),
-            None => self.nameless.get(&(partition, fields.offset)).copied(),
+            None => {
+                fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied())
+            }
         };
         let is_here = |id: &usize| self.events.get(*id).is_some_and(|e| e.partition == partition);
         let Some(id) = id.filter(is_here) else {
@@ -173,7 +226,8 @@ impl History {
         };
         let known = self.published.entry(partition).or_default();
         check!(!known.contains(&id), ExactlyOnce, "event {id} has a second result {}", text(json));
-        check!(known.last() < Some(&id), InputOrder, "event {id} is published after a later one");
+        let is_in_turn = partition.is_posted() || known.last() < Some(&id);
+        check!(is_in_turn, InputOrder, "event {id} is published after a later one");
         known.push(id);
         Ok(id)
     }
@@ -183,10 +237,14 @@ impl History {
         self.published.get(&partition).map_or(0, |known| known.len() as u64)
     }
 
-    /// The result that belongs at an offset of a results partition.
-    pub fn result_at(&self, partition: Partition, offset: u64) -> Option<&[u8]> {
-        let &id = self.published.get(&partition)?.get(offset as usize)?;
-        self.events[id].result.as_ref().map(|(json, _)| &json[..])
+    /// Whether a record belongs at an offset of a results partition.
+    pub fn belongs_at(&self, partition: Partition, offset: u64, record: &[u8]) -> bool {
+        let id = self.published.get(&partition).and_then(|ids| ids.get(offset as usize));
+        let result = id.and_then(|&id| self.events[id].result.as_ref());
+        result.is_some_and(|(json, _)| match partition.is_posted() {
+            true => unwrap_posted(record).is_ok_and(|(_, result)| result == json),
+            false => record == json,
+        })
     }
 
     /// A results partition has committed the result at this offset, and perhaps younger ones.
@@ -202,6 +260,13 @@ impl History {
         let published: usize = self.published.values().map(Vec::len).sum();
         check!(results == published, ExactlyOnce, "{published} of {results} results are published");
         Ok(())
+    }
+}
+
+fn unwrap_posted(record: &[u8]) -> Verdict<(String, &[u8])> {
+    match serde_json::from_slice(record) {
+        Ok(PostedRecord { event, result }) => Ok((event, result.get().as_bytes())),
+        Err(error) => broken!(Serial, "{}: {error}", text(record)),
     }
 }
 

@@ -46,13 +46,24 @@ impl History {
                     let is_alone = last_point.replace(point) < Some(point);
                     check!(is_alone, Serial, "two events ran at {point:?}");
                     let last_id = last_ids.insert(event.partition, id);
-                    let is_in_turn = last_id < Some(id);
+                    let is_in_turn = match event.partition.is_posted() {
+                        true => {
+                            !event.follows || self.point_of(id - 1).is_some_and(|it| it < point)
+                        }
+                        false => last_id < Some(id),
+                    };
+                    let rival = event.rival.and_then(|rival| self.point_of(rival));
+                    check!(rival.is_none(), ExactlyOnce, "event {id} ran under a key in use");
                     check!(is_in_turn, InputOrder, "event {id} ran after event {last_id:?}");
                     check_result(event, json, fields, &mut model, coverage)?;
                 }
             }
         }
         Ok(())
+    }
+
+    fn point_of(&self, id: usize) -> Option<Point> {
+        self.events[id].result.as_ref().map(|(_, fields)| (fields.epoch, fields.position))
     }
 
     /// All that was answered or saved, in the order that it claims.

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
-use ledgerline_engine::{Checkpoint, Epoch, Input, LaneState, Part, Partition, Results};
-use ledgerline_engine::{ShardId, publisher};
+use ledgerline_engine::{
+    Checkpoint, Epoch, Input, KeyRecords, LaneState, Layout, Part, Partition, Results,
+};
+use ledgerline_engine::{RestoredKeys, ShardId, publisher};
 
 use super::World;
 use super::machine::MachineId;
@@ -28,6 +30,8 @@ pub struct Archive {
     complete: BTreeMap<Epoch, (Checkpoint, Tables)>,
     /// The results of complete checkpoints.
     results: BTreeMap<Partition, Vec<Results>>,
+    /// And their keys.
+    keys: Vec<KeyRecords>,
     /// How many faults keep the store down.
     pub outages: u32,
 }
@@ -44,13 +48,14 @@ struct Content {
     ends_era: bool,
     lanes: Vec<LaneState>,
     results: Vec<Results>,
+    keys: Vec<KeyRecords>,
     changes: BTreeMap<Bytes, Option<Bytes>>,
 }
 
 pub struct Checkpointer {
     /// Parts that are saved and not yet in the local store.
     pending: VecDeque<Epoch>,
-    complete: Epoch,
+    pub complete: Epoch,
     is_storing: bool,
 }
 
@@ -75,6 +80,27 @@ impl Archive {
 
     pub fn tables(&self, epoch: Epoch) -> &Tables {
         &self.complete[&epoch].1
+    }
+
+    pub fn results_of(&self, partition: Partition) -> &[Results] {
+        self.results.get(&partition).map_or(&[], Vec::as_slice)
+    }
+
+    /// The keys for a new replica. Records from before those that it asks for may be collected.
+    pub fn keys_at(
+        &self,
+        checkpoint: &Checkpoint,
+        layout: &Layout,
+        shard: ShardId,
+    ) -> Verdict<RestoredKeys> {
+        let mut keys = RestoredKeys::new(checkpoint, layout, shard);
+        for records in &self.keys {
+            if keys.needed_from(records.lane).is_some_and(|oldest| oldest <= records.epoch) {
+                check!(keys.add(records).is_ok(), Conduct, "{records:?} cannot be read");
+            }
+        }
+        check!(keys.is_complete(), ExactlyOnce, "checkpoint {} lacks keys", checkpoint.epoch);
+        Ok(keys)
     }
 
     pub fn all_tables(&self) -> impl Iterator<Item = (Epoch, &Tables)> {
@@ -114,6 +140,7 @@ impl World<'_> {
             ends_era: part.ends_era,
             lanes: part.lanes.clone(),
             results: part.results.clone(),
+            keys: part.keys.clone(),
             changes: part.changes().map(|(key, row)| (copy(key), row.map(copy))).collect(),
         };
         let distinct = content.changes.len() == part.changes().count();
@@ -124,6 +151,9 @@ impl World<'_> {
         let agrees = first.is_none_or(|first| first.content == content);
         let is_excused = self.scenario.flaw.is_some();
         check!(agrees || is_excused, Agreement, "{node} saved another part of {epoch} than before");
+        if !self.publishes() {
+            part.results.iter().try_for_each(|results| self.history.saving(results))?;
+        }
         let saved = Saved { content, is_uploaded: false };
         self.archive.parts.entry((epoch, node.shard)).or_insert(saved);
         self.process(id).checkpointer.pending.push_back(epoch);
@@ -177,6 +207,7 @@ impl World<'_> {
                     None => tables.remove(key),
                 };
             }
+            self.archive.keys.extend(part.keys.iter().cloned());
             for results in &part.results {
                 self.archive.results.entry(results.partition).or_default().push(results.clone());
             }
@@ -205,14 +236,10 @@ impl World<'_> {
 
     /// Any result that a checkpoint counts must be there to be recalled.
     fn check_archived_results(&self, lanes: &[LaneState]) -> Verdict {
-        for source in lanes.iter().flat_map(|lane| &lane.sources).filter(|_| self.publishes()) {
-            let mut all = self.archive.results.get(&source.partition).into_iter().flatten();
+        for (partition, count) in lanes.iter().flat_map(LaneState::result_counts) {
+            let mut all = self.archive.results_of(partition).iter();
             let end = all.try_fold(0, |end, results| (results.first == end).then(|| results.end()));
-            check!(
-                end == Some(source.results),
-                ExactlyOnce,
-                "{source:?} has results up to {end:?}"
-            );
+            check!(end == Some(count), ExactlyOnce, "{partition:?} has {end:?} of {count} results");
         }
         Ok(())
     }

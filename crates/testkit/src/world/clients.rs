@@ -1,10 +1,10 @@
-//! Clients: producers of events, with and without tickets, readers, and those who want a snapshot.
+//! Clients: producers of events, readers, and those who want a snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_engine::{
-    Epoch, Input, Message, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket,
+    Epoch, Input, NodeId, Partition, Position, Read, ReadAnswer, Reply, Ticket,
 };
 
 use super::World;
@@ -25,8 +25,6 @@ pub struct Clients {
     readers_made: u64,
     /// The tickets of reads that have had an answer.
     pub answered_reads: BTreeSet<u64>,
-    /// The tickets of events that have had no reply yet.
-    pub unreplied: BTreeSet<usize>,
     /// Events, reads and snapshots that are yet to be asked for.
     pub planned: u64,
     /// The newest epoch that somebody wants a snapshot of.
@@ -35,35 +33,10 @@ pub struct Clients {
 
 pub(super) enum Purpose {
     Decision,
-    Event(usize),
     Read(u64, Question),
 }
 
 impl World<'_> {
-    /// A node that starts from a checkpoint skips the epochs in it, and never learns their replies.
-    /// It still owes those of every later epoch.
-    pub(super) fn excuse_replies(&mut self, node: NodeId, checkpoint: Epoch) {
-        let Clients { tickets, unreplied, .. } = &mut self.clients;
-        unreplied.retain(|&number| match tickets[number] {
-            (asker, Purpose::Event(id)) if asker == node => {
-                self.history.epoch_of(id).is_none_or(|epoch| epoch > checkpoint)
-            }
-            _ => true,
-        });
-    }
-
-    /// Replies are sent once, so those that find a node between two processes are lost, and its
-    /// clients' outcomes are unknown. Those of its own shard it must still make again by replay.
-    pub(super) fn excuse_missed_replies(&mut self, from: NodeId, message: &Message) {
-        let Message::Replies(replies) = message else { return };
-        let Clients { tickets, unreplied, .. } = &mut self.clients;
-        for number in replies.iter().map(|reply| reply.number as usize) {
-            if tickets.get(number).is_some_and(|(asker, _)| asker.shard != from.shard) {
-                unreplied.remove(&number);
-            }
-        }
-    }
-
     /// Plans about this many events over this time, in bursts and one by one, and reads among them.
     pub(super) fn plan_traffic(&mut self, events: u64, span: Duration) {
         let largest_burst = self.dice.pick(&[1, 3, 8, 30, events.max(1)]);
@@ -102,7 +75,14 @@ impl World<'_> {
         self.send_event(Partition { stream, index });
     }
 
+    /// Some bursts come with a posted batch. An embedded ledger has no sources, and only those.
     pub(super) fn send_burst(&mut self, count: u64) {
+        if count > 0 && (!self.publishes() || self.dice.one_in(4)) {
+            self.post_request(count.min(if self.publishes() { 30 } else { 1_000 }));
+        }
+        if !self.publishes() {
+            return;
+        }
         let only = self.dice.one_in(3).then(|| self.any_partition());
         for _ in 0..count {
             let partition = only.unwrap_or_else(|| self.any_partition());
@@ -110,23 +90,18 @@ impl World<'_> {
         }
     }
 
-    /// An embedded ledger gives results only to tickets, so there every event has one.
     fn send_event(&mut self, partition: Partition) {
+        if !self.publishes() {
+            return self.post_request(1);
+        }
         let (id, needs_id) = (self.history.next_id(), self.reuses_offset(partition));
         let content = self.scenario.workload.content(&mut self.dice, id as u64, needs_id);
-        let ticket = (!self.publishes() || self.dice.one_in(5)).then(|| {
-            let nodes = self.machines.iter().map(|machine| machine.node);
-            let members: Vec<_> = nodes.filter(|&node| self.layout.contains(node)).collect();
-            let node = members[self.dice.index(members.len())];
-            self.clients.unreplied.insert(self.clients.tickets.len());
-            self.ticket(node, Purpose::Event(id))
-        });
-        self.produce(partition, content, ticket);
+        self.produce(partition, content);
     }
 
     pub(super) fn send_script(&mut self, declared: Vec<(Key, Access)>, steps: Vec<Step>) {
         let (id, partition) = (self.history.next_id() as u64, self.any_partition());
-        self.produce(partition, Content::Script(Script { id, declared, steps }), None);
+        self.produce(partition, Content::Script(Script { id, declared, steps }));
     }
 
     pub(super) fn ticket(&mut self, node: NodeId, purpose: Purpose) -> Ticket {
@@ -185,11 +160,6 @@ impl World<'_> {
             check!(*asker == node, Conduct, "{node} got a reply that is meant for {asker}");
             match purpose {
                 Purpose::Decision => {}
-                Purpose::Event(id) => {
-                    self.coverage.note("events replied to");
-                    self.clients.unreplied.remove(&(number as usize));
-                    self.history.resulted(*id, &body)?;
-                }
                 Purpose::Read(..) if ReadAnswer::is_deferred(&body) => {
                     self.coverage.note("reads deferred");
                     self.clients.answered_reads.insert(number);

@@ -16,6 +16,7 @@ mod machine;
 mod network;
 mod order_log;
 mod other_writers;
+mod posting;
 mod process;
 mod results_log;
 mod results_topic;
@@ -39,9 +40,11 @@ use self::fan_out::Tally;
 use self::machine::{Machine, MachineId};
 use self::network::Network;
 use self::order_log::Lane;
+use self::posting::Posting;
 use self::process::{Process, ProcessId};
 use self::results_topic::ResultsTopic;
 use self::sources::Source;
+pub(crate) use self::sources::value_of;
 use self::trace::Trace;
 use crate::Scenario;
 use crate::dice::{Dice, millis};
@@ -85,6 +88,7 @@ pub struct World<'a> {
     results: ResultsTopic,
     archive: Archive,
     clients: Clients,
+    posting: Posting,
 
     history: History,
     sizes: Sizes,
@@ -115,6 +119,7 @@ impl<'a> World<'a> {
             results: ResultsTopic::new(scenario.brokers),
             archive: Archive::default(),
             clients: Clients::default(),
+            posting: Posting::default(),
             history: History::default(),
             sizes: Sizes::default(),
             coverage: Coverage::default(),

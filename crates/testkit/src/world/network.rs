@@ -121,9 +121,6 @@ impl World<'_> {
         for to in [self.listeners[&peer]].into_iter().chain(twins) {
             let machine = &self.machines[to];
             let Some(receiver) = machine.process.filter(|_| machine.node == peer) else {
-                if to == self.listeners[&peer] {
-                    self.excuse_missed_replies(node, message);
-                }
                 continue;
             };
             if self.process(receiver).era != self.process(id).era {
@@ -147,9 +144,6 @@ impl World<'_> {
         from: NodeId,
         message: Message,
     ) -> Verdict {
-        if self.processes[id].is_none() {
-            self.excuse_missed_replies(from, &message);
-        }
         let is_paused = self.machine_of(id).is_some_and(|machine| machine.pauses > 0);
         let crashed = self.processes[sender].is_none() && self.scenario.flaw.is_none();
         if (is_paused || crashed) && self.dice.one_in(2) {

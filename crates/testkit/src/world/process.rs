@@ -100,7 +100,6 @@ impl World<'_> {
         let (scenario, node, id) =
             (self.scenario, self.machines[machine].node, self.processes.len());
         self.trace.note(self.now, machine, format_args!("starts from epoch {}", checkpoint.epoch));
-        self.excuse_replies(node, checkpoint.epoch);
         let (mut settings, publishing) =
             scenario.settings[self.dice.index(scenario.settings.len())].clone();
         settings.publishes = self.publishes();
@@ -117,6 +116,7 @@ impl World<'_> {
         let publishes = settings.publishes && layout.lanes_of(node.shard).next().is_some();
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
+        let keys = self.archive.keys_at(checkpoint, &layout, node.shard)?;
         let setup = Setup {
             application,
             ledger: LEDGER,
@@ -131,7 +131,7 @@ impl World<'_> {
             machine,
             node,
             era,
-            replica: Replica::new(setup, checkpoint, self.now + clock_lead),
+            replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead),
             publisher,
             holds: BTreeMap::new(),
             clock_lead,
@@ -150,6 +150,7 @@ impl World<'_> {
         self.connect_to_all(machine);
         self.watch_eras(id);
         self.load_marks(id);
+        self.hand_over_posts(id);
         for partition in self.sources.keys().copied().collect::<Vec<_>>() {
             self.announce(id, partition);
         }
@@ -247,6 +248,7 @@ impl World<'_> {
             Output::Log(command) => return self.carry_out_for_log(id, command),
             Output::Mesh(command) => return self.carry_out_for_mesh(id, command),
             Output::Replies(replies) => return self.replied(node, replies),
+            Output::Posted(replies) => return self.posts_replied(id, replies),
             Output::Save(part) => {
                 if part.spill().is_some() {
                     self.coverage.note("rows spilled");
@@ -270,6 +272,7 @@ impl World<'_> {
                     self.coverage.note("epochs without a plan");
                 }
                 self.history.times.note(trace.epoch, trace.time, self.now)?;
+                self.posting.done_at.entry(trace.epoch).or_insert(self.now);
                 let last = std::mem::replace(&mut self.process(id).done, trace.epoch);
                 let era = self.era_after(last);
                 check!(era == self.process(id).era, Conduct, "{node} did an epoch of era {era}");

@@ -252,7 +252,7 @@ impl World<'_> {
     fn check_belongs(&self, batch: &Batch, first: u64) -> Verdict {
         let partition = batch.partition;
         for (count, (_, json)) in (first..).zip(batch.iter()) {
-            let belongs = self.history.result_at(partition, count) == Some(json);
+            let belongs = self.history.belongs_at(partition, count, json);
             let json = String::from_utf8_lossy(json);
             check!(
                 belongs || self.scenario.flaw.is_some(),

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use ledgerline_api::erased::MAX_EVENT_BYTES;
-use ledgerline_engine::{ChunkBuilder, Input, Partition, Position, Ticket};
+use ledgerline_engine::{ChunkBuilder, Input, Partition, Position};
 
 use super::World;
 use super::process::ProcessId;
@@ -35,7 +35,6 @@ struct Entry {
 struct Record {
     id: usize,
     value: Option<Bytes>,
-    ticket: Option<Ticket>,
 }
 
 #[derive(Default)]
@@ -44,6 +43,15 @@ pub struct Reader {
     follows: bool,
     /// It has one request under way at most, so chunks arrive in order.
     is_busy: bool,
+}
+
+pub fn value_of(content: &Content) -> Option<Bytes> {
+    match content {
+        Content::Script(script) => Some(serde_json::to_vec(script).expect("it is plain").into()),
+        Content::Garbage => Some(Bytes::from_static(b"{\"id\":\xff")),
+        Content::Null => None,
+        Content::Oversized => Some(OVERSIZED.clone()),
+    }
 }
 
 impl World<'_> {
@@ -75,21 +83,8 @@ impl World<'_> {
         self.sources[&partition].end.offset < self.sources[&partition].highest_offset
     }
 
-    pub(super) fn produce(
-        &mut self,
-        partition: Partition,
-        content: Content,
-        ticket: Option<Ticket>,
-    ) {
-        let value = match &content {
-            Content::Script(script) => {
-                Some(serde_json::to_vec(script).expect("it is plain").into())
-            }
-            Content::Garbage => Some(Bytes::from_static(b"{\"id\":\xff")),
-            Content::Null => None,
-            Content::Oversized => Some(OVERSIZED.clone()),
-        };
-        let record = Record { id: self.history.next_id(), value, ticket };
+    pub(super) fn produce(&mut self, partition: Partition, content: Content) {
+        let record = Record { id: self.history.next_id(), value: value_of(&content) };
         self.sizes.note_event(&content);
         self.history.sent(partition, self.sources[&partition].end.offset, content, self.now);
         self.extend(partition, 1, Some(record));
@@ -161,7 +156,7 @@ impl World<'_> {
         for entry in entries.take_while(|entry| entry.after.leader_epoch == leader_epoch) {
             to = entry.after;
             if let Some(record) = &entry.record {
-                chunk.push(to.offset - 1, record.value.as_deref(), record.ticket);
+                chunk.push(to.offset - 1, record.value.as_deref());
             }
         }
         self.process(id).readers.entry(partition).or_default().position = to;

@@ -2,7 +2,7 @@
 //!
 //! 1. A storm: traffic under faults, and perhaps changes. The ledger may stall, but never err.
 //! 2. Some replicas stay out of action. The others must finish the storm's work, and more.
-//! 3. All come back. They must catch up, answer every ticket, take a snapshot and come to rest.
+//! 3. All come back. They must catch up, answer every request, take a snapshot and come to rest.
 //! 4. All that was ever answered is compared with the serial run.
 
 use std::fmt::Write;
@@ -120,7 +120,6 @@ impl World<'_> {
 
     fn finish(&mut self) -> Verdict {
         self.reach("catching up", World::catching_up_left)?;
-        self.clients.unreplied.clear();
         self.plan_traffic(self.scenario.storm_events / 10, millis(100));
         self.reach("the last traffic", |world| world.work_left() + world.replies_left())?;
         self.want_snapshot();
@@ -131,6 +130,7 @@ impl World<'_> {
         if self.publishes() {
             self.history.check_all_published()?;
         }
+        self.check_refusals()?;
         let (model, checkpoints) = (self.starting_model(), self.archive.all_tables());
         let version_of =
             |epoch: Epoch| self.eras[self.era_after(epoch.minus(1))].application.clone();
@@ -215,18 +215,19 @@ impl World<'_> {
         2 * self.history.unanswered as u64
             + self.unpublished()
             + self.clients.readers.len() as u64
+            + self.open_requests()
             + snapshots
             + self.changes_left()
     }
 
     fn unpublished(&self) -> u64 {
-        let logs = self.results.partitions.iter();
+        let logs = self.results.partitions.iter().filter(|_| self.publishes());
         logs.map(|(&partition, log)| self.history.result_count(partition) - log.committed_results())
             .sum()
     }
 
     fn replies_left(&self) -> u64 {
-        self.clients.unreplied.len() as u64
+        self.unanswered_copies()
     }
 
     pub(super) fn catching_up_left(&self) -> u64 {
@@ -246,11 +247,12 @@ impl World<'_> {
 
     fn describe(&self) -> String {
         let mut text = format!(
-            ": {} events, {} results, {} reads and {} replies are owed; \
+            ": {} events, {} results, {} reads, {} requests and {} replies are owed; \
              checkpoint {} is complete, {} wanted",
             self.history.unanswered,
             self.unpublished(),
             self.clients.readers.len(),
+            self.open_requests(),
             self.replies_left(),
             self.archive.newest(),
             self.clients.wanted_checkpoint,

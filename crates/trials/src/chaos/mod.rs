@@ -154,7 +154,7 @@ impl Trial {
     ) -> Result<Verdict> {
         news("Exporting a final snapshot, reading the topics back, and checking".into());
         let record = clients.finish()?;
-        let partitions = topics::read(ledger, self.patience)?;
+        let partitions = topics::read(ledger, self)?;
         check(&record, &partitions, sources, Model::load(&self.tables)?)
     }
 }

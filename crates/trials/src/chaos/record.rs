@@ -104,15 +104,25 @@ pub struct Export {
     pub snapshot: Snapshot,
 }
 
-/// A source partition and its results, as they stand after all faults.
+/// A source partition and its results, or a partition of posted events, as they stand after all faults.
 #[derive(Clone, Debug)]
 pub struct Partition {
-    /// Its stream and number.
+    /// Its stream and number, to which [`Partition::POSTED`] is added if it holds posted events.
     pub name: (Stream, u32),
     /// Each input record's offset and event; `None` if it is malformed.
     pub inputs: Vec<(u64, Option<Event>)>,
     /// Each result, with its offset in the results topic.
     pub results: Vec<(u64, Answer)>,
+}
+
+impl Partition {
+    /// No source has so many partitions.
+    pub const POSTED: u32 = 1 << 31;
+
+    /// Whether it holds posted events, each in one record with its result.
+    pub fn is_posted(&self) -> bool {
+        self.name.1 >= Self::POSTED
+    }
 }
 
 /// The key of a row in one of Tallyway's tables.

@@ -1,10 +1,11 @@
-//! Reads the sources and the results back after a trial, with a stock consumer.
+//! Reads the sources, the results and the posted events back after a trial, with a stock consumer.
 
-use std::time::Duration;
+use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 
-use super::{Ledger, Partition};
+use super::{Ledger, Partition, Trial};
 use crate::Stream;
 use crate::model::{Answer, Event, EventId};
 use crate::verify::kafka::Topics;
@@ -13,12 +14,27 @@ use crate::verify::{History, Promise, Record};
 /// An event whose sender has given up on it may still arrive, so the first readings may be spoiled.
 const READINGS: usize = 5;
 
-pub(super) fn read(ledger: &Ledger, patience: Duration) -> Result<Vec<Partition>> {
-    let mut readings = 0;
+#[derive(Deserialize)]
+struct Checkpoint {
+    posted: Vec<PostedCount>,
+}
+
+#[derive(Deserialize)]
+struct PostedCount {
+    stream: String,
+    partition: u32,
+    events: u64,
+}
+
+pub(super) fn read(ledger: &Ledger, trial: &Trial) -> Result<Vec<Partition>> {
+    let (mut readings, patience) = (0, trial.patience);
+    let posted = posted_counts(ledger, trial).context("cannot list the checkpoints")?;
     loop {
-        let topics =
+        let mut topics =
             Topics::open(&ledger.brokers, &ledger.security, &ledger.topic_prefix, patience)?;
-        let partitions = read_all(topics.histories())?;
+        topics.await_posted(&posted)?;
+        let mut partitions = read_all(topics.source_histories(), read_source)?;
+        partitions.extend(read_all(topics.posted_histories(), read_posted)?);
         readings += 1;
         match topics.ensure_quiet() {
             Err(_) if readings < READINGS => {}
@@ -27,8 +43,24 @@ pub(super) fn read(ledger: &Ledger, patience: Duration) -> Result<Vec<Partition>
     }
 }
 
+/// How many posted events the newest checkpoint counts. It only says how long to wait for them.
+fn posted_counts(ledger: &Ledger, trial: &Trial) -> Result<Vec<(Stream, u32, u64)>> {
+    let mut command = Command::new(&trial.binary);
+    let output =
+        command.args(["checkpoints", "--json", "--config"]).arg(&ledger.config).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let newest = str::from_utf8(&output.stdout)?.lines().last().context("there is none")?;
+    let posted = serde_json::from_str::<Checkpoint>(newest)?.posted.into_iter();
+    Ok(posted
+        .filter_map(|it| Some((Stream::named(&it.stream)?, it.partition, it.events)))
+        .collect())
+}
+
 /// Each stream's histories come in the order of its partitions.
-fn read_all(histories: Vec<History>) -> Result<Vec<Partition>> {
+fn read_all(
+    histories: Vec<History>,
+    read_one: fn(History, u32) -> Result<Partition>,
+) -> Result<Vec<Partition>> {
     let mut counts = [0; Stream::ALL.len()];
     std::thread::scope(|threads| {
         let start = |history: History| {
@@ -42,7 +74,7 @@ fn read_all(histories: Vec<History>) -> Result<Vec<Partition>> {
     })
 }
 
-fn read_one(mut history: History, index: u32) -> Result<Partition> {
+fn read_source(mut history: History, index: u32) -> Result<Partition> {
     let (mut record, mut inputs, mut results) = (Record::default(), Vec::new(), Vec::new());
     let offset = |record: &Record| record.offset.expect("a Kafka record has an offset");
     while history.inputs.read(&mut record, false)? {
@@ -50,18 +82,31 @@ fn read_one(mut history: History, index: u32) -> Result<Partition> {
     }
     let mut awaited = inputs.last().map(|(offset, event)| (*offset, event.map(|event| event.id)));
     while history.results.read(&mut record, awaited.is_some())? {
-        let answer = parse_result(&record).or_else(|flaw| {
-            Promise::ResultForm.broken(format!("`{}`: {flaw}", record.value.escape_ascii()))
-        })?;
-        awaited.take_if(|last_input| *last_input == (answer.offset, answer.id));
+        let answer = parse_result(&record)?;
+        awaited.take_if(|(offset, id)| (Some(*offset), *id) == (answer.offset, answer.id));
         results.push((offset(&record), answer));
     }
     Ok(Partition { name: (history.stream, index), inputs, results })
 }
 
-fn parse_result(record: &Record) -> Result<Answer, &'static str> {
-    let answer = Answer::parse(&record.value)?;
-    let keyed_by_id =
-        answer.id.map_or(record.key.is_empty(), |id| EventId::parse(&record.key) == Some(id));
-    keyed_by_id.then_some(answer).ok_or("its key is not its id")
+fn read_posted(mut history: History, index: u32) -> Result<Partition> {
+    let (mut input, mut result) = (Record::default(), Record::default());
+    let (mut inputs, mut results) = (Vec::new(), Vec::new());
+    while history.inputs.read(&mut input, false)? && history.results.read(&mut result, true)? {
+        let offset = result.offset.expect("a Kafka record has an offset");
+        inputs.push((offset, Event::parse(history.stream, &input.value)));
+        results.push((offset, parse_result(&result)?));
+    }
+    Ok(Partition { name: (history.stream, Partition::POSTED + index), inputs, results })
+}
+
+fn parse_result(record: &Record) -> Result<Answer> {
+    let is_keyed_by_id = |answer: &Answer| {
+        answer.id.map_or(record.key.is_empty(), |id| EventId::parse(&record.key) == Some(id))
+    };
+    let answer = Answer::parse(&record.value)
+        .and_then(|answer| Some(answer).filter(is_keyed_by_id).ok_or("its key is not its id"));
+    answer.or_else(|flaw| {
+        Promise::ResultForm.broken(format!("`{}`: {flaw}", record.value.escape_ascii()))
+    })
 }

@@ -99,8 +99,8 @@ impl fmt::Display for Place {
 /// A result that has the form that the contract gives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Answer {
-    /// The input record's offset.
-    pub offset: u64,
+    /// The input record's offset. A posted event has none.
+    pub offset: Option<u64>,
     /// The event's place in the serial order.
     pub place: Place,
     /// The event's id, unless it was malformed.
@@ -135,6 +135,6 @@ impl Answer {
             epoch: epoch.ok_or("it has no epoch")?,
             position: position.ok_or("it has no position")?,
         };
-        Ok(Answer { offset: offset.ok_or("it has no offset")?, place, id, outcome })
+        Ok(Answer { offset, place, id, outcome })
     }
 }

@@ -13,7 +13,7 @@ const STEPS_PER_CHUNK: usize = 1024;
 /// An input record or a result.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
-    /// Its Kafka offset. A record with none came over HTTP, and has no key to check either.
+    /// Its Kafka offset. A posted event has none, nor has an HTTP answer, which has no key either.
     pub offset: Option<u64>,
     /// Its key. Empty if it has none.
     pub key: Vec<u8>,
@@ -99,7 +99,10 @@ fn pair(stream: Stream, input: &Record, result: &Record) -> Result<Step> {
     let evidence = |what: &str| format!("{} is answered by {}: {what}", show(input), show(result));
     let answer =
         Answer::parse(&result.value).or_else(|flaw| Promise::ResultForm.broken(evidence(flaw)))?;
-    if input.offset.is_some_and(|offset| offset != answer.offset) {
+    if input.offset.is_some() && answer.offset.is_none() {
+        return Promise::ResultForm.broken(evidence("it has no offset"));
+    }
+    if input.offset.is_some() && input.offset != answer.offset {
         return Promise::OneResultEach.broken(evidence("one is lost, repeated or out of order"));
     }
     let event = Event::parse(stream, &input.value);

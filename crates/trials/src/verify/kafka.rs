@@ -15,7 +15,7 @@ use rdkafka::message::Headers;
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
 use super::odd_sources::{Source, SourceFeed};
-use super::{Feed, History, Record, SEAL_HEADER, Sieve};
+use super::{Feed, History, Record, SEAL_HEADER, Sieve, posted};
 use crate::Stream;
 
 /// Logs no errors: polling returns them too, and the library counts a partition's end as one.
@@ -29,6 +29,9 @@ impl ConsumerContext for Quiet {}
 
 type QuietConsumer = BaseConsumer<Quiet>;
 
+/// Each partition, and where it ends.
+type Ends = Vec<(Stream, i32, i64)>;
+
 /// A ledger's topics, on which no more input arrives.
 pub struct Topics {
     config: ClientConfig,
@@ -36,7 +39,8 @@ pub struct Topics {
     security: Security,
     prefix: String,
     patience: Duration,
-    input_ends: Vec<(Stream, i32, i64)>,
+    input_ends: Ends,
+    posted_ends: Ends,
 }
 
 impl Topics {
@@ -74,14 +78,47 @@ impl Topics {
             prefix: prefix.to_owned(),
             patience,
             input_ends: vec![],
+            posted_ends: vec![],
         };
-        topics.input_ends =
-            topics.find_input_ends().with_context(|| format!("cannot read Kafka at {brokers}"))?;
+        (topics.input_ends, topics.posted_ends) =
+            topics.find_all_ends().with_context(|| format!("cannot read Kafka at {brokers}"))?;
         Ok(topics)
     }
 
-    /// One history for each partition.
+    /// Posted events reach Kafka after their answers. This waits until each of these partitions
+    /// has so many, or patience has run out. It is the check that finds any that are missing.
+    pub fn await_posted(&mut self, counts: &[(Stream, u32, u64)]) -> Result<()> {
+        let deadline = Instant::now() + self.patience;
+        let lacks = |ends: &Ends, &(stream, index, count): &(Stream, u32, u64)| {
+            ends.iter().any(|&it| (it.0, it.1) == (stream, index as i32) && it.2 < count as i64)
+        };
+        while counts.iter().any(|it| lacks(&self.posted_ends, it)) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(100));
+            self.posted_ends = self.find_ends(Stream::posted_topic)?;
+        }
+        Ok(())
+    }
+
+    /// One history for each partition of sources, and of posted events.
     pub fn histories(&self) -> Vec<History> {
+        let mut histories = self.source_histories();
+        histories.extend(self.posted_histories());
+        histories
+    }
+
+    /// One history for each partition of posted events.
+    pub fn posted_histories(&self) -> Vec<History> {
+        let history = |&(stream, partition, _): &(Stream, i32, i64)| {
+            let (inputs, results) =
+                posted::feeds(self.feed(stream.posted_topic(), partition, Some(Sieve::default())));
+            let name = format!("{}{} partition {partition}", self.prefix, stream.posted_topic());
+            History { name, stream, inputs, results }
+        };
+        self.posted_ends.iter().map(history).collect()
+    }
+
+    /// One history for each source partition.
+    pub fn source_histories(&self) -> Vec<History> {
         let history = |&(stream, partition, _): &(Stream, i32, i64)| History {
             name: format!("{}{} partition {partition}", self.prefix, stream.name()),
             stream,
@@ -94,19 +131,26 @@ impl Topics {
     /// Fails if input has arrived since [`open`](Self::open). The histories then end at different
     /// points of the serial order, and whatever they seem to show means nothing.
     pub fn ensure_quiet(&self) -> Result<()> {
-        let quiet = self.find_input_ends()? == self.input_ends;
+        let (input_ends, posted_ends) = self.find_all_ends()?;
+        let quiet = input_ends == self.input_ends && posted_ends == self.posted_ends;
         ensure!(quiet, "input arrived during the check; stop all producers, and verify again");
         Ok(())
     }
 
-    fn find_input_ends(&self) -> Result<Vec<(Stream, i32, i64)>> {
+    fn find_all_ends(&self) -> Result<(Ends, Ends)> {
+        Ok((self.find_ends(Stream::name)?, self.find_ends(Stream::posted_topic)?))
+    }
+
+    fn find_ends(&self, topic_of: fn(Stream) -> &'static str) -> Result<Ends> {
         let consumer: QuietConsumer = self.config.create_with_context(Quiet)?;
         let mut ends = Vec::new();
         for stream in Stream::ALL {
-            let topic = format!("{}{}", self.prefix, stream.name());
+            let topic = format!("{}{}", self.prefix, topic_of(stream));
             let metadata = consumer.fetch_metadata(Some(&topic), self.patience)?;
             let count = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
-            ensure!(count > 0, "there is no topic `{topic}`; run `init` first");
+            // A ledger of the first release has none for posted events, which are in its sources.
+            let is_optional = topic_of(stream) == stream.posted_topic();
+            ensure!(count > 0 || is_optional, "there is no topic `{topic}`; run `init` first");
             for partition in 0..count as i32 {
                 ends.push((stream, partition, self.end_of(&consumer, &topic, partition)?));
             }

@@ -9,6 +9,7 @@ mod history;
 pub mod kafka;
 mod merge;
 mod odd_sources;
+pub mod posted;
 pub mod recording;
 mod sieve;
 
@@ -191,7 +192,10 @@ impl SerialRun {
     }
 
     pub(crate) fn run(&mut self, history: &str, Step { event, answer }: &Step) -> Result<()> {
-        let at = || format!("{history}, offset {}, at {}", answer.offset, answer.place);
+        let at = || match answer.offset {
+            Some(offset) => format!("{history}, offset {offset}, at {}", answer.place),
+            None => format!("{history}, at {}", answer.place),
+        };
         if self.last_place.replace(answer.place) >= Some(answer.place) {
             return Promise::SerialOrder.broken(format!("{}: another event has that place", at()));
         }

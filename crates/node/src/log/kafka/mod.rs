@@ -8,7 +8,6 @@ mod published;
 pub mod results;
 mod sources;
 mod start;
-mod submit;
 mod topics;
 mod trim;
 
@@ -16,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::BoxFuture;
 use ledgerline_api::Application;
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Layout, LogCommand, ShardId, SourceState};
 use ledgerline_kafka::Client;
@@ -28,21 +26,19 @@ use self::results::{Destinations, Publishing};
 pub use self::sources::skip_arguments;
 use self::sources::{Sources, Wishes};
 pub use self::start::Start;
-use self::submit::Submitter;
 use self::topics::{Audit, Topics, UNREACHABLE};
-pub use self::topics::{Prepared, TopicNames, check, fix, prepare, prepare_version};
+pub use self::topics::{
+    Prepared, TopicNames, add_posted_topics, check, fix, prepare, prepare_version,
+};
 use self::trim::Trimmer;
 pub use self::trim::trimmed_sources;
 use super::order::CaughtUp;
-use super::{Submission, SubmitError, Tasks, supervise};
+use super::{Tasks, supervise};
 use crate::Inputs;
 use crate::archive::Archive;
 use crate::config::{Budget, KafkaConfig};
 use crate::identity::{Identity, KafkaIdentity};
 use crate::status::{Alert, HeldResults, SourceLag};
-
-/// The record header in which an event posted over HTTP carries its ticket.
-pub const TICKET_HEADER: &str = "ledgerline-ticket";
 
 /// One replica's use of Kafka.
 pub struct KafkaLog {
@@ -50,7 +46,6 @@ pub struct KafkaLog {
     config: KafkaConfig,
     topics: Arc<Topics>,
     wishes: Arc<Wishes>,
-    submitter: Submitter,
     publishing: Publishing,
     lag: Arc<Lag>,
     audit: Arc<Audit>,
@@ -84,6 +79,7 @@ impl KafkaLog {
         }
         let results = Destinations {
             topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
+            posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),
         };
         let (results, archive, sink) =
             ((results, budget.publisher()), archive.clone(), inputs.clone());
@@ -95,7 +91,6 @@ impl KafkaLog {
         let sources = Sources::new(&client, topics.clone(), inputs.clone(), config, budget);
         let wishes = start_sources(sources, caught_up.clone(), identity.layout.clone(), &mut tasks);
         checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));
-        let submitter = Submitter::start(&client, topics.clone(), &mut tasks);
         let monitor = Monitor::new(&client, &topics, caught_up, &identity.layout, shard);
         let lag = Arc::new(Lag::at(checkpoint));
         let audit = Arc::new(Audit::new(config, topics.clone()));
@@ -107,18 +102,7 @@ impl KafkaLog {
 
         let _tasks = supervise(tasks, inputs);
         let config = config.clone();
-        Ok(Self {
-            client,
-            config,
-            topics,
-            wishes,
-            submitter,
-            publishing,
-            lag,
-            audit,
-            trimmer,
-            _tasks,
-        })
+        Ok(Self { client, config, topics, wishes, publishing, lag, audit, trimmer, _tasks })
     }
 
     /// Carries out a command about sources or results.
@@ -137,11 +121,6 @@ impl KafkaLog {
                 }
             }
         }
-    }
-
-    /// See [`Log::submit`](super::Log::submit).
-    pub fn submit(&self, events: Submission) -> BoxFuture<'static, Result<(), SubmitError>> {
-        self.submitter.submit(events)
     }
 
     /// See [`Log::completed`](super::Log::completed).

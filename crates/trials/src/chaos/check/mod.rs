@@ -125,5 +125,8 @@ fn check_read(Read { span, place, rows }: &Read, model: &Model) -> Result<()> {
 }
 
 fn name((stream, index): (Stream, u32)) -> String {
-    format!("{} partition {index}", stream.name())
+    match index.checked_sub(Partition::POSTED) {
+        Some(index) => format!("{} partition {index}", stream.posted_topic()),
+        None => format!("{} partition {index}", stream.name()),
+    }
 }

@@ -94,7 +94,7 @@ fn gather_unreadable(sent: &[Sent]) -> BTreeMap<(Stream, u32), Vec<Option<u64>>>
 /// Charges a result to one unreadable record, and says whether there was one.
 fn spend_unreadable(unreadable: &mut Vec<Option<u64>>, answer: &Answer) -> bool {
     let find = |offset| unreadable.iter().rposition(|it| *it == offset);
-    let index = answer.id.is_none().then(|| find(Some(answer.offset)).or_else(|| find(None)));
+    let index = answer.id.is_none().then(|| find(answer.offset).or_else(|| find(None)));
     index.flatten().map(|index| unreadable.remove(index)).is_some()
 }
 
@@ -135,18 +135,22 @@ fn trace(
     let name = name(partition.name);
     let mut inputs = partition.inputs.iter().rev().peekable();
     let mut outlived = 0;
-    for &(_, answer) in partition.results.iter().rev() {
+    for &(result_offset, answer) in partition.results.iter().rev() {
+        let input_offset = if partition.is_posted() { Some(result_offset) } else { answer.offset };
+        let Some(input_offset) = input_offset else {
+            return Promise::ResultForm.broken(format!("{name} has {answer:?}, with no offset"));
+        };
         let input = inputs.next_if(|(offset, event)| {
-            (*offset, event.map(|event| event.id)) == (answer.offset, answer.id)
+            (*offset, event.map(|event| event.id)) == (input_offset, answer.id)
         });
         let sent = answer.id.and_then(|id| attempts.get_mut(&id));
-        if input.is_none() && inputs.peek().is_some_and(|(offset, _)| *offset > answer.offset) {
+        if input.is_none() && inputs.peek().is_some_and(|(offset, _)| *offset > input_offset) {
             break;
         }
         let was_unreadable = spend_unreadable(&mut unreadable, &answer);
         let event = match (input, &sent) {
             (Some((_, event)), _) => *event,
-            (None, Some(sent)) if sources == Sources::MayLoseTails => {
+            (None, Some(sent)) if sources == Sources::MayLoseTails && !partition.is_posted() => {
                 outlived += 1;
                 Some(*sent.event)
             }

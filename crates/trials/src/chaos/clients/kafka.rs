@@ -21,11 +21,11 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::Shared;
 use crate::Stream;
-use crate::chaos::{Fate, Ledger, Seen, Sent};
+use crate::chaos::{Fate, Ledger, Partition, Seen, Sent};
 use crate::load::Draft;
 use crate::model::{Answer, Event};
 use crate::odd::Oddity;
-use crate::verify::{Promise, SEAL_HEADER, Sieve};
+use crate::verify::{Promise, SEAL_HEADER, Sieve, posted};
 
 const TICK: Duration = Duration::from_millis(20);
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
@@ -192,7 +192,8 @@ fn encode(partition: u32, batch: &[Outgoing], oddity: Option<Oddity>) -> Bytes {
     writer.finish(None, Compression::Lz4)
 }
 
-/// Follows every results partition from its end. What Kafka loses it reads again when it is back.
+/// Follows every partition of results or posted events from its end. What Kafka loses it reads
+/// again when it is back.
 pub(super) struct ResultsConsumer {
     deliveries: Deliveries,
     names: HashMap<TopicPartition, (Stream, u32)>,
@@ -204,11 +205,15 @@ impl ResultsConsumer {
         let mut names = HashMap::new();
         for stream in Stream::ALL {
             client.topic(&ledger.source((stream, 0)).topic).await?;
-            let topic = format!("{}{}", ledger.topic_prefix, stream.results_topic());
-            for (index, end) in (0..).zip(client.offsets(&topic, OffsetOf::End).await?) {
-                let partition = TopicPartition::new(&*topic, index as i32);
-                consumer.assign(&partition, Position::at(end));
-                names.insert(partition, (stream, index));
+            for (topic, base) in
+                [(stream.results_topic(), 0), (stream.posted_topic(), Partition::POSTED)]
+            {
+                let topic = format!("{}{topic}", ledger.topic_prefix);
+                for (index, end) in (0..).zip(client.offsets(&topic, OffsetOf::End).await?) {
+                    let partition = TopicPartition::new(&*topic, index as i32);
+                    consumer.assign(&partition, Position::at(end));
+                    names.insert(partition, (stream, base + index));
+                }
             }
         }
         Ok(ResultsConsumer { deliveries, names })
@@ -224,6 +229,11 @@ impl ResultsConsumer {
             fetched.for_each(&mut scratch, |record| {
                 let (offset, value) = (record.offset as u64, record.value.unwrap_or_default());
                 match sieve.is_result(offset, record.header(SEAL_HEADER), value) {
+                    true if partition.1 >= Partition::POSTED => {
+                        let result = posted::split(value).map_err(|_| "it is no posted event");
+                        results
+                            .push((offset, result.and_then(|(_, result)| Answer::parse(result))));
+                    }
                     true => results.push((offset, Answer::parse(value))),
                     false => is_disturbed = true,
                 }

@@ -62,7 +62,11 @@ impl Publishing {
         archive: Archive,
         inputs: Inputs,
     ) -> Result<Publishing> {
-        destinations.topics.iter().for_each(|topic| client.track(topic));
+        destinations
+            .topics
+            .iter()
+            .chain(&destinations.posted)
+            .for_each(|topic| client.track(topic));
         let troubles = Arc::default();
         let seals_all = identity.kafka.as_ref().is_some_and(|kafka| kafka.seals_all_results);
         let settings = Settings { may_find_unsealed: !seals_all, ..settings };

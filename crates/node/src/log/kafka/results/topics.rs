@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::publisher::{Broker, Leader};
-use ledgerline_engine::{Layout, Partition, ShardId};
+use ledgerline_engine::{LaneId, Layout, Partition, ShardId};
 use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
 
 use super::seal::Signer;
@@ -15,11 +15,15 @@ use crate::identity::Identity;
 pub struct Destinations {
     /// Each stream's results topic, in the order of the streams.
     pub topics: Vec<String>,
+    /// Likewise, the topic for each stream's posted events.
+    pub posted: Vec<String>,
 }
 
 pub struct ResultsTopics {
     /// Each stream's results topic, with the id that it had when the ledger was created.
     topics: Vec<(Arc<str>, TopicId)>,
+    /// Likewise for posted events.
+    posted: Vec<(Arc<str>, TopicId)>,
     pub layout: Layout,
     pub shard: ShardId,
     pub signer: Signer,
@@ -39,29 +43,40 @@ impl ResultsTopics {
         };
         Ok(ResultsTopics {
             topics: destinations.topics.into_iter().map(with_id).collect::<Result<_>>()?,
+            posted: destinations.posted.into_iter().map(with_id).collect::<Result<_>>()?,
             layout: identity.layout.clone(),
             shard,
             signer: Signer { ledger: identity.ledger, producer_id: kafka.producer_id },
         })
     }
 
+    fn topic(&self, partition: Partition) -> &(Arc<str>, TopicId) {
+        let topics = if partition.is_posted() { &self.posted } else { &self.topics };
+        &topics[usize::from(partition.stream.0)]
+    }
+
     pub fn partition(&self, partition: Partition) -> TopicPartition {
-        let (name, _) = &self.topics[usize::from(partition.stream.0)];
-        TopicPartition::new(name.clone(), partition.index as i32)
+        TopicPartition::new(self.topic(partition).0.clone(), partition.number() as i32)
     }
 
     pub fn topic_id(&self, partition: Partition) -> TopicId {
-        self.topics[usize::from(partition.stream.0)].1
+        self.topic(partition).1
     }
 
     /// The leaders of those of this shard's partitions that have one.
     pub fn leaders(&self, metadata: &Metadata) -> Vec<(Partition, Leader)> {
         let mut leaders = Vec::new();
-        for ((name, id), stream) in self.topics.iter().zip(0..) {
+        let results = self.topics.iter().zip(0..).map(|topic| (topic, false));
+        let posted = self.posted.iter().zip(0..).map(|topic| (topic, true));
+        for (((name, id), stream), is_posted) in results.chain(posted) {
             // A topic that is missing or was replaced gets no results, and its watcher stops the node.
             let Some(topic) = metadata.topic(name).ok().filter(|it| it.id == *id) else { continue };
             for (described, index) in topic.partitions.iter().zip(0..) {
-                let partition = Partition { stream: StreamId(stream), index };
+                let partition = match is_posted {
+                    false => Partition { stream: StreamId(stream), index },
+                    true if index >= self.layout.lanes.into() => break,
+                    true => Partition::posted(StreamId(stream), LaneId(index as u16)),
+                };
                 let is_ours = self.layout.home_of(self.layout.lane_of(partition)) == self.shard;
                 if let Some(broker) = described.leader.filter(|_| is_ours) {
                     let leader = Leader { broker: Broker(broker), epoch: described.leader_epoch };

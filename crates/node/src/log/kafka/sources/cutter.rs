@@ -6,10 +6,8 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::ops::Range;
 
-use ledgerline_engine::{Chunk, ChunkBuilder, Partition, Position, Ticket};
+use ledgerline_engine::{Chunk, ChunkBuilder, Partition, Position};
 use ledgerline_kafka::{self as kafka, Batch, Ending, Fetched, Scratch};
-
-use crate::log::kafka::TICKET_HEADER;
 
 const CHUNK_BYTES: usize = 256 << 10;
 /// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
@@ -118,9 +116,8 @@ impl Cutter {
             self.note_gap(next_offset..record.offset);
             next_offset = record.offset + 1;
             self.advance(at(next_offset));
-            let ticket = record.header(TICKET_HEADER).and_then(Ticket::from_bytes);
             match record.skipped_value_bytes {
-                None => self.open.push(record.offset, record.value, ticket),
+                None => self.open.push(record.offset, record.value),
                 Some(bytes) => self.open.push_oversized(record.offset, bytes),
             }
             self.count(record.size_bytes)

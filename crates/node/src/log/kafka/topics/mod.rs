@@ -37,11 +37,14 @@ const MISSING_PATIENCE: Duration = Duration::from_secs(3);
 const LEADERLESS_PATIENCE: Duration = Duration::from_secs(90);
 const LEADERLESS_RETRY: Duration = Duration::from_secs(1);
 
+const POSTED: &str = ".posted";
+
 /// The names of a ledger's topics.
 #[derive(Clone, Debug)]
 pub struct TopicNames {
     sources: Vec<String>,
     results: Vec<String>,
+    posted: Vec<String>,
     group: String,
 }
 
@@ -52,6 +55,7 @@ impl TopicNames {
         let sources = application.streams().iter().map(|it| format!("{prefix}{}", it.name));
         Self {
             results: sources.clone().map(|source| format!("{source}.results")).collect(),
+            posted: sources.clone().map(|source| format!("{source}{POSTED}")).collect(),
             sources: sources.collect(),
             group: format!("{prefix}{}.ledgerline", application.name()),
         }
@@ -65,6 +69,11 @@ impl TopicNames {
     /// The topic that a stream's results go to.
     pub fn results(&self, stream: StreamId) -> &str {
         &self.results[usize::from(stream.0)]
+    }
+
+    /// The topic that a stream's posted events go to, with their results.
+    pub fn posted(&self, stream: StreamId) -> &str {
+        &self.posted[usize::from(stream.0)]
     }
 
     /// The consumer group in which lag monitors find the sources' positions.
@@ -84,7 +93,8 @@ impl TopicNames {
     fn all(&self) -> impl Iterator<Item = (&str, Role)> {
         let sources = self.sources.iter().map(|name| (name.as_str(), Role::Source));
         let results = self.results.iter().map(|name| (name.as_str(), Role::Results));
-        sources.chain(results)
+        let posted = self.posted.iter().map(|name| (name.as_str(), Role::Posted));
+        sources.chain(results).chain(posted)
     }
 }
 
@@ -197,6 +207,7 @@ async fn create_streams(
         create_stream(client, config, (source, results), schema.partitions, (lanes, lane_of), mark)
             .await?;
         check_unused(client, results).await?;
+        create_posted(client, config, names.posted(stream)).await?;
         for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
             starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
         }
@@ -222,6 +233,43 @@ async fn create_stream(
         client.grow_topic(results, count as i32).await?;
     }
     Ok(())
+}
+
+/// A topic for posted events has a partition for each lane.
+async fn create_posted(client: &Client, config: &KafkaConfig, name: &str) -> anyhow::Result<()> {
+    let (lanes, lane_of) = (config.lanes, &|index| LaneId(index as u16));
+    let wanted = Wanted {
+        name,
+        role: Role::Posted,
+        partitions: lanes.into(),
+        lanes,
+        lane_of,
+        settled: Vec::new(),
+    };
+    if create(client, config, wanted, 0).await? < lanes.into() {
+        client.grow_topic(name, lanes.into()).await?;
+    }
+    check_unused(client, name).await
+}
+
+/// Creates the topics for posted events that a ledger of an earlier release lacks, and returns
+/// their ids by their names.
+pub async fn add_posted_topics(
+    config: &KafkaConfig,
+    application: &Application,
+    identity: &Identity,
+) -> anyhow::Result<BTreeMap<String, String>> {
+    let (client, names) = (config.client()?, TopicNames::new(config, application));
+    let known = identity.kafka.as_ref().context("an embedded ledger has no topics")?;
+    let mut added = BTreeMap::new();
+    for stream in names.streams().filter(|&it| !known.topic_ids.contains_key(names.posted(it))) {
+        // Under a wrong prefix, the topic would be made in the wrong place.
+        recorded_id(known, names.results(stream))?;
+        let name = names.posted(stream);
+        create_posted(&client, config, name).await?;
+        added.insert(name.to_owned(), find(&client, name).await?.id.to_string());
+    }
+    Ok(added)
 }
 
 async fn check_unused(client: &Client, name: &str) -> anyhow::Result<()> {
@@ -339,15 +387,16 @@ impl Topics {
     pub fn id(&self, name: &str) -> TopicId {
         self.checked[name].id
     }
-
-    /// The largest record batch that the topic takes.
-    pub fn max_batch_bytes(&self, name: &str) -> usize {
-        settings::max_batch_bytes(&self.checked[name].settings)
-    }
 }
 
 fn recorded_id(identity: &KafkaIdentity, name: &str) -> anyhow::Result<TopicId> {
     let id = identity.topic_ids.get(name).with_context(|| {
+        if name.strip_suffix(POSTED).is_some_and(|source| identity.topic_ids.contains_key(source)) {
+            return format!(
+                "the ledger was created by an earlier release, and has no topic `{name}` for \
+                 posted events yet; run `init` with this configuration, which adds it"
+            );
+        }
         let names: Vec<_> = identity.topic_ids.keys().map(String::as_str).collect();
         format!(
             "the ledger has no topic `{name}`, only {}; set `topic_prefix` under [kafka] as it \

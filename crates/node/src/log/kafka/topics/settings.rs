@@ -15,6 +15,7 @@ const CREATOR_LABEL: &str = "delete.retention.ms";
 pub enum Role {
     Source,
     Results,
+    Posted,
     /// Kafka's own topic, which decides whether a transactional producer's events count.
     TransactionState,
 }
@@ -84,10 +85,18 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
             rules
                 .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
         }
-        Role::Results => rules.extend([
+        Role::Results | Role::Posted => rules.extend([
             retained("brokers can forget the publisher and take a result twice"),
             stamped(OnlyThat, "a slow clock can make brokers take a result twice"),
-            rule(MAX_BATCH_BYTES, &(2 * MIB), AtLeast(MIB), "batches of results do not fit"),
+            match role {
+                // Written as a JSON string, an event of 1 MiB can take more than seven.
+                Role::Posted => {
+                    rule(MAX_BATCH_BYTES, &(8 * MIB), AtLeast(8 * MIB), "large events do not fit")
+                }
+                _ => {
+                    rule(MAX_BATCH_BYTES, &(2 * MIB), AtLeast(MIB), "batches of results do not fit")
+                }
+            },
         ]),
     }
     rules
@@ -158,6 +167,13 @@ pub fn problems(
     settings: &Settings,
 ) -> Vec<String> {
     let mut problems = Vec::new();
+    let (partitions, lanes) = (topic.partitions.len(), usize::from(config.lanes));
+    if role == Role::Posted && partitions < lanes {
+        problems.push(format!(
+            "topic `{name}` has {partitions} partitions, but the ledger has {lanes} lanes. \
+             Fix: add partitions"
+        ));
+    }
     let copies = topic.partitions.iter().map(|it| it.replicas.len()).min().unwrap_or(0);
     if copies < config.replication.into() {
         problems.push(format!(
@@ -168,8 +184,4 @@ pub fn problems(
     }
     problems.extend(unsafe_settings(name, role, config, settings));
     problems
-}
-
-pub fn max_batch_bytes(settings: &Settings) -> usize {
-    settings.get(MAX_BATCH_BYTES).and_then(|value| value.parse().ok()).unwrap_or(MIB as usize)
 }

@@ -1,0 +1,158 @@
+//! Events that are posted to a cluster.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use ledgerline_local::{Service, TestLedger, TestNode, find};
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::message::{Header, Headers, OwnedHeaders, OwnedMessage};
+use rdkafka::producer::BaseRecord;
+use rdkafka::{Message, Offset, TopicPartitionList};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::stock::{PATIENCE, Producer, config};
+use crate::{BINARY, json};
+
+const EVENT: &str = "/v1/streams/transfers/events";
+const BATCH: &str = "/v1/streams/transfers/batch";
+
+fn start(shards: u16, replicas: u16) -> (TestLedger, TempDir) {
+    let tables = TempDir::new().unwrap();
+    let wallets = "id,currency,balance\n1,USD,1000000000\n2,USD,0\n";
+    fs::write(tables.path().join("wallets.csv"), wallets).unwrap();
+    let ledger = TestLedger::create(BINARY, shards, replicas, tables.path());
+    ledger.start();
+    (ledger, tables)
+}
+
+fn transfer(id: &str) -> String {
+    format!(r#"{{"id":"{id}","time":0,"from":1,"to":2,"amount":1,"currency":"USD"}}"#)
+}
+
+fn batch(name: &str, lines: usize) -> String {
+    (0..lines).map(|line| transfer(&format!("{name}-{line}")) + "\n").collect()
+}
+
+/// Sends copies until one is answered.
+fn post(node: &TestNode, path: &str, key: &str, body: &[u8]) -> String {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let (status, answer) =
+            node.request_with("POST", path, &[("Idempotency-Key", key)], body).unwrap();
+        match status {
+            200 => return answer,
+            429 | 503 | 504 if Instant::now() < deadline => {}
+            _ => panic!("{key} got {status}: {answer}"),
+        }
+    }
+}
+
+/// All that a topic holds, once that is at least `least` records.
+fn read_topic(ledger: &TestLedger, topic: &str, least: usize) -> Vec<OwnedMessage> {
+    let consumer: BaseConsumer = config(ledger).set("group.id", "test").create().unwrap();
+    let metadata = consumer.fetch_metadata(Some(topic), PATIENCE).unwrap();
+    let (mut partitions, mut held) = (TopicPartitionList::new(), 0);
+    for index in 0..metadata.topics()[0].partitions().len() as i32 {
+        partitions.add_partition_offset(topic, index, Offset::Offset(0)).unwrap();
+        held += consumer.fetch_watermarks(topic, index, PATIENCE).unwrap().1 as usize;
+    }
+    consumer.assign(&partitions).unwrap();
+    let (mut records, deadline) = (Vec::new(), Instant::now() + PATIENCE);
+    while records.len() < least.max(held) {
+        assert!(Instant::now() < deadline, "{topic} has only {} records", records.len());
+        let record = consumer.poll(Duration::from_millis(200)).and_then(Result::ok);
+        records.extend(record.map(|record| record.detach()));
+    }
+    records
+}
+
+/// The first release put a posted event into its source, with the address of its answer in a
+/// header. A producer could read that, and claim the addresses that came next.
+#[test]
+fn a_producer_cannot_make_an_http_client_get_another_events_result() {
+    const HEADER: &str = "ledgerline-ticket";
+    let (ledger, _tables) = start(1, 1);
+    ledger.nodes[0].post(EVENT, &transfer("probe"));
+    let leaked = read_topic(&ledger, "transfers", 0);
+    let seen = leaked.iter().find_map(|record| record.headers()?.get(0).value);
+    let ticket: [u8; 11] = seen.map_or([0; 11], |bytes| bytes.try_into().unwrap());
+    let number = u64::from_le_bytes(ticket[3..].try_into().unwrap());
+
+    let (producer, is_over) =
+        (Producer::new(&ledger, &[("linger.ms", "0")]), AtomicBool::new(false));
+    let forge = |round: u64| {
+        for later in 1..=50 {
+            let forged = [&ticket[..3], &(number + later).to_le_bytes()].concat();
+            let headers = OwnedHeaders::new().insert(Header { key: HEADER, value: Some(&forged) });
+            let event = transfer(&format!("forged-{round}-{later}"));
+            let record = BaseRecord::<(), _>::to("transfers").partition(0).payload(&event);
+            producer.0.send(record.headers(headers)).unwrap();
+        }
+        std::thread::sleep(Duration::from_millis(2));
+    };
+    forge(0);
+    producer.flush();
+    let ids: Vec<_> = (0..50).map(|victim| format!("victim-{victim}")).collect();
+    let answers: Vec<_> = std::thread::scope(|threads| {
+        threads.spawn(|| (1..20_000).take_while(|_| !is_over.load(Relaxed)).for_each(forge));
+        let answers = ids.iter().map(|id| ledger.nodes[0].post(EVENT, &transfer(id))).collect();
+        is_over.store(true, Relaxed);
+        answers
+    });
+    for (id, answer) in ids.iter().zip(answers) {
+        assert_eq!(json(&answer)["id"], **id, "{answer}");
+    }
+    assert!(leaked.is_empty(), "a posted event is in the source");
+}
+
+#[test]
+fn hedged_requests_run_once_and_reach_kafka_once_though_all_nodes_die_and_lose_their_disks() {
+    let (ledger, tables) = start(2, 2);
+    let nodes = &ledger.nodes;
+    let mut requests: Vec<_> =
+        (0..40).map(|it| (BATCH, batch(&it.to_string(), 1 + it * 3).into_bytes())).collect();
+    let odd = [b"\xff\"\0,\"result\":".to_vec(), Vec::new(), vec![1; 1 << 20], vec![b'x'; 3 << 20]];
+    requests.extend(odd.iter().map(|event| (EVENT, event.clone())));
+    requests.push((BATCH, batch("long", 20_000).into_bytes()));
+    let hedge = |(number, (path, body)): (usize, &(&str, Vec<u8>))| {
+        if number == 20 {
+            nodes[0].post("/v1/checkpoints", "");
+            find(&nodes[3]).unwrap().kill();
+        }
+        let send = |at: usize| post(&nodes[(number + at) % 3], path, &number.to_string(), body);
+        let [first, second] = std::thread::scope(|threads| {
+            [0, 1].map(|at| threads.spawn(move || send(at))).map(|it| it.join().unwrap())
+        });
+        assert!(first == second, "request {number} got {first:.300} and {second:.300}");
+        first
+    };
+    let answers: Vec<_> = requests.iter().enumerate().map(hedge).collect();
+
+    ledger.kill_nodes();
+    nodes.iter().for_each(|node| fs::remove_dir_all(node.dir()).unwrap());
+    ledger.start();
+    for (number, ((path, body), answer)) in requests.iter().zip(&answers).enumerate() {
+        let again = post(&nodes[number % 4], path, &number.to_string(), body);
+        assert!(again == *answer, "request {number} got {answer:.300}, and then {again:.300}");
+    }
+
+    let place = |result: &Value| (result["epoch"].as_u64(), result["position"].as_u64());
+    let mut results: Vec<_> = answers.iter().flat_map(|answer| answer.lines()).map(json).collect();
+    let published = read_topic(&ledger, "transfers.posted", results.len());
+    let parse = |record: &OwnedMessage| json(str::from_utf8(record.payload().unwrap()).unwrap());
+    let mut published: Vec<_> = published.iter().map(parse).collect();
+    results.sort_by_key(place);
+    published.sort_by_key(|record| place(&record["result"]));
+    assert!(published.iter().map(|record| &record["result"]).eq(&results));
+    let (sound, rejected): (Vec<_>, Vec<_>) =
+        published.iter().partition(|it| it["result"]["id"].is_string());
+    assert!(sound.iter().all(|it| it["event"] == transfer(it["result"]["id"].as_str().unwrap())));
+    assert_eq!(rejected[0]["event_base64"], "/yIALCJyZXN1bHQiOg==");
+    assert_eq!(rejected[1]["event"], "");
+    assert!(rejected[2]["event"].as_str().unwrap().as_bytes() == odd[2]);
+    assert_eq!(rejected[3]["event_bytes"], 3 << 20);
+    assert!(read_topic(&ledger, "transfers.results", 0).is_empty());
+    drop(tables);
+}

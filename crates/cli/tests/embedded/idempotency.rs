@@ -1,0 +1,143 @@
+//! Requests with an `Idempotency-Key`.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, SystemTime};
+use std::{fs, thread};
+
+use reqwest::StatusCode;
+use rustix::process::{Signal, kill_process};
+
+use crate::support::*;
+
+const KEY: &str = "Idempotency-Key";
+const TIME: &str = "Idempotency-Time";
+
+fn site() -> Site {
+    let site = Site::new();
+    let wallets = "id,currency,balance\n1,USD,1000000\n2,USD,0\n";
+    fs::write(site.tables().join("wallets.csv"), wallets).unwrap();
+    site
+}
+
+fn batch(name: &str, lines: usize) -> String {
+    (0..lines).map(|line| transfer(&format!("{name}-{line}"), 1, 2, 1) + "\n").collect()
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+fn error_of((status, body): Answer) -> (u16, String) {
+    (status.as_u16(), json(&body)["error"].as_str().unwrap_or_default().to_owned())
+}
+
+/// Tallyway would answer a second run with `duplicate`, so equal answers show that there was none.
+#[test]
+fn every_copy_gets_the_same_bytes_through_hedges_checkpoints_and_kills() {
+    let site = site();
+    let mut server = site.serve();
+    let mut sent = Vec::new();
+    for round in 0..3 {
+        let mut requests = vec![(TRANSFER, transfer(&format!("one-{round}"), 1, 2, 1))];
+        // The largest takes several epochs.
+        requests.extend(
+            [3, 30_000].map(|lines| (TRANSFERS, batch(&format!("{round}-{lines}"), lines))),
+        );
+        for (path, body) in requests {
+            let key = format!("key-{}", sent.len());
+            let send = || server.client.post_with(path, &[(KEY, &key)], &body);
+            let answers =
+                thread::scope(|it| [(); 3].map(|()| it.spawn(send)).map(|it| it.join().unwrap()));
+            assert_eq!(answers[0].0, StatusCode::OK, "{}", answers[0].1);
+            assert_eq!(answers[0].1.matches("applied").count(), body.lines().count());
+            assert!(answers.iter().all(|answer| *answer == answers[0]));
+            sent.push((path, key, body, answers[0].clone()));
+        }
+        // More than are kept, so that the parts with the keys stay only for the keys' sake.
+        for _ in 0..if round == 1 { 6 } else { 0 } {
+            server.client.post("/v1/checkpoints", "");
+        }
+        drop(server);
+        if round == 2 {
+            fs::remove_dir_all(site.dir().join("store")).unwrap();
+        }
+        server = site.serve();
+        for (path, key, body, answer) in &sent {
+            let again = server.client.post_with(path, &[(KEY, key)], body);
+            assert!(again == *answer, "{key} after round {round}: {:.300}", again.1);
+        }
+    }
+    assert_eq!(server.client.balance(2), 3 * 30_004);
+}
+
+#[test]
+fn a_key_is_refused_with_another_body_stream_or_route() {
+    let site = site();
+    let server = site.serve();
+    let (key, event) = ([(KEY, "k")], transfer("a", 1, 2, 1));
+    let first = server.client.post_with(TRANSFER, &key, &event);
+    let other = transfer("b", 1, 2, 1);
+    for (path, body) in
+        [(TRANSFER, &other), (TRANSFERS, &event), ("/v1/streams/refunds/events", &event)]
+    {
+        assert_eq!(error_of(server.client.post_with(path, &key, body)), (422, "key_reused".into()));
+    }
+    assert_eq!(server.client.post_with(TRANSFER, &key, &event), first);
+    assert_eq!(server.client.balance(2), 1);
+}
+
+#[test]
+fn a_request_from_before_the_window_or_with_bad_headers_does_not_run() {
+    let site = site();
+    let server = site.serve();
+    let send = |headers: &[_]| server.client.post_with(TRANSFER, headers, &transfer("a", 1, 2, 1));
+    let [old, recent, ahead] =
+        [now_ms() - 121_000, now_ms() - 60_000, now_ms() + 3_600_000].map(|ms| ms.to_string());
+    let expired = send(&[(KEY, "k"), (TIME, &old)]);
+    assert_eq!(json(&expired.1)["expired"], true);
+    assert_eq!(error_of(expired), (504, "outcome_unknown".into()));
+    let long = "k".repeat(256);
+    let bad: [&[_]; 6] = [
+        &[(KEY, "k"), (TIME, &ahead)],
+        &[(KEY, "k"), (TIME, "yesterday")],
+        &[(TIME, &recent)],
+        &[(KEY, "")],
+        &[(KEY, &long)],
+        &[(KEY, "k"), (KEY, "l")],
+    ];
+    for headers in bad {
+        assert_eq!(error_of(send(headers)), (400, "bad_request".into()), "{headers:?}");
+    }
+    assert_eq!(server.client.balance(2), 0);
+    assert_eq!(json(&send(&[(KEY, "k"), (TIME, &recent)]).1)["status"], "applied");
+}
+
+#[test]
+fn a_node_that_wakes_from_a_long_pause_drops_the_requests_in_its_sockets() {
+    let site = site();
+    let server = site.serve();
+    let connect = || TcpStream::connect(&server.client.address).unwrap();
+    let send = |mut socket: TcpStream, id: &str| {
+        let (event, host) = (transfer(id, 1, 2, 1), &server.client.address);
+        let head = format!("POST {TRANSFER} HTTP/1.1\r\nHost: {host}\r\n{KEY}: {id}\r\n");
+        write!(socket, "{head}Content-Length: {}\r\n\r\n{event}", event.len()).unwrap();
+        socket
+    };
+    let open = connect();
+    server.client.get("/healthz");
+    kill_process(server.process.pid(), Signal::STOP).unwrap();
+    // The signal takes effect a moment later.
+    thread::sleep(Duration::from_millis(500));
+    let waiting = [send(open, "open"), send(connect(), "unaccepted")];
+    thread::sleep(Duration::from_secs(6));
+    kill_process(server.process.pid(), Signal::CONT).unwrap();
+    for mut socket in waiting {
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap();
+        assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 503"));
+    }
+    let fresh = || server.client.post_with(TRANSFER, &[(KEY, "fresh")], &transfer("c", 1, 2, 1));
+    eventually("new connections are served", || fresh().0.is_success().then_some(()));
+    assert_eq!(server.client.balance(2), 1);
+}

@@ -1,0 +1,123 @@
+//! The keys of posted requests are saved with each part: only those that are new since the part
+//! before. A part stays for as long as a kept checkpoint remembers any of its keys, and so do the
+//! results that answer them.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_engine::{Checkpoint, KeyRecords, LaneId, Layout, RestoredKeys, ShardId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use super::layer::LayerName;
+use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
+use super::part::PartRecord;
+use super::uploads::Uploads;
+use super::{Archive, PARTS, Result};
+
+const FILE_BYTES: usize = 4 << 20;
+const FILES_AT_ONCE: usize = 4;
+
+/// Consecutive records of one lane. Keys are hashes, so they are not compressed.
+#[derive(Serialize, Deserialize)]
+pub(super) struct KeysFile {
+    lane: LaneId,
+    path: String,
+    range: Range<u64>,
+    checksum: u64,
+}
+
+impl Archive {
+    /// Every key that `shard`'s lanes remember at a complete checkpoint.
+    ///
+    /// Fails with [`super::ArchiveError::Missing`] if any of them is gone, as it may be once the
+    /// checkpoint is no longer kept.
+    pub async fn keys_at(
+        &self,
+        checkpoint: &Checkpoint,
+        layout: &Layout,
+        shard: ShardId,
+    ) -> Result<RestoredKeys> {
+        let mut keys = RestoredKeys::new(checkpoint, layout, shard);
+        let Some(oldest) = layout.lanes_of(shard).filter_map(|it| keys.needed_from(it)).min()
+        else {
+            return Ok(keys);
+        };
+        // After a change of the layout, any shard's part may hold some of these lanes' keys.
+        let listed = self.objects.list(PARTS).await?;
+        let mut names: Vec<_> =
+            listed.iter().filter_map(|it| LayerName::parse(it.stem())).collect();
+        names.retain(|name| (oldest..=checkpoint.epoch).contains(&name.to));
+        names.sort_by_key(|name| name.to);
+
+        let parts = stream::iter(names)
+            .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await });
+        let parts: Vec<_> = parts.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        let files = parts.into_iter().flatten().flat_map(|part| part.keys);
+        let files: Vec<_> = files.filter(|file| keys.needed_from(file.lane).is_some()).collect();
+        let read = |file: KeysFile| async move {
+            let bytes = self.objects.get_range(&file.path, file.range.clone()).await?;
+            Result::Ok((file, bytes))
+        };
+        let mut contents = stream::iter(files).map(read).buffered(FILES_AT_ONCE);
+        while let Some((file, bytes)) = contents.try_next().await? {
+            let objects = self.objects.clone();
+            let add = move || match file.add_to(&mut keys, &bytes) {
+                Ok(()) => Ok(keys),
+                Err(problem) => Err(objects.corrupt(&file.path, problem)),
+            };
+            keys = spawn_blocking(add).await?;
+        }
+        if !keys.is_complete() {
+            let (from, to) = (oldest, checkpoint.epoch);
+            return Err(self
+                .objects
+                .missing(&format!("{PARTS}/* with the keys of {from} to {to}")));
+        }
+        Ok(keys)
+    }
+}
+
+impl KeysFile {
+    fn add_to(&self, keys: &mut RestoredKeys, bytes: &Bytes) -> Result<(), String> {
+        if xxh3_64(bytes) != self.checksum {
+            return Err("it fails its checksum".into());
+        }
+        let all = KeyRecords::decode_all(bytes).map_err(|error| error.to_string())?;
+        all.iter().try_for_each(|records| keys.add(records)).map_err(|error| error.to_string())
+    }
+}
+
+/// It is 0 for no keys, as for a part that an earlier version wrote.
+pub(super) fn digest_keys(keys: &[KeyRecords]) -> u64 {
+    let (mut hasher, mut encoded) = (Xxh3::new(), Vec::new());
+    for records in keys {
+        encoded.clear();
+        records.encode(&mut encoded);
+        hasher.update(&encoded);
+    }
+    if keys.is_empty() { 0 } else { hasher.digest() }
+}
+
+/// Uploads a part's keys. It blocks.
+pub(super) fn write_keys(
+    uploads: &mut Uploads,
+    name: &LayerName,
+    keys: &[KeyRecords],
+) -> Result<Vec<KeysFile>> {
+    let mut sorted: Vec<&KeyRecords> = keys.iter().collect();
+    sorted.sort_by_key(|records| (records.lane, records.epoch));
+    let (mut rest, mut files) = (sorted.into_iter().peekable(), Vec::new());
+    while let Some(lane) = rest.peek().map(|records| records.lane) {
+        let mut file = Vec::new();
+        while let Some(records) = rest.next_if(|it| it.lane == lane && file.len() < FILE_BYTES) {
+            records.encode(&mut file);
+        }
+        let (checksum, range) = (xxh3_64(&file), 0..file.len() as u64);
+        let path = name.file_path(checksum, "keys");
+        uploads.send(path.clone(), file.into())?;
+        files.push(KeysFile { lane, path, range, checksum });
+    }
+    Ok(files)
+}

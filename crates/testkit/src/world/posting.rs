@@ -1,0 +1,306 @@
+//! Clients that post requests: without a key, or with one and then with retries, hedges, late
+//! copies and rivals that use the same key for another body.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use ledgerline_api::erased::StreamId;
+use ledgerline_engine::{
+    Epoch, Input, LineResults, Partition, Post, PostOutcome, PostReply, Request, RequestKey, Ticket,
+};
+
+use super::World;
+use super::machine::MachineId;
+use super::process::ProcessId;
+use crate::dice::millis;
+use crate::scenario::Course;
+use crate::verdict::{Verdict, broken, check};
+
+const RETRY_AFTER: Duration = millis(700);
+/// A client gives up after being turned away this often.
+const MOST_REFUSALS: u32 = 3;
+/// No scenario has more epochs in flight.
+const MOST_IN_FLIGHT: u64 = 16;
+
+#[derive(Default)]
+pub struct Posting {
+    requests: Vec<Posted>,
+    /// The copies that wait for their answers, by ticket number.
+    copies: BTreeMap<u64, Copy>,
+    tickets: u64,
+    /// When each epoch was first done anywhere.
+    pub done_at: BTreeMap<Epoch, Duration>,
+}
+
+struct Posted {
+    post: Post,
+    /// Its events in the history.
+    ids: Range<usize>,
+    /// When its key was first sent, with this body or another.
+    sent_at: Duration,
+    /// Whether its client still wants an answer.
+    is_open: bool,
+    /// Its copies that have not been told that they had no effect.
+    unrefused: u32,
+    refusals: u32,
+    has_rival: bool,
+}
+
+struct Copy {
+    request: usize,
+    post: Post,
+    process: ProcessId,
+    machine: MachineId,
+    answered_lines: u16,
+}
+
+impl World<'_> {
+    pub(super) fn post_request(&mut self, lines: u64) {
+        let is_failover = matches!(self.scenario.course, Course::Failover);
+        let is_keyed = is_failover || !self.dice.one_in(3);
+        // A clock that leaps shortens the window, and then only a client's time protects it.
+        let is_timed = is_keyed && (self.scenario.lifetime.is_some() || self.dice.one_in(2));
+        let request = Request {
+            ticket: Ticket { node: self.machines[0].node, number: 0 },
+            key: RequestKey([self.dice.any(), self.dice.any()]),
+            is_keyed,
+            fingerprint: 0,
+            stream: StreamId(self.dice.index(self.layout.first_lanes.len()) as u16),
+            lines: lines as u16,
+            sent_ms: is_timed.then_some(self.now.as_millis() as u64),
+            after: Epoch(0),
+        };
+        let index = self.add_request(request, self.now);
+        if is_failover {
+            let live = self.live_processes();
+            let first = self.dice.index(live.len());
+            return (first..first + 2).for_each(|at| self.send_copy(index, live[at % live.len()]));
+        }
+        self.retry(index);
+        if !is_keyed {
+            return;
+        }
+        let repeated = if self.dice.one_in(8) { self.add_rival(index) } else { index };
+        for _ in 0..self.dice.pick(&[0, 1, 1, 3]) {
+            let latest = millis(if self.now < self.storm_ends_at { 8_000 } else { 1_000 });
+            let delay = self.dice.any_scale_up_to(latest);
+            self.clients.planned += 1;
+            self.after(delay, move |world| {
+                world.clients.planned -= 1;
+                world.send_anywhere(repeated);
+                Ok(())
+            });
+        }
+    }
+
+    fn add_request(&mut self, request: Request, sent_at: Duration) -> usize {
+        let (first, index) = (self.history.next_id(), self.posting.requests.len());
+        let partition = Partition::posted(request.stream, self.layout.lane_of_key(request.key));
+        if !self.results.partitions.contains_key(&partition) {
+            self.results.create(partition, &mut self.dice);
+        }
+        let mut events = Vec::new();
+        for line in 0..usize::from(request.lines) {
+            let content =
+                self.scenario.workload.content(&mut self.dice, (first + line) as u64, true);
+            events.push(super::sources::value_of(&content).expect("a script has a value"));
+            self.sizes.note_event(&content);
+            self.history.posted(partition, line > 0, content, self.now);
+        }
+        let request = Request { fingerprint: index as u64, ..request };
+        self.posting.requests.push(Posted {
+            post: Post::new(request, events.iter().map(|event| &event[..])),
+            ids: first..self.history.next_id(),
+            sent_at,
+            is_open: true,
+            unrefused: 0,
+            refusals: 0,
+            has_rival: false,
+        });
+        index
+    }
+
+    fn add_rival(&mut self, first: usize) -> usize {
+        let Posted { post, sent_at, .. } = &self.posting.requests[first];
+        let lines = self.dice.within(1..=3) as u16;
+        let rival = self.add_request(Request { lines, ..post.request }, *sent_at);
+        let requests = &mut self.posting.requests;
+        (requests[first].has_rival, requests[rival].has_rival) = (true, true);
+        requests[rival].is_open = false;
+        self.history.are_rivals(requests[first].ids.start, requests[rival].ids.start);
+        rival
+    }
+
+    fn retry(&mut self, index: usize) {
+        if !self.posting.requests[index].is_open {
+            return;
+        }
+        self.send_anywhere(index);
+        self.after(RETRY_AFTER, move |world| {
+            world.retry(index);
+            Ok(())
+        });
+    }
+
+    /// Sends a copy, unless the promises would no longer cover it.
+    fn send_anywhere(&mut self, index: usize) {
+        let window = self.shortest(|settings| settings.key_window);
+        let process = self.any_process();
+        let Posted { post, sent_at, is_open, .. } = &mut self.posting.requests[index];
+        let request = post.request;
+        let may_send =
+            !request.is_keyed || request.sent_ms.is_some() || self.now < *sent_at + window;
+        *is_open &= may_send;
+        let knows =
+            |id: &ProcessId| self.knows(*id, Partition { stream: request.stream, index: 0 });
+        if let Some(id) = process.filter(knows).filter(|_| may_send) {
+            self.posting.requests[index].is_open &= request.is_keyed;
+            self.send_copy(index, id);
+        }
+    }
+
+    fn send_copy(&mut self, request: usize, id: ProcessId) {
+        let process = self.process(id);
+        let (node, machine) = (process.node, process.machine);
+        let after = process.done.max(process.checkpointer.complete);
+        let (number, posted) = (self.posting.tickets, &mut self.posting.requests[request]);
+        self.posting.tickets += 1;
+        posted.unrefused += 1;
+        let mut post = posted.post.clone();
+        (post.request.ticket, post.request.after) = (Ticket { node, number }, after);
+        let copy = Copy { request, post: post.clone(), process: id, machine, answered_lines: 0 };
+        self.posting.copies.insert(number, copy);
+        self.give_later(id, Duration::ZERO, Input::Post { post, is_new: true });
+        if self.dice.one_in(10) && !matches!(self.scenario.course, Course::Failover) {
+            let patience = millis(5) + self.dice.any_scale_up_to(RETRY_AFTER);
+            self.later(id, patience, move |world| {
+                if world.posting.copies.remove(&number).is_none() {
+                    return Ok(());
+                }
+                world.later(id, millis(3), move |world| world.give(id, Input::Withdraw(number)));
+                Ok(())
+            });
+        }
+    }
+
+    /// A node gives its next replica the requests that the last one left, unless it has crashed.
+    pub(super) fn hand_over_posts(&mut self, id: ProcessId) {
+        let (machine, survives) = (self.process(id).machine, self.dice.one_in(2));
+        self.posting.copies.retain(|_, copy| survives || copy.machine != machine);
+        let mut posts = Vec::new();
+        for copy in self.posting.copies.values_mut().filter(|copy| copy.machine == machine) {
+            (copy.process, copy.answered_lines) = (id, 0);
+            posts.push(copy.post.clone());
+        }
+        for post in posts {
+            self.coverage.note("posts handed over");
+            self.give_later(id, Duration::ZERO, Input::Post { post, is_new: false });
+        }
+    }
+
+    /// The requests whose clients will go on until they have an answer.
+    pub(super) fn open_requests(&self) -> u64 {
+        self.posting.requests.iter().filter(|request| request.is_open).count() as u64
+    }
+
+    /// The copies that a live replica owes an answer.
+    pub(super) fn unanswered_copies(&self) -> u64 {
+        let copies = self.posting.copies.values();
+        copies.filter(|copy| self.processes[copy.process].is_some()).count() as u64
+    }
+
+    pub(super) fn posts_replied(&mut self, id: ProcessId, replies: Vec<PostReply>) -> Verdict {
+        for PostReply { number, outcome } in replies {
+            let Some(mut copy) = self.posting.copies.remove(&number) else { continue };
+            check!(copy.process == id, Conduct, "ticket {number} was answered at another node");
+            if self.take_outcome(&mut copy, outcome)? {
+                self.posting.copies.insert(number, copy);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the copy waits for more.
+    fn take_outcome(&mut self, copy: &mut Copy, outcome: PostOutcome) -> Verdict<bool> {
+        let index = copy.request;
+        let posted = &mut self.posting.requests[index];
+        match outcome {
+            PostOutcome::Ran { first_line, count, results } => {
+                check!(first_line == copy.answered_lines, Conduct, "request {index} skips a line");
+                let (first_id, sent_at) =
+                    (posted.ids.start + usize::from(first_line), posted.sent_at);
+                copy.answered_lines += count;
+                let is_whole = copy.answered_lines == copy.post.request.lines;
+                if is_whole && std::mem::take(&mut posted.is_open) {
+                    self.history.longest_wait = self.history.longest_wait.max(self.now - sent_at);
+                }
+                self.coverage.note(if first_line > 0 {
+                    "requests split"
+                } else {
+                    "events replied to"
+                });
+                let text = self.text_of(results, count);
+                let lines: Vec<_> = text.split_inclusive(|&byte| byte == b'\n').collect();
+                check!(lines.len() == usize::from(count), Durable, "request {index} lacks results");
+                for (id, line) in (first_id..).zip(lines) {
+                    self.history.resulted(id, &line[..line.len() - 1])?;
+                }
+                return Ok(!is_whole);
+            }
+            PostOutcome::KeyReused => {
+                self.coverage.note("keys reused");
+                check!(posted.has_rival, Conduct, "request {index} has no rival, yet is refused");
+                (posted.unrefused, posted.is_open) = (posted.unrefused - 1, false);
+            }
+            PostOutcome::Busy => {
+                self.coverage.note("posts turned away");
+                (posted.unrefused, posted.refusals) = (posted.unrefused - 1, posted.refusals + 1);
+                posted.is_open &= posted.refusals < MOST_REFUSALS;
+            }
+            PostOutcome::Expired => {
+                self.coverage.note("copies expired");
+                posted.is_open = false;
+                let is_old = self.is_old(copy) || self.history.times.leaps > 0;
+                check!(is_old, Progress, "a fresh copy of request {index} is said to have expired");
+            }
+            PostOutcome::Wanted => broken!(Conduct, "a gateway passed on a wish for events"),
+        }
+        Ok(false)
+    }
+
+    fn text_of(&mut self, results: LineResults, count: u16) -> Vec<u8> {
+        let (partition, first) = match results {
+            LineResults::Text(text) => return text.into(),
+            LineResults::Stored { partition, first } => (partition, first),
+        };
+        self.coverage.note("answers from checkpoints");
+        let mut text = Vec::new();
+        for results in self.archive.results_of(partition) {
+            results.write_lines(first..first + u64::from(count), &mut text);
+        }
+        text
+    }
+
+    /// Whether the key's window has passed, or the copy's epoch is older than the grace period.
+    fn is_old(&self, copy: &Copy) -> bool {
+        let epoch = copy.post.request.after.minus(MOST_IN_FLIGHT);
+        let since = self.posting.done_at.get(&epoch).copied().unwrap_or_default();
+        let sent_at = self.posting.requests[copy.request].sent_at;
+        self.now >= since + self.shortest(|settings| settings.key_grace)
+            || self.now >= sent_at + self.shortest(|settings| settings.key_window)
+    }
+
+    fn shortest(&self, of: impl Fn(&ledgerline_engine::Settings) -> Duration) -> Duration {
+        self.scenario.settings.iter().map(|(settings, _)| of(settings)).min().unwrap_or_default()
+    }
+
+    /// A request whose copies were all refused must have had no effect.
+    pub(super) fn check_refusals(&self) -> Verdict {
+        for (index, Posted { ids, unrefused, .. }) in self.posting.requests.iter().enumerate() {
+            let has_run = self.history.epoch_of(ids.start).is_some();
+            check!(*unrefused > 0 || !has_run, ExactlyOnce, "request {index} was refused, and ran");
+        }
+        Ok(())
+    }
+}

@@ -9,7 +9,10 @@ usage() {
 Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
 
   --host NAME         this machine
-  --brokers HOST,...  Kafka; the first three also run controllers
+  --brokers HOST,...  Kafka's brokers; give a multiple of three
+  --controllers HOST,...
+                      Kafka's controllers. Keep them off the brokers' machines, or losing one
+                      machine can cost an election first  [the first three of --brokers]
   --loaders HOST,...  load generators; the first creates the ledger, and prints the figures
   --stores HOST,...   S3 servers, which share the load  [the first loader]
   --nodes HOST,...    each shard's first replica in turn, then their second; a host may repeat
@@ -22,7 +25,7 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --unsynced-sources  brokers do not fsync the sources, so a power cut can lose events
   --tune NAME=VALUE   a line for the [tuning] section; may be repeated
   --kafka NAME=VALUE  a line for the [kafka] section; may be repeated
-  --set NAME=VALUE    a setting for the brokers; may be repeated
+  --set NAME=VALUE    a setting for Kafka's brokers and controllers; may be repeated
   --ports N           the first of the ports  [9000]
   --binary FILE       the ledgerline binary
   --jars DIR          a copy of the folder that `ledgerline local fetch` prints
@@ -33,7 +36,14 @@ Actions:
   up                  starts whatever is down, creates the ledger, and returns when it serves
   start               starts whatever is down on this machine, and returns at once
   stop-nodes          stops the nodes, as before another --tune or --binary
-  bench ARGUMENTS     sends a load; the arguments go to `ledgerline bench`
+  servers             starts only Kafka and the S3 servers, and returns at once
+  floor               in place of the nodes, has each shard's first replica only copy sources to
+                      results, on topics of its own; measure it with `bench --floor`
+  stop-floor
+  bench ARGUMENTS     sends a load; the arguments go to `ledgerline bench`. For a stock client,
+                      see docs/kafka-clients.md. Latencies by the second go to run-N.json in --logs
+  stolen FROM SECONDS how busy this machine was, and how much of its time its host took, in so many
+                      seconds from the `from=` of a run
   verify [ARGUMENTS]  checks all that was sent against a serial run; with --entries, add
                       `--sample-entries 50` to read only that share of them
   chaos ARGUMENTS     records and checks a load while you break things; see docs/chaos.md
@@ -56,7 +66,7 @@ replicas=2 lanes=8 wallets=40000000 entries=0 versions=1 spares=() ports=9000
 logs='' tuning='' kafka='' broker_settings=()
 while [[ ${1:-} == --* ]]; do
   case $1 in
-    --brokers | --loaders | --stores | --nodes | --spares) IFS=, read -ra "${1#--}" <<<"$2" ;;
+    --brokers | --controllers | --loaders | --stores | --nodes | --spares) IFS=, read -ra "${1#--}" <<<"$2" ;;
     --host | --replicas | --lanes | --wallets | --entries | --versions | --ports) ;&
     --binary | --jars | --dir | --logs) printf -v "${1#--}" %s "$2" ;;
     --unsynced-sources) kafka+=$'allow_event_loss_on_power_cut = true\n' && shift && continue ;;
@@ -69,6 +79,7 @@ while [[ ${1:-} == --* ]]; do
 done
 (($#)) || { usage && exit 2; }
 export LEDGERLINE_JARS=$jars
+[[ -v controllers ]] || controllers=("${brokers[@]:0:3}")
 [[ -v stores ]] || stores=("${loaders[0]}")
 s3_port=$((ports + 90)) broker_port=$((ports + 92)) controller_port=$((ports + 93))
 logs=${logs:-$dir} config=$dir/ledgerline.toml trial=http://${stores[0]}:$s3_port/ledgerline/trial
@@ -91,6 +102,10 @@ case $1 in
     ;;
   start) start_servers && start_nodes ;;
   stop-nodes) kill_all 'node-*' ;;
+  servers) start_servers ;;
+  floor) start_floor ;;
+  stop-floor) kill_all 'floor-*' ;;
+  stolen) stolen "$2" "$3" ;;
   bench) bench "${@:2}" ;;
   verify | chaos) if is_first_loader; then "$@"; fi ;;
   sample) launch sampler sample_for_ever "${2:-10}" ;;

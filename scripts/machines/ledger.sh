@@ -22,14 +22,15 @@ print_config() {
 write_config() { print_config >"$config.$$" && mv "$config.$$" "$config"; }
 
 start_servers() {
-  local index controllers=("${brokers[@]:0:3}")
+  local index
+  launch cpu record_cpu
   local where=(--controllers "$(join "${controllers[@]/%/:$controller_port}")" --host "$host")
+  if [[ " ${controllers[*]} " == *" $host "* ]]; then
+    launch controller "$binary" local controller "${where[@]}" --port "$controller_port" \
+      --dir "$dir/controller" "${broker_settings[@]}"
+  fi
   for index in "${!brokers[@]}"; do
     [[ ${brokers[index]} == "$host" ]] || continue
-    if ((index < 3)); then
-      launch controller "$binary" local controller "${where[@]}" --port "$controller_port" \
-        --dir "$dir/controller"
-    fi
     launch broker "$binary" local broker "${where[@]}" --port "$broker_port" \
       --dir "$dir/broker" --id $index --brokers ${#brokers[@]} "${broker_settings[@]}"
   done
@@ -41,6 +42,12 @@ start_servers() {
 await_stores() {
   local server
   for server in "${stores[@]}"; do await curl -fs "http://$server:$s3_port/ledgerline"; done
+}
+
+# Placement goes by the brokers that are registered, and a broker listens only once it is.
+await_brokers() {
+  local broker
+  for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/$broker_port"; done
 }
 
 # The machines that make the aged entries, each once.
@@ -64,8 +71,8 @@ generate_entries() {
 create_ledger() {
   [[ -f $dir/tables/wallets.csv ]] || "$binary" \
     generate --wallets "$wallets" --entries "$entries" --out "$dir/tables" >/dev/null
-  local broker generator
-  for broker in "${brokers[@]}"; do await bash -c ": <>/dev/tcp/$broker/$broker_port"; done
+  local generator
+  await_brokers
   await_stores
   if curl -fs -o /dev/null "$trial/created"; then return; fi
   for generator in $(generators); do await curl -fs "$trial/generated-$generator"; done

@@ -17,16 +17,32 @@ bench() {
     --json "$logs/run-$runs-$part.json" \
     "${together[@]}" "$@" >"$logs/run-$runs.log" 2>&1 || tail -n 3 "$logs/run-$runs.log" >&2
   if ((${#loaders[@]} == 1)); then
-    grep -E '^(run|search) ' "$logs/run-$runs.log"
+    cp "$logs/run-$runs-0.json" "$logs/run-$runs.json"
+    grep -E '^(run|search|  brokers) ' "$logs/run-$runs.log"
   elif is_first_loader; then
     for ((index = 1; index < ${#loaders[@]}; index++)); do
       await curl -fs -o "$logs/run-$runs-$index.json" "$run-$index"
     done
-    "$binary" merge-reports "$logs/run-$runs"-*.json | grep '^run '
+    "$binary" merge-reports --json "$logs/run-$runs.json" "$logs/run-$runs"-*.json |
+      grep -E '^(run|  brokers) '
   else
     curl -fs -T "$logs/run-$runs-$part.json" "$run-$part"
   fi
 }
+
+start_floor() {
+  local index
+  for index in $(own_nodes); do
+    ((index < shards)) || continue
+    await_brokers
+    is_running "floor-$index" || rm -f "$logs/floor-$index.log"
+    launch "floor-$index" "$binary" floor --config "$config" --part "$index/$shards"
+    await floor_has_started "floor-$index"
+    is_running "floor-$index" || { cat "$logs/floor-$index.log" >&2 && exit 1; }
+  done
+}
+
+floor_has_started() { grep -q 'is ready' "$logs/$1.log" || ! is_running "$1"; }
 
 verify() {
   "${versioned[@]}" verify --config "$config" --from "$dir/tables" --stream-snapshot "$@" | tail -n 3

@@ -39,3 +39,27 @@ disk_bytes,spilled_bytes,order_log_bytes >"$csv"
     sleep "$1"
   done
 }
+
+# Each second, adds the time and the first line of /proc/stat to cpu-HOST.txt.
+record_cpu() {
+  local counters
+  while read -r _ counters </proc/stat; do
+    echo "$EPOCHSECONDS $counters" >>"$logs/cpu-$host.txt"
+    sleep 1
+  done
+}
+
+stolen() {
+  awk -v host="$host" -v from="$1" -v to=$(($1 + $2)) '
+    { all = $2 + $3 + $4 + $5 + $6 + $7 + $8 + $9; idle = $5 + $6 }
+    NR > 1 && $1 > from && $1 <= to && all > last_all {
+      span = all - last_all; taken = $9 - last_stolen
+      spans += span; idles += idle - last_idle; takens += taken
+      if (taken / span > worst) worst = taken / span
+    }
+    { last_all = all; last_idle = idle; last_stolen = $9 }
+    END {
+      if (spans) printf "host=%s busy_percent=%.0f stolen_percent=%.1f worst_second_stolen_percent=%.0f\n",
+        host, 100 * (spans - idles - takens) / spans, 100 * takens / spans, 100 * worst
+    }' "$logs/cpu-$host.txt"
+}

@@ -1,5 +1,6 @@
 //! `bench`: runs of Tallyway's load, and their figures.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -8,10 +9,11 @@ use clap::ValueEnum;
 use ledgerline_node::config::Config;
 use ledgerline_node::security::Role;
 use ledgerline_trials::bench::{
-    Bench, Burst, HttpTarget, KafkaTarget, Part, Plan, Report, Search, Target,
+    Bench, Burst, HttpTarget, KafkaClient, KafkaTarget, Part, Plan, Report, Search, Target,
 };
 use ledgerline_trials::load::{Load, Preset, fresh_seed};
 
+use crate::floor::FLOOR_PREFIX;
 use crate::generate::Size;
 use crate::progress::ProgressLine;
 use crate::reports;
@@ -73,12 +75,27 @@ struct Destination {
     /// Records what is sent and answered over HTTP in this folder, for `verify`
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
-    /// Events are sent in batches this often [default: 10 to Kafka, 5 over HTTP]
+    /// Events are sent in batches this often [default: 10 to Kafka, 1 to a stock client, 5 over HTTP]
     #[arg(long, value_name = "MS")]
     batch_ms: Option<u64>,
-    /// How events are compressed for Kafka
+    /// How Ledgerline's own Kafka client compresses events
     #[arg(long, value_parser = ["lz4", "none"], default_value = "lz4")]
     compression: String,
+    /// How many Kafka producers share each broker's partitions
+    #[arg(long, default_value = "1")]
+    producers: NonZeroUsize,
+    /// Uses librdkafka as the Kafka client, with the settings in examples/clients/kafka
+    #[arg(long, conflicts_with = "url")]
+    librdkafka: bool,
+    /// Changes a setting of librdkafka's producers; may be repeated
+    #[arg(long, value_name = "NAME=VALUE", requires = "librdkafka")]
+    producer_setting: Vec<String>,
+    /// Uses a program as the Kafka client, such as those in examples/clients/kafka
+    #[arg(long, value_name = "'WORDS'", conflicts_with_all = ["url", "librdkafka"])]
+    client_program: Option<String>,
+    /// Sends to the topics of `floor`, in place of the ledger's
+    #[arg(long, conflicts_with = "url")]
+    floor: bool,
 }
 
 #[derive(clap::Args)]
@@ -142,11 +159,20 @@ impl Destination {
             (None, _) => return self.http_target(config).map(Target::Http),
         };
         ensure!(self.record.is_none(), "leave --record out: `verify` reads Kafka's topics");
+        let topic_prefix = topic_prefix + if self.floor { FLOOR_PREFIX } else { "" };
+        let client = match (&self.client_program, self.librdkafka) {
+            (Some(words), _) => {
+                KafkaClient::Program(words.split_whitespace().map(String::from).collect())
+            }
+            (None, true) => KafkaClient::Librdkafka { settings: self.producer_setting.clone() },
+            (None, false) => KafkaClient::Own { compress: self.compression == "lz4" },
+        };
         Ok(Target::Kafka(KafkaTarget {
             brokers,
             security,
             topic_prefix,
-            compress: self.compression == "lz4",
+            client,
+            producers: self.producers,
         }))
     }
 

@@ -4,6 +4,7 @@ mod aged;
 mod bench;
 mod chaos;
 mod demo;
+mod floor;
 mod generate;
 mod progress;
 mod reports;
@@ -36,6 +37,8 @@ enum Command {
     Generate(generate::Generate),
     /// Sends Tallyway's load on a fixed schedule, and measures the latency of its results
     Bench(Box<bench::BenchCommand>),
+    /// Only copies sources to results, so that `bench --floor` measures what Kafka alone costs
+    Floor(floor::Floor),
     /// Joins the reports of a `bench` run that was split over several machines
     MergeReports(reports::MergeReports),
     /// Checks a quiet ledger's inputs, results and snapshots against a serial run
@@ -54,6 +57,7 @@ fn main() -> ExitCode {
             Command::Engine(command) => command.run(application).await,
             Command::Generate(command) => tokio::task::block_in_place(|| command.run(&application)),
             Command::Bench(command) => command.run().await,
+            Command::Floor(command) => command.run(application).await,
             Command::MergeReports(command) => command.run(),
             Command::Verify(command) => command.run(application).await,
             Command::Chaos(command) => command.run().await,

@@ -10,7 +10,7 @@ use crate::transport::{Api, Transport};
 use crate::{BrokerId, Client, Result};
 
 /// After this long beyond a request's own wait, ask the cluster whether its broker is alive.
-const OVERDUE: Duration = Duration::from_millis(400);
+const OVERDUE: Duration = Duration::from_millis(100);
 
 /// A broker that the cluster still trusts gets this much longer. It covers a broken path to a
 /// healthy broker, and is long so that a loaded broker is not sent the same work twice.

@@ -5,7 +5,9 @@ mod support;
 use std::time::{Duration, SystemTime};
 
 use ledgerline_local::TestCluster;
-use ledgerline_trials::bench::{Bench, KafkaTarget, Part, Plan, Report, Search, Target};
+use ledgerline_trials::bench::{
+    Bench, KafkaClient, KafkaTarget, Part, Plan, Report, Search, Target,
+};
 use ledgerline_trials::load::{Accounts, Load};
 use ledgerline_trials::model::Model;
 use ledgerline_trials::verify::kafka::Topics;
@@ -44,7 +46,8 @@ async fn kafka_and_bench(brokers: u16) -> (TestCluster, Bench) {
         brokers: kafka.bootstrap(),
         security: Default::default(),
         topic_prefix: String::new(),
-        compress: true,
+        client: KafkaClient::Own { compress: true },
+        producers: std::num::NonZeroUsize::MIN,
     };
     (kafka, Bench { max_wait: PATIENCE, patience: PATIENCE, ..Bench::new(Target::Kafka(target)) })
 }

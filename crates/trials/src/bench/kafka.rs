@@ -3,21 +3,23 @@
 //! Results come in input order, so each partition's sent events wait in a queue, and a result
 //! belongs to the one at its head. A result with another id answers some other producer's event.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_kafka::{
-    Client, Compression, Consumer, ConsumerOptions, Content, Deliveries, Error, OffsetOf, Position,
-    Scratch, Security, TopicPartition,
+    BatchWriter, BrokerId, Client, Compression, Consumer, ConsumerOptions, Content, Error,
+    OffsetOf, Position, Scratch, Security, TopicPartition,
 };
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use super::Part;
 use super::pacer::{ROUTES, Traffic};
-use super::producer::Producer;
+use super::producer::{Feed, MAX_BATCH_EVENTS, Producer};
+use super::{Part, stock};
 use crate::Stream;
 use crate::load::Draft;
 use crate::model::{Answer, EventId};
@@ -32,12 +34,42 @@ pub struct KafkaTarget {
     pub security: Security,
     /// What the names of the ledger's topics start with.
     pub topic_prefix: String,
-    /// Whether to compress events with LZ4.
-    pub compress: bool,
+    /// What sends the events and reads the results.
+    pub client: KafkaClient,
+    /// How many producers share each broker's partitions, and so how many connections it gets.
+    pub producers: NonZeroUsize,
 }
 
-/// The ids and scheduled times of one partition's events that were sent and have no result yet.
-pub(super) type Awaited = Arc<Mutex<VecDeque<(EventId, Duration)>>>;
+/// A producer with its consumer.
+#[derive(Clone, Debug)]
+pub enum KafkaClient {
+    /// Ledgerline's own, which costs the least CPU.
+    Own {
+        /// Whether to compress events with LZ4.
+        compress: bool,
+    },
+    /// librdkafka, with the settings in `examples/clients/kafka`.
+    Librdkafka {
+        /// Settings of the producers that override those, as `NAME=VALUE`.
+        settings: Vec<String>,
+    },
+    /// A program and its arguments, which speaks as `examples/clients/kafka/README.md` describes.
+    Program(Vec<String>),
+}
+
+/// A source partition and its results partition.
+#[derive(Clone)]
+pub(super) struct Leg {
+    pub route: usize,
+    pub source: TopicPartition,
+    pub results: TopicPartition,
+    /// Where the results ended before the run.
+    pub results_end: i64,
+    /// Which producer sends its events.
+    pub producer: usize,
+    /// The brokers that hold a copy of either.
+    pub brokers: BTreeSet<BrokerId>,
+}
 
 /// An event's partition, numbered across the streams.
 pub(super) fn route(draft: &Draft) -> usize {
@@ -50,9 +82,10 @@ fn route_of(stream: Stream, partition: u32) -> usize {
 }
 
 pub(super) struct KafkaLink {
-    producer: Producer,
-    deliveries: Deliveries,
-    by_results_partition: HashMap<TopicPartition, (usize, Awaited)>,
+    pub target: KafkaTarget,
+    pub client: Client,
+    pub producer_id: i64,
+    pub legs: Vec<Leg>,
 }
 
 impl KafkaTarget {
@@ -72,70 +105,153 @@ impl KafkaTarget {
     }
 
     async fn try_connect(&self, client: &Client, part: Part) -> Result<KafkaLink> {
-        let compression = if self.compress { Compression::Lz4 } else { Compression::None };
-        let mut producer = Producer::new(client, compression).await?;
-        let (consumer, deliveries) = Consumer::start(client, ConsumerOptions::default());
-        let mut by_results_partition = HashMap::with_capacity(ROUTES);
+        let mut legs = Vec::with_capacity(ROUTES);
         for stream in Stream::ALL {
             let [inputs, results] = [stream.name(), stream.results_topic()]
                 .map(|topic| format!("{}{topic}", self.topic_prefix));
-            let found = client.topic(&inputs).await?.partitions.len();
+            let found = [client.topic(&inputs).await?, client.topic(&results).await?];
             let ends = client.offsets(&results, OffsetOf::End).await?;
-            let needed = stream.partitions();
-            let enough = found.min(ends.len()) >= needed as usize;
+            let needed = stream.partitions() as usize;
+            let enough = found.iter().all(|topic| topic.partitions.len().min(ends.len()) >= needed);
             ensure!(enough, "`{inputs}` and `{results}` need {needed} partitions; run `init`");
-            for index in (0..needed).filter(|&index| part.owns(route_of(stream, index))) {
-                let (route, awaited) = (route_of(stream, index), Awaited::default());
-                producer.add(route, TopicPartition::new(&*inputs, index as i32), awaited.clone());
-                let results = TopicPartition::new(&*results, index as i32);
-                consumer.assign(&results, Position::at(ends[index as usize]));
-                by_results_partition.insert(results, (route, awaited));
-            }
+            let leg = |index: usize| Leg {
+                route: route_of(stream, index as u32),
+                source: TopicPartition::new(&*inputs, index as i32),
+                results: TopicPartition::new(&*results, index as i32),
+                results_end: ends[index],
+                producer: 0,
+                brokers: found
+                    .iter()
+                    .flat_map(|it| it.partitions[index].replicas.clone())
+                    .collect(),
+            };
+            legs.extend((0..needed).map(leg).filter(|leg| part.owns(leg.route)));
         }
-        Ok(KafkaLink { producer, deliveries, by_results_partition })
+        let metadata = client.metadata();
+        legs.sort_by_key(|leg| metadata.leader(&leg.source).map(|leader| leader.broker));
+        legs.iter_mut().enumerate().for_each(|(turn, leg)| leg.producer = turn % self.producers);
+        let producer_id = client.new_producer_id().await?;
+        Ok(KafkaLink { target: self.clone(), client: client.clone(), producer_id, legs })
     }
 }
 
 impl KafkaLink {
-    pub fn start(self, traffic: &Arc<Traffic>, tasks: &mut JoinSet<Result<()>>) {
-        tasks.spawn(self.producer.run(traffic.clone()));
-        tasks.spawn(consume(self.deliveries, self.by_results_partition, traffic.clone()));
+    pub fn start(self, traffic: &Arc<Traffic>, tasks: &mut JoinSet<Result<()>>) -> Result<()> {
+        self.legs.iter().for_each(|leg| traffic.meter.lock().place(leg.route, &leg.brokers));
+        let sent = (0..ROUTES).map(|_| Mutex::default()).collect();
+        let books = Arc::new(Books { traffic: traffic.clone(), sent });
+        match &self.target.client {
+            KafkaClient::Own { compress } => {
+                let compression = if *compress { Compression::Lz4 } else { Compression::None };
+                let sources =
+                    self.legs.iter().map(|leg| (leg.route, leg.producer, leg.source.clone()));
+                let producer = Producer::new(&self.client, compression, self.producer_id, sources);
+                tasks.spawn(producer.run(books.clone()));
+                tasks.spawn(self.consume(books));
+                Ok(())
+            }
+            KafkaClient::Librdkafka { settings } => {
+                stock::start_librdkafka(&self, settings, &books, tasks)
+            }
+            KafkaClient::Program(words) => stock::start_program(&self, words, &books, tasks),
+        }
+    }
+
+    async fn consume(self, books: Arc<Books>) -> Result<()> {
+        let (consumer, mut deliveries) = Consumer::start(&self.client, ConsumerOptions::default());
+        self.legs.iter().for_each(|it| consumer.assign(&it.results, Position::at(it.results_end)));
+        let routes: HashMap<_, _> = self.legs.iter().map(|it| (&it.results, it.route)).collect();
+        let (mut scratch, mut answers) = (Scratch::default(), Vec::new());
+        let mut sieves = [Sieve::default(); ROUTES];
+        loop {
+            let delivery = deliveries.next().await;
+            let partition = &delivery.partition;
+            let route = routes[partition];
+            match delivery.content {
+                Content::Records(fetched) => fetched.for_each(&mut scratch, |record| {
+                    let (seal, value) =
+                        (record.header(SEAL_HEADER), record.value.unwrap_or_default());
+                    if sieves[route].is_result(record.offset as u64, seal, value) {
+                        answers.push(Answer::parse(value));
+                    }
+                })?,
+                // The ledger publishes the lost results again, and they are then passed over.
+                Content::Diverged { .. } => continue,
+                Content::Failed { error, .. } => bail!("cannot read {partition}: {error}"),
+            };
+            let answered = books.answered(route, answers.drain(..));
+            answered.with_context(|| format!("in {partition}"))?;
+        }
     }
 }
 
-async fn consume(
-    mut deliveries: Deliveries,
-    routes: HashMap<TopicPartition, (usize, Awaited)>,
-    traffic: Arc<Traffic>,
-) -> Result<()> {
-    let (mut scratch, mut answers) = (Scratch::default(), Vec::new());
-    let mut sieves: HashMap<_, Sieve> = HashMap::new();
-    loop {
-        let delivery = deliveries.next().await;
-        let partition = &delivery.partition;
-        let sieve = sieves.entry(partition.clone()).or_default();
-        match delivery.content {
-            Content::Records(fetched) => fetched.for_each(&mut scratch, |record| {
-                let (seal, value) = (record.header(SEAL_HEADER), record.value.unwrap_or_default());
-                if sieve.is_result(record.offset as u64, seal, value) {
-                    answers.push(Answer::parse(value));
-                }
-            })?,
-            // The ledger publishes the lost results again, and they are then passed over.
-            Content::Diverged { .. } => continue,
-            Content::Failed { error, .. } => bail!("cannot read {partition}: {error}"),
-        };
-        let now = traffic.elapsed();
-        let (route, awaited) = &routes[partition];
-        let (mut awaited, mut meter) = (awaited.lock(), traffic.meter.lock());
-        for answer in answers.drain(..) {
-            let answer = match answer {
-                Ok(answer) => answer,
-                Err(flaw) => bail!("a result in {partition} is wrong: {flaw}; run `verify`"),
-            };
-            if let Some((_, due)) = awaited.pop_front_if(|(id, _)| Some(*id) == answer.id) {
-                meter.result(*route, due, now, answer.outcome);
+/// The events that a client has taken, until it tells of their acknowledgements and results.
+pub(super) struct Books {
+    pub traffic: Arc<Traffic>,
+    sent: Vec<Mutex<Sent>>,
+}
+
+/// One route's events, with their scheduled times.
+#[derive(Default)]
+struct Sent {
+    unacknowledged: VecDeque<Duration>,
+    unanswered: VecDeque<(EventId, Duration)>,
+}
+
+impl Books {
+    /// Gives `send` the JSON of a route's oldest events that are due.
+    pub fn take(&self, route: usize, at_most: usize, mut send: impl FnMut(&[u8])) {
+        let events = self.traffic.routes[route].take(at_most);
+        let mut sent = self.sent[route].lock();
+        for event in &events {
+            let id = EventId::parse(&event.draft.id()).expect("a UUID is a valid id");
+            sent.unacknowledged.push_back(event.due);
+            sent.unanswered.push_back((id, event.due));
+        }
+        drop(sent);
+        let mut json = Vec::new();
+        for event in events {
+            json.clear();
+            event.draft.write_json(&mut json);
+            send(&json);
+        }
+    }
+
+    pub fn answered(
+        &self,
+        route: usize,
+        answers: impl IntoIterator<Item = Result<Answer, &'static str>>,
+    ) -> Result<()> {
+        let now = self.traffic.elapsed();
+        let (mut sent, mut meter) = (self.sent[route].lock(), self.traffic.meter.lock());
+        for answer in answers {
+            let answer =
+                answer.map_err(|flaw| anyhow!("a result is wrong: {flaw}; run `verify`"))?;
+            if let Some((_, due)) = sent.unanswered.pop_front_if(|(id, _)| Some(*id) == answer.id) {
+                meter.result(route, due, now, answer.outcome);
             }
         }
+        Ok(())
+    }
+}
+
+impl Feed for Books {
+    fn filled(&self) -> &Notify {
+        &self.traffic.ticked
+    }
+
+    fn is_empty(&self, route: usize) -> bool {
+        self.traffic.routes[route].is_empty()
+    }
+
+    fn write(&self, route: usize, batch: &mut BatchWriter) {
+        self.take(route, MAX_BATCH_EVENTS, |json| batch.push(None, Some(json), &[]));
+    }
+
+    fn acknowledged(&self, route: usize, count: usize) {
+        let now = self.traffic.elapsed();
+        let (mut sent, mut meter) = (self.sent[route].lock(), self.traffic.meter.lock());
+        let count = count.min(sent.unacknowledged.len());
+        sent.unacknowledged.drain(..count).for_each(|due| meter.acknowledged(due, now));
     }
 }

@@ -1,13 +1,15 @@
 //! Counts and latencies, filed under the second in which each event was due.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use ledgerline_kafka::BrokerId;
 use serde::{Deserialize, Serialize};
 
 use super::LATENCY_BOUND;
+use super::brokers::Share;
 use super::pacer::ROUTES;
 use crate::model::Outcome;
 
@@ -83,6 +85,8 @@ pub(super) struct Tally {
     pub input_latency: Durations,
     /// Events that were sent again over HTTP, and may have taken effect the first time.
     pub in_doubt: u64,
+    #[serde(default)]
+    pub shares: Vec<Share>,
 }
 
 impl Tally {
@@ -102,6 +106,7 @@ impl Tally {
         self.generator_lag.add(&other.generator_lag);
         self.input_latency.add(&other.input_latency);
         self.in_doubt += other.in_doubt;
+        self.shares.extend(other.shares.iter().cloned());
     }
 
     fn second(&mut self, second: u64) -> &mut Second {
@@ -143,6 +148,8 @@ struct RouteState {
     waiting: u64,
     /// When its last result came, or when it began to wait if that is later.
     quiet_since: Duration,
+    /// Which of the tally's shares it counts in.
+    share: Option<usize>,
 }
 
 /// Measures a run. All times are counted from its start.
@@ -164,6 +171,15 @@ impl Meter {
             answered: 0,
             recent: Durations::default(),
         }
+    }
+
+    /// Notes which brokers a route depends on.
+    pub fn place(&mut self, route: usize, brokers: &BTreeSet<BrokerId>) {
+        let shares = &mut self.tally.shares;
+        if shares.iter().all(|share| share.brokers != *brokers) {
+            shares.push(Share { brokers: brokers.clone(), ..Share::default() });
+        }
+        self.routes[route].share = shares.iter().position(|share| share.brokers == *brokers);
     }
 
     /// Notes how many events fell due on each route.
@@ -207,6 +223,11 @@ impl Meter {
         self.tally.longest_wait = self.tally.longest_wait.max(wait);
         route.quiet_since = route.quiet_since.max(now);
         route.waiting -= 1;
+        if let Some((share, measured)) = route.share.zip(due.checked_sub(self.warmup)) {
+            let share = &mut self.tally.shares[share];
+            share.second(measured.as_secs() as usize).record(latency, 1);
+            share.longest_wait = share.longest_wait.max(wait);
+        }
 
         if let (Outcome::Rejected(reason), true) = (outcome, due >= self.warmup) {
             match self.tally.rejections.get_mut(reason.name()) {
@@ -258,6 +279,11 @@ impl Meter {
     pub fn finish(&mut self, now: Duration) -> Tally {
         let mut tally = std::mem::take(&mut self.tally);
         tally.longest_wait = self.waits(now).fold(tally.longest_wait, Duration::max);
+        for route in self.routes.iter().filter(|route| route.waiting > 0) {
+            if let Some(share) = route.share.map(|share| &mut tally.shares[share]) {
+                share.longest_wait = share.longest_wait.max(now.saturating_sub(route.quiet_since));
+            }
+        }
         for (end, second) in (1..).map(Duration::from_secs).zip(&mut tally.seconds) {
             let unanswered = second.scheduled - second.answered;
             second.late += unanswered;

@@ -8,6 +8,8 @@
 //! its own partitions. Together they send exactly what one machine would, and each latency is still
 //! measured on one clock.
 
+mod brokers;
+mod floor;
 mod http;
 mod kafka;
 mod meter;
@@ -16,6 +18,7 @@ mod plan;
 mod producer;
 mod report;
 mod search;
+mod stock;
 mod usage;
 
 use std::path::PathBuf;
@@ -25,8 +28,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use tokio::task::JoinSet;
 
+pub use self::brokers::{BrokerFigures, Figures};
+pub use self::floor::run_floor;
 pub use self::http::HttpTarget;
-pub use self::kafka::KafkaTarget;
+pub use self::kafka::{KafkaClient, KafkaTarget};
 pub use self::meter::Progress;
 use self::pacer::Traffic;
 pub use self::plan::{Burst, Part, Plan};
@@ -71,7 +76,12 @@ impl Bench {
     /// The usual settings for this target.
     pub fn new(target: Target) -> Bench {
         // A broker's cost goes by the batch, and every tick makes one for each of 64 partitions.
-        let batch_interval_ms = if matches!(target, Target::Kafka(_)) { 10 } else { 5 };
+        // A stock client makes its own batches.
+        let batch_interval_ms = match &target {
+            Target::Kafka(KafkaTarget { client: KafkaClient::Own { .. }, .. }) => 10,
+            Target::Kafka(_) => 1,
+            Target::Http(_) => 5,
+        };
         Bench {
             target,
             batch_interval: Duration::from_millis(batch_interval_ms),
@@ -92,7 +102,7 @@ impl Bench {
             Target::Kafka(target) => {
                 let link = target.connect(plan.part, self.patience).await?;
                 let traffic = self.traffic(&plan, kafka::route)?;
-                link.start(&traffic, &mut tasks);
+                link.start(&traffic, &mut tasks)?;
                 traffic
             }
             Target::Http(target) => {
@@ -108,7 +118,8 @@ impl Bench {
         tasks.shutdown().await;
         let (stopped, usage) = watched?;
         let tally = traffic.meter.lock().finish(traffic.elapsed());
-        Ok(Report::new(plan, stopped, tally, usage.finish()))
+        let measured_from = traffic.start_ms as f64 / 1e3 + plan.warmup_seconds as f64;
+        Ok(Report::new(plan, measured_from, stopped, tally, usage.finish()))
     }
 
     fn traffic(&self, plan: &Plan, route: pacer::Router) -> Result<Arc<Traffic>> {

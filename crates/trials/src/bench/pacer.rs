@@ -62,7 +62,7 @@ pub(super) struct Traffic {
     pub ticked: Notify,
     pub meter: Mutex<Meter>,
     router: Router,
-    start_ms: u64,
+    pub start_ms: u64,
     stop_asked: AtomicBool,
     paced_all: AtomicBool,
 }

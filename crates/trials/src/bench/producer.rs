@@ -1,6 +1,6 @@
 //! An idempotent producer, which rides out broker faults without losing or doubling an event.
 //!
-//! Each broker has one request in flight, with one batch for each partition that it leads. Events
+//! Each connection has one request in flight, with one batch for each of its partitions. Events
 //! that fall due meanwhile make the next batch larger, so a stalled partition catches up quickly. A
 //! batch that fails is sent again byte for byte, and the broker knows it by its sequence number.
 
@@ -14,31 +14,44 @@ use ledgerline_kafka::{
     Acks, BatchWriter, BrokerId, Client, Compression, Connection, ErrorCode, ProducerSequence,
     TopicPartition,
 };
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use super::kafka::Awaited;
-use super::pacer::Traffic;
-use crate::model::EventId;
-
 /// Keeps a batch of the longest events under the megabyte that brokers accept by default.
-const MAX_BATCH_EVENTS: usize = 3_000;
+pub(super) const MAX_BATCH_EVENTS: usize = 3_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+
+/// The records that wait to be produced, by route.
+pub(super) trait Feed: Send + Sync {
+    /// It is notified when records have been added.
+    fn filled(&self) -> &Notify;
+
+    fn is_empty(&self, route: usize) -> bool;
+
+    /// Moves the oldest into a batch.
+    fn write(&self, route: usize, batch: &mut BatchWriter);
+
+    /// Kafka has taken so many more.
+    fn acknowledged(&self, _route: usize, _count: usize) {}
+}
+
+/// A broker, and the number of one of the connections to it.
+type Line = (BrokerId, usize);
 
 /// The writing end of one partition.
 struct Outlet {
     route: usize,
+    connection: usize,
     partition: TopicPartition,
-    awaited: Awaited,
     writer: BatchWriter,
     sequence: ProducerSequence,
-    /// The batch that no broker has acknowledged yet, and its events' scheduled times.
-    unacknowledged: Option<Bytes>,
-    dues: Vec<Duration>,
+    /// The batch that no broker has acknowledged yet, and how many records it has.
+    unacknowledged: Option<(Bytes, usize)>,
 }
 
 /// One request, which owns its partitions and its connection until it is answered.
 struct Request {
-    broker: BrokerId,
+    line: Line,
     connection: Option<Connection>,
     outlets: Vec<Outlet>,
 }
@@ -46,65 +59,67 @@ struct Request {
 pub(super) struct Producer {
     client: Client,
     compression: Compression,
-    producer_id: i64,
     idle_outlets: Vec<Outlet>,
-    idle_connections: BTreeMap<BrokerId, Connection>,
-    busy_brokers: BTreeSet<BrokerId>,
+    idle_connections: BTreeMap<Line, Connection>,
+    busy_lines: BTreeSet<Line>,
 }
 
 impl Producer {
-    pub async fn new(client: &Client, compression: Compression) -> Result<Producer> {
-        Ok(Producer {
-            client: client.clone(),
-            compression,
-            producer_id: client.new_producer_id().await?,
-            idle_outlets: Vec::new(),
-            idle_connections: BTreeMap::new(),
-            busy_brokers: BTreeSet::new(),
-        })
-    }
-
-    pub fn add(&mut self, route: usize, partition: TopicPartition, awaited: Awaited) {
-        let producer_id = self.producer_id;
-        self.idle_outlets.push(Outlet {
+    /// Each route comes with the number of the connection to its leader that it uses.
+    pub fn new(
+        client: &Client,
+        compression: Compression,
+        producer_id: i64,
+        routes: impl Iterator<Item = (usize, usize, TopicPartition)>,
+    ) -> Producer {
+        let outlet = |(route, connection, partition)| Outlet {
             route,
+            connection,
             partition,
-            awaited,
             writer: BatchWriter::default(),
             sequence: ProducerSequence { producer_id, producer_epoch: 0, base_sequence: 0 },
             unacknowledged: None,
-            dues: Vec::new(),
-        });
+        };
+        Producer {
+            client: client.clone(),
+            compression,
+            idle_outlets: routes.map(outlet).collect(),
+            idle_connections: BTreeMap::new(),
+            busy_lines: BTreeSet::new(),
+        }
     }
 
-    pub async fn run(mut self, traffic: Arc<Traffic>) -> Result<()> {
+    pub async fn run(mut self, feed: Arc<dyn Feed>) -> Result<()> {
         let mut in_flight = JoinSet::new();
         let mut metadata = self.client.watch_metadata();
         loop {
-            for request in self.next_requests(&traffic) {
-                in_flight.spawn(request.send(traffic.clone(), self.compression));
+            for request in self.next_requests(&*feed) {
+                in_flight.spawn(request.send(feed.clone(), self.compression));
             }
             tokio::select! {
-                () = traffic.ticked.notified() => {}
+                () = feed.filled().notified() => {}
                 changed = metadata.changed() => changed?,
                 Some(answered) = in_flight.join_next() => {
-                    let Request { broker, connection, outlets } = answered??;
-                    self.busy_brokers.remove(&broker);
-                    self.idle_connections.extend(connection.map(|open| (broker, open)));
+                    let Request { line, connection, outlets } = answered??;
+                    self.busy_lines.remove(&line);
+                    self.idle_connections.extend(connection.map(|open| (line, open)));
                     self.idle_outlets.extend(outlets);
                 }
             }
         }
     }
 
-    fn next_requests(&mut self, traffic: &Traffic) -> Vec<Request> {
+    fn next_requests(&mut self, feed: &dyn Feed) -> Vec<Request> {
         let metadata = self.client.metadata();
-        let mut by_leader: BTreeMap<BrokerId, Vec<Outlet>> = BTreeMap::new();
+        let mut by_line: BTreeMap<Line, Vec<Outlet>> = BTreeMap::new();
         for outlet in std::mem::take(&mut self.idle_outlets) {
-            let ready = outlet.unacknowledged.is_some() || !traffic.routes[outlet.route].is_empty();
-            match metadata.leader(&outlet.partition).map(|leader| leader.broker) {
-                Some(broker) if ready && !self.busy_brokers.contains(&broker) => {
-                    by_leader.entry(broker).or_default().push(outlet);
+            let ready = outlet.unacknowledged.is_some() || !feed.is_empty(outlet.route);
+            match metadata
+                .leader(&outlet.partition)
+                .map(|leader| (leader.broker, outlet.connection))
+            {
+                Some(line) if ready && !self.busy_lines.contains(&line) => {
+                    by_line.entry(line).or_default().push(outlet);
                 }
                 Some(_) => self.idle_outlets.push(outlet),
                 None => {
@@ -113,19 +128,19 @@ impl Producer {
                 }
             }
         }
-        self.busy_brokers.extend(by_leader.keys());
-        let requests = by_leader.into_iter().map(|(broker, outlets)| {
-            let open = self.idle_connections.remove(&broker);
-            let connection = open.or_else(|| self.client.connect(broker).ok());
-            Request { broker, connection, outlets }
+        self.busy_lines.extend(by_line.keys());
+        let requests = by_line.into_iter().map(|(line, outlets)| {
+            let open = self.idle_connections.remove(&line);
+            let connection = open.or_else(|| self.client.connect(line.0).ok());
+            Request { line, connection, outlets }
         });
         requests.collect()
     }
 }
 
 impl Request {
-    async fn send(mut self, traffic: Arc<Traffic>, compression: Compression) -> Result<Request> {
-        let batches = self.outlets.iter_mut().map(|outlet| outlet.batch(&traffic, compression));
+    async fn send(mut self, feed: Arc<dyn Feed>, compression: Compression) -> Result<Request> {
+        let batches = self.outlets.iter_mut().map(|outlet| outlet.batch(&*feed, compression));
         let answers = match &self.connection {
             Some(connection) => connection.produce(Acks::All, batches.collect()).await,
             None => Ok(Vec::new()),
@@ -141,7 +156,7 @@ impl Request {
                 Err(error) if error.code() != Some(ErrorCode::DuplicateSequenceNumber) => {
                     return Err(error).context("Kafka refuses events, or lost some that it had");
                 }
-                _ => outlet.acknowledge(&traffic),
+                _ => outlet.acknowledge(&*feed),
             }
             acknowledged += 1;
         }
@@ -153,30 +168,20 @@ impl Request {
 }
 
 impl Outlet {
-    /// The unacknowledged batch, or else a new one of the events that are due.
-    fn batch(&mut self, traffic: &Traffic, compression: Compression) -> (TopicPartition, Bytes) {
-        let batch = self.unacknowledged.get_or_insert_with(|| {
-            let events = traffic.routes[self.route].take(MAX_BATCH_EVENTS);
-            let (mut json, mut ids) = (Vec::new(), Vec::with_capacity(events.len()));
-            for event in &events {
-                json.clear();
-                event.draft.write_json(&mut json);
-                self.writer.push(None, Some(&json), &[]);
-                let id = EventId::parse(&event.draft.id()).expect("a UUID is a valid id");
-                ids.push((id, event.due));
-                self.dues.push(event.due);
-            }
-            self.awaited.lock().extend(ids);
-            self.writer.finish(Some(self.sequence), compression)
+    /// The unacknowledged batch, or else a new one of the records that wait.
+    fn batch(&mut self, feed: &dyn Feed, compression: Compression) -> (TopicPartition, Bytes) {
+        let (batch, _) = self.unacknowledged.get_or_insert_with(|| {
+            feed.write(self.route, &mut self.writer);
+            let count = self.writer.count();
+            (self.writer.finish(Some(self.sequence), compression), count)
         });
         (self.partition.clone(), batch.clone())
     }
 
-    fn acknowledge(&mut self, traffic: &Traffic) {
-        self.unacknowledged = None;
+    fn acknowledge(&mut self, feed: &dyn Feed) {
+        let count = self.unacknowledged.take().map_or(0, |(_, count)| count);
         let sequence = &mut self.sequence.base_sequence;
-        *sequence = sequence.wrapping_add(self.dues.len() as i32) & i32::MAX;
-        let (now, mut meter) = (traffic.elapsed(), traffic.meter.lock());
-        self.dues.drain(..).for_each(|due| meter.acknowledged(due, now));
+        *sequence = sequence.wrapping_add(count as i32) & i32::MAX;
+        feed.acknowledged(self.route, count);
     }
 }

@@ -6,6 +6,7 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::brokers::{BrokerFigures, by_broker};
 use super::meter::{Durations, Tally};
 use super::usage::Usage;
 use super::{LATENCY_BOUND, Part, Plan};
@@ -26,6 +27,12 @@ pub struct Report {
     pub stopped: Option<String>,
     /// The figures.
     pub summary: Summary,
+    /// When the first measured second began, in seconds since 1970.
+    #[serde(default)]
+    pub measured_from: f64,
+    /// The figures of each broker's partitions and of the others, unless all hold everything.
+    #[serde(default)]
+    pub by_broker: Vec<BrokerFigures>,
     /// What the processes on this machine used, by role.
     usage: BTreeMap<String, Usage>,
     series: Vec<Point>,
@@ -84,6 +91,7 @@ struct Point {
 impl Report {
     pub(super) fn new(
         plan: Plan,
+        measured_from: f64,
         stopped: Option<String>,
         tally: Tally,
         usage: BTreeMap<String, Usage>,
@@ -98,7 +106,17 @@ impl Report {
             max_ms: second.latency.quantile_ms(1.0),
         });
         let summary = Summary::new(&plan, stopped.is_some(), &tally);
-        Report { series: series.collect(), plan, stopped, summary, usage, tally }
+        let by_broker = by_broker(&tally.shares);
+        Report {
+            series: series.collect(),
+            measured_from,
+            by_broker,
+            plan,
+            stopped,
+            summary,
+            usage,
+            tally,
+        }
     }
 
     /// The report of a whole run, from those of all its parts.
@@ -112,7 +130,7 @@ impl Report {
         let mut tally = Tally::default();
         parts.iter().for_each(|part| tally.add(&part.tally));
         let stopped = parts.iter().find_map(|part| part.stopped.clone());
-        Ok(Report::new(plan, stopped, tally, BTreeMap::new()))
+        Ok(Report::new(plan, parts[0].measured_from, stopped, tally, BTreeMap::new()))
     }
 
     /// Fails if the run shows something worse than a missed rate.
@@ -142,6 +160,11 @@ impl Report {
             summary.worst_second_p99_ms,
             summary.longest_wait_ms,
         );
+        if summary.input_p99_ms > 0.0 {
+            line += &format!(" input_p50_ms={:.1}", summary.input_p50_ms);
+            line += &format!(" input_p99_ms={:.1}", summary.input_p99_ms);
+        }
+        line += &format!(" from={:.0}", self.measured_from);
         for role in ["node", "broker", "load"] {
             let Some(usage) = self.usage.get(role) else { continue };
             line += &format!(" {role}_cpu_us={:.2}", usage.cpu_us_per_event);
@@ -244,6 +267,7 @@ impl fmt::Display for Report {
             writeln!(out, "  resent     {} events whose answer was lost", self.tally.in_doubt)?;
         }
         self.summary.write_figures(out)?;
+        self.by_broker.iter().try_for_each(|figures| writeln!(out, "  {figures}"))?;
         for (role, Usage { processes, cores, cpu_us_per_event, peak_memory_mib }) in &self.usage {
             write!(out, "  {role:10} {processes} in all use {cores:.2} cores, ")?;
             writeln!(out, "{cpu_us_per_event:.2} µs an event, {peak_memory_mib} MiB at most")?;

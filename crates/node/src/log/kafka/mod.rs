@@ -28,7 +28,7 @@ use self::sources::{Sources, Wishes};
 pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
-    Prepared, TopicNames, add_posted_topics, check, fix, prepare, prepare_version,
+    Prepared, TopicNames, add_posted_topics, check, create_for_trial, fix, prepare, prepare_version,
 };
 use self::trim::Trimmer;
 pub use self::trim::trimmed_sources;

@@ -272,6 +272,22 @@ pub async fn add_posted_topics(
     Ok(added)
 }
 
+/// Creates the sources and results topics that a ledger would have, for a trial without one.
+pub async fn create_for_trial(
+    config: &KafkaConfig,
+    application: &Application,
+    layout: &Layout,
+) -> anyhow::Result<()> {
+    let (client, names) = (config.client()?, TopicNames::new(config, application));
+    for (stream, schema) in names.streams().zip(application.streams()) {
+        let lane_of = |index| layout.lane_of(Partition { stream, index });
+        let topics = (names.source(stream), names.results(stream));
+        create_stream(&client, config, topics, schema.partitions, (layout.lanes, &lane_of), 0)
+            .await?;
+    }
+    Ok(())
+}
+
 async fn check_unused(client: &Client, name: &str) -> anyhow::Result<()> {
     ensure!(
         client.offsets(name, OffsetOf::End).await?.iter().all(|end| *end == 0),

@@ -1,0 +1,187 @@
+//! The load through stock Kafka clients: librdkafka in this process, and any other as a program.
+
+use std::collections::HashMap;
+use std::io::Write;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use rdkafka::consumer::{BaseConsumer, Consumer};
+use rdkafka::producer::{BaseRecord, DeliveryResult, ProducerContext, ThreadedProducer};
+use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{ChildStdin, Command};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use super::kafka::{Books, KafkaLink, Leg};
+use super::pacer::ROUTES;
+use super::producer::Feed;
+use crate::model::Answer;
+use crate::verify::kafka::stock_config;
+
+const PRODUCER_SETTINGS: &str =
+    include_str!("../../../../examples/clients/kafka/librdkafka-producer.properties");
+const CONSUMER_SETTINGS: &str =
+    include_str!("../../../../examples/clients/kafka/librdkafka-consumer.properties");
+const CONSUMERS: usize = 2;
+const POLL_WAIT: Duration = Duration::from_millis(50);
+
+struct Deliveries {
+    books: Arc<Books>,
+    failure: Arc<Mutex<Option<String>>>,
+}
+
+impl ClientContext for Deliveries {}
+
+impl ProducerContext for Deliveries {
+    type DeliveryOpaque = usize;
+
+    fn delivery(&self, outcome: &DeliveryResult<'_>, route: usize) {
+        match outcome {
+            Ok(_) => self.books.acknowledged(route, 1),
+            Err((error, _)) => *self.failure.lock() = Some(error.to_string()),
+        }
+    }
+}
+
+fn configure<'a>(link: &KafkaLink, lines: impl Iterator<Item = &'a str>) -> Result<ClientConfig> {
+    let mut config = stock_config(&link.target.security);
+    config.set("bootstrap.servers", &link.target.brokers);
+    for line in lines.filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        let (name, value) = line.split_once('=').context("write a setting as NAME=VALUE")?;
+        config.set(name, value);
+    }
+    Ok(config)
+}
+
+pub(super) fn start_librdkafka(
+    link: &KafkaLink,
+    settings: &[String],
+    books: &Arc<Books>,
+    tasks: &mut JoinSet<Result<()>>,
+) -> Result<()> {
+    let lines = PRODUCER_SETTINGS.lines().chain(settings.iter().map(String::as_str));
+    let mut config = configure(link, lines)?;
+    // The run's own limit on waiting bounds the queue.
+    config.set("queue.buffering.max.messages", "0").set("queue.buffering.max.kbytes", "2000000");
+    let failure = Arc::new(Mutex::new(None));
+    let context = || Deliveries { books: books.clone(), failure: failure.clone() };
+    let producers: Vec<ThreadedProducer<_>> = (0..link.target.producers.get())
+        .map(|_| config.create_with_context(context()))
+        .collect::<Result<_, _>>()?;
+
+    let stopped = CancellationToken::new();
+    let config = configure(link, CONSUMER_SETTINGS.lines().chain(["group.id=bench"]))?;
+    for legs in link.legs.chunks(link.legs.len().div_ceil(CONSUMERS)) {
+        let (consumer, legs) = (config.create()?, legs.to_vec());
+        let (books, stopped) = (books.clone(), stopped.clone());
+        tasks.spawn_blocking(move || consume(&consumer, &legs, &books, &stopped));
+    }
+
+    let legs = link.legs.clone();
+    let (books, stop_consumers) = (books.clone(), stopped.drop_guard());
+    tasks.spawn(async move {
+        let _stop_consumers = stop_consumers;
+        loop {
+            books.filled().notified().await;
+            for Leg { route, source, producer, .. } in &legs {
+                let producer = &producers[*producer];
+                books.take(*route, usize::MAX, |json| {
+                    let record = BaseRecord::<(), _, _>::with_opaque_to(&source.topic, *route);
+                    if let Err((error, _)) =
+                        producer.send(record.payload(json).partition(source.index))
+                    {
+                        *failure.lock() = Some(error.to_string());
+                    }
+                });
+            }
+            if let Some(error) = failure.lock().take() {
+                bail!("librdkafka could not send an event: {error}");
+            }
+        }
+    });
+    Ok(())
+}
+
+fn consume(
+    consumer: &BaseConsumer,
+    legs: &[Leg],
+    books: &Books,
+    stopped: &CancellationToken,
+) -> Result<()> {
+    let (mut assignment, mut routes) = (TopicPartitionList::new(), HashMap::new());
+    for Leg { route, results, results_end, .. } in legs {
+        assignment.add_partition_offset(
+            &results.topic,
+            results.index,
+            Offset::Offset(*results_end),
+        )?;
+        routes.insert((&*results.topic, results.index), *route);
+    }
+    consumer.assign(&assignment)?;
+    while !stopped.is_cancelled() {
+        // It reports each broken connection, and mends it by itself.
+        if let Some(Ok(result)) = consumer.poll(POLL_WAIT) {
+            let route = routes[&(result.topic(), result.partition())];
+            books.answered(route, [Answer::parse(result.payload().unwrap_or_default())])?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn start_program(
+    link: &KafkaLink,
+    words: &[String],
+    books: &Arc<Books>,
+    tasks: &mut JoinSet<Result<()>>,
+) -> Result<()> {
+    let (program, arguments) = words.split_first().context("name a client program")?;
+    let mut command = Command::new(program);
+    command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut child = command.spawn().with_context(|| format!("cannot run `{program}`"))?;
+    let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+    let mut opening = format!("{}\n", link.target.brokers);
+    for Leg { route, source, results, results_end, producer, .. } in &link.legs {
+        opening += &format!(
+            "{route} {} {} {} {results_end} {producer}\n",
+            source.topic, results.topic, source.index
+        );
+    }
+    tasks.spawn(feed_program(input, opening + "\n", books.clone()));
+    let books = books.clone();
+    tasks.spawn(async move {
+        let (mut output, mut line) = (BufReader::with_capacity(1 << 16, output), Vec::new());
+        while output.read_until(b'\n', &mut line).await? > 0 {
+            let mut words = line.trim_ascii_end().splitn(2, |byte| *byte == b' ');
+            let route = words.next().and_then(|word| str::from_utf8(word).ok()?.parse().ok());
+            let route = route.unwrap_or(ROUTES);
+            ensure!(route < ROUTES, "the client program said: {}", line.escape_ascii());
+            match words.next() {
+                None => books.acknowledged(route, 1),
+                Some(result) => books.answered(route, [Answer::parse(result)])?,
+            }
+            line.clear();
+        }
+        bail!("the client program ended in mid-run ({})", child.wait().await?)
+    });
+    Ok(())
+}
+
+async fn feed_program(mut input: ChildStdin, opening: String, books: Arc<Books>) -> Result<()> {
+    let mut lines = opening.into_bytes();
+    loop {
+        input.write_all(&lines).await.context("the client program takes no more events")?;
+        lines.clear();
+        books.filled().notified().await;
+        for route in 0..ROUTES {
+            books.take(route, usize::MAX, |json| {
+                _ = write!(lines, "{route} ");
+                lines.extend_from_slice(json);
+                lines.push(b'\n');
+            });
+        }
+    }
+}

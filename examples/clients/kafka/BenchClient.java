@@ -1,0 +1,89 @@
+import java.io.*;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.*;
+import java.time.Duration;
+import java.util.*;
+import org.apache.kafka.clients.consumer.*;
+import org.apache.kafka.clients.producer.*;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.*;
+
+/** Java's Kafka client for `ledgerline bench --client-program`. Its argument is the folder with the settings. */
+public class BenchClient {
+    record Source(String topic, int partition, Producer<String, String> producer) {}
+
+    static final PrintStream OUT =
+            new PrintStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16));
+
+    public static void main(String[] arguments) throws Exception {
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> fail(error));
+        // Libraries may log to the standard output, which is for `bench` alone.
+        System.setOut(System.err);
+        var in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8), 1 << 16);
+        String brokers = in.readLine();
+        Properties producing = settings(arguments[0], "producer", brokers);
+        var producers = new HashMap<String, Producer<String, String>>();
+        var sources = new HashMap<String, Source>();
+        var routes = new HashMap<TopicPartition, String>();
+        var starts = new HashMap<TopicPartition, Long>();
+        for (String line; !(line = in.readLine()).isEmpty(); ) {
+            String[] words = line.split(" ");
+            var results = new TopicPartition(words[2], Integer.parseInt(words[3]));
+            var producer = producers.computeIfAbsent(
+                    words[5], number -> new KafkaProducer<>(producing, new StringSerializer(), new StringSerializer()));
+            sources.put(words[0], new Source(words[1], results.partition(), producer));
+            routes.put(results, words[0]);
+            starts.put(results, Long.parseLong(words[4]));
+        }
+
+        var consumer = new KafkaConsumer<>(
+                settings(arguments[0], "consumer", brokers), new StringDeserializer(), new StringDeserializer());
+        consumer.assign(starts.keySet());
+        starts.forEach(consumer::seek);
+        new Thread(() -> consume(consumer, routes)).start();
+
+        for (String line; (line = in.readLine()) != null; ) {
+            int space = line.indexOf(' ');
+            String route = line.substring(0, space);
+            Source source = sources.get(route);
+            var record = new ProducerRecord<String, String>(
+                    source.topic(), source.partition(), null, line.substring(space + 1));
+            source.producer().send(record, (place, error) -> {
+                if (error != null) fail(error);
+                say(route + "\n");
+            });
+        }
+        System.exit(0);
+    }
+
+    static void consume(KafkaConsumer<String, String> consumer, Map<TopicPartition, String> routes) {
+        while (true) {
+            var polled = consumer.poll(Duration.ofMillis(1));
+            var lines = new StringBuilder();
+            for (TopicPartition results : polled.partitions()) {
+                String route = routes.get(results);
+                polled.records(results).forEach(it -> lines.append(route).append(' ').append(it.value()).append('\n'));
+            }
+            say(lines.toString());
+            OUT.flush();
+        }
+    }
+
+    static Properties settings(String folder, String role, String brokers) throws IOException {
+        var settings = new Properties();
+        try (var file = Files.newBufferedReader(Path.of(folder, "java-" + role + ".properties"))) {
+            settings.load(file);
+        }
+        settings.put("bootstrap.servers", brokers);
+        return settings;
+    }
+
+    static void say(String lines) {
+        OUT.writeBytes(lines.getBytes(StandardCharsets.UTF_8));
+    }
+
+    static void fail(Throwable error) {
+        error.printStackTrace();
+        Runtime.getRuntime().halt(1);
+    }
+}

@@ -20,8 +20,7 @@ auto.create.topics.enable=false
 unclean.leader.election.enable=false
 leader.imbalance.check.interval.seconds=30
 
-# A dead or paused broker stalls its partitions for about a second, not eight.
-# Much shorter sessions fence healthy brokers.
+# Small servers share busy cores, so they give a silent broker a whole second.
 broker.heartbeat.interval.ms=100
 broker.session.timeout.ms=1000
 replica.lag.time.max.ms=2000
@@ -60,16 +59,33 @@ group.initial.rebalance.delay.ms=0
 log.cleaner.dedupe.buffer.size=8388608
 ";
 
+const QUICK_FENCING: &str = "\
+# A dead or paused broker stalls its partitions for half a second. Half this session fences healthy ones.
+broker.heartbeat.interval.ms=30
+broker.session.timeout.ms=300
+replica.lag.time.max.ms=200
+# The controller then answers fetches this often, so that brokers can tell when it falls silent.
+metadata.max.idle.interval.ms=30
+";
+
 const FULL_SIZE_BROKER: &str = "\
-# A follower's fsync of the order log holds up every partition on the same fetcher.
-num.replica.fetchers=4
-num.io.threads=8
+# A new controller fences every broker that does not find it within one session. So brokers give up on a
+# silent controller quickly. On a broker, the session only limits the wait for a heartbeat's answer.
+broker.session.timeout.ms=120
+controller.quorum.request.timeout.ms=90
+controller.quorum.retry.backoff.ms=10
+reconnect.backoff.ms=10
+
+# A fetcher fsyncs its partitions one after another. Kafka deals them to fetchers by their numbers, and a
+# lane has every fourth or eighth, so the count must have no factor in common with that of the lanes.
+num.replica.fetchers=13
+num.io.threads=16
 num.network.threads=3
 num.recovery.threads.per.data.dir=8
 replica.fetch.max.bytes=8388608
 replica.fetch.response.max.bytes=33554432
 
-# Left to the kernel, gigabytes of sources and results go to the disk at once, and the order log's
+# Left to the kernel, gigabytes of sources and results go to the disk at once, and all
 # fsyncs wait behind them for seconds. A broker writes them out one partition at a time.
 log.flush.interval.ms=4000
 log.flush.scheduler.interval.ms=100
@@ -80,7 +96,6 @@ background.threads=2
 const BROKER_WITH_MANY_CORES: &str = "\
 # librdkafka sends a request for each partition, and each waits until the one before is copied.
 num.network.threads=8
-num.replica.fetchers=6
 ";
 
 const SMALL_SERVER: &str = "\
@@ -118,10 +133,11 @@ pub fn cores() -> usize {
 
 /// The server's properties file. Of two lines with one name, the later wins.
 pub(crate) fn properties(server: &Server) -> Result<String> {
+    let fencing = if server.size == Size::Full { QUICK_FENCING } else { "" };
     let mut text = match &server.role {
         Role::Controller { id, controllers } => {
             let id = FIRST_CONTROLLER_ID + id;
-            kafka(server, "controller", "CONTROLLER", id, controllers) + SMALL_SERVER
+            kafka(server, "controller", "CONTROLLER", id, controllers) + fencing + SMALL_SERVER
         }
         Role::Broker { id, controllers, brokers } => {
             let threads = match server.size {
@@ -134,6 +150,7 @@ pub(crate) fn properties(server: &Server) -> Result<String> {
                 None => ("PLAINTEXT", String::new()),
             };
             kafka(server, "broker", listener, *id, controllers)
+                + fencing
                 + &threads.concat()
                 + &copies(*brokers)
                 + &security
@@ -207,7 +224,7 @@ pub(crate) fn java_options(server: &Server) -> Vec<&'static str> {
     // The second compiler costs more CPU than a lightly used server ever gets back.
     let quick_start = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx512m"];
     match (&server.role, server.size) {
-        // Every epoch waits for every broker, and so for each pause of each of them.
+        // An append waits for every replica, and so for each pause of each of them.
         (Role::Broker { .. }, Size::Full) if cores() >= MANY_CORES => {
             options.extend(["-XX:+UseZGC", "-Xms1536m", "-Xmx1536m", "-XX:+AlwaysPreTouch"]);
         }

@@ -323,10 +323,6 @@ async fn create(
         let placement = wanted.place(&brokers, config.replication.into());
         let placement = placement.filter(|_| !config.let_kafka_place_partitions);
         let mut settings = settings::for_new_topic(role, config);
-        if let (Ok(extra), Role::Source) = (std::env::var("LEDGERLINE_SOURCE_SETTINGS"), role) {
-            let extra = extra.split(',').filter_map(|it| it.split_once('='));
-            settings.extend(extra.map(|(name, value)| (name.to_owned(), value.to_owned())));
-        }
         settings.extend((role == Role::Source).then(|| settings::creator_label(mark)));
         let topic = NewTopic {
             name: name.to_owned(),

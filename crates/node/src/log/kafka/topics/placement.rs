@@ -46,10 +46,7 @@ impl Wanted<'_> {
             let group = &groups[group_of(piece[0])];
             for (place, &index) in piece.iter().enumerate() {
                 let in_line = (2 * place + 1) * group.len() / (2 * piece.len());
-                let mut leader = if deals_in_turn { index as usize } else { in_line };
-                if std::env::var_os("LEDGERLINE_SPLIT_LEADERS").is_some() {
-                    leader = if self.role == Role::Source { 2 * place / piece.len() } else { 2 };
-                }
+                let leader = if deals_in_turn { index as usize } else { in_line };
                 let mut replicas: Vec<_> =
                     group.iter().cycle().skip(leader).take(copies).copied().collect();
                 // When a leader fails, its partitions then go to different brokers.

@@ -72,6 +72,8 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
                 unlimited("retention.bytes"),
                 rule("message.timestamp.type", &"CreateTime", Anything, ""),
                 rule(MAX_BATCH_BYTES, &(2 * MIB), Anything, ""),
+                // Each entry of the index dirties two more files, which the fsync then has to write.
+                rule("index.interval.bytes", &(MIB / 4), Anything, ""),
             ]);
             let harm = "a power cut can lose events that Kafka acknowledged (to accept that, set \
                         `allow_event_loss_on_power_cut` under [kafka])";

@@ -11,7 +11,8 @@ Usage: scripts/benchmark.sh [OPTIONS]
   --entries N         aged entries in the starting tables, 50 bytes each per copy   [0]
   --shards N          [4]
   --replicas N        [2]
-  --brokers N         [3]
+  --brokers N         with 0, there is no Kafka, and events are posted               [3]
+  --posted            posts events to the nodes over HTTP, with keys and hedging
   --unsynced-sources  brokers do not fsync the sources, as in the first version
   --embedded          one `serve` process and its HTTP batch API, instead of a cluster
   --cpus LIST         confines the embedded ledger to these CPUs, such as 0-7
@@ -21,8 +22,8 @@ Usage: scripts/benchmark.sh [OPTIONS]
   --seconds N         measured seconds of each run                                   [60]
   --warmup N          seconds before the first run is measured                       [20]
   --search            finds the highest held rate, starting from --rate
-  --fault KIND-ROLE   kill, pause or wipe one node or broker halfway through the
-                      first run: kill-node, pause-broker and so on
+  --fault KIND-ROLE   kill, pause or wipe one node, broker or log server halfway through
+                      the first run: kill-node, pause-broker, wipe-log and so on
   --fault-seconds N   how long it stays down                                         [5]
   --tune NAME=VALUE   a line for a cluster's [tuning] section; may be repeated
   --up 'WORDS'        more arguments for `ledgerline local up` or `ledgerline serve`
@@ -44,7 +45,7 @@ fail() {
 }
 
 wallets=40000000 entries=0 shards=4 replicas=2 brokers=3 rate=250000 load=standard seconds=60 warmup=20
-embedded='' cpus='' fault='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
+embedded='' posted='' cpus='' fault='' fault_seconds=5 dir=${TMPDIR:-/tmp} out='' build=yes
 up_arguments=() bench_arguments=()
 
 parse_options() {
@@ -52,6 +53,7 @@ parse_options() {
   while (($#)); do
     case $1 in
       --embedded) embedded=yes ;;
+      --posted) posted=yes ;;
       --unsynced-sources) up_arguments+=(--unsynced-sources) ;;
       --search) bench_arguments+=(--search) ;;
       --no-build) build=no ;;
@@ -74,7 +76,8 @@ parse_options() {
     shift
   done
   [[ $seconds$warmup$fault_seconds =~ ^[0-9]+$ ]] || fail "times are whole seconds"
-  [[ $fault =~ ^((kill|pause|wipe)-(node|broker))?$ ]] || fail "--fault $fault is unknown; see --help"
+  [[ $fault =~ ^((kill|pause|wipe)-(node|broker|log))?$ ]] || fail "--fault $fault is unknown; see --help"
+  if [[ -n $embedded || $brokers == 0 ]]; then posted=yes; fi
   [[ -n $embedded || -z $cpus ]] || fail "--cpus goes with --embedded"
   [[ -z $embedded || $fault =~ ^((kill|pause)-node)?$ ]] ||
     fail "an embedded ledger's faults are kill-node and pause-node"
@@ -152,7 +155,7 @@ inject_fault() {
 }
 
 run_load() {
-  if [[ -n $embedded ]]; then bench_arguments+=(--record "$work/recording"); fi
+  if [[ -n $posted ]]; then bench_arguments+=(--posted --record "$work/recording"); fi
   if [[ -n $fault ]]; then
     bench_arguments+=(--max-wait $((fault_seconds + 60)) --patience $((fault_seconds + 60)))
     inject_fault &
@@ -169,7 +172,7 @@ verify() {
   local final=(--final-snapshot "$work/snapshot")
   ((entries == 0)) || final=(--stream-snapshot)
   "$ledgerline" verify --config "$ledger/ledgerline.toml" --from "$work/tables" \
-    ${embedded:+--recording "$work/recording"} "${final[@]}" >"$work/verify.log"
+    ${posted:+--recording "$work/recording"} "${final[@]}" >"$work/verify.log"
 }
 
 take_down() {
@@ -193,7 +196,7 @@ list_logs() {
 }
 
 finish() {
-  local status=$? log shape="shards=$shards replicas=$replicas brokers=$brokers"
+  local status=$? log shape="shards=$shards replicas=$replicas brokers=$brokers${posted:+ posted}"
   set +e
   trap '' INT TERM HUP PIPE
   local disk_mib

@@ -45,7 +45,8 @@ Actions:
   stolen FROM SECONDS how busy this machine was, and how much of its time its host took, in so many
                       seconds from the `from=` of a run
   verify [ARGUMENTS]  checks all that was sent against a serial run; with --entries, add
-                      `--sample-entries 50` to read only that share of them
+                      `--sample-entries 50` to read only that share of them. After `bench --posted`,
+                      it gathers the answers that the loaders recorded, so run it on all of them
   chaos ARGUMENTS     records and checks a load while you break things; see docs/chaos.md
   sample [SECONDS]    from now on, adds each process's memory, files and bytes on disk to
                       samples-HOST.csv in --logs this often, and returns at once  [10]
@@ -107,7 +108,8 @@ case $1 in
   stop-floor) kill_all 'floor-*' ;;
   stolen) stolen "$2" "$3" ;;
   bench) bench "${@:2}" ;;
-  verify | chaos) if is_first_loader; then "$@"; fi ;;
+  verify) "$@" ;;
+  chaos) if is_first_loader; then "$@"; fi ;;
   sample) launch sampler sample_for_ever "${2:-10}" ;;
   stop-sampling) kill_all sampler ;;
   resize) resize "$2" ;;
@@ -116,7 +118,7 @@ case $1 in
   bases) ask_for_bases "${@:2}" ;;
   down)
     kill_all '*'
-    rm -rf "$dir"/{node-*,broker,controller,s3,chaos,shards,*.count}
+    rm -rf "$dir"/{node-*,broker,controller,s3,chaos,recording,shards,*.count}
     ;;
   *) usage && exit 2 ;;
 esac

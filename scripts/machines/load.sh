@@ -13,6 +13,9 @@ bench() {
   start=$(curl -fs "$run-start")
   local together=(--part "$part/${#loaders[@]}" --start-at "$start")
   ((${#loaders[@]} > 1)) || together=()
+  if [[ " $* " == *' --posted '* ]] || ! grep -q '^\[kafka' "$config"; then
+    set -- --record "$dir/recording" "$@"
+  fi
   "$binary" bench --config "$config" --wallets "$wallets" --entries "$entries" \
     --json "$logs/run-$runs-$part.json" \
     "${together[@]}" "$@" >"$logs/run-$runs.log" 2>&1 || tail -n 3 "$logs/run-$runs.log" >&2
@@ -44,7 +47,31 @@ start_floor() {
 
 floor_has_started() { grep -q 'is ready' "$logs/$1.log" || ! is_running "$1"; }
 
+# Brings what the other loaders have recorded to the first, through the store.
+gather_recordings() {
+  local loader list file
+  list=recorded-$(next_number gatherings)
+  if ! is_first_loader; then
+    for file in "$dir"/recording/*; do
+      curl -fsI -o /dev/null "$trial/recording/${file##*/}" || curl -fsS -T "$file" "$trial/recording/"
+    done
+    announce "$list-$host" "$(ls "$dir/recording")"
+    return
+  fi
+  for loader in "${loaders[@]:1}"; do
+    await curl -fs "$trial/$list-$loader"
+    for file in $(curl -fs "$trial/$list-$loader"); do
+      curl -fsS -o "$dir/recording/$file" "$trial/recording/$file"
+    done
+  done
+}
+
 verify() {
+  if [[ -d $dir/recording && " ${loaders[*]} " == *" $host "* ]]; then
+    gather_recordings
+    set -- --recording "$dir/recording" "$@"
+  fi
+  is_first_loader || return 0
   "${versioned[@]}" verify --config "$config" --from "$dir/tables" --stream-snapshot "$@" | tail -n 3
 }
 

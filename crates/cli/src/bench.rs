@@ -63,7 +63,7 @@ pub struct BenchCommand {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Where events go")]
 struct Destination {
-    /// The ledger's configuration file; a cluster is reached through Kafka
+    /// The ledger's configuration file; a cluster that has Kafka is reached through it
     #[arg(long, value_name = "FILE", required_unless_present_any = ["brokers", "url"])]
     config: Option<PathBuf>,
     /// Kafka's brokers, in place of --config
@@ -72,6 +72,12 @@ struct Destination {
     /// Addresses of the HTTP API; a --config then gives only its `ca` and token
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     url: Vec<String>,
+    /// Posts events to the nodes of --config over HTTP, even if the ledger has Kafka
+    #[arg(long, conflicts_with_all = ["brokers", "librdkafka", "client_program", "floor"])]
+    posted: bool,
+    /// Also posts a batch to another node after this long, or 1.5 medians if longer; 0 never does
+    #[arg(long, value_name = "MS", default_value_t = 25)]
+    hedge_ms: u64,
     /// Records what is sent and answered over HTTP in this folder, for `verify`
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
@@ -153,7 +159,7 @@ impl Destination {
         let kafka = config.as_ref().and_then(|config| config.kafka.as_ref());
         let (brokers, security, topic_prefix) = match (&self.brokers, kafka) {
             (Some(brokers), _) => (brokers.clone(), Default::default(), String::new()),
-            (None, Some(kafka)) if self.url.is_empty() => {
+            (None, Some(kafka)) if self.url.is_empty() && !self.posted => {
                 (kafka.brokers.join(","), kafka.security()?, kafka.topic_prefix.clone())
             }
             (None, _) => return self.http_target(config).map(Target::Http),
@@ -183,7 +189,8 @@ impl Destination {
             urls.extend(nodes.iter().map(|node| security.url(&node.http)));
         }
         let client = security.client(Role::Write)?.build()?;
-        Ok(HttpTarget { urls, client, recording: self.record.clone() })
+        let hedge_after = (self.hedge_ms > 0).then(|| Duration::from_millis(self.hedge_ms));
+        Ok(HttpTarget { urls, client, recording: self.record.clone(), hedge_after })
     }
 }
 

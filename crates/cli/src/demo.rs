@@ -87,8 +87,12 @@ impl Demo {
             part: Part::WHOLE,
         };
         let client = SecurityConfig::default().client(Role::Write)?.build()?;
-        let bench =
-            Bench::new(Target::Http(HttpTarget { urls: vec![url], client, recording: None }));
+        let bench = Bench::new(Target::Http(HttpTarget {
+            urls: vec![url],
+            client,
+            recording: None,
+            hedge_after: None,
+        }));
         let (traffic_ended, mut ended) = oneshot::channel();
         let traffic = async {
             let report = tokio::select! {

@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use ledgerline::Application;
 use ledgerline::snapshot::{self, CsvStream, Format};
 use ledgerline_node::archive::Archive;
-use ledgerline_node::config::Config;
+use ledgerline_node::config::{Config, KafkaConfig};
 use ledgerline_trials::Stream;
 use ledgerline_trials::model::{Lines, Model};
 use ledgerline_trials::verify::kafka::Topics;
@@ -25,7 +25,7 @@ pub struct Verify {
     /// The starting tables, as `generate` wrote them or as CSV
     #[arg(long, value_name = "TABLES")]
     from: PathBuf,
-    /// What `bench --record` wrote, in place of Kafka's topics; an embedded ledger needs it
+    /// What `bench --record` wrote of all posted events; a ledger without Kafka needs it
     #[arg(long, value_name = "DIR")]
     recording: Option<PathBuf>,
     /// A CSV snapshot to check; may be repeated
@@ -49,7 +49,7 @@ impl Verify {
     pub async fn run(self, application: Arc<Application>) -> Result<()> {
         let started = Instant::now();
         let config = self.config.as_deref().map(Config::load).transpose()?;
-        let posted = match config.as_ref().filter(|_| self.recording.is_none()) {
+        let posted = match config.as_ref().filter(|config| config.kafka.is_some()) {
             Some(config) => posted_counts(config).await?,
             None => Vec::new(),
         };
@@ -77,24 +77,30 @@ impl Verify {
     fn replay(&self, config: Option<&Config>, posted: &[(Stream, u32, u64)]) -> Result<SerialRun> {
         let snapshots = self.snapshots.iter().map(|folder| Snapshot::open(folder));
         let snapshots = snapshots.collect::<Result<_>>()?;
-        let (histories, topics) = match &self.recording {
-            Some(folder) => (recording::histories(folder)?, None),
-            None => {
-                let kafka = config.and_then(|config| config.kafka.as_ref()).context(
-                    "an embedded ledger has no topics; give the --recording of `bench --record`",
-                )?;
-                let patience = Duration::from_secs(self.patience.into());
-                let (brokers, security) = (kafka.brokers.join(","), kafka.security()?);
-                let mut topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
-                topics.await_posted(posted)?;
-                (topics.histories(), Some(topics))
+        let open = |kafka: &KafkaConfig| {
+            let patience = Duration::from_secs(self.patience.into());
+            let (brokers, security) = (kafka.brokers.join(","), kafka.security()?);
+            let mut topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
+            topics.await_posted(posted).map(|()| topics)
+        };
+        let topics = config.and_then(|config| config.kafka.as_ref()).map(open).transpose()?;
+        let mut histories = match (&self.recording, &topics) {
+            (Some(folder), _) => recording::histories(folder)?,
+            (None, Some(topics)) => topics.posted_histories(),
+            (None, None) => {
+                bail!("the ledger has no topics; give the --recording of `bench --record`")
             }
         };
+        histories.extend(topics.iter().flat_map(Topics::source_histories));
         eprintln!("Reading the starting tables");
         let mut run = SerialRun::new(Model::load(&self.from)?);
         eprintln!("Running every event serially");
         let mut line = ProgressLine::new();
-        let verdict = run.replay(histories, snapshots, |checked| line.show(checked));
+        let mut verdict = run.replay(histories, snapshots, |checked| line.show(checked));
+        if let (Ok(()), Some(folder), Some(topics)) = (&verdict, &self.recording, &topics) {
+            eprintln!("Comparing the posted events in Kafka with the recording");
+            verdict = recording::ensure_published(folder, topics.posted_histories());
+        }
         topics.as_ref().map(Topics::ensure_quiet).transpose()?;
         verdict.map(|()| run)
     }

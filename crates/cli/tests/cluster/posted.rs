@@ -1,6 +1,7 @@
 //! Events that are posted to a cluster.
 
 use std::fs;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::stock::{PATIENCE, Producer, config};
-use crate::{BINARY, json};
+use crate::{BINARY, eventually, json};
 
 const EVENT: &str = "/v1/streams/transfers/events";
 const BATCH: &str = "/v1/streams/transfers/batch";
@@ -155,4 +156,43 @@ fn hedged_requests_run_once_and_reach_kafka_once_though_all_nodes_die_and_lose_t
     assert_eq!(rejected[3]["event_bytes"], 3 << 20);
     assert!(read_topic(&ledger, "transfers.results", 0).is_empty());
     drop(tables);
+}
+
+#[test]
+fn every_answer_to_two_hedging_loaders_verifies_though_a_node_dies() {
+    let scratch = TempDir::new().unwrap();
+    let path = |name| scratch.path().join(name).to_str().unwrap().to_owned();
+    let (tables, recording) = (path("tables"), path("recording"));
+    let generate = ["generate", "--wallets", "1000", "--out", &tables];
+    assert!(Command::new(BINARY).args(generate).output().unwrap().status.success());
+    let ledger = TestLedger::create(BINARY, 1, 2, tables.as_ref());
+    ledger.start();
+    let bench = |more: &str| {
+        let usual = "bench --wallets 1000 --rate 2000 --warmup 0 --max-wait 120 --patience 120";
+        ledger.succeeds(&Vec::from_iter(usual.split(' ').chain(more.split(' '))))
+    };
+    bench("--seconds 1");
+    let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let posted =
+        format!("--posted --hedge-ms 1 --seconds 4 --record {recording} --start-at {start}");
+    let node = find(&ledger.nodes[0]).unwrap();
+    let reports = std::thread::scope(|threads| {
+        let (bench, posted) = (&bench, &posted);
+        let parts =
+            [0, 1].map(|part| threads.spawn(move || bench(&format!("{posted} --part {part}/2"))));
+        eventually("the load has begun", || fs::exists(&recording).unwrap());
+        std::thread::sleep(Duration::from_secs(1));
+        node.kill();
+        parts.map(|part| part.join().unwrap()).concat()
+    });
+    assert!(reports.contains("hedged_percent="), "{reports}");
+    let verify = ["verify", "--from", &tables, "--recording", &recording, "--stream-snapshot"];
+    let verdict = ledger.succeeds(&verify);
+    assert!(verdict.contains("passed: 10000 events"), "{verdict}");
+
+    // A malformed event changes no table, so only the topic shows that it is not in the recording.
+    post(&ledger.nodes[1], EVENT, "unrecorded", b"{}");
+    ledger.nodes[1].post("/v1/checkpoints", "");
+    let error = ledger.run(&verify).unwrap_err();
+    assert!(error.contains("the 8001 events and results in the `.posted` topics"), "{error}");
 }

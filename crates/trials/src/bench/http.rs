@@ -1,37 +1,38 @@
 //! The link to the HTTP batch API: many clients, each with one batch of one stream in flight.
 //!
-//! Whichever client is free takes all of its stream's events that are due, so batches grow when the
-//! ledger is slow, and the schedule never waits.
+//! Whichever client is free takes its stream's events that are due, so the schedule never waits.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use bytes::Bytes;
-use reqwest::StatusCode;
-use reqwest::header::CONTENT_TYPE;
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::hedge::{Answered, Gateways};
 use super::pacer::{Scheduled, Traffic};
 use crate::Stream;
 use crate::load::Draft;
 use crate::model::{Answer, EventId};
 use crate::verify::recording::Recorder;
 
-const CLIENTS_PER_STREAM: usize = 16;
-const MAX_BATCH_EVENTS: usize = 4_000;
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// With a batch every 5 ms, a client is free until the ledger has stalled for 320 ms.
+const CLIENTS_PER_STREAM: usize = 64;
+const MAX_BATCH_EVENTS: usize = 1_000;
 
 /// The HTTP API of an embedded ledger, or of a cluster's nodes.
 #[derive(Clone, Debug)]
 pub struct HttpTarget {
-    /// Such as `http://127.0.0.1:7070`. Clients are spread over them.
+    /// Such as `http://127.0.0.1:7070`. Batches are spread over them.
     pub urls: Vec<String>,
     /// Carries any token, and checks any certificate.
     pub client: reqwest::Client,
     /// A folder in which to record what was sent and answered, for `verify`.
     pub recording: Option<PathBuf>,
+    /// The least time after which a batch without an answer is sent to another node too, if ever.
+    pub hedge_after: Option<Duration>,
 }
 
 /// An event's stream.
@@ -39,74 +40,81 @@ pub(super) fn route(draft: &Draft) -> usize {
     draft.stream as usize
 }
 
-pub(super) struct HttpLink(Vec<Client>);
+pub(super) struct HttpLink(HttpTarget);
 
-struct Client {
-    http: reqwest::Client,
-    url: reqwest::Url,
+/// What the clients of one stream share.
+struct Clients {
+    gateways: Arc<Gateways>,
     stream: Stream,
-    recorder: Option<Recorder>,
+    recording: Option<PathBuf>,
+    /// Each batch in flight holds a recorder. They are shared, to keep the files few.
+    idle_recorders: Mutex<Vec<Recorder>>,
 }
 
 impl HttpTarget {
+    /// One node that answers is enough, as a run may begin while a machine is down.
     pub(super) async fn connect(&self) -> Result<HttpLink> {
-        ensure!(!self.urls.is_empty(), "give the address of the ledger's HTTP API");
-        let http = &self.client;
-        for url in &self.urls {
-            let answer = http.get(url).timeout(Duration::from_secs(10)).send().await;
-            answer
-                .with_context(|| format!("no ledger answers at {url}; start one with `serve`"))?;
+        let probe = |url: &String| self.client.get(url).timeout(Duration::from_secs(10)).send();
+        let mut probes: JoinSet<_> = self.urls.iter().map(probe).collect();
+        let mut failure = anyhow!("give the address of the ledger's HTTP API");
+        while let Some(answer) = probes.join_next().await {
+            let Err(error) = answer? else { return Ok(HttpLink(self.clone())) };
+            let urls = self.urls.join(" or ");
+            failure = anyhow!(error)
+                .context(format!("no ledger answers at {urls}; start one with `serve`"));
         }
-        let mut clients = Vec::new();
-        for stream in Stream::ALL {
-            for base in self.urls.iter().cycle().take(CLIENTS_PER_STREAM) {
-                let (base, name) = (base.trim_end_matches('/'), stream.name());
-                let url = format!("{base}/v1/streams/{name}/batch").parse()?;
-                let recorder = self.recording.as_ref().map(|into| Recorder::create(into, stream));
-                let (http, recorder) = (http.clone(), recorder.transpose()?);
-                clients.push(Client { http, url, stream, recorder });
-            }
-        }
-        Ok(HttpLink(clients))
+        Err(failure)
     }
 }
 
 impl HttpLink {
     pub fn start(self, traffic: &Arc<Traffic>, tasks: &mut JoinSet<Result<()>>) {
-        for client in self.0 {
-            tasks.spawn(client.run(traffic.clone()));
+        let (violations, mut violated) = mpsc::channel(1);
+        let recording = self.0.recording.clone();
+        let gateways = Arc::new(Gateways::new(self.0, violations));
+        tasks.spawn(async move { violated.recv().await.map_or(Ok(()), |it| Err(it.into())) });
+        for stream in Stream::ALL {
+            let (gateways, recording) = (gateways.clone(), recording.clone());
+            let clients =
+                Arc::new(Clients { gateways, stream, recording, idle_recorders: Mutex::default() });
+            for _ in 0..CLIENTS_PER_STREAM {
+                tasks.spawn(clients.clone().run_one(traffic.clone()));
+            }
         }
     }
 }
 
-impl Client {
-    async fn run(mut self, traffic: Arc<Traffic>) -> Result<()> {
+impl Clients {
+    async fn run_one(self: Arc<Self>, traffic: Arc<Traffic>) -> Result<()> {
         let route = &traffic.routes[self.stream as usize];
         loop {
             route.filled.notified().await;
             let events = route.take(MAX_BATCH_EVENTS);
             if !events.is_empty() {
                 let exchanged = self.exchange(&events, &traffic).await;
-                exchanged.with_context(|| format!("posting events to {}", self.url))?;
+                exchanged.with_context(|| format!("posting events to {}", self.stream.name()))?;
             }
         }
     }
 
-    async fn exchange(&mut self, events: &[Scheduled], traffic: &Traffic) -> Result<()> {
+    async fn exchange(&self, events: &[Scheduled], traffic: &Traffic) -> Result<()> {
         let mut lines = Vec::with_capacity(events.len() * 192);
         for event in events {
             event.draft.write_json(&mut lines);
             lines.push(b'\n');
         }
-        if let Some(recorder) = &mut self.recorder {
-            recorder.sending(&lines)?;
-        }
-        let lines = Bytes::from(lines);
-        let results = self.post(&lines, || traffic.meter.lock().in_doubt(events.len())).await?;
+        let mut recorder = self.take_recorder()?;
+        recorder.as_mut().map(|recorder| recorder.sending(&lines)).transpose()?;
+        let answered = self.gateways.post(self.stream, lines.into()).await;
         let now = traffic.elapsed();
-        if let Some(recorder) = &mut self.recorder {
-            recorder.answered(&results)?;
+        if let Some(mut recorder) = recorder {
+            match &answered {
+                Ok(answered) => recorder.answered(&answered.results)?,
+                Err(_) => recorder.in_doubt()?,
+            }
+            self.idle_recorders.lock().push(recorder);
         }
+        let Answered { results, was_hedged, was_in_doubt } = answered?;
         let mut results = std::str::from_utf8(&results)?.lines();
         let outcomes = events.iter().map(|event| {
             let result = results.next().context("there are fewer results than events")?;
@@ -117,34 +125,21 @@ impl Client {
             Ok(answer.outcome)
         });
         let outcomes = outcomes.collect::<Result<Vec<_>>>()?;
+        ensure!(results.next().is_none(), "there are more results than events");
         let mut meter = traffic.meter.lock();
+        meter.in_doubt(if was_in_doubt { events.len() } else { 0 });
         for (event, outcome) in events.iter().zip(outcomes) {
             meter.result(self.stream as usize, event.due, now, outcome);
+            if was_hedged {
+                meter.hedged(event.due);
+            }
         }
         Ok(())
     }
 
-    /// Posts a batch until it is answered. If an attempt may have taken effect, says so once.
-    async fn post(&self, lines: &Bytes, in_doubt: impl FnOnce()) -> Result<Bytes> {
-        let mut in_doubt = Some(in_doubt);
-        loop {
-            let request = self.http.post(self.url.clone()).body(lines.clone());
-            let attempt = async {
-                let response = request.header(CONTENT_TYPE, "application/x-ndjson").send().await?;
-                reqwest::Result::Ok((response.status(), response.bytes().await?))
-            };
-            let surely_refused = match attempt.await {
-                Ok((StatusCode::OK, results)) => return Ok(results),
-                Ok((StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE, _)) => true,
-                Ok((status, _)) if status.is_server_error() => false,
-                Ok((status, body)) => bail!("{status}: {}", String::from_utf8_lossy(&body)),
-                Err(error) => error.is_connect(),
-            };
-            if let Some(in_doubt) = in_doubt.take_if(|_| !surely_refused) {
-                in_doubt();
-                self.recorder.as_ref().map(Recorder::in_doubt).transpose()?;
-            }
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
+    fn take_recorder(&self) -> Result<Option<Recorder>> {
+        let Some(folder) = &self.recording else { return Ok(None) };
+        let idle = self.idle_recorders.lock().pop();
+        idle.map_or_else(|| Recorder::create(folder, self.stream), Ok).map(Some)
     }
 }

@@ -79,6 +79,9 @@ pub(super) struct Tally {
     pub seconds: Vec<Second>,
     pub longest_wait: Duration,
     pub rejections: BTreeMap<String, u64>,
+    /// Events that were posted to a further node, because the first was slow to answer.
+    #[serde(default)]
+    pub hedged: u64,
     /// How long after its tick the pacer handed each event over.
     pub generator_lag: Durations,
     /// From an event's scheduled time until Kafka acknowledged it.
@@ -103,6 +106,7 @@ impl Tally {
             *self.rejections.entry(reason.clone()).or_default() += count;
         }
         self.longest_wait = self.longest_wait.max(other.longest_wait);
+        self.hedged += other.hedged;
         self.generator_lag.add(&other.generator_lag);
         self.input_latency.add(&other.input_latency);
         self.in_doubt += other.in_doubt;
@@ -202,6 +206,10 @@ impl Meter {
         if due >= self.warmup {
             self.tally.input_latency.record(now.saturating_sub(due), 1);
         }
+    }
+
+    pub fn hedged(&mut self, due: Duration) {
+        self.tally.hedged += u64::from(due >= self.warmup);
     }
 
     pub fn in_doubt(&mut self, events: usize) {

@@ -10,6 +10,7 @@
 
 mod brokers;
 mod floor;
+mod hedge;
 mod http;
 mod kafka;
 mod meter;

@@ -170,6 +170,9 @@ impl Report {
             line += &format!(" {role}_cpu_us={:.2}", usage.cpu_us_per_event);
             line += &format!(" {role}_peak_mib={}", usage.peak_memory_mib);
         }
+        if self.tally.hedged > 0 {
+            line += &format!(" hedged_percent={:.2}", percent(self.tally.hedged, summary.events));
+        }
         if self.stopped.is_some() {
             line += " sending=cut-short";
         }
@@ -262,6 +265,9 @@ impl fmt::Display for Report {
         }
         if self.summary.generator_behind {
             writeln!(out, "  WARNING    the generator fell behind; give it more CPU or machines")?;
+        }
+        if self.tally.hedged > 0 {
+            writeln!(out, "  hedged     {} events went to a further node", self.tally.hedged)?;
         }
         if self.tally.in_doubt > 0 {
             writeln!(out, "  resent     {} events whose answer was lost", self.tally.in_doubt)?;

@@ -1,4 +1,4 @@
-//! Histories of HTTP clients. An embedded ledger has no topics to read back, so its clients record.
+//! Histories of HTTP clients. They hold the answers as the clients got them, and need no Kafka.
 //!
 //! A recording is a folder with two files for each client, `STREAM.CLIENT.events.lz4` and
 //! `STREAM.CLIENT.results.lz4`, each a checksummed LZ4 frame of lines. A client waits for its
@@ -10,8 +10,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lz4_flex::frame::{AutoFinishEncoder, BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
+use rayon::prelude::*;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Feed, History, Record};
+use super::{Feed, History, Promise, Record};
 use crate::Stream;
 
 const EVENTS: &str = "events.lz4";
@@ -89,8 +91,10 @@ pub fn histories(folder: &Path) -> Result<Vec<History>> {
     let shown = folder.display();
     ensure!(
         !folder.join(IN_DOUBT).exists(),
-        "{shown} lacks results that were lost with a connection, so the serial order is unknown"
+        "{shown} lacks the results of a batch whose outcome is unknown, so the serial order is unknown"
     );
+    // Every run of every loader adds up to a few hundred files, which are all read at once.
+    rlimit::increase_nofile_limit(u64::MAX)?;
     let mut histories = Vec::new();
     for file in fs::read_dir(folder).with_context(|| format!("cannot read {shown}"))? {
         let name = file?.file_name().to_string_lossy().into_owned();
@@ -109,6 +113,33 @@ pub fn histories(folder: &Path) -> Result<Vec<History>> {
     }
     ensure!(!histories.is_empty(), "{shown} holds no recording; make one with `bench --record`");
     Ok(histories)
+}
+
+/// Checks that the topics of posted events hold just what was recorded, byte for byte, once each.
+pub fn ensure_published(folder: &Path, published: Vec<History>) -> Result<()> {
+    match (fingerprint(histories(folder)?)?, fingerprint(published)?) {
+        (recorded, published) if recorded == published => Ok(()),
+        ((recorded, _), (published, _)) => Promise::OneResultEach.broken(format!(
+            "the {published} events and results in the `.posted` topics are not the {recorded} \
+             that were recorded"
+        )),
+    }
+}
+
+/// How many events there are, and a sum of their hashes, in which order does not count.
+fn fingerprint(histories: Vec<History>) -> Result<(u64, u64)> {
+    let of_one = |mut history: History| {
+        let (mut event, mut result) = (Record::default(), Record::default());
+        let (mut count, mut sum) = (0, 0u64);
+        while history.inputs.read(&mut event, false)? && history.results.read(&mut result, true)? {
+            let seed = xxh3_64(&event.value) ^ history.stream as u64;
+            (count, sum) = (count + 1, sum.wrapping_add(xxh3_64_with_seed(&result.value, seed)));
+        }
+        Ok((count, sum))
+    };
+    let add =
+        |one: (u64, u64), other: (u64, u64)| Ok((one.0 + other.0, one.1.wrapping_add(other.1)));
+    histories.into_par_iter().map(of_one).try_reduce(|| (0, 0), add)
 }
 
 struct Lines(BufReader<FrameDecoder<File>>);

@@ -30,15 +30,22 @@ end. That cannot be the same on every replica, so we count, as the broker did wh
 ## What the differential test found
 
 `crates/kafka/tests/differential` offers random batches to a real broker, and compares us with Java's consumer and decoder. The reader had been written
-from Java's behaviour, and the test still found these, all but the last in batches that brokers accept:
+from Java's behaviour, and the test still found these, the first two in batches that brokers accept:
 
 - Java takes a truncated Zstandard frame for the end of the data, if a whole frame came before it in the same read.
 - Java's Zstandard 1.5 reads three things that our 1.6 refuses: a stored block larger than the window, an empty compressed block, and a wrong content size
   before an empty last block. We mend such frames. The third was found, and the second then read in the library's source.
 - A batch of no records can still fail, in its codec's header.
+- Reading a record of over 16 MiB in pieces made us read ahead where Java does not, in two ways. The fix for one undid the other, which the next run caught.
 
 It also found a flaw in itself. A batch that claimed gigabytes killed the broker, and every later batch then counted as refused. It now replaces the broker,
-and ends by checking that a plain batch is accepted. Seeds 0 to 19,999 then showed no difference; the broker stored 7,258 of those batches, 532 with a fault.
+and ends by checking that a plain batch is accepted.
+
+Each longer run found something rarer: 2 differences in 2,000 batches, 12 in 15,000, and then 2 in each of 80,000, 100,000 and 120,000. After those
+fixes, seeds 0 to 119,999 show none. The broker stored about 43,600 of them, 3,000 with a fault.
+
+Reading a record of about 90 bytes took, before and after, 6 and 13 ns uncompressed, 19 and 27 ns in LZ4 batches of 500, and 75 and 34 ns in LZ4 batches
+of 8. Each is the best of 60 rounds, on a very busy machine. A source's checksums are also computed once more, when it is fetched.
 
 Another leniency of Java's libraries may remain. It would show as `malformed` for records that Java reads, the same on every replica of one build.
 

@@ -203,7 +203,8 @@ impl Giant<'_> {
         };
         self.piece.resize(size_bytes, 0);
         (self.at, self.unread_bytes) = (0, self.unread_bytes - size_bytes);
-        self.decoder.read_all(self.input, &mut self.piece)?.then_some(()).ok_or(MISSING)
+        let is_whole = self.decoder.read_part(self.input, &mut self.piece, self.unread_bytes)?;
+        is_whole.then_some(()).ok_or(MISSING)
     }
 }
 

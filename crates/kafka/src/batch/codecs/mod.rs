@@ -160,11 +160,21 @@ impl Decoder {
     }
 
     /// Fills `out`. Returns false if the data ends first.
-    pub fn read_all(&mut self, bytes: &[u8], mut out: &mut [u8]) -> Result<bool, Flaw> {
+    pub fn read_all(&mut self, bytes: &[u8], out: &mut [u8]) -> Result<bool, Flaw> {
+        self.read_part(bytes, out, 0)
+    }
+
+    /// Like `read_all`, where Java would read the next `more_bytes` in the same call.
+    pub fn read_part(
+        &mut self,
+        bytes: &[u8],
+        mut out: &mut [u8],
+        more_bytes: usize,
+    ) -> Result<bool, Flaw> {
         while !out.is_empty() {
             let count = if !self.ahead.is_empty() {
                 Some(self.ahead.read(out))
-            } else if out.len() >= self.codecs.read_ahead_bytes() {
+            } else if out.len() + more_bytes >= self.codecs.read_ahead_bytes() {
                 self.codecs.read(bytes, out)?
             } else {
                 self.read_ahead(bytes)?;

@@ -3,7 +3,7 @@
 use ::zstd::zstd_safe::zstd_sys::ZSTD_ErrorCode as Code;
 use ::zstd::zstd_safe::{DCtx, InBuffer, OutBuffer, ResetDirective};
 
-use super::zstd_leniency::{Mending, mending};
+use super::zstd_leniency::mending;
 use super::{Flaw, GARBLED, Input, TRUNCATED};
 
 /// Java hands the library its input in pieces of this size: a block and its header.
@@ -70,14 +70,12 @@ impl Zstd {
         }
         let mending = mending(input.rest(), self.piece_end - start, room_bytes);
         input.progress.is_unusual |= start > 0 || mending.is_some();
-        let Some(Mending { patches, skipped_bytes }) = mending else { return Ok(()) };
+        let Some(mending) = mending else { return Ok(()) };
         if self.mended.is_empty() {
             self.mended = input.bytes.to_vec();
         }
-        for (at, patch) in patches {
-            self.mended[start + at..][..patch.len()].copy_from_slice(&patch);
-        }
-        input.progress.at += skipped_bytes;
+        mending.apply(&mut self.mended[start..]);
+        input.progress.at += mending.skipped_bytes;
         self.piece_end = self.piece_end.max(input.progress.at);
         Ok(())
     }

@@ -3,6 +3,8 @@
 //! Brokers accept them, and our version (1.6) does not. So they are mended before it sees them.
 //! Both versions read a small frame in a single pass, and any other as a stream, by other rules.
 
+use std::io::{self, Read};
+
 use ::zstd::zstd_safe::get_frame_content_size;
 
 const MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
@@ -20,8 +22,22 @@ const BLOCK_LOG: u32 = 17;
 /// Bytes to write at an offset of the frame, and how many bytes to skip at its start.
 #[derive(Default)]
 pub(super) struct Mending {
-    pub patches: Vec<(usize, Vec<u8>)>,
+    patches: Vec<(usize, Vec<u8>)>,
     pub skipped_bytes: usize,
+}
+
+impl Mending {
+    pub fn apply(&self, frame: &mut [u8]) {
+        for (at, patch) in &self.patches {
+            frame[*at..][..patch.len()].copy_from_slice(patch);
+        }
+    }
+
+    fn applied_to(&self, frame: &[u8]) -> Vec<u8> {
+        let mut frame = frame.to_vec();
+        self.apply(&mut frame);
+        frame
+    }
 }
 
 /// What the frame at the start of `bytes` needs. The library will get its first `piece_bytes` at
@@ -70,13 +86,31 @@ pub(super) fn mending(bytes: &[u8], piece_bytes: usize, room_bytes: usize) -> Op
     // size of its content is checked. So such a frame gets a header that states no size.
     let has_dictionary =
         bytes.get(dictionary_at..dictionary_at + dictionary_bytes)?.iter().any(|byte| *byte != 0);
-    if let (Some(true), Some(content_bytes), false) = (ends_empty, content_bytes, has_dictionary) {
+    if let (Some(true), Some(content_bytes), false) = (ends_empty, content_bytes, has_dictionary)
+        && !overflows(
+            &mending.applied_to(&bytes[..at])[..at - BLOCK_HEADER_BYTES],
+            content_bytes,
+            window,
+        )
+    {
         let fitting = window_of(content_bytes.saturating_sub(1).max(1).ilog2() + 1);
         let header = [&MAGIC[..], &[flags & HAS_CHECKSUM, window.unwrap_or(fitting)]].concat();
         mending.skipped_bytes = header_bytes - header.len();
         mending.patches.push((mending.skipped_bytes, header));
     }
     (!mending.patches.is_empty()).then_some(mending)
+}
+
+/// A stream's buffer is no larger than its content claims to be, so a small frame that holds more
+/// fails in both versions, and needs its stated size in order to fail at the same place.
+fn overflows(blocks: &[u8], content_bytes: u64, window: Option<u8>) -> bool {
+    let ring_bytes = window.map(|window| window_bytes(window) + (2 << BLOCK_LOG));
+    let decompress = || {
+        let decoder = ::zstd::Decoder::with_buffer(blocks)?;
+        io::copy(&mut decoder.take(content_bytes.saturating_add(1)), &mut io::sink())
+    };
+    ring_bytes.is_none_or(|ring_bytes| content_bytes <= ring_bytes)
+        && decompress().is_err_and(|error| error.kind() != io::ErrorKind::UnexpectedEof)
 }
 
 /// A header writes a window as a power of 2 from 1 KiB up, and some eighths more.

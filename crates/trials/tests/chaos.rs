@@ -6,8 +6,8 @@ use std::time::Duration;
 use clap::ValueEnum;
 use ledgerline_trials::Stream;
 use ledgerline_trials::chaos::{
-    Export, Fate, Fault, Key, Partition, Read, Record, Seen, Sent, Sources, Verdict, check,
-    schedule,
+    Export, Fate, Fault, Key, Keyed, KeyedCopy, Partition, Read, Record, Reply, Seen, Sent,
+    Sources, Verdict, check, schedule,
 };
 use ledgerline_trials::model::{Answer, Event, Model, Outcome, Place};
 use ledgerline_trials::verify::{Promise, Snapshot, Violation};
@@ -21,6 +21,8 @@ const WALLETS: &str = "id,currency,balance\n1,USD,100\n2,USD,0\n";
 struct Story {
     record: Record,
     partition: Partition,
+    /// Where requests with a key are published.
+    posted: Partition,
     sources: Sources,
     model: Model,
     epoch: u64,
@@ -49,6 +51,11 @@ impl Story {
         let mut story = Story {
             record: Record { exports: vec![export], ..Record::default() },
             partition: Partition { name: PARTITION, inputs: Vec::new(), results: Vec::new() },
+            posted: Partition {
+                name: (PARTITION.0, Partition::POSTED),
+                inputs: Vec::new(),
+                results: Vec::new(),
+            },
             sources: Sources::Whole,
             model: Model::load(tables.path()).unwrap(),
             epoch: 0,
@@ -69,6 +76,49 @@ impl Story {
         story.partition.inputs.pop();
         story.produce("f");
         story
+    }
+
+    /// Then `g` and `h` are sent under one key: twice in vain, and twice with an answer. So is `x`,
+    /// which is refused.
+    fn with_hedged_request() -> Story {
+        let mut story = Story::correct();
+        let results = story.publish(&["g", "h"]);
+        let replies = [
+            Reply::Unknown,
+            results.clone(),
+            Reply::Refused,
+            results,
+            Reply::KeyReused,
+            Reply::Unknown,
+        ];
+        let copy = |(body, reply)| KeyedCopy { body, span: story.now(0)..story.now(500), reply };
+        let copies = [0, 0, 0, 0, 1, 1].into_iter().zip(replies).map(copy).collect();
+        let bodies = vec![vec![transfer("g"), transfer("h")], vec![transfer("x")]];
+        story.record.keyed.push(Keyed { key: "key".into(), bodies, copies });
+        story
+    }
+
+    /// Runs a posted request in a new epoch, and returns its answer.
+    fn publish(&mut self, ids: &[&str]) -> Reply {
+        self.epoch += 1;
+        let mut lines = String::new();
+        for (position, id) in ids.iter().enumerate() {
+            let mut result = json!({"epoch": self.epoch, "position": position, "id": id});
+            let (status, name, value) = match self.model.apply(&transfer(id)) {
+                Outcome::Applied { balance } => ("applied", "balance", json!(balance)),
+                Outcome::Rejected(reason) => ("rejected", "reason", json!(reason.name())),
+            };
+            (result["status"], result[name]) = (json!(status), value);
+            let (offset, line) = (self.posted.inputs.len() as u64, format!("{result}\n"));
+            self.posted.inputs.push((offset, Some(transfer(id))));
+            self.posted.results.push((offset, Answer::parse(line.as_bytes()).unwrap()));
+            lines += &line;
+        }
+        Reply::Results(lines.into())
+    }
+
+    fn reply(&mut self, copy: usize) -> &mut Reply {
+        &mut self.record.keyed[0].copies[copy].reply
     }
 
     fn now(&self, plus_ms: u64) -> Duration {
@@ -131,7 +181,7 @@ impl Story {
 
     fn check(&self) -> anyhow::Result<Verdict> {
         let model = Model::load(self.tables.path())?;
-        check(&self.record, std::slice::from_ref(&self.partition), self.sources, model)
+        check(&self.record, &[self.partition.clone(), self.posted.clone()], self.sources, model)
     }
 }
 
@@ -191,6 +241,51 @@ fn an_event_that_ran_without_being_sent_so_is_caught() {
         ("one is altered on its way", |story| story.record.sent[2].event.time_ms += 1),
     ];
     assert_caught(Story::correct, Promise::AppliedOnce, &plants);
+}
+
+#[test]
+fn copies_of_a_request_that_are_not_answered_alike_are_caught() {
+    let Verdict { serial, repeated_answers, keys_reused, .. } =
+        Story::with_hedged_request().check().unwrap();
+    assert_eq!((serial.events, repeated_answers, keys_reused), (7, 1, 1));
+    let plants: [Plant; 6] = [
+        ("a copy's answer has other bytes", |story| {
+            let Reply::Results(lines) = story.reply(3) else { panic!() };
+            *lines = [b" ", &lines[..]].concat().into();
+        }),
+        ("a forgotten key runs again", |story| *story.reply(3) = story.publish(&["g", "h"])),
+        ("another body runs and is answered", |story| *story.reply(4) = story.publish(&["x"])),
+        ("another body gets the first one's answer", |story| {
+            *story.reply(4) = story.reply(1).clone()
+        }),
+        ("a true copy is taken for another body", |story| *story.reply(3) = Reply::KeyReused),
+        ("a key expires within its window", |story| *story.reply(3) = Reply::Expired),
+    ];
+    assert_caught(Story::with_hedged_request, Promise::SameAnswer, &plants);
+}
+
+#[test]
+fn a_request_with_a_key_must_be_in_the_topic_of_posted_events_once() {
+    let plants: [Plant; 4] = [
+        ("a copy whose answer was lost runs again", |story| drop(story.publish(&["g", "h"]))),
+        ("its last line runs again", |story| drop(story.publish(&["h"]))),
+        ("another body runs in silence", |story| drop(story.publish(&["x"]))),
+        ("it runs twice and is never answered", |story| {
+            (*story.reply(1), *story.reply(3)) = (Reply::Unknown, Reply::Unknown);
+            story.publish(&["g", "h"]);
+        }),
+    ];
+    assert_caught(Story::with_hedged_request, Promise::AppliedOnce, &plants);
+    let lost: Plant = ("its last line is missing", |story| {
+        story.posted.inputs.pop();
+        story.posted.results.pop();
+    });
+    assert_caught(Story::with_hedged_request, Promise::Durable, &[lost]);
+    let repeated: Plant = ("a record is published twice", |story| {
+        story.posted.inputs.push((2, story.posted.inputs[1].1));
+        story.posted.results.push((2, story.posted.results[1].1));
+    });
+    assert_caught(Story::with_hedged_request, Promise::SerialOrder, &[repeated]);
 }
 
 #[test]

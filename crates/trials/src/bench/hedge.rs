@@ -173,7 +173,7 @@ impl Gateways {
             && batch.first_answer.get_or_init(|| results.clone()) != results
         {
             let evidence = format!("{base} gave a second, different answer to key {}", batch.key);
-            let _ = self.violations.try_send(Violation { promise: Promise::Durable, evidence });
+            let _ = self.violations.try_send(Violation { promise: Promise::SameAnswer, evidence });
         }
         let node = &mut self.state.lock().nodes[node];
         node.copies -= 1;
@@ -184,6 +184,7 @@ impl Gateways {
     }
 }
 
-fn is_expired(body: &[u8]) -> bool {
+/// Whether the body of a 504 says that no retry can learn the outcome.
+pub(crate) fn is_expired(body: &[u8]) -> bool {
     serde_json::from_slice::<serde_json::Value>(body).is_ok_and(|error| error["expired"] == true)
 }

@@ -31,6 +31,7 @@ use tokio::task::JoinSet;
 
 pub use self::brokers::{BrokerFigures, Figures};
 pub use self::floor::run_floor;
+pub(crate) use self::hedge::is_expired;
 pub use self::http::HttpTarget;
 pub use self::kafka::{KafkaClient, KafkaTarget};
 pub use self::meter::Progress;

@@ -23,7 +23,9 @@ use tokio::runtime::Handle;
 pub use self::check::{Sources, Verdict, check};
 use self::clients::Clients;
 use self::play::Play;
-pub use self::record::{Export, Fate, Key, Partition, Read, Record, Seen, Sent};
+pub use self::record::{
+    Export, Fate, Key, Keyed, KeyedCopy, Partition, Read, Record, Reply, Seen, Sent,
+};
 pub use self::schedule::{Fault, Round, schedule};
 pub use self::stage::Shape;
 use self::stage::Stage;

@@ -7,17 +7,21 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use anyhow::Result;
+use bytes::Bytes;
 use serde_json::{Value, json};
 
 use crate::Stream;
 use crate::model::{Account, Answer, Currency, Event, EventId, Model, Place, Reason};
-use crate::verify::Snapshot;
+use crate::verify::{Promise, Snapshot};
 
 /// Everything that clients sent and saw.
 #[derive(Clone, Default)]
 pub struct Record {
     /// Every attempt to send an event. The lines of one HTTP batch follow one another.
     pub sent: Vec<Sent>,
+    /// Every request that had an idempotency key. Its events are not in `sent`.
+    pub keyed: Vec<Keyed>,
     /// Every result that a consumer saw while the faults went on.
     pub seen: Vec<Seen>,
     /// The results partitions in which that consumer met a foreign record.
@@ -68,6 +72,57 @@ pub enum Fate {
     /// The HTTP API said that it had no effect, or could not be reached.
     Refused,
     /// It may or may not take effect.
+    Unknown,
+}
+
+impl Fate {
+    /// The fates of a batch of so many events, which the HTTP API answered with these lines.
+    pub(super) fn of_answer(body: &[u8], count: usize, at: Duration) -> Result<Vec<Fate>> {
+        let lines = body.split_inclusive(|&byte| byte == b'\n').enumerate();
+        let answered = |(line, text)| Ok(Fate::Answered { answer: Answer::parse(text)?, at, line });
+        let flaw = match lines.map(answered).collect::<Result<Vec<_>, &str>>() {
+            Ok(fates) if fates.len() == count => return Ok(fates),
+            Ok(_) => "there is not one result for each event",
+            Err(flaw) => flaw,
+        };
+        Promise::ResultForm.broken(format!("HTTP gave `{}`: {flaw}", body.escape_ascii()))
+    }
+}
+
+/// Everything that was posted under one idempotency key.
+#[derive(Clone, Debug)]
+pub struct Keyed {
+    /// The key.
+    pub key: String,
+    /// The events of each different body. Only one of them may run.
+    pub bodies: Vec<Vec<Event>>,
+    /// Every sending.
+    pub copies: Vec<KeyedCopy>,
+}
+
+/// One sending of a request with an idempotency key.
+#[derive(Clone, Debug)]
+pub struct KeyedCopy {
+    /// Which of the bodies it had.
+    pub body: usize,
+    /// From the request to its end.
+    pub span: Range<Duration>,
+    /// How it ended.
+    pub reply: Reply,
+}
+
+/// How one copy of a request ended.
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// It got these bytes, with a 200.
+    Results(Bytes),
+    /// It was told that the key belongs to another body.
+    KeyReused,
+    /// It was told that it is from before the window.
+    Expired,
+    /// This copy had no effect.
+    Refused,
+    /// This copy may or may not take effect.
     Unknown,
 }
 

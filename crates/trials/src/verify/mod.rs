@@ -48,6 +48,8 @@ pub enum Promise {
     Durable,
     /// An event takes effect once at most for each time it is sent, and never if it was refused.
     AppliedOnce,
+    /// All copies of a request with an idempotency key get the same bytes, and another body gets none.
+    SameAnswer,
     /// An event that a source acknowledged gets its result.
     NothingLost,
     /// A read sees the serial run at one place.

@@ -4,6 +4,7 @@
 //! to an event that was sent, and every answer that a client saw is looked for among them. Then the
 //! order is compared with the clock, and at last it is run, with each read and snapshot in its place.
 
+mod keys;
 mod real_time;
 mod trace;
 
@@ -13,7 +14,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use self::trace::Traced;
-use super::{Fate, Partition, Read, Record};
+use super::{Fate, Partition, Read, Record, Reply};
 use crate::Stream;
 use crate::model::{Model, Place};
 use crate::verify::{Checked, Promise, SerialRun};
@@ -36,6 +37,10 @@ pub struct Verdict {
     pub results_seen: u64,
     /// Results that the HTTP API gave.
     pub http_results: u64,
+    /// Answers to a key that had been answered already.
+    pub repeated_answers: u64,
+    /// Copies that were refused, because their key belonged to another body.
+    pub keys_reused: u64,
     /// Attempts that were refused.
     pub refused: u64,
     /// Attempts whose effect the client never learned.
@@ -56,10 +61,12 @@ impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Verdict { serial, results_seen, http_results, refused, in_doubt, reads, .. } = self;
         let Verdict { unreadable, lost_by_kafka, outlived_source, longest_wait, .. } = self;
+        let Verdict { repeated_answers, keys_reused, .. } = self;
         write!(
             formatter,
             "{serial}, {reads} reads, {results_seen} results seen live and {http_results} over \
              HTTP, {refused} attempts refused, {unreadable} unreadable and {in_doubt} in doubt; \
+             {repeated_answers} answers repeated by key, and {keys_reused} reuses of a key refused; \
              Kafka lost {lost_by_kafka} acknowledged events, \
              and {outlived_source} results outlived their source; \
              the longest wait was {longest_wait:.1?}"
@@ -74,12 +81,24 @@ pub fn check(
     sources: Sources,
     starting_tables: Model,
 ) -> Result<Verdict> {
+    let mut whole = record.clone();
+    for keyed in &record.keyed {
+        whole.sent.extend(keys::attempts(keyed)?);
+    }
+    let record = &whole;
+    let replies = |is_it: fn(&Reply) -> bool| {
+        let keys = record.keyed.iter();
+        keys.map(move |keyed| keyed.copies.iter().filter(|copy| is_it(&copy.reply)).count() as u64)
+    };
+    let answers = replies(|reply| matches!(reply, Reply::Results(_)));
     let count = |is_it: fn(&Fate) -> bool| {
         record.sent.iter().filter(|sent| is_it(&sent.fate)).count() as u64
     };
     let mut verdict = Verdict {
         results_seen: record.seen.len() as u64,
         http_results: count(|fate| matches!(fate, Fate::Answered { .. })),
+        repeated_answers: answers.map(|count| count.saturating_sub(1)).sum(),
+        keys_reused: replies(|reply| matches!(reply, Reply::KeyReused)).sum(),
         refused: count(|fate| matches!(fate, Fate::Refused)),
         in_doubt: count(|fate| matches!(fate, Fate::Unknown)),
         unreadable: count(|fate| matches!(fate, Fate::Unreadable { .. })),

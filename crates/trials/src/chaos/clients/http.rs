@@ -13,7 +13,7 @@ use super::Shared;
 use crate::Stream;
 use crate::chaos::{Fate, Key, Read, Sent};
 use crate::load::{CURRENCIES, Draft};
-use crate::model::{Answer, Event, Place};
+use crate::model::{Event, Place};
 use crate::verify::Promise;
 
 const REST: Duration = Duration::from_millis(20);
@@ -41,15 +41,15 @@ impl Node {
 
     pub async fn write(self, shared: Arc<Shared>) -> Result<()> {
         while shared.rest(REST).await {
-            let mut drafts = shared.draw(DRAWN_PER_BATCH);
+            let drafts = draw_batch(&shared);
             let stream = drafts[0].stream;
-            drafts.retain(|draft| draft.stream == stream);
             let route = if drafts.len() == 1 { "events" } else { "batch" };
             let path = format!("streams/{}/{route}", stream.name());
             let lines: Vec<_> = drafts.iter().map(Draft::json).collect();
             let at = shared.now();
             let fates = match self.post(&path, lines.join("\n")).await? {
-                Ok(results) => self.parse_results(&results, drafts.len(), shared.now())?,
+                Ok(results) => Fate::of_answer(&results, drafts.len(), shared.now())
+                    .with_context(|| format!("posting to {}", self.address))?,
                 Err(fate) => vec![fate; drafts.len()],
             };
             let attempts = drafts.iter().zip(fates);
@@ -94,21 +94,16 @@ impl Node {
             Err(_) => Err(Fate::Unknown),
         })
     }
-
-    fn parse_results(&self, body: &[u8], count: usize, at: Duration) -> Result<Vec<Fate>> {
-        let lines = body.split_inclusive(|&byte| byte == b'\n').enumerate();
-        let answered = |(line, text)| Ok(Fate::Answered { answer: Answer::parse(text)?, at, line });
-        let flaw = match lines.map(answered).collect::<Result<Vec<_>, &str>>() {
-            Ok(fates) if fates.len() == count => return Ok(fates),
-            Ok(_) => "there is not one result for each event",
-            Err(flaw) => flaw,
-        };
-        let body = body.escape_ascii();
-        Promise::ResultForm.broken(format!("{} answered `{body}`: {flaw}", self.address))
-    }
 }
 
-fn event(draft: &Draft) -> Event {
+pub(super) fn draw_batch(shared: &Shared) -> Vec<Draft> {
+    let mut drafts = shared.draw(DRAWN_PER_BATCH);
+    let stream = drafts[0].stream;
+    drafts.retain(|draft| draft.stream == stream);
+    drafts
+}
+
+pub(super) fn event(draft: &Draft) -> Event {
     Event::parse(draft.stream, draft.json().as_bytes()).expect("drawn events are well formed")
 }
 

@@ -1,8 +1,10 @@
-//! The clients: a Kafka producer and consumer, a writer and a reader on every node, and an exporter
-//! of snapshots. They ride out any fault, and record every attempt and every answer.
+//! The clients: a Kafka producer and consumer, a writer and a reader on every node, a writer that
+//! hedges, and an exporter of snapshots.
+//! They ride out any fault, and record every attempt and every answer.
 
 mod http;
 mod kafka;
+mod keyed;
 mod snapshots;
 
 use std::collections::VecDeque;
@@ -112,6 +114,7 @@ impl Clients {
                 load.spawn(node.clone().write(shared.clone()));
                 load.spawn(node.read(shared.clone()));
             }
+            load.spawn(keyed::send_regularly(shared.clone()));
             load.spawn(snapshots::export_regularly(shared.clone()));
             load.spawn(snapshots::interrupt_regularly(shared.clone()));
             anyhow::Ok(())

@@ -1,0 +1,47 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import ledgerline.client.Client;
+import ledgerline.client.LedgerlineException;
+
+/** Puts the Java library behind the protocol that support.py describes. */
+public class Driver {
+    private static final PrintStream OUT = new PrintStream(System.out, true, UTF_8);
+
+    public static void main(String[] arguments) throws Exception {
+        var builder = Client.builder(List.of(arguments[0].split(",")))
+            .token(arguments[1].isEmpty() ? null : arguments[1])
+            .timeout(Duration.ofSeconds(Long.parseLong(arguments[3])))
+            .batchesInFlight(Integer.parseInt(arguments[4]))
+            .bufferBytes(Long.parseLong(arguments[5]));
+        if (!arguments[2].isEmpty()) {
+            builder.trust(Path.of(arguments[2]));
+        }
+        var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        try (Client client = builder.build()) {
+            int count = 0;
+            for (String line; (line = input.readLine()) != null; ) {
+                int number = count++;
+                String[] words = line.split(" ", 2);
+                try {
+                    if (words[0].equals("read")) {
+                        report(number, client.read(words[1]).strip(), null);
+                    } else {
+                        client.send(words[0], words[1]).whenComplete((result, error) -> report(number, result, error));
+                    }
+                } catch (LedgerlineException error) {
+                    report(number, null, error);
+                }
+            }
+        }
+    }
+
+    private static void report(int number, String result, Throwable error) {
+        OUT.println(number + (error == null ? " ok " + result : " " + error.getClass().getSimpleName() + " " + error.getMessage()));
+    }
+}

@@ -1,0 +1,37 @@
+"""Puts the Python library behind the protocol that support.py describes."""
+
+import json
+import ssl
+import sys
+import threading
+
+from ledgerline_client import Client, LedgerlineError
+
+urls, token, ca, timeout_s, batches_in_flight, buffer_bytes = sys.argv[1:]
+printing = threading.Lock()
+
+
+def report(number, get):
+    try:
+        outcome = "ok " + json.dumps(get())
+    except LedgerlineError as error:
+        outcome = f"{type(error).__name__} {error}"
+    with printing:
+        print(number, outcome, flush=True)
+
+
+with Client(urls.split(","), token=token, ssl_context=ssl.create_default_context(cafile=ca) if ca else None,
+            timeout=int(timeout_s), batches_in_flight=int(batches_in_flight), buffer_bytes=int(buffer_bytes)) as client:
+    for number, line in enumerate(sys.stdin):
+        stream, text = line.rstrip("\n").split(" ", 1)
+        if stream == "read":
+            rows = [(row["table"], row["key"]) for row in json.loads(text)["rows"]]
+            report(number, lambda: {"rows": client.read(*rows)})
+            continue
+        try:
+            future = client.send(stream, json.loads(text))
+        except LedgerlineError as error:
+            with printing:
+                print(number, type(error).__name__, error, flush=True)
+        else:
+            future.add_done_callback(lambda future, number=number: report(number, future.result))

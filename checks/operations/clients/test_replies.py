@@ -1,0 +1,131 @@
+"""What the libraries send, and what they conclude from replies that a real ledger seldom gives."""
+
+import json
+import socket
+import threading
+import time
+import unittest
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import NamedTuple
+
+from support import PATIENCE_S, Driver
+
+OVERLOADED = (429, b'{"error":"overloaded"}')
+UNAVAILABLE = (503, b'{"error":"unavailable"}')
+UNKNOWN = (504, b'{"error":"outcome_unknown"}')
+EXPIRED = (504, b'{"error":"outcome_unknown","expired":true}')
+FORBIDDEN = (403, b'{"error":"forbidden"}')
+HANG_UP, ECHO = "hang up", "echo"
+
+
+class Copy(NamedTuple):
+    port: int
+    key: str
+    time: str
+    body: bytes
+
+
+class Replies:
+    def serve(self, reply_to, nodes=1):
+        """Starts nodes that share a script, which gets each copy's number. Returns their addresses."""
+        self.copies, lock = [], threading.Lock()
+        copies = self.copies
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                with lock:
+                    number = len(copies)
+                    key, sent = self.headers["Idempotency-Key"], self.headers["Idempotency-Time"]
+                    copies.append(Copy(self.server.server_port, key, sent, body))
+                reply = reply_to(number)
+                self.close_connection = reply == HANG_UP
+                if reply != HANG_UP:
+                    status, answer = (200, body) if reply == ECHO else reply
+                    self.wfile.write(b"HTTP/1.1 %d Scripted\r\nContent-Length: %d\r\n\r\n%s" % (status, len(answer), answer))
+
+        servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(nodes)]
+        for server in servers:
+            threading.Thread(target=server.serve_forever, args=(0.02,), daemon=True).start()
+            self.addCleanup(server.server_close)
+            self.addCleanup(server.shutdown)
+        return [f"http://127.0.0.1:{server.server_port}" for server in servers]
+
+    def send_one(self, urls, **settings):
+        [outcome] = Driver(self, self.language, urls, **settings).send("s", {"name": "Zoë"}).finish()
+        return outcome
+
+    def kind_after(self, *script, **settings):
+        return self.send_one(self.serve(lambda number: script[min(number, len(script) - 1)]), **settings)[0]
+
+    def test_retries_have_the_same_key_time_and_body(self):
+        script = [HANG_UP, OVERLOADED, UNAVAILABLE, UNKNOWN, (502, b"a proxy"), ECHO]
+        self.assertEqual(self.send_one(self.serve(script.__getitem__)), ("ok", {"name": "Zoë"}))
+        [copy] = set(self.copies)
+        self.assertTrue(copy.key)
+        self.assertAlmostEqual(int(copy.time) / 1000, time.time(), delta=PATIENCE_S)
+
+    def test_a_slow_copy_is_hedged_to_another_node_and_still_counts(self):
+        hedged = threading.Event()
+
+        def reply_to(number):
+            if number == 0:
+                return hedged.wait(PATIENCE_S) and ECHO
+            hedged.set()
+            return UNAVAILABLE
+
+        self.assertEqual(self.send_one(self.serve(reply_to, nodes=2))[0], "ok")
+        first, second = self.copies[:2]
+        self.assertNotEqual(first.port, second.port)
+        self.assertEqual(first[1:], second[1:])
+
+    def test_an_event_is_not_applied_only_if_every_copy_was_refused(self):
+        self.assertEqual(self.kind_after(OVERLOADED, UNAVAILABLE, FORBIDDEN), "NotApplied")
+        for doubt in [HANG_UP, UNKNOWN, (503, b"a proxy")]:
+            self.assertEqual(self.kind_after(doubt, UNAVAILABLE, FORBIDDEN), "OutcomeUnknown", doubt)
+
+    def test_an_expired_request_is_unknown_and_is_not_sent_again(self):
+        self.assertEqual(self.kind_after(EXPIRED, ECHO), "OutcomeUnknown")
+
+    def test_an_answer_with_too_many_results_is_not_believed(self):
+        self.assertEqual(self.kind_after((200, b"{}\n{}\n")), "OutcomeUnknown")
+
+    def test_a_timeout_is_unknown_only_if_a_node_may_have_the_request(self):
+        with socket.socket() as node:
+            node.bind(("127.0.0.1", 0))
+            urls = [f"http://127.0.0.1:{node.getsockname()[1]}"]
+            # The deadline can fall while a copy is connecting, which is a doubt too. So one refusal must do.
+            driver = Driver(self, self.language, urls, timeout_s=2, batches_in_flight=8)
+            for stream in "abcdefgh":
+                driver.send(stream, {})
+            self.assertIn("NotApplied", [kind for kind, _ in driver.finish()])
+            node.listen()
+            self.assertEqual(self.send_one(urls, timeout_s=2)[0], "OutcomeUnknown")
+
+    def test_events_gather_into_bounded_batches_with_a_key_each(self):
+        events = [{"n": n} for n in range(5000)] + [{"n": n, "pad": "x" * 400_000} for n in range(8)]
+        all_sent = threading.Event()
+        driver = Driver(self, self.language, self.serve(lambda _: all_sent.wait(PATIENCE_S) and ECHO))
+        driver.send("s", *events)
+        all_sent.set()
+        self.assertTrue(driver.finish() == [("ok", event) for event in events])
+        batches = list({copy.key: copy.body.splitlines() for copy in self.copies}.values())
+        self.assertTrue([json.loads(line) for lines in batches for line in lines] == events)
+        self.assertEqual(max(map(len, batches)), 1000)
+        self.assertLessEqual(max(sum(map(len, lines)) for lines in batches), 1 << 20)
+
+    def test_the_buffer_holds_no_more_than_its_bytes(self):
+        driver = Driver(self, self.language, self.serve(lambda _: time.sleep(0.05) or ECHO), buffer_bytes=40_000)
+        outcomes = driver.send("s", *[{"pad": "x" * 10_000}] * 50).finish()
+        self.assertEqual({kind for kind, _ in outcomes}, {"ok"})
+        self.assertLessEqual(max(len(copy.body) for copy in self.copies), 40_000)
+
+
+class Python(Replies, unittest.TestCase):
+    language = "python"
+
+
+class Java(Replies, unittest.TestCase):
+    language = "java"

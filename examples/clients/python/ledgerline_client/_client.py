@@ -1,0 +1,145 @@
+"""Queues each stream's events, and sends whatever has gathered whenever a sender is free."""
+
+import json
+import ssl
+import threading
+import time
+import uuid
+from collections import deque
+from concurrent.futures import Future
+from typing import Iterable, NamedTuple, Optional, Union
+from urllib.parse import quote
+
+from ._errors import LedgerlineError, NotApplied, OutcomeUnknown
+from ._gateways import Gateways
+
+MAX_BATCH_LINES = 1000
+MAX_BATCH_BYTES = MAX_EVENT_BYTES = 1 << 20
+# About what a waiting event costs beside its text. Most of that is its future.
+EVENT_OVERHEAD_BYTES = 2048
+
+
+class Pending(NamedTuple):
+    line: bytes
+    deadline: float
+    future: Future
+
+
+class Client:
+    """A connection to a ledger, which threads may share. Close it, or use it in a `with` statement.
+
+    urls: the nodes' HTTP addresses. Give all of them, or at least three.
+    token: a token with the role `write`, or `read` if the client only reads.
+    ssl_context: by default, one that trusts the system's authorities.
+    timeout: how many seconds to keep trying. Keep it under the ledger's idempotency window.
+    hedge_after: the least seconds before a further node gets a copy of a slow request, or None for never.
+    batches_in_flight: for each stream. Only with 1 do a stream's events run in the order of sending.
+    buffer_bytes: `send` waits while events without a result take this much memory.
+    """
+
+    def __init__(self, urls: Iterable[str], *, token: Optional[str] = None,
+                 ssl_context: Optional[ssl.SSLContext] = None, timeout: float = 60,
+                 hedge_after: Optional[float] = 0.025, batches_in_flight: int = 1, buffer_bytes: int = 32 << 20):
+        if timeout <= 0 or batches_in_flight < 1 or buffer_bytes < 1:
+            raise ValueError("timeout, batches_in_flight and buffer_bytes must be positive")
+        urls = [urls] if isinstance(urls, str) else urls
+        self._gateways = Gateways(urls, token, ssl_context or ssl.create_default_context(), hedge_after)
+        self._timeout, self._batches_in_flight, self._buffer_bytes = timeout, batches_in_flight, buffer_bytes
+        self._queues, self._senders, self._used_bytes, self._is_closed = {}, [], 0, False
+        self._changed = threading.Condition()
+
+    def send(self, stream: str, event: Union[dict, str, bytes]) -> "Future[dict]":
+        """Queues an event, which is a dictionary or one line of JSON, and returns the future of its result.
+
+        The future fails with NotApplied or OutcomeUnknown. Its callbacks run on the thread that sends the
+        stream's batches, so they must not block. This call raises NotApplied if the buffer stays full.
+        """
+        line = json.dumps(event, separators=(",", ":")) if isinstance(event, dict) else event
+        line = line.encode() if isinstance(line, str) else bytes(memoryview(line))
+        if b"\n" in line or len(line) > MAX_EVENT_BYTES:
+            raise ValueError("an event is one line of at most 1 MiB, with no newline at its end")
+        cost, future = len(line) + EVENT_OVERHEAD_BYTES, Future()
+
+        def may_go_on():
+            return self._is_closed or not self._used_bytes or self._used_bytes + cost <= self._buffer_bytes
+
+        with self._changed:
+            if not self._changed.wait_for(may_go_on, self._timeout):
+                raise NotApplied(f"the buffer stayed full for {self._timeout} s; the ledger is slow or unreachable")
+            if self._is_closed:
+                raise NotApplied("the client is closed")
+            if stream not in self._queues:
+                self._start_senders(stream)
+            self._used_bytes += cost
+            self._queues[stream].append(Pending(line, time.monotonic() + self._timeout, future))
+            self._changed.notify_all()
+        return future
+
+    def read(self, *rows: tuple) -> list:
+        """Reads rows, each named as `(table, key)`, at one point of the serial order. A missing one is None."""
+        body = json.dumps({"rows": [{"table": table, "key": key} for table, key in rows]}).encode()
+        return json.loads(self._gateways.post("/v1/reads", {}, body, time.monotonic() + self._timeout))["rows"]
+
+    def close(self) -> None:
+        """Takes no more events, and waits until every future is done."""
+        with self._changed:
+            self._is_closed = True
+            self._changed.notify_all()
+        for sender in self._senders:
+            sender.join()
+        self._gateways.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def _start_senders(self, stream):
+        path, queue = f"/v1/streams/{quote(stream, safe='')}/batch", deque()
+        self._queues[stream] = queue
+        for _ in range(self._batches_in_flight):
+            sender = threading.Thread(target=self._send_batches, args=(path, queue), daemon=True)
+            sender.start()
+            self._senders.append(sender)
+
+    def _send_batches(self, path, queue):
+        while taken := self._take(queue):
+            wanted, now = [it for it in taken if it.future.set_running_or_notify_cancel()], time.monotonic()
+            # Deadlines rise along the queue, so the late events are the first ones.
+            batch = [it for it in wanted if it.deadline > now]
+            late = NotApplied(f"the event waited {self._timeout} s behind others, and was never sent")
+            outcomes = [late] * (len(wanted) - len(batch)) + (self._post(path, batch) if batch else [])
+            with self._changed:
+                self._used_bytes -= sum(len(it.line) + EVENT_OVERHEAD_BYTES for it in taken)
+                self._changed.notify_all()
+            for pending, outcome in zip(wanted, outcomes):
+                if isinstance(outcome, LedgerlineError):
+                    pending.future.set_exception(outcome)
+                else:
+                    pending.future.set_result(outcome)
+
+    def _take(self, queue):
+        """The next batch, which is empty only once the client is closed and nothing is left."""
+        with self._changed:
+            self._changed.wait_for(lambda: queue or self._is_closed)
+            batch, size = [], 0
+            while queue and len(batch) < MAX_BATCH_LINES and size + len(queue[0].line) <= MAX_BATCH_BYTES:
+                size += len(queue[0].line)
+                batch.append(queue.popleft())
+            return batch
+
+    def _post(self, path, batch):
+        """A result or an error for each event."""
+        headers = {"Content-Type": "application/x-ndjson", "Idempotency-Key": str(uuid.uuid4()),
+                   "Idempotency-Time": str(int(time.time() * 1000))}
+        try:
+            answer = self._gateways.post(path, headers, b"".join(it.line + b"\n" for it in batch), batch[-1].deadline)
+            results = [json.loads(line) for line in answer.splitlines()]
+            if len(results) != len(batch):
+                raise ValueError(f"there are {len(results)} results for {len(batch)} events")
+            return results
+        except LedgerlineError as error:
+            return [error] * len(batch)
+        except Exception as error:
+            return [OutcomeUnknown(f"{path} may or may not take effect ({error!r})")] * len(batch)

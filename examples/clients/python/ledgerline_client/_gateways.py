@@ -1,0 +1,169 @@
+"""Gets one request answered, whichever node fails.
+
+A copy that fails is replaced, and one that is slow is joined by another to a different node. Copies
+that lose the race run on, which marks a silent node as busy, so that later requests avoid it.
+"""
+
+import http.client
+import json
+import queue
+import random
+import ssl
+import threading
+import time
+from typing import NamedTuple, Optional
+from urllib.parse import urlsplit
+
+from ._errors import NotApplied, OutcomeUnknown
+
+MAX_COPIES = 3
+# A node with so many copies under way gets no hedges, which bounds what a silent node holds up.
+BUSY_COPIES = 32
+COPY_TIMEOUT_S = 10
+SHUNNED_FOR_S = 1
+# A node closes a connection that has been idle for 120 s.
+LONGEST_IDLE_S = 60
+
+
+class Reply(NamedTuple):
+    """What became of one copy: an answer, or else a problem."""
+
+    answer: Optional[bytes] = None
+    problem: str = ""
+    may_have_run: bool = False
+    is_lasting: bool = False
+
+
+class Node:
+    def __init__(self, url, ssl_context):
+        self.url, self.parts, self.ssl_context = url, urlsplit(url), ssl_context
+        if self.parts.scheme not in ("http", "https") or not self.parts.hostname:
+            raise ValueError(f"{url!r} is not a node's address; write it as https://HOST:PORT")
+        self.copies, self.shunned_until, self.idle = 0, 0.0, []
+
+    def connect(self):
+        if self.parts.scheme == "http":
+            connection = http.client.HTTPConnection(self.parts.netloc, timeout=COPY_TIMEOUT_S)
+        else:
+            connection = http.client.HTTPSConnection(
+                self.parts.netloc, timeout=COPY_TIMEOUT_S, context=self.ssl_context)
+        try:
+            connection.connect()
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+
+class Gateways:
+    def __init__(self, urls, token, ssl_context, hedge_after):
+        self._nodes = [Node(url, ssl_context) for url in urls]
+        if not self._nodes:
+            raise ValueError("give the address of at least one node")
+        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+        self._hedge_after = hedge_after
+        self._most_copies = 1 if hedge_after is None else min(MAX_COPIES, len(self._nodes))
+        self._median = 0.02
+        self._is_closed = False
+        self._lock = threading.Lock()
+
+    def post(self, path, headers, body, deadline):
+        """Returns the body of the first 200. It must be safe for the request to arrive several times."""
+        replies, asked = queue.SimpleQueue(), []
+        began = next_copy = time.monotonic()
+        failures, lasting, may_have_run, problem = 0, 0, False, "no node answered in time"
+        while (now := time.monotonic()) < deadline:
+            # One node may have an old token or certificate, so a lasting problem gets a second opinion.
+            is_hopeless = lasting >= min(2, len(self._nodes))
+            if is_hopeless and not asked:
+                break
+            may_send = not is_hopeless and len(asked) < self._most_copies
+            if may_send and now >= next_copy:
+                if node := self._choose(asked):
+                    asked.append(node)
+                    copy = (node, path, {**self._headers, **headers}, body, replies)
+                    threading.Thread(target=self._send_copy, args=copy, daemon=True).start()
+                # Following the median keeps a ledger that is slow everywhere from getting everything twice.
+                next_copy = now + max(self._hedge_after or 0, 1.5 * self._median) * len(asked) ** 2
+                continue
+            try:
+                node, reply = replies.get(timeout=(min(next_copy, deadline) if may_send else deadline) - now)
+            except queue.Empty:
+                continue
+            asked.remove(node)
+            if reply.answer is not None:
+                self._median *= 1.05 if time.monotonic() - began > self._median else 0.95
+                return reply.answer
+            if reply.is_lasting or not lasting:
+                problem = f"{node.url}: {reply.problem}"
+            may_have_run |= reply.may_have_run
+            lasting += reply.is_lasting
+            # One failure points at a node, and several at the whole ledger.
+            next_copy = time.monotonic() + min(0.02 * failures, 0.5) * random.uniform(0.5, 1)
+            failures += 1
+        if may_have_run or asked:
+            raise OutcomeUnknown(f"{path} may or may not take effect; read the tables to find out ({problem})")
+        raise NotApplied(f"{path} had no effect ({problem})")
+
+    def close(self):
+        with self._lock:
+            self._is_closed = True
+            for node in self._nodes:
+                while node.idle:
+                    node.idle.pop()[0].close()
+
+    def _choose(self, asked):
+        """The node with the fewest copies under way, among those that have not failed lately."""
+        with self._lock:
+            now = time.monotonic()
+            others = [node for node in self._nodes if node not in asked and (not asked or node.copies < BUSY_COPIES)]
+            node = min(others, key=lambda it: (max(it.shunned_until, now), it.copies, random.random()), default=None)
+            if node:
+                node.copies += 1
+            return node
+
+    def _send_copy(self, node, path, headers, body, replies):
+        reply = self._exchange(node, path, headers, body)
+        with self._lock:
+            node.copies -= 1
+            if reply.answer is None:
+                node.shunned_until = time.monotonic() + SHUNNED_FOR_S
+        replies.put((node, reply))
+
+    def _exchange(self, node, path, headers, body):
+        try:
+            connection = self._take_idle(node) or node.connect()
+        except Exception as error:
+            return Reply(problem=repr(error), is_lasting=isinstance(error, ssl.SSLCertVerificationError))
+        try:
+            connection.request("POST", node.parts.path.rstrip("/") + path, body, headers)
+            response = connection.getresponse()
+            status, answer = response.status, response.read()
+        except Exception as error:
+            connection.close()
+            return Reply(problem=repr(error), may_have_run=True)
+        with self._lock:
+            if response.will_close or self._is_closed:
+                connection.close()
+            else:
+                node.idle.append((connection, time.monotonic()))
+        return Reply(answer) if status == 200 else _judge(status, answer)
+
+    def _take_idle(self, node):
+        with self._lock:
+            while node.idle and time.monotonic() - node.idle[0][1] > LONGEST_IDLE_S:
+                node.idle.pop(0)[0].close()
+            return node.idle.pop()[0] if node.idle else None
+
+
+def _judge(status, body):
+    problem = f"{status} {body[:1000].decode(errors='replace')}"
+    try:
+        error = dict(json.loads(body))
+    except (ValueError, TypeError):
+        error = {}
+    if status >= 500:
+        # A proxy may say 503 of a request that it has passed on, so only the ledger's own word counts.
+        was_refused = status == 503 and error.get("error") == "unavailable"
+        return Reply(problem=problem, may_have_run=not was_refused, is_lasting=error.get("expired") is True)
+    return Reply(problem=problem, is_lasting=status not in (408, 429))

@@ -64,6 +64,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [chaos](chaos.md): real processes under faults, checked from outside.
 - [whose-repeat](whose-repeat.md): how the independent check tells a producer's repeat from the ledger's.
 - [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.
+- [hedging-clients](hedging-clients.md): when and where clients send a second copy, and how its effect is checked.
 - [load-batching](load-batching.md): the load goes to Kafka every 10 ms, compressed.
 - [busy-hosts](busy-hosts.md): measuring on VMs that lose time to their hosts, and sending brokers fewer requests.
 - [one-machine-tuning](one-machine-tuning.md): brokers and nodes that share one disk.

@@ -71,7 +71,12 @@ fn an_existing_cluster_passes_unless_it_holds_other_money_or_stalls() {
         let from = tables.path().to_str().unwrap();
         ledger.run(&[&["chaos", "--from", from, "--dir", dir][..], &load].concat())
     };
-    assert!(observe("first", "300").unwrap().starts_with("chaos passed"));
+    let verdict = observe("first", "300").unwrap();
+    assert!(verdict.starts_with("chaos passed"));
+    assert!(
+        !verdict.contains(" 0 answers repeated") && !verdict.contains(" 0 reuses"),
+        "{verdict}"
+    );
 
     let positions = tables.path().join("fx_positions.csv");
     let richer = fs::read_to_string(&positions).unwrap().replace("USD,1", "USD,2");

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Checks what surrounds the binary: alert rules, deployment files, example clients and the console.
+# Checks what surrounds the binary: alert rules, deployment files, clients and the console.
 # On Debian it installs the tools that it lacks.
 #
-#   checks/operations/run.sh LEDGERLINE [SCREENSHOT.png]
+#   checks/operations/run.sh LEDGERLINE [SCREENSHOT.png]    # the binary `bank` must lie beside LEDGERLINE
 set -euo pipefail
 ledgerline=$(realpath "$1")
 screenshot=${2:+$(realpath "$2")}
@@ -24,6 +24,7 @@ install_tools() {
   command -v javac >/dev/null || missing+=(default-jdk-headless)
   "$python" -c 'import selenium' 2>/dev/null || missing+=(python3-selenium)
   "$python" -c 'import confluent_kafka' 2>/dev/null || missing+=(python3-confluent-kafka)
+  "$python" -c 'import pip, setuptools, wheel' 2>/dev/null || missing+=(python3-pip python3-setuptools python3-wheel)
   if [ ${#missing[@]} -eq 0 ] && command -v promtool >/dev/null; then return; fi
   if ! command -v apt-get >/dev/null; then
     echo "Install promtool and what Debian calls: ${missing[*]}" >&2
@@ -95,4 +96,5 @@ install_tools
 check_alerts
 check_deployment
 check_clients
+checks/operations/clients/run.sh "$(dirname "$ledgerline")/bank"
 check_console

@@ -11,7 +11,7 @@ trap 'rm -rf "$scratch"' EXIT
 
 # Both builds write beside their sources.
 cp -r ../../../examples/clients/{python,java} "$scratch"
-"$python" -m pip install --quiet --root-user-action ignore --no-index --no-build-isolation \
+PIP_ROOT_USER_ACTION=ignore "$python" -m pip install --quiet --no-index --no-build-isolation \
   --target "$scratch/installed" "$scratch/python"
 mvn --quiet --batch-mode --file "$scratch/java/pom.xml" package
 jars=("$scratch"/java/target/*.jar)

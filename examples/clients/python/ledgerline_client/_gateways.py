@@ -101,7 +101,8 @@ class Gateways:
             # One failure points at a node, and several at the whole ledger.
             next_copy = time.monotonic() + min(0.02 * failures, 0.5) * random.uniform(0.5, 1)
             failures += 1
-        if may_have_run or asked:
+        # Only reads have no key, and they change nothing.
+        if "Idempotency-Key" in headers and (may_have_run or asked):
             raise OutcomeUnknown(f"{path} may or may not take effect; read the tables to find out ({problem})")
         raise NotApplied(f"{path} had no effect ({problem})")
 

@@ -100,7 +100,7 @@ public final class Client implements AutoCloseable {
     /**
      * Reads rows at one point of the serial order. It takes and returns the JSON of {@code POST /v1/reads}.
      *
-     * @throws LedgerlineException if there is no answer; a read is always safe to repeat
+     * @throws NotApplied if there is no answer
      */
     public String read(String request) throws InterruptedException {
         return gateways.post("/v1/reads", Map.of(), request.getBytes(UTF_8), deadline());

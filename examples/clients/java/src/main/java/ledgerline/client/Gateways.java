@@ -124,7 +124,8 @@ final class Gateways {
             long pause = Math.min(20L * failures++, 500) * MILLISECOND;
             nextCopy = System.nanoTime() + (long) (pause * ThreadLocalRandom.current().nextDouble(0.5, 1));
         }
-        if (mayHaveRun || !asked.isEmpty()) {
+        // Only reads have no key, and they change nothing.
+        if (headers.containsKey("Idempotency-Key") && (mayHaveRun || !asked.isEmpty())) {
             throw new OutcomeUnknown(path + " may or may not take effect; read the tables to find out (" + problem + ")");
         }
         throw new NotApplied(path + " had no effect (" + problem + ")");

@@ -14,7 +14,7 @@ A verdict is dangerous, too. It changes the outcome of an event that is already 
 | A marker in a mapped file | It also survives SIGKILL, but then blames innocent events, and a page under write-back can stall its writer. |
 | Replay carefully after any unclean end | The first crash names nothing, and every kill would slow recovery. |
 | Ask the sequencer which event an executor's *n*th transaction is | It needs messages, just when the executor's process has died. |
-| **Chosen:** each thread stores 16 words before a call; a watchdog and a handler of SIGABRT read them | Each transaction carries about 8 bytes of origin. It needs `unsafe`, in one file. |
+| **Chosen:** each thread stores 16 words before a call; a watchdog and a handler of SIGABRT read them | A call costs 12 to 13 ns more, timed alone in a loop, and an event makes two. Each transaction carries about 8 bytes of origin. It needs `unsafe`, in one file. |
 
 ## Failing again
 
@@ -41,7 +41,11 @@ needs them before it comes to the event, and a stuck ledger orders nothing.
   trace, so neither shows in Kafka. Hence the record of long calls that did return, and of each node's build.
 - *"Give the trial a larger stack, to be safe."* Then an event that needs a size between the two crashes the nodes and passes its trial. With
   equal stacks that gap is only the engine's own few frames, and it errs towards refusing.
+- *"The handshake is enough for a node that was given up."* With one shard, such a node needs no peer, and could finish the event by itself. So
+  a node that returns from a long call also looks for new cases, and discards the outcome if there is one.
 - *"Epoch and position name an event."* A batch is declared before it is durable, and a rival can win. A `declare` is also named by its batch's digest.
 
 **What catches its kind.** `crates/ledgerline/tests/poison` runs hangs, overflows and aborts at every stage on real processes, and each refusal.
+We removed four checks in turn at `1cd83cf`. Without the record of long calls, the look at Kafka or the look at parts, the matching test saw an
+answered event rejected. Without the fence, a node that had been given up woke, and the ledger halted as diverged.
 The simulation applies standing verdicts under faults, but does not model the command.

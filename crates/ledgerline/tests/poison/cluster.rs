@@ -160,3 +160,21 @@ pub fn an_event_whose_result_is_published_is_not_rejected() {
     produce(&ledger, 2, &[HEALTHY]);
     assert_eq!(results(&ledger, 2, 2)[1]["count"], 2);
 }
+
+pub fn a_posted_event_whose_result_reached_kafka_is_not_rejected() {
+    let ledger = start();
+    let gate = ledger.kafka.dir().join("gate");
+    File::create(&gate).unwrap();
+    let result: Value =
+        serde_json::from_str(&ledger.nodes[0].post(POST, &waiting_for(&gate))).unwrap();
+    let lane = (result["position"].as_u64().unwrap() / 1_000_000) as i32;
+    let consumer: BaseConsumer = client(&ledger).create().unwrap();
+    let end = || consumer.fetch_watermarks("bumps.posted", lane, PATIENCE).ok();
+    eventually("it is in Kafka", || end().filter(|(_, end)| *end == 1));
+
+    ledger.kill_nodes();
+    fs::remove_file(&gate).unwrap();
+    let (name, _) = suspect(&ledger, 2);
+    assert_eq!(name, name_of(&result));
+    assert_holds(&reject(&ledger, &name, &["--wait", "15"]).unwrap_err(), "has given results");
+}

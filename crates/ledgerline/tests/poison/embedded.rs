@@ -137,7 +137,7 @@ pub fn a_hang_at_any_stage_is_named_and_rejected_without_a_restart() {
         assert_holds(&message, &event);
         assert_holds(&message, if stage == "apply" { "applying" } else { "declaring" });
         assert_holds(&site.run(&["status"]).unwrap(), &message);
-        assert_holds(&site.log(), &format!("event {name} (bumps"));
+        assert_holds(&site.log(), &format!("event {name} (bumps, posted)"));
         assert!(!site.log().contains(&event), "the log holds a client's data");
 
         assert_holds(&site.reject(&name).unwrap(), "did not return within 10 s");

@@ -42,6 +42,7 @@ fn main() -> ExitCode {
         embedded::an_event_that_an_earlier_build_answered_is_not_rejected,
         cluster::poison_events_get_one_result_each_which_outlasts_wiped_disks_and_a_resize,
         cluster::a_paused_node_blocks_a_verdict_and_if_given_up_rejoins_without_diverging,
+        cluster::a_posted_event_whose_result_reached_kafka_is_not_rejected,
         cluster::an_event_whose_result_is_published_is_not_rejected,
     ];
     let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);

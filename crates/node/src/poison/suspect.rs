@@ -123,7 +123,14 @@ impl fmt::Display for Suspect<'_> {
             CallKind::Declare { .. } => " parsing or declaring",
             CallKind::Apply => " applying",
         })?;
-        write!(f, " event {call} ({stream}, partition {}, offset {offset}). ", partition.index)?;
+        match partition.is_posted() {
+            true => write!(f, " event {call} ({stream}, posted). ")?,
+            false => write!(
+                f,
+                " event {call} ({stream}, partition {}, offset {offset}). ",
+                partition.index
+            )?,
+        }
         write!(f, "Fix the application, or with every node started, run `poison reject {call}`")
     }
 }

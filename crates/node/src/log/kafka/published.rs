@@ -20,6 +20,24 @@ use crate::identity::Identity;
 const ONE_BATCH: FetchLimits =
     FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
 
+/// What matters here of a result.
+#[derive(Deserialize)]
+struct Stamp {
+    epoch: Epoch,
+}
+
+impl Stamp {
+    /// Reads a result, or a posted event with its result.
+    fn read(json: &[u8]) -> Option<Stamp> {
+        #[derive(Deserialize)]
+        struct Posted {
+            result: Stamp,
+        }
+        let posted = |_| serde_json::from_slice(json).map(|posted: Posted| posted.result);
+        serde_json::from_slice(json).or_else(posted).ok()
+    }
+}
+
 /// For each lane, the epoch of its newest result that a consumer can read.
 pub async fn published_epochs(
     config: &KafkaConfig,
@@ -29,8 +47,8 @@ pub async fn published_epochs(
     let (client, names) = (config.client()?, TopicNames::new(config, application));
     let producer_id = identity.kafka.as_ref().context("the ledger has no topics")?.producer_id;
     let mut epochs = BTreeMap::<LaneId, Epoch>::new();
-    for stream in names.streams() {
-        let topic = names.results(stream);
+    let topics = |stream| [(names.results(stream), Some(stream)), (names.posted(stream), None)];
+    for (topic, source) in names.streams().flat_map(topics) {
         let starts = client.offsets(topic, OffsetOf::Start).await?;
         let ends = client.offsets(topic, OffsetOf::End).await?;
         for (index, (start, end)) in (0_u32..).zip(starts.into_iter().zip(ends)) {
@@ -38,8 +56,8 @@ pub async fn published_epochs(
             let last = last_epoch(&client, &partition, start..end, producer_id).await;
             let last =
                 last.with_context(|| format!("cannot read the last result in {partition}"))?;
-            let newest =
-                epochs.entry(identity.layout.lane_of(Partition { stream, index })).or_default();
+            let lane_of = |stream| identity.layout.lane_of(Partition { stream, index });
+            let newest = epochs.entry(source.map_or(LaneId(index as u16), lane_of)).or_default();
             *newest = last.max(*newest);
         }
     }
@@ -53,10 +71,6 @@ async fn last_epoch(
     mut offsets: std::ops::Range<i64>,
     producer_id: i64,
 ) -> Result<Epoch> {
-    #[derive(Deserialize)]
-    struct Stamp {
-        epoch: Epoch,
-    }
     let topic_id = client.topic(&partition.topic).await?.id;
     let connection = client.connect_to_leader(partition).await?;
     let leader = client.metadata().leader(partition).context("it has no leader")?;
@@ -74,7 +88,7 @@ async fn last_epoch(
         if batch.producer_id() == producer_id {
             let mut last = None;
             let _ = batch.read(&mut Scratch::default(), from.offset, |record| {
-                last = record.value.and_then(|json| serde_json::from_slice::<Stamp>(json).ok());
+                last = record.value.and_then(Stamp::read);
                 ControlFlow::Continue(())
             })?;
             return Ok(last.context("it is no result")?.epoch);

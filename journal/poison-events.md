@@ -43,6 +43,8 @@ needs them before it comes to the event, and a stuck ledger orders nothing.
   equal stacks that gap is only the engine's own few frames, and it errs towards refusing.
 - *"The handshake is enough for a node that was given up."* With one shard, such a node needs no peer, and could finish the event by itself. So
   a node that returns from a long call also looks for new cases, and discards the outcome if there is one.
+- *"The operator just starts the nodes again."* `local up` waited for them to be ready, which they never are, and Ctrl-C then stopped them.
+  Our tests started nodes by other means. It now says what holds the ledger, and leaves the nodes running.
 - *"Epoch and position name an event."* A batch is declared before it is durable, and a rival can win. A `declare` is also named by its batch's digest.
 
 **What catches its kind.** `crates/ledgerline/tests/poison` runs hangs, overflows and aborts at every stage on real processes, and each refusal.

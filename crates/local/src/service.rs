@@ -39,6 +39,10 @@ pub trait Service: Sync {
     fn prepare(&self) -> Result<Command>;
     /// Whether it answers requests now.
     fn is_serving(&self) -> bool;
+    /// Why it will not serve until somebody acts, if it says so.
+    fn obstacle(&self) -> Option<String> {
+        None
+    }
 }
 
 /// How long started processes live.
@@ -117,6 +121,9 @@ fn attend(
         }
         if service.is_serving() {
             break;
+        }
+        if let Some(obstacle) = service.obstacle() {
+            bail!("{} is running, but {obstacle}", service.name());
         }
         ensure!(
             Instant::now() < deadline,

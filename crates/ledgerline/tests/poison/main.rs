@@ -6,6 +6,7 @@
 mod application;
 mod cluster;
 mod embedded;
+mod local;
 
 use std::fs;
 use std::io::Write;
@@ -43,6 +44,7 @@ fn main() -> ExitCode {
         cluster::poison_events_get_one_result_each_which_outlasts_wiped_disks_and_a_resize,
         cluster::a_paused_node_blocks_a_verdict_and_if_given_up_rejoins_without_diverging,
         cluster::a_posted_event_whose_result_reached_kafka_is_not_rejected,
+        local::a_cluster_without_kafka_comes_up_far_enough_to_reject_an_event,
         cluster::an_event_whose_result_is_published_is_not_rejected,
     ];
     let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);

@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 use super::Shared;
 use super::error::{Error, Kind};
 use crate::config::{Config, NodeConfig};
-use crate::poison::Testimony;
+use crate::poison::{self, Testimony};
 use crate::status::{Overview, Status, Surveyor};
 
 pub(crate) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -185,6 +185,9 @@ pub(super) async fn readiness(State(api): Shared) -> Result<&'static str, Error>
     let mut status = api.desk.status().await;
     if status.is_ready() {
         return Ok("ready\n");
+    }
+    if status.alerts.iter().any(|alert| alert.kind == poison::ALERT) {
+        return Err(Kind::Unavailable.because(poison::UNREADY));
     }
     let reason = status.problems.pop().unwrap_or_else(|| format!("the node is {}", status.phase));
     Err(Kind::Unavailable.because(reason))

@@ -34,6 +34,10 @@ use self::suspect::Suspect;
 use crate::archive::{Archive, ArchiveError, Case, Finding, patiently};
 use crate::status::Alert;
 
+/// The kind of the alert that names a suspect.
+pub(crate) const ALERT: &str = "poison_event";
+/// What `/readyz` says meanwhile. It needs no token, and so tells nothing of the event.
+pub const UNREADY: &str = "the application hangs or crashes on an event, which `status` names";
 /// The stack of every thread that runs the application, on a node and in a trial.
 pub const STACK_BYTES: usize = 8 << 20;
 /// A call is suspected once the watchdog has found it running this many more times, a second apart.
@@ -236,7 +240,7 @@ impl Quarantine {
         let open = all.filter(|it| it.call().epoch > complete && !it.is_judged(&state.cases));
         let by_event: BTreeMap<_, _> = open.map(|it| (it.call().to_string(), it)).collect();
         let alert = |(subject, suspect): (String, &Suspect)| Alert {
-            kind: "poison_event".into(),
+            kind: ALERT.into(),
             subject,
             message: suspect.with_payload(),
         };

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use ledgerline_local::Service;
 use ledgerline_node::config::NodeConfig;
+use ledgerline_node::poison;
 use ledgerline_security::TestFiles;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -52,17 +53,20 @@ impl Node {
 
 /// Whether a `GET` of this route gets a 200.
 pub fn answers_ok(http: SocketAddr, secured: Option<&TestFiles>, route: &str) -> bool {
-    let ask = || -> Result<_> {
-        let socket = TcpStream::connect_timeout(&http, PROBE_TIMEOUT)?;
-        socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
-        let tls = secured.map(|files| files.client().connector()).transpose()?;
-        let mut socket = tls.unwrap_or_default().secure_blocking(socket, &http.to_string())?;
-        socket.write_all(format!("GET {route} HTTP/1.0\r\n\r\n").as_bytes())?;
-        let mut start = *b"HTTP/1.0 ???";
-        socket.read_exact(&mut start)?;
-        Ok(start)
-    };
-    ask().is_ok_and(|start| start.ends_with(b"200"))
+    get(http, secured, route).is_ok_and(|answer| answer.split(' ').nth(1) == Some("200"))
+}
+
+/// The whole answer to a `GET`, from its status line on.
+fn get(http: SocketAddr, secured: Option<&TestFiles>, route: &str) -> Result<String> {
+    let socket = TcpStream::connect_timeout(&http, PROBE_TIMEOUT)?;
+    socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
+    let tls = secured.map(|files| files.client().connector()).transpose()?;
+    let mut socket = tls.unwrap_or_default().secure_blocking(socket, &http.to_string())?;
+    socket.write_all(format!("GET {route} HTTP/1.0\r\n\r\n").as_bytes())?;
+    let mut answer = Vec::new();
+    // What came before an error, such as an abrupt end of TLS, is still an answer.
+    let _ = socket.read_to_end(&mut answer);
+    Ok(String::from_utf8_lossy(&answer).into())
 }
 
 impl Service for Node {
@@ -91,5 +95,10 @@ impl Service for Node {
 
     fn is_serving(&self) -> bool {
         answers_ok(self.http, self.secured.as_ref(), self.probe)
+    }
+
+    fn obstacle(&self) -> Option<String> {
+        let answer = get(self.http, self.secured.as_ref(), self.probe).ok()?;
+        answer.contains(poison::UNREADY).then(|| poison::UNREADY.into())
     }
 }

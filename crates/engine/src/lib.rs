@@ -15,6 +15,7 @@
 mod batch;
 mod boundary;
 mod cadence;
+mod chain;
 mod checkpoint;
 mod codec;
 mod context;
@@ -46,6 +47,7 @@ mod source;
 mod spill;
 mod transaction;
 
+pub use chain::Chain;
 pub use checkpoint::{Checkpoint, LaneState, Part, SourceState};
 pub use codec::Malformed;
 pub use decision::{Decision, Proposal};

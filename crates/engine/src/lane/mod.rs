@@ -132,10 +132,8 @@ impl Lane {
         Ok(())
     }
 
-    fn counts(&self, Batch { header, .. }: &Batch) -> bool {
-        header.lane == self.id()
-            && header.epoch == self.head.epoch.next()
-            && header.follows == self.head.state.digest
+    fn counts(&self, batch: &Batch) -> bool {
+        batch.follows(self.id(), self.head.epoch, self.head.state.digest)
     }
 
     fn check_runs(&self, batch: &Batch, layout: &Layout) -> Result<(), Stop> {

@@ -35,7 +35,7 @@ pub enum Command {
     Node(node::Node),
     /// Runs one of the servers that hold a cluster's order log.
     LogServer(log_server::LogServer),
-    /// Changes which log servers hold the order log.
+    /// Changes the log servers, or moves or recovers the order log.
     #[command(subcommand)]
     OrderLog(order_log::OrderLog),
     /// Shows the progress, lag and health of every node and log server.
@@ -76,7 +76,7 @@ impl Command {
             Self::Serve(options) => serve::run(options, application).await,
             Self::Node(command) => command.run(application).await,
             Self::LogServer(command) => command.run().await,
-            Self::OrderLog(command) => command.run().await,
+            Self::OrderLog(command) => command.run(application).await,
             Self::Status(command) => command.run().await,
             Self::SkipInput(command) => command.run(&application).await,
             Self::Layout(command) => command.run(application).await,

@@ -1,11 +1,15 @@
 //! `order-log`: looking after the log servers.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ledgerline_node::archive::Archive;
 use ledgerline_node::config::Config;
+use ledgerline_node::log::order::{self, Recovery};
+
+use crate::Application;
 
 /// A new log server has to copy each of its lanes, which hold some tens of seconds of events.
 const APPLY_PATIENCE: Duration = Duration::from_secs(600);
@@ -22,12 +26,35 @@ pub enum OrderLog {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Moves the order log of a ledger that Ledgerline 0.1 created from Kafka to the log servers
+    ///
+    /// Stop the nodes and start the log servers first. It is safe to interrupt and to repeat, and
+    /// afterwards only this version's nodes can run the ledger.
+    Migrate {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Makes lanes that have lost their majority for good go on from the best copy that is left
+    ///
+    /// Stop the nodes first, and any log server that is not to take part. The ledger may start again
+    /// only if that copy covers every result in Kafka and every checkpoint; otherwise it stays halted.
+    Recover {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Accepts that the last posted events may be lost, though their clients got results.
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
 }
 
 impl OrderLog {
-    pub(super) async fn run(self) -> Result<()> {
+    pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
         match self {
             OrderLog::Apply { config } => apply(&config).await,
+            OrderLog::Migrate { config } => migrate(&config).await,
+            OrderLog::Recover { config, .. } => recover(&config, &application).await,
         }
     }
 }
@@ -44,5 +71,32 @@ async fn apply(file: &Path) -> Result<()> {
     client.set_servers(&members, replication, APPLY_PATIENCE).await?;
     let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
     println!("Each lane is held by {replication} of {}.", names.join(", "));
+    Ok(())
+}
+
+pub(super) async fn migrate(file: &Path) -> Result<()> {
+    let config = Config::load(file)?;
+    match order::migrate(&config, &Archive::open(&config.store)?).await? {
+        Some(topic) => println!(
+            "The order log is on the log servers. Start the nodes; once they serve, the topic \
+             `{topic}` can be deleted."
+        ),
+        None => println!("The order log is not in Kafka, so there is nothing to move."),
+    }
+    Ok(())
+}
+
+async fn recover(file: &Path, application: &Arc<Application>) -> Result<()> {
+    let config = Config::load(file)?;
+    let archive = Archive::open(&config.store)?;
+    let version = archive.current_identity().await?.version_in(application)?;
+    let Recovery { lanes, epoch } = order::recover(&config, version, &archive).await?;
+    for lane in &lanes {
+        println!("Lane {} goes on from the copy on {}.", lane.lane, lane.from_server);
+    }
+    println!(
+        "The order log is whole up to epoch {epoch}, which covers every result in Kafka and every \
+         checkpoint. A posted event whose result names a later epoch is lost. Start the nodes."
+    );
     Ok(())
 }

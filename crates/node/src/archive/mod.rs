@@ -147,6 +147,14 @@ impl Archive {
         self.objects.create(HALTED, format!("{reason}\n").into()).await.map(drop)
     }
 
+    /// Lets nodes start again, if the ledger is halted for this reason and no other.
+    pub async fn lift_halt(&self, reason: &str) -> Result<()> {
+        if self.objects.get(HALTED).await?.is_some_and(|given| given == format!("{reason}\n")) {
+            self.objects.delete(vec![HALTED.into()]).await?;
+        }
+        self.check_not_halted().await
+    }
+
     /// Fails with [`ArchiveError::Refused`] if the ledger is halted.
     pub async fn check_not_halted(&self) -> Result<()> {
         let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };

@@ -239,10 +239,12 @@ impl Cluster {
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 
-    /// Lists this cluster's nodes in the configuration, and keeps its other settings.
-    pub fn write_nodes(&self) -> Result<()> {
+    /// Lists this cluster's nodes and log servers in the configuration, and keeps its other settings.
+    pub fn write_members(&self) -> Result<()> {
         let mut config: Config = toml::from_str(&fs::read_to_string(self.config_file())?)?;
         config.nodes = self.nodes.iter().map(Node::config).collect();
+        config.log_servers = self.log_servers.iter().map(LogServer::config).collect();
+        config.order_log.lanes = Some(self.shape.lanes);
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 

@@ -7,6 +7,7 @@ mod resize;
 mod shape;
 mod single;
 mod up;
+mod upgrade;
 mod write_back;
 
 use std::path::PathBuf;

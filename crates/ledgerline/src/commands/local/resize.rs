@@ -57,10 +57,10 @@ pub fn finish(old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
     let new = Cluster::new(&old.dir, *shape);
     // A node reads the configuration only as it starts, and must find itself there.
     if !is_approved(&new, application)? {
-        old.write_nodes()?;
+        old.write_members()?;
         start_without_waiting(&old.nodes)?;
     }
-    new.write_nodes()?;
+    new.write_members()?;
     start_without_waiting(&new.nodes)?;
     new.write_listing()?;
     let config = Config::load(&new.config_file())?;
@@ -76,7 +76,7 @@ fn give_up(mut old: Cluster, application: &Arc<Application>) -> Result<Cluster> 
     }
     Handle::current().block_on(change::cancel(application, &Config::load(&old.config_file())?))?;
     (old.shape.next, old.shape.ports) = (None, new.shape.ports.clone());
-    old.write_nodes()?;
+    old.write_members()?;
     settle_on(old, &new)
 }
 

@@ -16,8 +16,8 @@ use ledgerline_security::TestFiles;
 
 use super::cluster::{Cluster, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::this_executable;
-use super::resize;
 use super::shape::ShapeFlags;
+use super::{resize, upgrade};
 use crate::{Application, shutdown_signal};
 
 /// How long an interrupted start may take to notice that its processes are gone, and to clean up.
@@ -81,10 +81,13 @@ impl Up {
 
     fn repair(
         &self,
-        cluster: Cluster,
+        mut cluster: Cluster,
         tuning: Tuning,
         application: &Arc<Application>,
     ) -> Result<Cluster> {
+        if cluster.shape.log_servers == 0 {
+            cluster = upgrade::add_log_servers(cluster, self.shape.log_servers())?;
+        }
         self.shape.check(&cluster.shape).with_context(|| {
             let dir = cluster.dir.display();
             format!("{dir} holds a cluster of another layout; leave those flags out, use `local resize`, or name another --dir")
@@ -95,7 +98,7 @@ impl Up {
         if !cluster.config_file().exists() {
             cluster.write_config(tuning)?;
         }
-        let cluster = match cluster.start_servers() {
+        let cluster = match cluster.start_servers().and_then(|()| upgrade::finish(&cluster)) {
             Ok(()) => resize::finish(cluster, application)?,
             Err(error) => return cluster.write_listing().and(Err(error)),
         };

@@ -4,22 +4,28 @@
 //! up twice. Only reading says that a batch is durable: a log server hands out a record only once a
 //! majority of its lane's group has fsynced it.
 
+mod migrate;
 mod packing;
 mod reader;
+mod recover;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_engine::{Checkpoint, LaneId, ShardId};
 use ledgerline_order_log::{Client, Plan};
+use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
 
-pub use self::packing::{Packer, Unpacker};
+pub use self::migrate::migrate;
+use self::packing::{Packer, Unpacker};
 pub use self::reader::CaughtUp;
 use self::reader::Reader;
+pub use self::recover::{Recovery, recover};
 use super::Tasks;
 use crate::Inputs;
 use crate::archive::{Archive, OrderLogOrigin, patiently};
@@ -32,6 +38,7 @@ const MAX_QUEUED_BATCHES: usize = 32;
 /// How long to wait for every log server of a new ledger before saying which are missing.
 const CREATE_PATIENCE: Duration = Duration::from_secs(5);
 const CREATE_RETRY: Duration = Duration::from_millis(200);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The lanes of one shard.
 pub struct OrderLog {
@@ -133,6 +140,17 @@ async fn find_or_create(
         }
         tokio::time::sleep(CREATE_RETRY).await;
     }
+}
+
+/// Fails if anything listens at a node's HTTP address, as even a paused node does.
+async fn require_stopped_nodes(config: &Config) -> Result<()> {
+    let probes = config.nodes.iter().map(async |node| {
+        let connected = timeout(PROBE_PATIENCE, TcpStream::connect(&node.http)).await;
+        matches!(connected, Ok(Ok(_))).then_some(node.name.as_str())
+    });
+    let running: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+    ensure!(running.is_empty(), "stop every node first; these still run: {}", running.join(", "));
+    Ok(())
 }
 
 /// Compresses off the engine's thread, and keeps the batches in order.

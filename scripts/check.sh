@@ -15,3 +15,4 @@ cargo clippy --release --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --release --locked --workspace --no-deps
 cargo test --release --locked --workspace --no-fail-fast
 checks/operations/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
+checks/upgrade/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"

@@ -28,7 +28,7 @@ impl Drop for Running {
 
 impl Site {
     fn start(shards: u16, replicas: u16) -> Site {
-        let site = Site { root: TempDir::new().unwrap(), ports: Ports::reserve(20).unwrap() };
+        let site = Site { root: TempDir::new().unwrap(), ports: Ports::reserve(26).unwrap() };
         site.succeeds("generate --wallets 2000 --out tables");
         site.succeeds(&format!(
             "local up --dir cluster --shards {shards} --replicas {replicas} --brokers 1 \

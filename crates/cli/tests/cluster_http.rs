@@ -12,7 +12,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 /// One broker, its controller, the S3 server, and four nodes with two ports each.
-const PORTS: u16 = 11;
+const PORTS: u16 = 17;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 struct Cluster {

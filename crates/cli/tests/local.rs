@@ -12,8 +12,8 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
-/// One broker, its controller, the S3 server, and two nodes with two ports each.
-const PORTS: u16 = 7;
+/// One broker, its controller, the S3 server, and two each for two nodes and three log servers.
+const PORTS: u16 = 13;
 
 struct Folder {
     root: TempDir,

@@ -109,7 +109,7 @@ fn check_roles(folder: &Folder, url: &str) {
 
 #[test]
 fn every_command_works_on_a_secured_cluster_and_no_log_holds_a_secret() {
-    let (ports, folder) = (Ports::reserve(7).unwrap(), Folder::new());
+    let (ports, folder) = (Ports::reserve(13).unwrap(), Folder::new());
     let url = format!("https://127.0.0.1:{}", ports.port(3));
     folder.succeeds("generate --wallets 2000 --out tables");
     let shape = format!("--shards 2 --replicas 1 --brokers 1 --port-base {}", ports.base());

@@ -28,7 +28,7 @@ struct Site {
 
 impl Site {
     fn new() -> Site {
-        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(7).unwrap());
+        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(13).unwrap());
         fs::create_dir(root.path().join("tables")).unwrap();
         fs::write(root.path().join("tables/stock.csv"), format!("item,available\ngear,{STOCK}\n"))
             .unwrap();

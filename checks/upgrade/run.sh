@@ -1,0 +1,72 @@
+#!/usr/bin/env bash
+# Takes a ledger that Ledgerline 0.1 made and ran across to this version, and verifies every result.
+#
+#   checks/upgrade/run.sh NEW_BINARY [OLD_BINARY]
+#
+# Without OLD_BINARY it builds that from this repository's history, once.
+set -euo pipefail
+new=$(realpath "$1") old=${2:-} first_version=1909e44
+cd "$(dirname "$0")/../.."
+
+if [[ -z $old ]]; then
+  if ! git cat-file -e "$first_version^{commit}" 2>/dev/null; then
+    echo "The upgrade is NOT checked: this checkout lacks commit $first_version. Run: git fetch --unshallow" >&2
+    exit 0
+  fi
+  built=$(dirname "$new")/../$first_version old=$built/ledgerline
+  if [[ ! -x $old ]]; then
+    sources=$(mktemp -d)
+    git archive $first_version | tar -x -C "$sources"
+    # Both versions use the same RocksDB, which takes most of a build.
+    rocksdb=$(find "$(dirname "$new")/build" -name librocksdb.a -printf '%h\n' -quit)
+    [[ -z $rocksdb ]] || export ROCKSDB_LIB_DIR=$rocksdb ROCKSDB_STATIC=1
+    (cd "$sources" && CARGO_TARGET_DIR=target CARGO_PROFILE_RELEASE_OPT_LEVEL=1 \
+      CARGO_PROFILE_RELEASE_DEBUG=false cargo build --quiet --release --locked -p ledgerline-cli)
+    mkdir -p "$built" && mv "$sources/target/release/ledgerline" "$old" && rm -rf "$sources"
+  fi
+fi
+
+dir=$(mktemp -d) load=''
+clean_up() {
+  [[ -z $load ]] || kill "$load" 2>/dev/null || true
+  "$new" local down --dir "$dir/cluster" >/dev/null 2>&1 || true
+  rm -rf "$dir"
+}
+trap clean_up EXIT
+config=(--config "$dir/cluster/ledgerline.toml")
+field() { python3 -c "import json, sys; it = json.load(sys.stdin); print($1)"; }
+status() { "$1" status "${config[@]}" --json | field "$2"; }
+events() { status "$1" 'sum(node["status"]["events"] for node in it["nodes"])'; }
+await_events() {
+  local deadline=$((SECONDS + 300))
+  until (($(events "$1") >= $2)); do
+    ((SECONDS < deadline)) || { echo "fewer than $2 events got results" >&2 && exit 1; }
+    sleep 0.2
+  done
+}
+
+"$old" generate --wallets 2000 --out "$dir/tables" >/dev/null
+"$old" local up --dir "$dir/cluster" --shards 2 --replicas 1 --brokers 1 --from "$dir/tables" \
+  --tune checkpoint_interval_ms=3600000 >/dev/null
+"$old" bench "${config[@]}" --wallets 2000 --rate 2000 --seconds 600 >/dev/null 2>&1 &
+load=$!
+
+# The old ledger ends with a checkpoint, batches after it, and events that it has not read.
+await_events "$old" 2000
+"$old" snapshot export "${config[@]}" --out "$dir/snapshot" >/dev/null
+await_events "$old" $(($(events "$old") + 4000))
+# shellcheck disable=SC2046
+kill -KILL $(field '*(p["pid"] for p in it["processes"] if p["role"] == "node")' <"$dir/cluster/cluster.json")
+sleep 1
+kill "$load" && load=''
+
+"$new" local up --dir "$dir/cluster" | grep 'The order log is on the log servers'
+"$new" order-log migrate "${config[@]}" | grep 'nothing to move'
+"$new" bench "${config[@]}" --wallets 2000 --rate 2000 --seconds 1 --warmup 0 >/dev/null 2>&1
+"$new" verify "${config[@]}" --from "$dir/tables" --stream-snapshot 2>&1 | grep '^verify passed'
+
+# A restart begins from a checkpoint that the new version wrote.
+"$new" local down --dir "$dir/cluster" >/dev/null
+"$new" local up --dir "$dir/cluster" >/dev/null
+"$new" verify "${config[@]}" --from "$dir/tables" --stream-snapshot 2>&1 | grep '^verify passed'
+echo "The upgrade from $first_version passed."

@@ -1,0 +1,219 @@
+//! Looking after the log servers of a real cluster, as docs/order-log.md tells an operator to.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use ledgerline_local::{Ports, Reaper};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
+const CONFIG: &str = "--config cluster/ledgerline.toml";
+const LOAD: &str = "--wallets 1000 --rate 1000 --warmup 0";
+const PATIENCE: Duration = Duration::from_secs(300);
+/// A broker, its controller, the S3 server, and two each for a node and four log servers.
+const PORTS: u16 = 13;
+
+/// One node, one broker and three log servers.
+struct Cluster {
+    reaper: Reaper,
+    root: TempDir,
+    ports: Ports,
+}
+
+impl Cluster {
+    fn start() -> Cluster {
+        let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(PORTS).unwrap());
+        let cluster = Cluster { reaper: Reaper::start().unwrap(), root, ports };
+        cluster.succeeds("generate --wallets 1000 --out tables");
+        cluster.succeeds(&format!(
+            "local up --dir cluster --shards 1 --replicas 1 --brokers 1 --from tables \
+             --unsynced-sources --tune checkpoint_interval_ms=3600000 --port-base {}",
+            cluster.ports.base()
+        ));
+        cluster
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join("cluster").join(name)
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(LEDGERLINE);
+        command.current_dir(&self.root).args(arguments.split_whitespace());
+        self.reaper.adopt(&mut command);
+        command
+    }
+
+    fn run(&self, arguments: &str) -> Result<String, String> {
+        let output = self.command(arguments).output().unwrap();
+        let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+        if output.status.success() { Ok(text(&output.stdout)) } else { Err(text(&output.stderr)) }
+    }
+
+    fn succeeds(&self, arguments: &str) -> String {
+        self.run(arguments).unwrap_or_else(|error| panic!("`{arguments}` failed:\n{error}"))
+    }
+
+    fn spawn(&self, arguments: &str) -> Child {
+        self.command(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    }
+
+    fn load(&self, seconds: u32) -> Child {
+        self.spawn(&format!("bench {CONFIG} {LOAD} --seconds {seconds}"))
+    }
+
+    fn load_and_wait(&self) {
+        assert!(self.load(2).wait().unwrap().success());
+    }
+
+    fn verify(&self) {
+        self.succeeds(&format!("verify {CONFIG} --from tables --stream-snapshot"));
+    }
+
+    /// Ends a process that `local up` started, as a crash would.
+    fn kill(&self, name: &str) {
+        let listing: Value =
+            serde_json::from_slice(&fs::read(self.path("cluster.json")).unwrap()).unwrap();
+        let mut processes = listing["processes"].as_array().unwrap().iter();
+        let process = processes.find(|process| process["name"] == name).unwrap();
+        assert_eq!(process["role"] == "log", name.starts_with("log-"));
+        let pid = process["pid"].to_string();
+        assert!(Command::new("kill").args(["-KILL", &pid]).status().unwrap().success());
+        let http = process["http"].as_str().unwrap();
+        eventually("it has ended", || std::net::TcpStream::connect(http).is_err());
+    }
+
+    fn wipe(&self, name: &str) {
+        self.kill(name);
+        fs::remove_dir_all(self.path(name)).unwrap();
+    }
+
+    /// Starts a log server under the command line by which `local up` and `local down` know it.
+    fn start_log_server(&self, name: &str) -> Child {
+        let config = self.path("ledgerline.toml").canonicalize().unwrap();
+        self.spawn(&format!("log-server --config {} --name {name}", config.display()))
+    }
+
+    fn status(&self) -> Value {
+        let output = self.command(&format!("status {CONFIG} --json")).output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    fn all_lanes_count(&self, servers: &[&str]) -> bool {
+        let counts = |lane: &Value| lane["counting"] == Value::from(servers);
+        self.status()["lanes"].as_array().unwrap().iter().all(counts)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let _ = self.run("local down --dir cluster");
+    }
+}
+
+fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[track_caller]
+fn assert_says(message: impl ToString, part: &str) {
+    let message = message.to_string();
+    assert!(message.contains(part), "`{part}` is not in: {message}");
+}
+
+#[test]
+fn a_log_server_is_wiped_and_another_replaced_under_load_and_every_result_is_right() {
+    let cluster = Cluster::start();
+    let mut load = cluster.load(15);
+    eventually("events flow", || cluster.status()["nodes"][0]["status"]["events"] != 0);
+
+    cluster.wipe("log-1");
+    assert_says(&cluster.status()["findings"], "log-1: cannot ask");
+    cluster.succeeds("local up --dir cluster");
+    assert!(cluster.all_lanes_count(&["log-0", "log-1", "log-2"]));
+
+    // The running node's configuration never lists the new server.
+    let file = cluster.path("ledgerline.toml");
+    let mut config: toml::Value = toml::from_str(&fs::read_to_string(&file).unwrap()).unwrap();
+    let [http, address] =
+        [PORTS - 2, PORTS - 1].map(|it| format!("127.0.0.1:{}", cluster.ports.port(it)));
+    let new = format!("name = 'log-3'\ndir = 'log-3'\nhttp = '{http}'\naddress = '{address}'");
+    config["log_servers"][0] = toml::from_str(&new).unwrap();
+    fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
+    let mut newcomer = cluster.start_log_server("log-3");
+    assert_says(cluster.succeeds(&format!("order-log apply {CONFIG}")), "3 of log-3, log-1, log-2");
+    cluster.wipe("log-0");
+    eventually("the new server counts", || cluster.all_lanes_count(&["log-1", "log-2", "log-3"]));
+
+    // Every majority now includes it.
+    cluster.kill("log-1");
+    assert!(load.wait().unwrap().success());
+    cluster.load_and_wait();
+    cluster.verify();
+    newcomer.kill().unwrap();
+    newcomer.wait().unwrap();
+}
+
+#[test]
+fn after_losing_two_disks_the_ledger_waits_and_goes_on_from_a_survivor_that_has_everything() {
+    let cluster = Cluster::start();
+    cluster.load_and_wait();
+    eventually("no server lags", || {
+        cluster.status()["lanes"].as_array().unwrap().iter().all(|it| it["lag"] == 0)
+    });
+    cluster.wipe("log-0");
+    cluster.wipe("log-1");
+    let empty = ["log-0", "log-1"].map(|name| cluster.start_log_server(name));
+    eventually("status names the loss", || {
+        let status = cluster.status();
+        let all_answer =
+            status["log_servers"].as_array().unwrap().iter().all(|it| it["error"].is_null());
+        all_answer && status["findings"].to_string().contains("Losing a majority")
+    });
+    assert_eq!(cluster.status()["serving"], false);
+
+    let recover = format!("order-log recover {CONFIG} --accept-data-loss");
+    assert_says(
+        cluster.run(&format!("order-log recover {CONFIG}")).unwrap_err(),
+        "--accept-data-loss",
+    );
+    assert_says(cluster.run(&recover).unwrap_err(), "stop every node first");
+    cluster.kill("node-0-0");
+    assert_says(cluster.succeeds(&recover), "goes on from the copy on log-2");
+    cluster.succeeds("local up --dir cluster");
+    cluster.load_and_wait();
+    cluster.verify();
+    cluster.succeeds("local down --dir cluster");
+    empty.into_iter().for_each(|mut server| _ = server.wait());
+}
+
+#[test]
+fn a_survivor_that_lacks_published_batches_leaves_the_ledger_halted() {
+    let cluster = Cluster::start();
+    cluster.load_and_wait();
+    cluster.kill("log-2");
+    cluster.load_and_wait();
+    cluster.wipe("log-0");
+    cluster.wipe("log-1");
+    cluster.kill("node-0-0");
+    let servers = ["log-0", "log-1", "log-2"].map(|name| cluster.start_log_server(name));
+    eventually("they run", || {
+        cluster.status()["log_servers"].as_array().unwrap().iter().all(|it| it["error"].is_null())
+    });
+
+    let refusal =
+        cluster.run(&format!("order-log recover {CONFIG} --accept-data-loss")).unwrap_err();
+    assert_says(&refusal, "stays halted");
+    assert_says(&refusal, "Starting over");
+    assert_says(cluster.run("local up --dir cluster").unwrap_err(), "the ledger is halted");
+    cluster.succeeds(&format!("snapshot export {CONFIG} --last-checkpoint --out saved"));
+    cluster.succeeds("local down --dir cluster");
+    servers.into_iter().for_each(|mut server| _ = server.wait());
+}

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// One broker, its controller, the S3 server, and four nodes with two ports each.
+/// One broker, its controller, the S3 server, and two each for four nodes and three log servers.
 const PORTS: u16 = 17;
 const PATIENCE: Duration = Duration::from_secs(120);
 

@@ -9,7 +9,9 @@ usage() {
 Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
 
   --host NAME         this machine
-  --brokers HOST,...  Kafka's brokers; give a multiple of three
+  --log-servers HOST,...
+                      the order log; give three or more
+  --brokers HOST,...  Kafka's brokers; give a multiple of three, or none for posted events only
   --controllers HOST,...
                       Kafka's controllers. Keep them off the brokers' machines, or losing one
                       machine can cost an election first  [the first three of --brokers]
@@ -63,10 +65,11 @@ To do something under load, run `bench` in the background. Times are printed in 
 TEXT
 }
 
-replicas=2 lanes=8 wallets=40000000 entries=0 versions=1 spares=() ports=9000
+replicas=2 lanes=8 wallets=40000000 entries=0 versions=1 brokers=() log_servers=() spares=() ports=9000
 logs='' tuning='' kafka='' broker_settings=()
 while [[ ${1:-} == --* ]]; do
   case $1 in
+    --log-servers) IFS=, read -ra log_servers <<<"$2" ;;
     --brokers | --controllers | --loaders | --stores | --nodes | --spares) IFS=, read -ra "${1#--}" <<<"$2" ;;
     --host | --replicas | --lanes | --wallets | --entries | --versions | --ports) ;&
     --binary | --jars | --dir | --logs) printf -v "${1#--}" %s "$2" ;;
@@ -98,10 +101,11 @@ case $1 in
     generate_entries
     if is_first_loader; then create_ledger; fi
     await curl -fs "$trial/created"
+    start_log_servers
     start_nodes
     await_nodes
     ;;
-  start) start_servers && start_nodes ;;
+  start) start_servers && start_log_servers && start_nodes ;;
   stop-nodes) kill_all 'node-*' ;;
   servers) start_servers ;;
   floor) start_floor ;;
@@ -118,7 +122,7 @@ case $1 in
   bases) ask_for_bases "${@:2}" ;;
   down)
     kill_all '*'
-    rm -rf "$dir"/{node-*,broker,controller,s3,chaos,recording,shards,*.count}
+    rm -rf "$dir"/{node-*,log-*[0-9],broker,controller,s3,chaos,recording,shards,*.count}
     ;;
   *) usage && exit 2 ;;
 esac

@@ -9,8 +9,15 @@ print_config() {
     echo 'anonymous = true'
   done
   printf '[security]\nallow_insecure_network = true\n'
-  printf '[kafka]\nbrokers = [%s]\n' "$(printf '"%s",' "${brokers[@]/%/:$broker_port}")"
-  printf 'lanes = %s\n%s[tuning]\n%s' "$lanes" "$kafka" "$tuning"
+  if ((${#brokers[@]})); then
+    printf '[kafka]\nbrokers = [%s]\n%s' "$(printf '"%s",' "${brokers[@]/%/:$broker_port}")" "$kafka"
+  fi
+  printf '[order_log]\nlanes = %s\n[tuning]\n%s' "$lanes" "$tuning"
+  for index in "${!log_servers[@]}"; do
+    printf '[[log_servers]]\nname = "log-%s"\ndir = "log-%s"\n' $index $index
+    printf 'address = "%s:%s"\n' "${log_servers[index]}" $((ports + 100 + index))
+    printf 'http = "%s:%s"\n' "${log_servers[index]}" $((ports + 150 + index))
+  done
   for index in "${!nodes[@]}"; do
     printf '[[nodes]]\nname = "node-%s"\nshard = %s\ndir = "node-%s"\n' $index $((index % shards)) $index
     printf 'mesh = "%s:%s"\n' "${nodes[index]}" $((ports + 200 + index))
@@ -37,6 +44,14 @@ start_servers() {
   if [[ " ${stores[*]} " == *" $host "* ]]; then
     launch s3 "$binary" local s3 --host "$host" --port "$s3_port" --dir "$dir/s3"
   fi
+}
+
+start_log_servers() {
+  local index
+  for index in "${!log_servers[@]}"; do
+    [[ ${log_servers[index]} == "$host" ]] || continue
+    launch "log-$index" "$binary" log-server --config "$config" --name "log-$index"
+  done
 }
 
 await_stores() {

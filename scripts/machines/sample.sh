@@ -20,7 +20,7 @@ sample_process() {
       mapfile -t nameless < <(printf '%s\n' "${open[@]}" | awk '/\/kept\// { print $1 }')
       ((${#nameless[@]} == 0)) || spilled=$(count_files -L "${nameless[@]}")
       ;;
-    broker) order_log=$(count_files "$dir/broker" -path '*.order-log-*') ;;
+    log-*) order_log=$(count_files "$dir/$name") ;;
   esac
   echo "$(date +%s),$host,$name,$memory,${#open[@]},$(count_files "$dir/$name"),${spilled#*,},${order_log#*,}"
 }
@@ -32,7 +32,7 @@ sample_for_ever() {
 disk_bytes,spilled_bytes,order_log_bytes >"$csv"
   renice -n 19 $BASHPID >/dev/null
   while true; do
-    for file in "$logs"/{node-*,broker,controller,s3}.pid; do
+    for file in "$logs"/{node-*,log-*,broker,controller,s3}.pid; do
       name=$(basename "$file" .pid)
       if is_running "$name"; then sample_process "$name" "$(<"$file")" >>"$csv"; fi
     done

@@ -93,8 +93,9 @@ async fn until_printing_fails(
 }
 
 fn start_logging(as_json: bool) {
-    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG")
-        .unwrap_or_else(|_| EnvFilter::new("info,object_store=warn,openraft=off,raft_log=warn"));
+    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| {
+        EnvFilter::new("info,object_store=warn,openraft=off,raft_log=warn,chunked_wal=warn")
+    });
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)

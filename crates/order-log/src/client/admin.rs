@@ -142,7 +142,7 @@ impl Client {
     /// servers that answer. **Committed records that no such copy holds are lost.**
     ///
     /// Stop the servers that do not answer first, or they may go on as a second log. Lanes that
-    /// have a leader, or can resume by themselves, lose nothing.
+    /// have a majority, or can resume by themselves, lose nothing.
     pub async fn recover_accepting_data_loss(
         &self,
         wait: Duration,
@@ -153,7 +153,10 @@ impl Client {
             if status.lanes.is_empty() {
                 return Err(status.problems.join("; "));
             }
-            let stuck = status.lanes.iter().filter(|summary| summary.leader.is_none());
+            // A leader whose followers have just gone does not know it yet.
+            let stuck = status.lanes.iter().filter(|summary| {
+                summary.leader.is_none() || 2 * summary.counting <= summary.members.len()
+            });
             let recoveries = stuck.map(async |summary| {
                 let lane = summary.lane;
                 let from_server = self.most_up_to_date(&status, lane).await.ok_or_else(|| {

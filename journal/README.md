@@ -17,6 +17,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [write-back-rows](write-back-rows.md): changed rows wait for a checkpoint in generations.
 - [eras](eras.md): layouts and versions change by the same jump as recovery.
 - [poison-events](poison-events.md): naming an event that hangs or crashes the application, and proving that it may be rejected.
+- [posted-events](posted-events.md): requests go straight to a sequencer, and a lane remembers their keys without trusting a clock.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
 
 ## Logs and the network
@@ -26,6 +27,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
 - [exactly-once-results](exactly-once-results.md): the broker's duplicate check as a conditional append.
 - [foreign-results](foreign-results.md): a steady foreign writer lost results silently; counting by seals and marks, and holding a partition.
+- [forged-tickets](forged-tickets.md): a producer could make an HTTP client get another event's result.
 - [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
 - [odd-batches](odd-batches.md): one odd batch stopped the ledger; reading as Java does, holding a partition, and skipping exactly.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.

@@ -55,7 +55,7 @@ pub enum Input {
     CheckpointStored(Epoch),
     /// This node saw these partitions hold this many results under their high watermarks.
     Published(Vec<Published>),
-    /// Whether the publisher holds so many unpublished results that new events must wait.
+    /// Whether the publisher holds so many unpublished results that the sources must wait.
     Backlog(bool),
 }
 

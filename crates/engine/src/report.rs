@@ -33,6 +33,12 @@ pub struct Report {
     pub leading_lanes: Vec<u16>,
     /// Events that it has read from sources and that are not yet in the order log.
     pub queued_events: u64,
+    /// The keys of posted requests that its lanes remember.
+    #[serde(default)]
+    pub remembered_keys: u64,
+    /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
+    #[serde(default)]
+    pub unpublished_posted: u64,
     /// What the oldest unfinished epoch waits for; empty if there is none.
     pub waiting_for: Vec<Wait>,
     /// How long that epoch has been open here.

@@ -34,6 +34,8 @@ pub struct Settings {
     pub key_grace: Duration,
     /// About the most keys that a lane remembers. New requests then wait, or are turned away.
     pub most_keys: u64,
+    /// About the most posted events of one lane that may wait to be published. It holds new ones then.
+    pub most_unpublished: u64,
     /// How long a gateway waits for a posted request's answer before it asks what has become of it.
     pub inquire_after: Duration,
     /// How long a lane's author may be silent before a sibling appends in its place.
@@ -80,6 +82,7 @@ impl Default for Settings {
             key_window: Duration::from_secs(135),
             key_grace: Duration::from_secs(30),
             most_keys: 32 << 20,
+            most_unpublished: 12_500_000,
             inquire_after: Duration::from_millis(20),
             takeover_after: Duration::from_millis(25),
             append_again_after: Duration::from_millis(400),

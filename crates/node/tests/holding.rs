@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, NodeId, Output, Read, Replica, Settings,
-    Setup, ShardId, Ticket,
+    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, NodeId, Output, Read, Replica, Results,
+    Settings, Setup, ShardId, Ticket,
 };
 use ledgerline_node::config::{Budget, Config};
 
@@ -24,6 +24,7 @@ struct Bench {
     is_reading: bool,
     /// The numbers of the tickets that got a reply.
     answered: Vec<u64>,
+    published: Vec<Results>,
     /// The checkpoints that wait for the archive.
     saved: Vec<Epoch>,
 }
@@ -43,9 +44,10 @@ impl Bench {
             settings,
             spill: Default::default(),
         };
-        let (now, unread, appended, is_reading, answered, saved) = Default::default();
+        let (now, unread, appended, is_reading, answered, published, saved) = Default::default();
         let replica = Replica::new(setup, &genesis, now);
-        let mut bench = Bench { replica, now, unread, appended, is_reading, answered, saved };
+        let mut bench =
+            Bench { replica, now, unread, appended, is_reading, answered, published, saved };
         bench.give(log_end(Vec::new()));
         bench
     }
@@ -97,6 +99,7 @@ impl Bench {
                 self.unread.push((self.appended, batch));
                 self.appended += 1;
             }
+            Output::Log(LogCommand::Publish { results, .. }) => self.published.extend(results),
             Output::Replies(replies) => self.answered.extend(replies.iter().map(|it| it.number)),
             Output::Save(part) => self.saved.push(part.epoch),
             Output::Stop(stop) => panic!("{stop}"),
@@ -139,4 +142,23 @@ fn reads_that_wait_for_the_archive_keep_to_their_share_of_memory_and_the_newest_
     let kept_bytes = bench.answered.len() * Read::MAX_KEYS * size_of::<Vec<u8>>();
     assert!(kept_bytes <= MEMORY_BYTES / 64, "{} reads were kept", bench.answered.len());
     assert!(bench.answered.contains(&(READS as u64 - 1)));
+}
+
+/// The first release logged a posted event as a source record, with its ticket after the value.
+#[test]
+fn an_old_batch_replays_to_the_same_result_and_its_tickets_route_nothing() {
+    let ticket = Ticket { node: NODE, number: 7 }.to_bytes();
+    let record = [&[5, 4, 2][..], b"{}", &ticket].concat();
+    let header = [&[0, 0, 1][..], &[0; 8], &[0, 0, 0]].concat();
+    let run = [0, 3, 0, 6, 1, record.len() as u8];
+    let content = [&header[..], &[1], &run, &record, &[0]].concat();
+    let digest = xxhash_rust::xxh3::xxh3_64(&content).to_le_bytes();
+    let batch = [&b"LLB\x01"[..], &1_u64.to_le_bytes(), &digest, &content].concat();
+
+    let mut bench = Bench::new(Settings::default());
+    bench.give(log_end(vec![(0, batch.into())]));
+    let (_, result) = bench.published[0].iter().next().unwrap();
+    let expected = r#"{"offset":5,"epoch":1,"position":0,"status":"rejected","reason":"malformed""#;
+    assert!(result.starts_with(expected.as_bytes()), "{}", result.escape_ascii());
+    assert_eq!((bench.published[0].partition.index, bench.answered.len()), (3, 0));
 }

@@ -301,6 +301,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
 fn draw_posting_settings(dice: &mut Dice, forgets_soon: bool, settings: &mut Settings) {
     settings.post_buffer_bytes = usual_or(dice, settings.post_buffer_bytes, &[1, 3_000]);
     settings.inquire_after = usual_or(dice, settings.inquire_after, &[millis(4), millis(200)]);
+    settings.most_unpublished = usual_or(dice, settings.most_unpublished, &[1, 20]);
     if forgets_soon {
         settings.key_window = millis(dice.pick(&[100, 800, 3_000]));
         settings.key_grace = millis(dice.pick(&[20, 300, 2_000]));

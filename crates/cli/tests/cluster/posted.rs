@@ -19,13 +19,17 @@ use crate::{BINARY, eventually, json};
 const EVENT: &str = "/v1/streams/transfers/events";
 const BATCH: &str = "/v1/streams/transfers/batch";
 
-fn start(shards: u16, replicas: u16) -> (TestLedger, TempDir) {
+fn start(shards: u16, replicas: u16, tuning: &str) -> TestLedger {
     let tables = TempDir::new().unwrap();
     let wallets = "id,currency,balance\n1,USD,1000000000\n2,USD,0\n";
     fs::write(tables.path().join("wallets.csv"), wallets).unwrap();
     let ledger = TestLedger::create(BINARY, shards, replicas, tables.path());
+    let file = ledger.kafka.dir().join("ledgerline.toml");
+    let tuned =
+        fs::read_to_string(&file).unwrap().replace("[tuning]", &format!("[tuning]\n{tuning}"));
+    fs::write(file, tuned).unwrap();
     ledger.start();
-    (ledger, tables)
+    ledger
 }
 
 fn transfer(id: &str) -> String {
@@ -74,7 +78,7 @@ fn read_topic(ledger: &TestLedger, topic: &str, least: usize) -> Vec<OwnedMessag
 #[test]
 fn a_producer_cannot_make_an_http_client_get_another_events_result() {
     const HEADER: &str = "ledgerline-ticket";
-    let (ledger, _tables) = start(1, 1);
+    let ledger = start(1, 1, "");
     ledger.nodes[0].post(EVENT, &transfer("probe"));
     let leaked = read_topic(&ledger, "transfers", 0);
     let seen = leaked.iter().find_map(|record| record.headers()?.get(0).value);
@@ -109,8 +113,8 @@ fn a_producer_cannot_make_an_http_client_get_another_events_result() {
 }
 
 #[test]
-fn hedged_requests_run_once_and_reach_kafka_once_though_all_nodes_die_and_lose_their_disks() {
-    let (ledger, tables) = start(2, 2);
+fn hedged_requests_run_once_and_reach_kafka_once_through_the_loss_of_every_node_and_a_resize() {
+    let ledger = start(2, 2, "");
     let nodes = &ledger.nodes;
     let mut requests: Vec<_> =
         (0..40).map(|it| (BATCH, batch(&it.to_string(), 1 + it * 3).into_bytes())).collect();
@@ -134,10 +138,13 @@ fn hedged_requests_run_once_and_reach_kafka_once_though_all_nodes_die_and_lose_t
     ledger.kill_nodes();
     nodes.iter().for_each(|node| fs::remove_dir_all(node.dir()).unwrap());
     ledger.start();
-    for (number, ((path, body), answer)) in requests.iter().zip(&answers).enumerate() {
-        let again = post(&nodes[number % 4], path, &number.to_string(), body);
-        assert!(again == *answer, "request {number} got {answer:.300}, and then {again:.300}");
-    }
+    let expect_same_answers = |node_count: usize| {
+        for (number, ((path, body), answer)) in requests.iter().zip(&answers).enumerate() {
+            let again = post(&nodes[number % node_count], path, &number.to_string(), body);
+            assert!(again == *answer, "request {number} got {answer:.300}, and then {again:.300}");
+        }
+    };
+    expect_same_answers(4);
 
     let place = |result: &Value| (result["epoch"].as_u64(), result["position"].as_u64());
     let mut results: Vec<_> = answers.iter().flat_map(|answer| answer.lines()).map(json).collect();
@@ -155,7 +162,53 @@ fn hedged_requests_run_once_and_reach_kafka_once_though_all_nodes_die_and_lose_t
     assert!(rejected[2]["event"].as_str().unwrap().as_bytes() == odd[2]);
     assert_eq!(rejected[3]["event_bytes"], 3 << 20);
     assert!(read_topic(&ledger, "transfers.results", 0).is_empty());
-    drop(tables);
+
+    let file = ledger.kafka.dir().join("ledgerline.toml");
+    let mut config: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    config["nodes"].as_array_mut().unwrap().truncate(2);
+    fs::write(file, config.to_string()).unwrap();
+    ledger.succeeds(&["layout", "apply"]);
+    expect_same_answers(2);
+}
+
+/// The backlog's bound is far more than a node of this size keeps in memory for Kafka.
+#[test]
+fn without_kafka_events_are_answered_up_to_the_backlogs_bound_and_reach_it_later_once_each() {
+    let ledger = start(1, 1, "posted_backlog_events = 480000");
+    let (node, mut answered) = (&ledger.nodes[0], Vec::new());
+    let mut send = |number: usize| {
+        let key = number.to_string();
+        let (headers, body) = ([("Idempotency-Key", &*key)], batch(&key, 1000));
+        let (status, answer) = node.request_with("POST", BATCH, &headers, body.as_bytes()).unwrap();
+        answered.extend((status == 200).then_some(answer));
+        status
+    };
+    ledger.kafka.pause_broker(0);
+    (0..100).for_each(|number| assert_eq!(send(number), 200));
+    // A node that starts in the outage answers too, and counts its backlog anew.
+    ledger.kill_nodes();
+    ledger.launch();
+    eventually("the node reads", || {
+        node.request("GET", "/v1/tables/wallets/rows/1", "").unwrap().0 == 200
+    });
+    (100..200).for_each(|number| assert_eq!(send(number), 200));
+    let refused = (200..900).map(&mut send).find(|status| *status != 200);
+    assert_eq!(refused, Some(429));
+    assert_eq!(post(node, BATCH, "0", batch("0", 1000).as_bytes()), answered[0]);
+
+    ledger.kafka.resume_broker(0);
+    answered.push(post(node, BATCH, "last", batch("last", 1000).as_bytes()));
+    let mut expected: Vec<_> = answered.iter().flat_map(|answer| answer.lines()).collect();
+    let published = read_topic(&ledger, "transfers.posted", expected.len());
+    let mut results: Vec<_> = published.iter().map(result_in).collect();
+    expected.sort_unstable();
+    results.sort_unstable();
+    assert!(results == expected, "{} results for {} answers", results.len(), expected.len());
+}
+
+fn result_in(record: &OwnedMessage) -> &str {
+    let text = str::from_utf8(record.payload().unwrap()).unwrap();
+    text.split_once(r#","result":"#).unwrap().1.strip_suffix('}').unwrap()
 }
 
 #[test]

@@ -141,3 +141,40 @@ fn a_node_that_wakes_from_a_long_pause_drops_the_requests_in_its_sockets() {
     eventually("new connections are served", || fresh().0.is_success().then_some(()));
     assert_eq!(server.client.balance(2), 1);
 }
+
+/// It takes a minute, as keys outlast even the shortest window by that much.
+#[test]
+fn at_the_bound_on_keys_new_requests_are_turned_away_and_known_ones_answered_until_keys_expire() {
+    let mut site = site();
+    site.memory_mib = 64;
+    drop(site.serve());
+    let config = fs::read_to_string(site.config()).unwrap();
+    fs::write(site.config(), config.replace("[tuning]", "[tuning]\nidempotency_window_s = 20"))
+        .unwrap();
+    let server = site.serve();
+    let send =
+        |key: &str| server.client.post_with(TRANSFER, &[(KEY, key)], &transfer(key, 1, 2, 1));
+    let first = send("first");
+    let fill = |client: usize| {
+        let mut statuses = (0..2_000).map(|number| send(&format!("{client}-{number}")).0);
+        let applied = statuses.position(|status| status == StatusCode::TOO_MANY_REQUESTS);
+        applied.expect("the keys have a bound")
+    };
+    let applied: usize = thread::scope(|threads| {
+        let clients: Vec<_> = (0..128).map(|client| threads.spawn(move || fill(client))).collect();
+        clients.into_iter().map(|client| client.join().unwrap()).sum()
+    });
+    assert!(applied > 50_000, "only {applied} keys fit");
+    assert_eq!(server.client.balance(2), 1 + applied as i64, "a refused request has run");
+    assert_eq!(send("first"), first);
+
+    let metric = || server.client.get("/metrics").contains("ledgerline_remembered_keys 0");
+    eventually("every key has expired", || {
+        thread::sleep(Duration::from_millis(500));
+        server.client.balance(1);
+        metric().then_some(())
+    });
+    assert_eq!(json(&send("later").1)["status"], "applied");
+    // With no time on it, a copy from after the window is a new request.
+    assert_eq!(json(&send("first").1)["reason"], "duplicate");
+}

@@ -57,12 +57,13 @@ pub fn fails(command: &mut Command) -> String {
 /// A place for a ledger, with its starting tables.
 pub struct Site {
     scratch: TempDir,
+    pub memory_mib: u32,
 }
 
 impl Site {
     /// With no starting tables yet.
     pub fn new() -> Site {
-        let site = Site { scratch: TempDir::new().unwrap() };
+        let site = Site { scratch: TempDir::new().unwrap(), memory_mib: 512 };
         fs::create_dir(site.tables()).unwrap();
         site
     }
@@ -92,7 +93,13 @@ impl Site {
     /// The same command line makes the ledger and restarts it.
     pub fn serve_command(&self) -> Command {
         let mut command = ledgerline();
-        command.args(["serve", "--listen", "127.0.0.1:0", "--memory-mib", "512"]);
+        command.args([
+            "serve",
+            "--listen",
+            "127.0.0.1:0",
+            "--memory-mib",
+            &self.memory_mib.to_string(),
+        ]);
         command.arg("--dir").arg(self.dir()).arg("--from").arg(self.tables());
         command
     }

@@ -17,13 +17,15 @@ pub(super) struct Answers {
 struct Recent {
     /// How many of the stream's posted events have a result.
     answered: u64,
+    /// How many of them some replica has seen in Kafka, or had a result before this one started.
+    published: u64,
     /// The newest answers, each with its first result's number.
     passages: VecDeque<(Epoch, u64, Passage)>,
 }
 
 impl Answers {
     pub fn new(state: &LaneState) -> Answers {
-        let recent = |answered| Recent { answered, passages: VecDeque::new() };
+        let recent = |answered| Recent { answered, published: answered, passages: VecDeque::new() };
         let streams = state.posted.iter().map(|(&stream, &count)| (stream, recent(count)));
         Answers { lane: state.lane, streams: streams.collect() }
     }
@@ -62,6 +64,15 @@ impl Answers {
         let texts = kept
             .map(move |(_, first, it)| ran(*first, it.count, LineResults::Text(it.text.clone())));
         Some(texts.chain(stored))
+    }
+
+    pub fn handle_published(&mut self, stream: StreamId, count: u64) {
+        self.streams.entry(stream).and_modify(|it| it.published = it.published.max(count));
+    }
+
+    /// How many results wait to be published.
+    pub fn unpublished(&self) -> u64 {
+        self.streams.values().map(|it| it.answered.saturating_sub(it.published)).sum()
     }
 
     /// Drops what a complete checkpoint holds.

@@ -76,6 +76,11 @@ impl Lane {
         self.head.epoch
     }
 
+    /// About how many keys of posted requests it remembers.
+    pub fn remembered_keys(&self) -> u64 {
+        self.head.state.keys.pieces()
+    }
+
     pub fn handle_post(&mut self, post: Post, context: &mut Context) {
         let leads = self.speaks_for_lane(post.request.after, context);
         self.sequencer.posts.handle_post(post, &self.head, leads, context);

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ledgerline_api::erased::StreamId;
+
 use super::Head;
 use super::answers::Answers;
 use super::post_queue::{CopyId, PostQueue};
@@ -149,24 +151,36 @@ impl Posts {
         self.queue.bytes < context.settings().post_buffer_bytes && self.waiters.len() < MOST_WAITERS
     }
 
-    /// It says so before its keys reach their bound, to leave room for the requests under way.
+    /// It says so before it reaches its bounds, to leave room for the requests under way.
     fn is_busy(&self, head: &Head, context: &Context) -> bool {
         let settings = context.settings();
         let patience = settings.takeover_after * BUSY_AFTER;
-        head.state.keys.pieces() >= settings.most_keys - settings.most_keys / 8
+        head.state.keys.pieces() >= nearly(settings.most_keys)
+            || self.unpublished(context) >= nearly(settings.most_unpublished)
             || !self.has_room(context)
             || self.queue.oldest_arrival().is_some_and(|at| at + patience <= context.now)
     }
 
     /// Whether a batch would take some of the queue.
     pub(super) fn are_due(&self, head: &Head, context: &Context) -> bool {
-        self.queue.has_uncut() && head.state.keys.pieces() < context.settings().most_keys
+        self.queue.has_uncut()
+            && head.state.keys.pieces() < context.settings().most_keys
+            && self.unpublished(context) < context.settings().most_unpublished
+    }
+
+    /// How many posted events have a result and are not known to be in Kafka, if there is Kafka.
+    pub fn unpublished(&self, context: &Context) -> u64 {
+        if context.settings().publishes { self.answers.unpublished() } else { 0 }
+    }
+
+    pub fn handle_published(&mut self, stream: StreamId, count: u64) {
+        self.answers.handle_published(stream, count);
     }
 
     /// Whether requests wait for keys to be forgotten. Only a batch moves the lane's time.
     pub(super) fn need_time(&self, head: &Head, context: &Context) -> bool {
-        let most = context.settings().most_keys;
-        head.state.keys.pieces() >= most - most / 8 && (self.has_refused || self.queue.has_uncut())
+        head.state.keys.pieces() >= nearly(context.settings().most_keys)
+            && (self.has_refused || self.queue.has_uncut())
     }
 
     /// Cuts pieces for the batch after those under way, and takes their size out of `room`.
@@ -275,6 +289,10 @@ impl Posts {
             && waited >= settings.takeover_after * FORWARD_AFTER;
         self.are_due(head, context) && (is_left_out || waited >= patience)
     }
+}
+
+fn nearly(most: u64) -> u64 {
+    most - most / 8
 }
 
 fn id_of(request: &Request) -> CopyId {

@@ -16,7 +16,7 @@ use crate::{LaneId, Output};
 
 /// The wait between inquiries doubles, up to this many times the first.
 const LONGEST_WAIT: u32 = 16;
-/// A lane's word that it is busy holds for this many times the first wait.
+/// A lane that was busy, and is then silent for this many times the first wait, gets events again.
 const BUSY_FOR: u32 = 10;
 
 /// Something for every replica of a lane.
@@ -30,6 +30,7 @@ pub(crate) struct Gateway {
     pub outbox: Vec<(LaneId, Sending)>,
     /// By ticket number. The shell bounds them, and withdraws those that it gives up on.
     pending: BTreeMap<u64, Pending>,
+    /// The lanes that were busy when last heard from, and how long their silence is waited out.
     busy_until: BTreeMap<LaneId, Duration>,
     /// When to look for overdue answers, if any request is pending.
     look_at: Duration,
@@ -59,7 +60,7 @@ impl Gateway {
             wait,
             inquire_at: now + wait,
         };
-        if self.busy_until.get(&lane).is_some_and(|&until| now < until) {
+        if self.busy_until.contains_key(&lane) {
             self.outbox.push((lane, Sending::Inquiries(vec![pending.inquire()])));
         } else {
             self.outbox.push(pending.send());
@@ -133,6 +134,7 @@ impl Gateway {
             if pending.was_sent || is_busy {
                 inquiries.entry(pending.lane).or_default().push(pending.inquire());
             } else {
+                self.busy_until.remove(&pending.lane);
                 self.outbox.push(pending.send());
             }
         }

@@ -110,7 +110,8 @@ pub enum Outcome {
 pub enum Input {
     /// [`crate::LogCommand::Publish`].
     Publish {
-        /// The results, by partition, each starting where its partition's last ended.
+        /// The results, by partition, each starting where its partition's last ended. Those of
+        /// posted events may skip what complete checkpoints hold.
         results: Vec<Results>,
         /// Whether to publish them without waiting for a sibling.
         leading: bool,

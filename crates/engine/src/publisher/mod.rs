@@ -268,7 +268,7 @@ impl Publisher {
     fn report(&mut self) {
         let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
         for (&partition, outlet) in &mut self.outlets {
-            outlet.free(self.archived);
+            outlet.free(self.archived, partition.is_posted());
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
             published.extend(outlet.newly_published(partition));

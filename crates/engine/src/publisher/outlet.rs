@@ -102,6 +102,10 @@ impl Outlet {
     }
 
     pub fn keep(&mut self, results: Results, leading: bool, now: Duration) {
+        if results.partition.is_posted() && results.first > self.made {
+            self.kept.clear();
+            self.made = results.first;
+        }
         assert_eq!(results.first, self.made, "results of {:?} have a gap", results.partition);
         let bytes_before = self.made_bytes;
         self.made = results.end();
@@ -358,10 +362,12 @@ impl Outlet {
     }
 
     /// Lets go of results that could be recalled, if they are published or must wait for long.
-    pub fn free(&mut self, archived: Epoch) {
+    /// Those of posted events never wait in memory for Kafka, as their clients do not wait either.
+    pub fn free(&mut self, archived: Epoch, is_posted: bool) {
         let published = self.published();
         let oldest = self.kept.front().map_or(self.made, |kept| kept.results.first);
         self.spilling &= self.end.is_none() || published < oldest;
+        self.spilling |= is_posted;
         let limit = if self.spilling { u64::MAX } else { published };
         let is_safe =
             |kept: &mut Kept| kept.results.epoch <= archived && kept.results.end() <= limit;

@@ -21,6 +21,12 @@ impl Replica {
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
             queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),
+            remembered_keys: self.lanes.iter().map(|lane| lane.remembered_keys()).sum(),
+            unpublished_posted: self
+                .lanes
+                .iter()
+                .map(|l| l.sequencer.posts.unpublished(context))
+                .sum(),
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
         }

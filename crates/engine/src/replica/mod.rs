@@ -270,7 +270,7 @@ impl Replica {
         Pace {
             interval: self.cadence.interval(context.settings().epoch_interval),
             holding: self.backlog || unsaved_bytes > most,
-            holding_posts: self.backlog || unsaved_bytes > most,
+            holding_posts: unsaved_bytes > most,
             holding_reads: unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),
             ends_era: self.ends_era,

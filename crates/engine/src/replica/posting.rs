@@ -3,6 +3,7 @@
 use super::Replica;
 use crate::lane::Lane;
 use crate::posted::Sending;
+use crate::publisher::Published;
 use crate::{Inquiry, Message, Post, PostReply, Request};
 
 /// A message of replies is closed once it has about this much.
@@ -66,6 +67,16 @@ impl Replica {
             let lane = self.lanes.iter_mut().find(|lane| lane.id() == id);
             let lane = lane.expect("only this shard's lanes are answered");
             lane.handle_answered(epoch, passages, &mut self.shard.context);
+        }
+    }
+
+    /// Notes how far this replica, or a sibling, has seen posted events reach Kafka.
+    pub(super) fn note_published(&mut self, all: &[Published]) {
+        for Published { partition, count, .. } in all.iter().filter(|it| it.partition.is_posted()) {
+            let id = self.shard.context.layout().lane_of(*partition);
+            if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.id() == id) {
+                lane.sequencer.posts.handle_published(partition.stream, *count);
+            }
         }
     }
 

@@ -75,7 +75,8 @@ impl Replica {
                 self.shard.rows.forget_stored(epoch);
             }
             Input::Published(counts) => {
-                context.tell(context.siblings(), Message::Published(counts))
+                context.tell(context.siblings(), Message::Published(counts.clone()));
+                self.note_published(&counts);
             }
             Input::Backlog(backlog) => self.backlog = backlog,
         }
@@ -112,7 +113,10 @@ impl Replica {
                     lane.sequencer.handle_announced(epoch, lane.logged(), context);
                 }
             }
-            Message::Published(counts) => context.log(LogCommand::PublishedElsewhere(counts)),
+            Message::Published(counts) => {
+                context.log(LogCommand::PublishedElsewhere(counts.clone()));
+                self.note_published(&counts);
+            }
             Message::Read(read) => self.queue_read(read),
             Message::Post(post) => self.queue_post(post),
             Message::Inquiries(inquiries) => self.answer_inquiries(inquiries),

@@ -13,6 +13,7 @@ use crate::desk::WINDOW_SLACK;
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
 const EPOCH_EVENTS: usize = 32_768;
 const MOST_BATCH_EVENTS: usize = 16_384;
+const POSTED_BACKLOG_EVENTS: u64 = 100_000_000;
 const IDEMPOTENCY_WINDOW_S: u64 = 120;
 const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -43,6 +44,9 @@ pub struct Tuning {
     pub checkpoint_interval_ms: Option<u64>,
     /// For how long a request with an `Idempotency-Key` may be sent again. By default 120.
     pub idempotency_window_s: Option<u64>,
+    /// How many posted events may wait in the checkpoint store for Kafka to take them. New ones are
+    /// then turned away. By default 100,000,000.
+    pub posted_backlog_events: Option<u64>,
     /// An epoch gets one executor for about this many events, by default 1,500. It is part of
     /// the layout.
     pub events_per_executor: Option<u32>,
@@ -90,6 +94,7 @@ impl Config {
         let epoch_interval = tuning.epoch_interval_ms.map(Duration::from_millis);
         let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);
         let checkpoint_bytes = tuning.checkpoint_mib.map(|mib| mib.saturating_mul(1 << 20));
+        let posted_backlog = tuning.posted_backlog_events.unwrap_or(POSTED_BACKLOG_EVENTS);
         budget.fit(Settings {
             publishes: self.kafka.is_some(),
             batch_events: (epoch_events / lanes).clamp(1, MOST_BATCH_EVENTS),
@@ -99,6 +104,7 @@ impl Config {
             guess_from_events: tuning.guess_from_events.unwrap_or(usual.guess_from_events),
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
+            most_unpublished: posted_backlog.div_ceil(lanes as u64),
             key_window: self.idempotency_window() + WINDOW_SLACK,
             ..usual
         })

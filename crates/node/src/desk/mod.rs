@@ -47,7 +47,9 @@ const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(300);
 const DRAIN_POLL: Duration = Duration::from_millis(2);
 const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
-const READ_WAITS_MS: [u64; 5] = [500, 1000, 2000, 4000, 8000];
+const READ_WAITS_MS: [u64; 6] = [80, 500, 1000, 2000, 4000, 8000];
+/// A larger read skips the first of those waits, as it costs too much to be repeated on a doubt.
+const SMALL_READ_KEYS: usize = 32;
 const NO_ROOM_FOR_READS: &str = "too many large reads are waiting; send fewer at once";
 
 /// Why a request got no answer from the ledger.
@@ -199,12 +201,13 @@ impl Desk {
     pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
         let deadline = Instant::now() + RESULT_PATIENCE;
         let request = |ticket| Input::Read(Read { ticket, keys: keys.to_vec() });
-        let mut reply = self.ask(request).await?;
+        let waits_ms = &READ_WAITS_MS[usize::from(keys.len() > SMALL_READ_KEYS)..];
+        let mut reply = self.ask(waits_ms, request).await?;
         while ReadAnswer::is_deferred(&reply) {
             if Instant::now() > deadline {
                 return Err(Failure::Unavailable(NO_ROOM_FOR_READS.into()));
             }
-            reply = self.ask(request).await?;
+            reply = self.ask(waits_ms, request).await?;
         }
         let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
         answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
@@ -213,7 +216,7 @@ impl Desk {
     /// Returns once the order log holds the decision.
     pub async fn decide(&self, decision: Decision) -> Result<(), Failure> {
         let propose = |ticket| Input::Propose(Proposal { ticket, decision: decision.clone() });
-        self.ask(propose).await.map(drop).map_err(|failure| match failure {
+        self.ask(&READ_WAITS_MS[1..], propose).await.map(drop).map_err(|failure| match failure {
             Failure::Unavailable(reason) => Failure::OutcomeUnknown(reason),
             other => other,
         })
@@ -221,9 +224,13 @@ impl Desk {
 
     /// Gives the replica a request that is safe to repeat, with a new ticket each time, until any
     /// of them is answered.
-    async fn ask(&self, request: impl Fn(Ticket) -> Input) -> Result<Bytes, Failure> {
+    async fn ask(
+        &self,
+        waits_ms: &[u64],
+        request: impl Fn(Ticket) -> Input,
+    ) -> Result<Bytes, Failure> {
         let mut tries = FuturesUnordered::new();
-        for wait_ms in READ_WAITS_MS {
+        for &wait_ms in waits_ms {
             let ask = |running: &Running| {
                 let claim = self.tickets.claim(running.node);
                 running.inputs.send(request(claim.ticket));

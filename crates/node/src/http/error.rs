@@ -48,8 +48,9 @@ impl From<Failure> for Error {
         match failure {
             Failure::Unavailable(reason) => Kind::Unavailable.because(reason),
             Failure::Busy => Kind::Overloaded.because(
-                "the ledger has more requests waiting, or more keys to remember, than it has room \
-                 for; wait, and send fewer and larger batches. `status` says if it is stalled",
+                "the ledger has no room for more waiting requests, remembered keys or events that \
+                 Kafka has yet to take; wait, and send fewer and larger batches. `status` says if \
+                 the ledger is stalled or cannot reach Kafka",
             ),
             Failure::KeyReused => Kind::KeyReused.because(
                 "this Idempotency-Key belongs to a request with another body, stream or route; \

@@ -4,6 +4,7 @@
 //! background, once the brokers have answered and the topics are found safe. So an outage of Kafka
 //! delays neither a node's start nor its answers to HTTP clients.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
@@ -34,7 +35,7 @@ pub struct ClusterLog {
 struct Kafka {
     started: OnceLock<KafkaLog>,
     early: Mutex<Early>,
-    /// New events wait once this much of results does.
+    /// The sources wait once this much of their results does.
     backlog_bytes: u64,
     inputs: Inputs,
 }
@@ -116,7 +117,8 @@ impl Kafka {
         }
         match &command {
             LogCommand::Publish { results, .. } => {
-                early.results_bytes += results.iter().map(Results::bytes).sum::<usize>() as u64;
+                let of_sources = results.iter().filter(|results| !results.partition.is_posted());
+                early.results_bytes += of_sources.map(Results::bytes).sum::<usize>() as u64;
                 if early.results_bytes > self.backlog_bytes {
                     self.inputs.send(Input::Backlog(true));
                 }
@@ -140,8 +142,27 @@ impl Kafka {
         let mut early = self.early.lock();
         match self.started.get() {
             Some(log) => log.completed(checkpoint),
-            None => early.completed = Some(checkpoint),
+            None => early.note_completed(checkpoint),
         }
+    }
+}
+
+impl Early {
+    /// Drops the posted events' results that the publisher can recall from the checkpoint. Each
+    /// partition's newest stay, as they tell the publisher how many there are.
+    fn note_completed(&mut self, checkpoint: Epoch) {
+        self.completed = Some(checkpoint);
+        let mut has_newer = BTreeSet::new();
+        for command in self.commands.iter_mut().rev() {
+            let LogCommand::Publish { results, .. } = command else { continue };
+            results.reverse();
+            results.retain(|it| {
+                has_newer.insert(it.partition) || !it.partition.is_posted() || it.epoch > checkpoint
+            });
+            results.reverse();
+        }
+        self.commands
+            .retain(|it| !matches!(it, LogCommand::Publish { results, .. } if results.is_empty()));
     }
 }
 

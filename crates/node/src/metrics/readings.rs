@@ -44,6 +44,8 @@ fn add_state(status: &Status, registry: &mut Registry) {
         gauge("holding", "Whether new events are held back", engine.holding.into());
         gauge("unsaved_bytes", "What is kept for want of a checkpoint", engine.unsaved_bytes);
         gauge("queued_events", "Events read but not yet ordered", engine.queued_events);
+        gauge("remembered_keys", "Keys of posted requests in memory", engine.remembered_keys);
+        gauge("unpublished_posted", "Posted events not yet in Kafka", engine.unpublished_posted);
     }
     if let Some(store) = &status.store {
         let tables = || store.tables.iter();

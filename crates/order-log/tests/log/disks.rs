@@ -20,6 +20,7 @@ async fn every_disk_in_turn_can_be_wiped_or_damaged_and_keeps_all_that_is_not_tr
     }
     for server in 0..3 {
         cluster.kill(server);
+        cluster.damaged.push(server);
         for segment in disk::segments(&cluster.folder(server)).iter().skip(server).step_by(2) {
             disk::damage(segment, &mut cluster.random);
         }
@@ -42,6 +43,7 @@ async fn two_damaged_disks_of_three_are_not_taken_for_whole_ones() {
     sleep(Duration::from_millis(200)).await;
     cluster.lose_power(&[0, 1, 2]);
     for server in [0, 1] {
+        cluster.damaged.push(server);
         let path = &disk::segments(&cluster.folder(server))[0];
         let mut bytes = std::fs::read(path).unwrap();
         bytes[5000] ^= 1;

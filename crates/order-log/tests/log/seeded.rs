@@ -137,6 +137,7 @@ impl Faults<'_> {
             }
             "damage" => {
                 cluster.kill(server);
+                cluster.damaged.push(server);
                 if let Some(segment) =
                     disk::segments(&cluster.folder(server)).choose(&mut cluster.random)
                 {

@@ -41,6 +41,8 @@ pub struct Cluster {
     pub random: StdRng,
     /// How long an fsync takes on a server that starts.
     pub sync_millis: u64,
+    /// The servers whose files have been damaged on purpose.
+    pub damaged: Vec<usize>,
     settings: Settings,
     addresses: Vec<SocketAddrV4>,
     processes: Vec<Option<Child>>,
@@ -84,6 +86,7 @@ impl Cluster {
             configured: (0..configured).collect(),
             random: StdRng::seed_from_u64(0),
             sync_millis: 1,
+            damaged: Vec::new(),
             settings,
             addresses,
             processes: (0..servers).map(|_| None).collect(),
@@ -304,14 +307,23 @@ impl Drop for Cluster {
         }
         let log_of = |server| fs::read_to_string(self.folder(server).with_extension("log"));
         let logs: Vec<_> = (0..self.members.len()).map(|s| log_of(s).unwrap_or_default()).collect();
-        // A lane survives a panic in its Raft, but a test must not.
-        let has_failed = |log: &String| log.contains("panicked") || log.contains("Raft stopped");
-        let has_failed = logs.iter().any(has_failed);
+        // A server gets over these by filling the copy again, which must not hide a bug.
+        let is_unexplained = |server: usize, line: &str| {
+            line.contains("panicked")
+                || (line.contains("this copy failed") && !line.contains("No space left"))
+                || (line.contains("is damaged") && !self.damaged.contains(&server))
+        };
+        let has_failed = (0..)
+            .zip(&logs)
+            .any(|(server, log)| log.lines().any(|line| is_unexplained(server, line)));
         if std::thread::panicking() || has_failed {
             for (member, log) in self.members.iter().zip(&logs) {
                 println!("--- {}\n{log}", member.name);
             }
         }
-        assert!(std::thread::panicking() || !has_failed, "a server panicked");
+        assert!(
+            std::thread::panicking() || !has_failed,
+            "a server failed, or found damage where none was done"
+        );
     }
 }

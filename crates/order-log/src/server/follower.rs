@@ -57,6 +57,9 @@ impl Follower {
         let first = Instant::now() + tuning.heartbeat * ahead.count() as u32;
         let (due, retry) = self.campaign.get_or_insert((first, tuning.heartbeat));
         if Instant::now() >= *due {
+            if *retry == tuning.heartbeat && copy.counts() {
+                tracing::info!(lane = copy.lane, "the leader is silent; campaigning");
+            }
             end_lease(copy, raft).await;
             _ = raft.trigger().elect(true).await;
             *due = Instant::now() + retry.mul_f64(rand::random_range(1.0..1.5));

@@ -136,8 +136,13 @@ impl Keeper {
         let (vote, membership) = (metrics.vote, &metrics.membership_config);
         if vote.committed && self.last_elected.replace(vote.leader_id) != Some(vote.leader_id) {
             shared.lanes.write().entry(copy.lane).or_default().elections += 1;
-            let leader = membership.get_node(&vote.leader_id.node_id).map(|node| &node.member.name);
-            tracing::info!(lane = copy.lane, term = vote.leader_id.term, leader, "a new leader");
+            if vote.leader_id.node_id == copy.id {
+                tracing::info!(
+                    lane = copy.lane,
+                    term = vote.leader_id.term,
+                    "this server now leads"
+                );
+            }
         }
         let patience = self.patience(shared, vote.leader_id.term);
 

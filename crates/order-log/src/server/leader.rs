@@ -61,7 +61,11 @@ impl Leader {
         metrics: &RaftMetrics<Types>,
     ) -> Duration {
         if let Some(successor) = self.choose(shared, copy, successors(shared, copy, metrics)) {
-            tracing::debug!(lane = copy.lane, "handing the lane over");
+            tracing::info!(
+                lane = copy.lane,
+                delay_ms = copy.delay_ms(shared),
+                "handing the lane over"
+            );
             self.handover = Some((Instant::now(), successor));
             _ = raft.trigger().transfer_leader(successor).await;
         }

@@ -30,9 +30,9 @@ fn cpu(cluster: &Cluster) -> u64 {
     (0..3).filter_map(|server| cluster.pid(server)).map(ticks).sum()
 }
 
-fn leaders_seen(cluster: &Cluster) -> usize {
-    let log = std::fs::read_to_string(cluster.folder(2).with_extension("log")).unwrap();
-    log.matches("a new leader").count()
+fn logged(cluster: &Cluster, text: &str) -> usize {
+    let log = |server| std::fs::read_to_string(cluster.folder(server).with_extension("log"));
+    (0..3).map(|server| log(server).unwrap().matches(text).count()).sum()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
@@ -100,10 +100,12 @@ async fn latency_through_failures() {
         let at = |share: usize| times.get(times.len().saturating_sub(1) * share / 100).copied();
         let [p50, p99, worst] = [50, 99, 100].map(|share| at(share).unwrap_or_default());
         let used = cpu(&cluster).saturating_sub(before) / 3 / PHASE.as_secs();
-        let behind = now() - first - times.len() as u32;
+        let behind = (now() - first).saturating_sub(times.len() as u32);
+        let [handovers, campaigns, leaders] = ["handing the lane over", "campaigning", "now leads"]
+            .map(|text| logged(&cluster, text));
+        print!("{phase:>7}: p50 {p50:.1?}, p99 {p99:.1?}, worst {worst:.1?}, {behind} unread, ");
         println!(
-            "{phase:>7}: p50 {p50:.1?}, p99 {p99:.1?}, worst {worst:.1?}, {behind} epochs unread, {used}% of a core each, log-2 has seen {} leaders",
-            leaders_seen(&cluster)
+            "CPU {used}%; so far {handovers} handovers, {campaigns} campaigns, {leaders} leaders"
         );
     }
 }

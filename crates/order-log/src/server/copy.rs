@@ -25,9 +25,12 @@ use crate::{Lane, Member};
 
 pub(super) type Raft = openraft::Raft<Types, Machine>;
 
-/// A leader that no majority has answered for this long no longer claims to lead. It is long, so
-/// that overload does not end a leadership. Nothing relies on it for safety, or to notice a crash.
+/// How long openraft's leader takes appends without an answer from a majority. Nothing relies on
+/// it for safety, or to notice a crash.
 pub(super) const LEASE: Duration = Duration::from_secs(1);
+/// A leader whose heartbeats work and whose Raft does not gives up its claim after this long.
+/// Overload must not be mistaken for that.
+pub(super) const WEDGED_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct LaneCopy {
     pub lane: Lane,
@@ -60,6 +63,10 @@ pub(super) struct Standing {
     pub leads: Option<LeaderId>,
     /// The other server that leads, while it answers.
     pub leader: Option<String>,
+    /// What heartbeats say of the copy. Their thread must not wait for the store's lock.
+    pub first: u64,
+    pub committed: u64,
+    pub delay_ms: u32,
     /// The election timeout, with its back-off.
     pub patience: Duration,
     /// The servers in the membership, and those assigned.
@@ -79,6 +86,9 @@ impl LaneCopy {
                 checked_at: Instant::now(),
                 leads: None,
                 leader: None,
+                first: 0,
+                committed: 0,
+                delay_ms: 0,
                 patience: shared.config.tuning.election_timeout,
                 servers: Vec::new(),
                 stuck: None,
@@ -165,7 +175,7 @@ impl LaneCopy {
     /// Its leadership, unless the keeper has stopped vouching for it.
     pub fn leads(&self) -> Option<LeaderId> {
         let standing = self.standing.lock();
-        standing.leads.filter(|_| standing.checked_at.elapsed() < LEASE)
+        standing.leads.filter(|_| standing.checked_at.elapsed() < WEDGED_AFTER)
     }
 
     /// Whether a committed membership gives this id a vote, and no longer its predecessor.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use openraft::raft::TransferLeaderRequest;
 
 use super::Shared;
-use super::copy::{LaneCopy, Raft};
+use super::copy::{LEASE, LaneCopy, Raft};
 use super::keeper::CALM_TICK;
 use crate::raft::{NOBODY, RaftId, StoredMembership, voters};
 
@@ -86,7 +86,12 @@ fn judge(shared: &Shared, copy: &LaneCopy, patience: Duration) -> Leadership {
     };
     let heard = shared.heartbeats.heard(&node.member.name, copy.lane);
     let claims = heard.beat.is_some_and(|beat| beat.leads == Some(vote.leader_id));
-    if heard.silence < patience && (claims || is_recent || !heard.has_answered) {
+    // On a machine that is short of CPU, commits may get through when heartbeats do not.
+    let is_committing = copy.machine.progressed_at.lock().is_some_and(|at| at.elapsed() < patience);
+    let is_heard = heard.silence < patience || (claims && is_committing);
+    // A new leader's claim takes a moment to get into its heartbeats, and longer under load.
+    let is_new = voted_at.elapsed() < LEASE && heard.beat.is_some_and(|beat| beat.id == chosen);
+    if is_heard && (claims || is_new || is_recent || !heard.has_answered) {
         Leadership::Alive(node.member.name)
     } else if is_recent {
         Leadership::Undecided(chosen)
@@ -94,7 +99,6 @@ fn judge(shared: &Shared, copy: &LaneCopy, patience: Duration) -> Leadership {
         Leadership::Gone
     }
 }
-
 /// Whether this copy also misses its leader. It is a little quicker to agree than to campaign,
 /// because its last heartbeat may have come later than the candidate's.
 pub(super) fn supports_election(shared: &Shared, copy: &LaneCopy, candidate: RaftId) -> bool {

@@ -10,11 +10,11 @@ use openraft::{Instant as _, ServerState};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::copy::{Fate, LEASE, LaneCopy, Raft};
+use super::copy::{Fate, LEASE, LaneCopy, Raft, WEDGED_AFTER};
 use super::follower::Follower;
 use super::leader::Leader;
 use super::{Shared, membership, resume};
-use crate::raft::{LeaderId, StoredMembership};
+use crate::raft::{LeaderId, StoredMembership, is_majority};
 use crate::store::{Store, files};
 use crate::wire::Channel;
 use crate::{Lane, Member};
@@ -152,8 +152,8 @@ impl Keeper {
         let wait = if is_leader {
             let leader = self.leader.get_or_insert_with(|| Leader::new(vote.leader_id));
             let answered = metrics.last_quorum_acked.map(|at| at.into_inner().elapsed());
-            let is_alone = membership.voter_ids().eq([copy.id]);
-            if is_alone || answered.unwrap_or(leader.since.elapsed()) < LEASE {
+            let unanswered = answered.unwrap_or(leader.since.elapsed());
+            if has_majority(shared, copy, membership, unanswered) {
                 leads = Some(vote.leader_id);
             }
             leader.step(shared, copy, raft, &metrics).await
@@ -164,11 +164,14 @@ impl Keeper {
         };
 
         let servers = connect(shared, copy, membership);
+        let (first, committed, delay_ms) =
+            (copy.store.first(), copy.committed(), copy.delay_ms(shared));
         let mut standing = copy.standing.lock();
         let is_news = standing.leads != leads || standing.servers != servers;
         standing.checked_at = Instant::now();
         (standing.leads, standing.leader) = (leads, followed);
         (standing.patience, standing.servers) = (patience, servers);
+        (standing.first, standing.committed, standing.delay_ms) = (first, committed, delay_ms);
         drop(standing);
         if is_news {
             shared.publish_view();
@@ -184,6 +187,25 @@ impl Keeper {
         let doublings = self.recent_terms.len().saturating_sub(3).min(MOST_DOUBLINGS);
         shared.config.tuning.election_timeout * (1 << doublings)
     }
+}
+
+/// Whether a leader is in touch with a majority. `unanswered` is Raft's own view of that, which
+/// lags under overload, and takes time to notice that ids have been retired.
+fn has_majority(
+    shared: &Shared,
+    copy: &LaneCopy,
+    membership: &StoredMembership,
+    unanswered: Duration,
+) -> bool {
+    let is_in_touch = |id| {
+        let Some(node) = membership.get_node(&id).filter(|_| id != copy.id) else { return true };
+        let heard = shared.heartbeats.heard(&node.member.name, copy.lane);
+        match heard.has_answered {
+            true => heard.beat.is_some_and(|beat| beat.id == id) && unanswered < WEDGED_AFTER,
+            false => unanswered < LEASE,
+        }
+    };
+    membership.membership().get_joint_config().iter().all(|half| is_majority(half, is_in_touch))
 }
 
 /// Lists the lane's servers, and keeps connections to them open, so that a failover need not dial.

@@ -6,10 +6,12 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use openraft::type_config::alias::SnapshotOf;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
@@ -20,6 +22,8 @@ pub(super) struct Machine {
     store: Arc<Store>,
     /// The last snapshot, moved on through every committed entry.
     pub committed: watch::Sender<Snapshot>,
+    /// When an entry was last committed.
+    pub progressed_at: Arc<Mutex<Option<Instant>>>,
     /// Where the next snapshot should end.
     pub trim_before: Arc<AtomicU64>,
 }
@@ -27,7 +31,7 @@ pub(super) struct Machine {
 impl Machine {
     pub fn new(store: Arc<Store>) -> Machine {
         let committed = watch::Sender::new(store.snapshot());
-        Machine { store, committed, trim_before: Arc::default() }
+        Machine { store, committed, progressed_at: Arc::default(), trim_before: Arc::default() }
     }
 
     fn current(&self) -> SnapshotOf<Types, Snapshot> {
@@ -67,6 +71,7 @@ impl RaftStateMachine<Types> for Machine {
                 responder.send(());
             }
         }
+        *self.progressed_at.lock() = Some(Instant::now());
         Ok(())
     }
 

@@ -86,6 +86,7 @@ impl Server {
         check(&config)?;
         let cannot_start = |cause| Error::Unavailable(format!("cannot start serving: {cause}"));
         let listener = listener.into_std().map_err(cannot_start)?;
+        grow_file_table(&listener);
         let folder = Folder::open(&config)?;
         let failed = |cause| Error::Disk { path: config.dir.clone(), cause };
         let lanes = folder.lanes().map_err(failed)?;
@@ -170,6 +171,14 @@ impl Drop for Server {
     fn drop(&mut self) {
         self.0.stopped.cancel();
     }
+}
+
+/// Whenever Linux doubles a process's table of open files, every thread that opens one waits, for
+/// 30 ms on a busy machine. The table never shrinks, so it is grown once, now.
+fn grow_file_table(any: &impl std::os::fd::AsFd) {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    let highest = limit.unwrap_or(u64::MAX).min(65_536) as i32 - 1;
+    _ = rustix::io::fcntl_dupfd_cloexec(any, highest);
 }
 
 fn check(config: &Settings) -> Result<(), Error> {

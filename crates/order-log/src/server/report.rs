@@ -3,7 +3,7 @@
 use openraft::ServerState;
 
 use super::Shared;
-use super::copy::LaneCopy;
+use super::copy::{LaneCopy, Standing};
 use super::folder::Room;
 use super::membership::is_settled;
 use crate::raft::{end_of, voters};
@@ -12,12 +12,10 @@ use crate::{LaneStatus, Role, ServerStatus};
 
 impl Shared {
     pub fn pulse(&self) -> Pulse {
-        let beat = |copy: &LaneCopy| Beat {
-            id: copy.id,
-            leads: copy.leads(),
-            first: copy.store.first(),
-            committed: copy.committed(),
-            delay_ms: copy.delay_ms(self),
+        let beat = |copy: &LaneCopy| {
+            let leads = copy.leads();
+            let Standing { first, committed, delay_ms, .. } = *copy.standing.lock();
+            Beat { id: copy.id, leads, first, committed, delay_ms }
         };
         self.copies().iter().map(|copy| (copy.lane, beat(copy))).collect()
     }

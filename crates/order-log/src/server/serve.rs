@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_security::split;
+use openraft::Instant as _;
 use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
@@ -14,7 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
-use super::copy::{Fate, LaneCopy, Raft};
+use super::copy::{Fate, LEASE, LaneCopy, Raft};
 use super::folder::Room;
 use super::resume::{self, Obstacle};
 use super::{Shared, follower, subscription};
@@ -166,10 +167,13 @@ async fn hold_back(shared: &Shared, request: &Request) {
     }
 }
 
-/// A new leader refuses appends until a majority has answered it. Holding them keeps their order.
+/// openraft refuses appends unless a majority has answered lately, as it has not for a new leader
+/// or under overload. Holding them keeps their order, and saves their being offered again.
 fn is_unconfirmed(copy: &LaneCopy) -> bool {
     let is_unconfirmed = copy.inspect(|metrics| {
-        metrics.last_quorum_acked.is_none() && metrics.membership_config.voter_ids().count() > 1
+        let answered = metrics.last_quorum_acked.map(|at| at.into_inner().elapsed());
+        answered.is_none_or(|age| age > LEASE * 3 / 4)
+            && metrics.membership_config.voter_ids().count() > 1
     });
     is_unconfirmed == Some(true)
 }

@@ -14,5 +14,10 @@ cargo build --release --locked --workspace --all-targets
 cargo clippy --release --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --release --locked --workspace --no-deps
 cargo test --release --locked --workspace --no-fail-fast
+if command -v go >/dev/null; then
+  cargo test --release --locked --workspace --test bench -- --ignored franz_go
+else
+  echo "Go is not installed, so the settings for franz-go were not tested." >&2
+fi
 checks/operations/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
 checks/upgrade/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"

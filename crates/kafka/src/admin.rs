@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::create_partitions_request::{
+    CreatePartitionsAssignment, CreatePartitionsTopic,
+};
 use kafka_protocol::messages::create_topics_request::{
     CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
 };
@@ -93,9 +95,24 @@ impl Client {
 
     /// Adds partitions to a topic unless it has `count` already, and waits for their leaders.
     pub async fn grow_topic(&self, topic: &str, count: i32) -> Result<()> {
+        self.grow_topic_on(topic, count, None).await
+    }
+
+    /// The same, on these brokers for each new partition. With `None`, Kafka chooses.
+    pub async fn grow_topic_on(
+        &self,
+        topic: &str,
+        count: i32,
+        placement: Option<Vec<Vec<BrokerId>>>,
+    ) -> Result<()> {
+        let assignment = |brokers: Vec<BrokerId>| {
+            CreatePartitionsAssignment::default()
+                .with_broker_ids(brokers.into_iter().map(Into::into).collect())
+        };
+        let assignments = placement.map(|it| it.into_iter().map(assignment).collect());
         let grown = CreatePartitionsTopic::default().with_name(topic_name(topic));
         let request = CreatePartitionsRequest::default()
-            .with_topics(vec![grown.with_count(count).with_assignments(None)])
+            .with_topics(vec![grown.with_count(count).with_assignments(assignments)])
             .with_timeout_ms(CONTROLLER_WAIT.as_millis() as i32);
         let subject = &format!("topic `{topic}`");
         let grow = || async {

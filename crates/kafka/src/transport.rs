@@ -25,7 +25,7 @@ const MAX_LOGIN_RESPONSE_BYTES: usize = 64 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A request, and the one version of it that we speak. Kafka 4 has all of these.
+/// A request, and the one version of it that we speak. Kafka 3.9 and 4 have all of these.
 pub trait Api: Request {
     const VERSION: i16;
 }

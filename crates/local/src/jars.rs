@@ -15,6 +15,9 @@ use crate::child::Child;
 /// The environment variable that names the cache folder.
 pub const JARS_VARIABLE: &str = "LEDGERLINE_JARS";
 
+/// The environment variable that chooses an older Kafka.
+const KAFKA_VARIABLE: &str = "LEDGERLINE_KAFKA";
+
 const OLDEST_JAVA: u32 = 17;
 
 /// One program with everything that it needs on its class path.
@@ -24,7 +27,7 @@ pub(crate) struct Bundle {
     artifacts: &'static [[&'static str; 3]],
 }
 
-pub(crate) const KAFKA: Bundle = Bundle {
+const KAFKA: Bundle = Bundle {
     folder: "kafka-4.4.0",
     artifacts: &[
         ["org.apache.kafka", "kafka_2.13", "4.4.0"],
@@ -32,6 +35,24 @@ pub(crate) const KAFKA: Bundle = Bundle {
         ["org.apache.logging.log4j", "log4j-slf4j-impl", "2.25.5"],
     ],
 };
+
+/// The oldest Kafka that Ledgerline supports.
+const KAFKA_3_9: Bundle = Bundle {
+    folder: "kafka-3.9.1",
+    artifacts: &[
+        ["org.apache.kafka", "kafka_2.13", "3.9.1"],
+        ["org.apache.logging.log4j", "log4j-slf4j-impl", "2.25.5"],
+    ],
+};
+
+/// The Kafka that the environment asks for.
+pub(crate) fn kafka() -> Result<Bundle> {
+    match env::var(KAFKA_VARIABLE).unwrap_or_default().as_str() {
+        "" | "4.4" => Ok(KAFKA),
+        "3.9" => Ok(KAFKA_3_9),
+        other => bail!("{KAFKA_VARIABLE} is `{other}`; set it to 3.9 or 4.4, or leave it unset"),
+    }
+}
 
 pub(crate) const S3PROXY: Bundle = Bundle {
     folder: "s3proxy-4.1.0",
@@ -63,14 +84,14 @@ impl Jars {
     /// Checks Java, and fetches whatever the cache lacks. Returns the cache folder.
     pub fn fetch(&self) -> Result<PathBuf> {
         check_java()?;
-        self.fetch_bundle(&KAFKA)?;
+        self.fetch_bundle(&kafka()?)?;
         self.fetch_bundle(&S3PROXY)?;
         Ok(self.dir.clone())
     }
 
     /// A `java` command with Kafka's broker and clients on its class path.
     pub fn java_with_kafka(&self) -> Result<Command> {
-        self.java(&KAFKA)
+        self.java(&kafka()?)
     }
 
     /// A `java` command with the bundle on its class path.

@@ -48,10 +48,20 @@ pub struct TestNode {
 impl TestLedger {
     /// Runs `init` with these starting tables. The nodes are not started yet.
     pub fn create(binary: impl AsRef<Path>, shards: u16, replicas: u16, tables: &Path) -> Self {
-        let kafka = TestCluster::steady_broker();
+        Self::create_on(TestCluster::steady_broker(), binary, (shards, replicas), tables)
+    }
+
+    /// The same on these brokers, with three copies of each partition if there are that many.
+    pub fn create_on(
+        kafka: TestCluster,
+        binary: impl AsRef<Path>,
+        (shards, replicas): (u16, u16),
+        tables: &Path,
+    ) -> Self {
+        let copies = kafka.bootstrap().split(',').count().min(3);
         let ports = Ports::reserve(2 * (shards * replicas + 1)).expect("free ports");
         let mut config = format!(
-            "[store]\nurl = 'store'\n[kafka]\nbrokers = ['{}']\nreplication = 1\n[tuning]\n{TUNING}\n",
+            "[store]\nurl = 'store'\n[kafka]\nbrokers = ['{}']\nreplication = {copies}\n[tuning]\n{TUNING}\n",
             kafka.bootstrap()
         );
         let node = |index| {

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_security::{Blocking, TestFiles};
 
 use crate::child::Child;
-use crate::jars::{Jars, KAFKA, S3PROXY};
+use crate::jars::{self, Jars, S3PROXY};
 use crate::service::Service;
 use crate::{secured, settings};
 
@@ -103,7 +103,7 @@ impl Server {
     fn java(&self) -> Result<Command> {
         let (bundle, property, file, logging) = match self.role {
             Role::S3 => (S3PROXY, "logback", "logback.xml", settings::S3PROXY_LOGGING),
-            _ => (KAFKA, "log4j2", "log4j2.properties", settings::KAFKA_LOGGING),
+            _ => (jars::kafka()?, "log4j2", "log4j2.properties", settings::KAFKA_LOGGING),
         };
         fs::write(self.dir.join(file), logging)?;
         let mut command = Jars::locate()?.java(&bundle)?;

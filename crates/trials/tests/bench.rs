@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use ledgerline_local::TestCluster;
 use ledgerline_trials::bench::{
-    Bench, KafkaClient, KafkaTarget, Part, Plan, Report, Search, Target,
+    Bench, KafkaClient, KafkaTarget, Part, Plan, Report, Search, Target, run_floor,
 };
 use ledgerline_trials::load::{Accounts, Load};
 use ledgerline_trials::model::Model;
@@ -17,6 +17,8 @@ use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use crate::support::{SerialLedger, create_topics, stock_config};
 
 const PATIENCE: Duration = Duration::from_secs(120);
+
+const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/clients/kafka");
 
 fn plan(rate: u64, seconds: u64) -> Plan {
     Plan {
@@ -80,6 +82,70 @@ async fn every_event_is_sent_exactly_once_while_brokers_fail() {
     assert!(!summary.held && summary.longest_wait_ms > 500.0, "the stall shows: {summary:?}");
     kafka.restart();
     assert_eq!(verify(&kafka, PATIENCE).unwrap(), 20_000);
+}
+
+/// With the settings in `examples/clients/kafka`, whose short timeouts cause many retries.
+async fn send_each_event_once_while_brokers_fail(client: KafkaClient) {
+    let (kafka, mut bench) = kafka_and_bench(3).await;
+    let Target::Kafka(target) = &mut bench.target else { unreachable!() };
+    (target.client, target.producers) = (client, 2.try_into().unwrap());
+    let _ledger = SerialLedger::start(&kafka.bootstrap(), starting_tables());
+    // A program may take any time to start, so the faults wait for its first results.
+    let mut seconds_served = 0;
+    let report = bench.run(plan(500, 19), |progress| {
+        seconds_served += u32::from(seconds_served > 0 || progress.results > 0);
+        match seconds_served {
+            1 => kafka.pause_broker(0),
+            4 => kafka.resume_broker(0),
+            7 => kafka.kill_broker(1),
+            _ => {}
+        }
+    });
+    assert_eq!(report.await.unwrap().summary.unanswered, 0);
+    assert!(seconds_served >= 7, "the run ended before its faults");
+    kafka.restart();
+    assert_eq!(verify(&kafka, PATIENCE).unwrap(), 10_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn librdkafka_sends_each_event_once_while_brokers_fail() {
+    send_each_event_once_while_brokers_fail(KafkaClient::Librdkafka { settings: vec![] }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn javas_client_sends_each_event_once_while_brokers_fail() {
+    let java = ledgerline_local::Jars::locate().unwrap().java_with_kafka().unwrap();
+    let words = [java.get_program()].into_iter().chain(java.get_args());
+    let words = words.map(|word| word.to_str().unwrap().to_owned());
+    let words = words.chain([format!("{CLIENTS}/BenchClient.java"), CLIENTS.into()]);
+    send_each_event_once_while_brokers_fail(KafkaClient::Program(words.collect())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs Go; scripts/check.sh runs it where that is installed"]
+async fn franz_go_sends_each_event_once_while_brokers_fail() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = folder.path().join("client").display().to_string();
+    let mut build = std::process::Command::new("go");
+    build.args(["build", "-o", &program]).current_dir(format!("{CLIENTS}/go"));
+    assert!(build.status().unwrap().success());
+    send_each_event_once_while_brokers_fail(KafkaClient::Program(vec![program])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_floor_answers_every_event() {
+    let (_kafka, bench) = kafka_and_bench(1).await;
+    let Target::Kafka(target) = &bench.target else { unreachable!() };
+    let (say_ready, ready) = tokio::sync::oneshot::channel();
+    let floor = run_floor(target, Part::WHOLE, Duration::ZERO, || say_ready.send(()).unwrap());
+    let load = async {
+        ready.await.unwrap();
+        bench.run(plan(2_000, 1), |_| ()).await.unwrap().summary
+    };
+    tokio::select! {
+        ended = floor => panic!("{ended:?}"),
+        summary = load => assert_eq!((summary.events, summary.unanswered), (2_000, 0)),
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,5 +1,6 @@
 //! Tallyway on a sharded cluster of real processes and real Kafka, seen from outside.
 
+mod brokers;
 mod chaos;
 mod contract;
 mod foreign;

@@ -101,3 +101,25 @@ impl fmt::Display for BrokerFigures {
         self.others.write("others", out)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_counts_for_the_brokers_of_its_partition_and_among_the_others_of_the_rest() {
+        let share = |brokers: [BrokerId; 3], ms| {
+            let longest_wait = Duration::from_millis(ms);
+            let mut share = Share { brokers: brokers.into(), seconds: Vec::new(), longest_wait };
+            share.second(1).record(longest_wait, 100);
+            share
+        };
+        let figures = by_broker(&[share([0, 1, 2], 600), share([2, 3, 4], 50)]);
+        let waits = |it: &BrokerFigures| {
+            (it.brokers.clone(), it.held.longest_wait_ms, it.others.longest_wait_ms)
+        };
+        let expected = [(vec![0, 1], 600.0, 50.0), (vec![3, 4], 50.0, 600.0)];
+        assert_eq!(figures.iter().map(waits).collect::<Vec<_>>(), expected);
+        assert!(figures[0].held.p99_ms_by_second[1] >= 600.0 && figures[0].others.p99_ms < 51.0);
+    }
+}

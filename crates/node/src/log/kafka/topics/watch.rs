@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::ensure;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{Input, Partition};
-use ledgerline_kafka::{Client, ErrorCode, Metadata};
+use ledgerline_kafka::{BrokerId, Client, ErrorCode, Metadata};
 use tokio::time::Instant;
 
 use super::{MISSING_PATIENCE, Topics, missing, replaced};
@@ -33,10 +33,11 @@ pub async fn watch(client: Client, topics: Arc<Topics>, inputs: Inputs) -> anyho
                 inputs.send(Input::Partition(Partition { stream, index: *announced }));
                 *announced += 1;
             }
-            lacking.extend((ready < sources).then_some((results, sources)));
+            lacking.extend((ready < sources).then_some((stream, results, sources)));
         }
-        for (results, count) in lacking {
-            if let Err(error) = client.grow_topic(results, count as i32).await {
+        for (stream, results, count) in lacking {
+            let placement = beside_sources(&metadata, topics.names.source(stream), results);
+            if let Err(error) = client.grow_topic_on(results, count as i32, placement).await {
                 tracing::warn!(
                     "new source partitions wait until topic `{results}` has {count} partitions; \
                      add them by hand if this goes on: {error}"
@@ -46,6 +47,14 @@ pub async fn watch(client: Client, topics: Arc<Topics>, inputs: Inputs) -> anyho
         }
         updates.changed().await?;
     }
+}
+
+/// The replicas of the source partitions that lack results partitions, if those can have the same.
+fn beside_sources(metadata: &Metadata, source: &str, results: &str) -> Option<Vec<Vec<BrokerId>>> {
+    let results = &metadata.topic(results).ok()?.partitions;
+    let added = metadata.topic(source).ok()?.partitions.get(results.len()..)?;
+    let copies = results.first()?.replicas.len();
+    added.iter().map(|it| (it.replicas.len() == copies).then(|| it.replicas.clone())).collect()
 }
 
 /// A topic counts as missing once it has been so for a while, and in several views in a row.

@@ -24,6 +24,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
+- [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
 - [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
 - [exactly-once-results](exactly-once-results.md): the broker's duplicate check as a conditional append.
 - [foreign-results](foreign-results.md): a steady foreign writer lost results silently; counting by seals and marks, and holding a partition.

@@ -53,7 +53,7 @@ pub enum KafkaClient {
         /// Settings of the producers that override those, as `NAME=VALUE`.
         settings: Vec<String>,
     },
-    /// A program and its arguments, which speaks as `examples/clients/kafka/README.md` describes.
+    /// A program and its arguments, which speaks as `docs/kafka-clients.md` describes.
     Program(Vec<String>),
 }
 

@@ -43,7 +43,8 @@ async fn a_deposed_leader_gets_back_in_sync_though_the_log_was_trimmed_at_its_st
         let wait = async {
             while !client.topic("trimmed").await.is_ok_and(|it| holds(&it.partitions[0])) {}
         };
-        tokio::time::timeout(PATIENCE, wait).await.expect("the replicas never got there");
+        let got_there = tokio::time::timeout(PATIENCE, wait).await.is_ok();
+        assert!(got_there, "the replicas stayed at {:?}", client.metadata().topic("trimmed"));
     };
     await_state(&|state| state.in_sync.len() == 3).await;
 

@@ -93,6 +93,12 @@ as that fills every connection. Five clients shared each run:
 
 The original runs kept no client log, so that they had this cause is inferred from the same minute. Their HTTP clients sat out a 40 s timeout, which fits.
 
+## Kafka 3.9
+
+Our client needed no change. Against 3.9.1, 96 of the 97 tests that `scripts/check-kafka-3.9.sh` then chose passed, among them `chaos` with killed brokers, TLS and SASL, and
+`local up` with quick fencing. `a_deposed_leader_gets_back_in_sync_...` failed while setting its scene: it pauses the last in-sync replica and expects another to lead, which
+takes Kafka 4's eligible leader replicas. The script skips it, and docs/kafka.md states the difference. We have no timings for 3.9.
+
 ## Wrong guesses
 
 - We expected the index files to be two thirds of an fsync's cost. They were a tenth at most.

@@ -1,4 +1,4 @@
-//! A silent broker delays only the partitions that it holds.
+//! A silent broker delays only the partitions that it holds, and brokers are relieved of old events.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -77,5 +77,30 @@ async fn a_broker_that_stays_silent_holds_up_no_partition_but_its_own() {
     ledger.kafka.resume_broker(0);
     for index in [1, 3] {
         await_results(&client, "refunds", index, 3).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_ledger_trims_all_that_it_has_ordered_and_goes_on_after_a_restart() {
+    let tables = Path::new(env!("CARGO_MANIFEST_DIR")).join("../tallyway/vectors/genesis");
+    let ledger = TestLedger::create(BINARY, 2, 2, &tables);
+    let config = ledger.kafka.dir().join("ledgerline.toml");
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, text.replace("[kafka]", "[kafka]\ntrim_sources_after_seconds = 1"))
+        .unwrap();
+    let client = Client::new([ledger.kafka.bootstrap()]);
+    for round in 1..=2 {
+        for index in 0..24 {
+            send(&client, "transfers", index).await;
+        }
+        ledger.start();
+        let trimmed = async {
+            while client.offsets("transfers", OffsetOf::Start).await.unwrap() != [round; 24] {}
+        };
+        tokio::time::timeout(PATIENCE, trimmed).await.expect("the source is trimmed");
+        for index in 0..24 {
+            await_results(&client, "transfers", index, round).await;
+        }
+        ledger.kill_nodes();
     }
 }

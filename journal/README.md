@@ -31,6 +31,9 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [forged-tickets](forged-tickets.md): a producer could make an HTTP client get another event's result.
 - [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
 - [odd-batches](odd-batches.md): one odd batch stopped the ledger; reading as Java does, holding a partition, and skipping exactly.
+- [order-log-restarts](order-log-restarts.md): a new Raft id at every start, so that no old disk ever votes.
+- [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.
+- [order-log-store](order-log-store.md): raft-log's traps, and one fsync for each lane.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.
 - [mesh](mesh.md): the engine's thread only queues, and a task writes.
 

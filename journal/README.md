@@ -16,6 +16,7 @@ guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/be
 - [fan-out](fan-out.md): relays, and the busiest node's messages in an epoch, up to 1,000 nodes.
 - [write-back-rows](write-back-rows.md): changed rows wait for a checkpoint in generations.
 - [eras](eras.md): layouts and versions change by the same jump as recovery.
+- [oversized-epochs](oversized-epochs.md): a few large reads killed the cluster for good; executors now run in slices.
 - [poison-events](poison-events.md): naming an event that hangs or crashes the application, and proving that it may be rejected.
 - [posted-events](posted-events.md): requests go straight to a sequencer, and a lane remembers their keys without trusting a clock.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.

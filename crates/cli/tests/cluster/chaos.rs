@@ -61,6 +61,17 @@ fn every_promise_holds_beside_a_steady_foreign_writer_on_the_results() {
 }
 
 #[test]
+fn every_promise_holds_through_floods_of_huge_reads_and_their_replay() {
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
+    chaos.args(["--faults", "huge-reads,kill-nodes", "--rounds", "4"]);
+    let output = chaos.arg("--dir").arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.stdout.starts_with(b"chaos passed"));
+}
+
+#[test]
 fn an_existing_cluster_passes_unless_it_holds_other_money_or_stalls() {
     let tables = TempDir::new().unwrap();
     Accounts::new(100).unwrap().write_tables(tables.path()).unwrap();

@@ -95,6 +95,8 @@ pub enum Fault {
     KafkaPowerLoss,
     /// Somebody else writes to results partitions, and never pauses.
     ForeignWriter,
+    /// Every node gets dozens of the largest reads at once.
+    HugeReads,
 }
 
 impl Fault {
@@ -113,7 +115,7 @@ impl Fault {
             }
             KillBroker | PauseBroker | WipeBroker => shape.brokers >= 3,
             KillLog | PauseLog | WipeLog | OldLogDisk | CorruptLogDisk | FullLogDisk | SlowLog
-            | IsolateLog | MuteLog | DeafenLog | StoreOutage | ForeignWriter => true,
+            | IsolateLog | MuteLog | DeafenLog | StoreOutage | ForeignWriter | HugeReads => true,
             KillLogMajority | KillLogsAndWipeOne => false,
             Split | CutLinks | KillShard | WipeShard | KillNodes | WipeNodes | KillEverything
             | PowerLoss | KafkaPowerLoss => false,

@@ -55,6 +55,7 @@ impl Stage {
                 self.stranger = Some(AbortOnDropHandle::new(writing));
                 return Ok("results".into());
             }
+            HugeReads => return Ok(self.flood_with_reads()),
             KillEverything => return self.kill_at_once(&self.servers.all(), true),
             PowerLoss | KafkaPowerLoss => return self.cut_power(fault == PowerLoss, random),
         }

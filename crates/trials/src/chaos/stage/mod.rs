@@ -10,6 +10,7 @@ mod faults;
 mod log_servers;
 mod network;
 mod node;
+mod reads;
 mod stranger;
 
 use std::fs;

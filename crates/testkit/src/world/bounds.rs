@@ -83,8 +83,13 @@ impl World<'_> {
                 0,
             ),
             Step::Lend => {
-                let (rows, bytes) = lent_rows(body);
-                (bytes, slice_bytes * 5 / 4 + rows * small_row_bytes, 1)
+                let (rows, sizes) = lent_rows(body);
+                let limit_bytes = slice_bytes * 5 / 4 + rows * small_row_bytes;
+                // Only a later slice may be all the rows of one transaction.
+                match name.slice {
+                    0 => (sizes.iter().rev().skip(1).sum(), limit_bytes, 0),
+                    _ => (sizes.iter().sum(), limit_bytes, 1),
+                }
             }
             Step::Forward => (body.len(), slice_bytes / 4 + keys + shards * ITEM_BYTES, 1),
             // Each lender and holder may have gone over its share by a row.
@@ -126,9 +131,9 @@ impl World<'_> {
     }
 }
 
-/// How many rows a loan names, and the bytes of those that it holds. A loan that only tells a size
+/// How many rows a loan names, and the size of each that it holds. A loan that only tells a size
 /// is one number, and comes to nothing here.
-fn lent_rows(mut body: &[u8]) -> (usize, usize) {
+fn lent_rows(mut body: &[u8]) -> (usize, Vec<usize>) {
     let number = |body: &mut &[u8]| {
         let (number, rest) = postcard::take_from_bytes::<usize>(body).ok()?;
         *body = rest;
@@ -136,10 +141,11 @@ fn lent_rows(mut body: &[u8]) -> (usize, usize) {
     };
     let holders = number(&mut body).unwrap_or(0);
     let _ = (0..holders).try_for_each(|_| number(&mut body).map(drop));
-    let (mut rows, mut bytes) = (0, 0);
+    let (mut rows, mut sizes) = (0, Vec::new());
     while let Some(bits) = number(&mut body) {
         let row_bytes = if bits % 2 == 0 { (bits / 2).saturating_sub(1) } else { 0 };
-        (rows, bytes, body) = (rows + 1, bytes + row_bytes, &body[row_bytes..]);
+        (rows, body) = (rows + 1, &body[row_bytes..]);
+        sizes.extend((row_bytes > 0).then_some(row_bytes));
     }
-    (rows, bytes)
+    (rows, sizes)
 }

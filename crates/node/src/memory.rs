@@ -5,6 +5,8 @@
 //! any moment, the store's cache, gives way by as much as is needed. It grows back slowly. If the
 //! bound is near, the engine, which causes nearly all growth, waits while the cache shrinks.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
@@ -13,6 +15,8 @@ use crate::stores::Stores;
 
 /// The cache keeps this many parts of the memory in any case, as without it nothing would move.
 const LEAST_CACHE_PARTS: u64 = 16;
+/// While rows are large the cache leaves this much of its share unused, as they come in so fast.
+const LARGE_ROWS_BYTES: u64 = 384 << 20;
 /// It grows back by one in this many at each report.
 const GROWTH_PARTS: u64 = 4096;
 /// And shrinks by one in this many at least, so that it need not again at once.
@@ -27,15 +31,23 @@ pub struct MemoryGauge {
     stores: Arc<OnceLock<Weak<Stores>>>,
     /// Held while the engine is to wait.
     brake: Arc<Mutex<()>>,
+    /// Whether large rows were seen since the last report.
+    has_large_rows: Arc<AtomicBool>,
 }
 
 impl MemoryGauge {
     pub(crate) fn new(bound_bytes: u64) -> MemoryGauge {
-        MemoryGauge { bound_bytes, stores: Arc::default(), brake: Arc::default() }
+        let (stores, brake, has_large_rows) = Default::default();
+        MemoryGauge { bound_bytes, stores, brake, has_large_rows }
     }
 
     pub(crate) fn govern(&self, stores: &Arc<Stores>) {
         self.stores.get_or_init(|| Arc::downgrade(stores));
+    }
+
+    /// Large rows are being fetched or spilled. They could fill the whole cache between two reports.
+    pub(crate) fn note_large_rows(&self) {
+        self.has_large_rows.store(true, Relaxed);
     }
 
     /// Blocks while room is being made, if it is urgent.
@@ -53,6 +65,10 @@ impl MemoryGauge {
     /// free memory and to measure again, and then in the cache.
     pub fn report(&self, resident_bytes: u64, mut give_back: impl FnMut() -> u64) {
         let (high_bytes, stores) = (self.high_bytes(), self.stores.get().and_then(Weak::upgrade));
+        if let Some(stores) = stores.as_ref().filter(|_| self.has_large_rows.swap(false, Relaxed)) {
+            let most_bytes = (self.bound_bytes / 2).saturating_sub(LARGE_ROWS_BYTES);
+            stores.limit_caches(most_bytes.max(self.bound_bytes / LEAST_CACHE_PARTS));
+        }
         if resident_bytes <= high_bytes {
             return stores.map_or((), |it| it.grow_caches(self.bound_bytes / GROWTH_PARTS));
         }

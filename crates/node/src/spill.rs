@@ -16,24 +16,39 @@ use ledgerline_engine::Spill;
 use memmap2::{Mmap, UncheckedAdvice};
 use parking_lot::Mutex;
 
+use crate::MemoryGauge;
+
 /// A smaller piece is not worth a file, and a process may have only so many mappings.
 const LEAST_FILE_BYTES: usize = 128 << 10;
+/// The system may cache a file in units as large as its writes, and maps a whole one for any read.
+const WRITE_BYTES: usize = 64 << 10;
 /// Pages that were read count as the process's own memory until they are let go.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(4);
+const SWEEP_EVERY_BYTES: usize = 16 << 20;
 
 /// Keeps up to `memory_bytes` in memory, and the rest in `dir`, which is made when it is needed.
-pub fn spill_into(dir: PathBuf, memory_bytes: usize) -> Spill {
-    let (used_bytes, mapped, is_failing) = Default::default();
-    let spiller = Arc::new(Spiller { dir, memory_bytes, used_bytes, mapped, is_failing });
+pub(crate) fn spill_into(dir: PathBuf, memory_bytes: usize, gauge: MemoryGauge) -> Spill {
+    let (used_bytes, mapped, unswept_bytes, is_failing) = Default::default();
+    let spiller = Arc::new(Spiller {
+        dir,
+        memory_bytes,
+        gauge,
+        used_bytes,
+        mapped,
+        unswept_bytes,
+        is_failing,
+    });
     Spill::new(move |bytes| spiller.keep(bytes))
 }
 
 struct Spiller {
     dir: PathBuf,
     memory_bytes: usize,
+    gauge: MemoryGauge,
     used_bytes: AtomicUsize,
     /// A thread sweeps these for as long as there are any.
     mapped: Mutex<Vec<Weak<Mmap>>>,
+    unswept_bytes: AtomicUsize,
     is_failing: AtomicBool,
 }
 
@@ -41,6 +56,7 @@ impl Spiller {
     fn keep(self: &Arc<Self>, bytes: Bytes) -> Bytes {
         let fits = self.used_bytes.load(Relaxed) + bytes.len() <= self.memory_bytes;
         if !fits && bytes.len() >= LEAST_FILE_BYTES {
+            self.gauge.note_large_rows();
             let mapped = self.map(&bytes);
             let was_failing = self.is_failing.swap(mapped.is_err(), Relaxed);
             match mapped {
@@ -60,32 +76,43 @@ impl Spiller {
     fn map(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Arc<Mmap>> {
         std::fs::create_dir_all(&self.dir)?;
         let mut file = tempfile::tempfile_in(&self.dir)?;
-        file.write_all(bytes)?;
+        bytes.chunks(WRITE_BYTES).try_for_each(|chunk| file.write_all(chunk))?;
         #[expect(unsafe_code, reason = "the file has no name, and its only handle is closed here")]
         let map = Arc::new(unsafe { Mmap::map(&file) }?);
         let mut mapped = self.mapped.lock();
         if mapped.is_empty() {
             let this = self.clone();
-            std::thread::Builder::new().name("spill".into()).spawn(move || this.sweep())?;
+            std::thread::Builder::new()
+                .name("spill".into())
+                .spawn(move || this.sweep_while_mapped())?;
         }
         mapped.push(Arc::downgrade(&map));
+        drop(mapped);
+        // Whoever spills is often copying what was spilled before, and can outrun the thread.
+        if self.unswept_bytes.fetch_add(bytes.len(), Relaxed) >= SWEEP_EVERY_BYTES {
+            self.unswept_bytes.store(0, Relaxed);
+            self.sweep();
+        }
         Ok(map)
     }
 
-    fn sweep(&self) {
+    fn sweep_while_mapped(&self) {
         loop {
             std::thread::sleep(SWEEP_INTERVAL);
+            self.sweep();
             let mut mapped = self.mapped.lock();
             mapped.retain(|map| map.strong_count() > 0);
             if mapped.is_empty() {
                 return;
             }
-            let all = mapped.clone();
-            drop(mapped);
-            for map in all.iter().filter_map(Weak::upgrade) {
-                #[expect(unsafe_code, reason = "a reader gets the same bytes again from the file")]
-                let _ = unsafe { map.unchecked_advise(UncheckedAdvice::DontNeed) };
-            }
+        }
+    }
+
+    fn sweep(&self) {
+        let all = self.mapped.lock().clone();
+        for map in all.iter().filter_map(Weak::upgrade) {
+            #[expect(unsafe_code, reason = "a reader gets the same bytes again from the file")]
+            let _ = unsafe { map.unchecked_advise(UncheckedAdvice::DontNeed) };
         }
     }
 }

@@ -118,6 +118,16 @@ impl Stores {
         true
     }
 
+    /// Keeps the caches from growing beyond this, until they are let grow again.
+    pub fn limit_caches(&self, most_bytes: u64) {
+        if let Some(open) = self.open.try_lock()
+            && self.cache_bytes.fetch_min(most_bytes, Relaxed) > most_bytes
+        {
+            self.share_memory(&open);
+            open.iter().for_each(|store| store.trim_cache());
+        }
+    }
+
     /// Lets caches that were shrunk take so much more, from the next checkpoint on.
     pub fn grow_caches(&self, by_bytes: u64) {
         if self.cache_bytes.load(Relaxed) < self.resources.memory_bytes

@@ -25,6 +25,8 @@ use crate::{Inputs, MemoryGauge};
 
 /// A flood of inputs must not keep the replica from acting on the first of them.
 const INPUTS_PER_POLL: usize = 32;
+/// A fetch has about a thousand keys at most, so only large rows come to this.
+const LARGE_FETCH_BYTES: usize = 2 << 20;
 /// The clock can't add a deadline that means "never".
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
@@ -51,12 +53,19 @@ impl Workers {
     pub fn start(
         cores: usize,
         store: Arc<Store>,
+        memory: MemoryGauge,
         sentry: Arc<Sentry>,
         inputs: &Inputs,
     ) -> Result<Workers> {
         let guard = sentry.clone();
         let run = move |job: Job| Ok(guard.run(job).map(Input::Finished));
-        let fetch = move |fetch: Fetch| Ok(Some(Input::Fetched(store.fetch(&fetch)?)));
+        let fetch = move |fetch: Fetch| {
+            let fetched = store.fetch(&fetch)?;
+            if fetched.bytes() >= LARGE_FETCH_BYTES {
+                memory.note_large_rows();
+            }
+            Ok(Some(Input::Fetched(fetched)))
+        };
         Ok(Workers {
             urgent_jobs: Pool::start("urgent-job", cores.min(8), inputs, run.clone())?,
             other_jobs: Pool::start("job", cores.min(8), inputs, run)?,

@@ -68,7 +68,13 @@ impl Node {
             mesh: mesh.clone(),
             memory: self.memory(),
             checkpointer: start_checkpointer(role, archive, &log, &inputs),
-            workers: Workers::start(self.config.cores(), store.clone(), sentry.clone(), &inputs)?,
+            workers: Workers::start(
+                self.config.cores(),
+                store.clone(),
+                self.memory(),
+                sentry.clone(),
+                &inputs,
+            )?,
         };
         let setup = Setup {
             application: application.clone(),
@@ -77,7 +83,11 @@ impl Node {
             layout: identity.layout.clone(),
             node,
             settings: self.config.settings(self.budget(role)),
-            spill: spill_into(self.own.dir.join(KEPT_DATA_FOLDER), self.budget(role).spill_bytes()),
+            spill: spill_into(
+                self.own.dir.join(KEPT_DATA_FOLDER),
+                self.budget(role).spill_bytes(),
+                self.memory(),
+            ),
         };
         if !setup.settings.publishes {
             release_posted_results(archive, &identity.layout);

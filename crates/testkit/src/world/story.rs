@@ -160,7 +160,8 @@ impl World<'_> {
         while needless_rounds < 8 {
             let (before, reads_before) = (records(self), self.clients.answered_reads.len());
             self.pass(REST)?;
-            if records(self) == before {
+            // An epoch of many slices can last longer than that, and hold back queued reads.
+            if records(self) == before && !self.has_unfinished_epochs() {
                 let intervals = self.scenario.settings.iter().map(|it| it.0.checkpoint_interval);
                 let interval = intervals.max().unwrap_or_default() + REST;
                 self.pass(interval)?;
@@ -174,6 +175,11 @@ impl World<'_> {
             needless_rounds += u32::from(self.clients.answered_reads.len() == reads_before);
         }
         broken!(Conduct, "the order log keeps growing with no traffic{}", self.describe())
+    }
+
+    fn has_unfinished_epochs(&self) -> bool {
+        let mut reports = self.processes.iter().flatten().map(|it| it.replica.report());
+        reports.any(|report| report.done < report.begun)
     }
 
     pub(super) fn pass(&mut self, span: Duration) -> Verdict {

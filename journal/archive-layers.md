@@ -32,7 +32,7 @@ restore multiplies the store's size at all times, so readers pin what they read.
 
 ## The row file
 
-Measured with `crates/node/examples/archive_speed.rs`, at the commit that adds this entry, on a
+Measured with `crates/tables/examples/archive_speed.rs`, at the commit that adds this entry, on a
 32-core Xeon (Emerald Rapids) VM shared with builds. The load average was 30 to 60, and these are
 single runs. The rows were made up, with sparse ids; the store was a folder, with fsync.
 

@@ -22,7 +22,7 @@ outage made 2.7 million such attempts for 59,000 events, which all but switched 
 for a broker to answer before it sends.
 
 ## Can it fail?
-`crates/trials/tests/chaos.rs` plants 28 faults in a record, and each is caught under the right promise. One bug was
+`tools/trials/tests/chaos.rs` plants 28 faults in a record, and each is caught under the right promise. One bug was
 also planted in a real node: going on from the old offset after a source loses its tail, which skips the new records.
 Three rounds of `kafka-power-loss` caught it (seed 1).
 

@@ -17,7 +17,7 @@ one. A consumer must still see each result once, in order, within the 150 ms tha
 
 The broker's check for duplicates becomes a conditional append. The early trials also found where that fails.
 
-| how it fails | guard | test in `crates/node/tests/results` |
+| how it fails | guard | test in `crates/kafka-connector/tests/results` |
 | --- | --- | --- |
 | Overlapping batches get `OUT_OF_ORDER_SEQUENCE` | read the end, and go on from there | `racing_publishers_…` |
 | That error can reflect uncommitted data | write only once the log's end has been counted up to; keep results until they are under it | the same, and `nothing_is_written_or_forgotten_…` in the engine |

@@ -12,7 +12,7 @@ the busiest node is taken. The tables give the median of those, and in brackets 
 all of the simulation's checks against the serial model. These are counts, so the hardware does not matter.
 
 ```sh
-cargo run --release -p ledgerline-testkit --example fan_out -- [--without-relays] [--lose-replica] [--executors N]
+cargo run --release -p ledgerline-simulator --example fan_out -- [--without-relays] [--lose-replica] [--executors N]
 ```
 
 With 4 executors, at b025811:

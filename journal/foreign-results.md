@@ -62,6 +62,6 @@ If Kafka loses a marked tail, others fill it, and records are then deleted up to
 ## What now catches its kind
 
 One simulation seed in four has other writers, one of which may never stop, and every mark that a publisher reports is compared with
-the log. Three planted bugs show that this can fail. `crates/node/tests/results/strangers.rs` does the same on real brokers,
+the log. Three planted bugs show that this can fail. `crates/kafka-connector/tests/results/strangers.rs` does the same on real brokers,
 and `chaos` has the fault `foreign-writer`. A ledger of 1909e44 that used the setting was taken over behind 12,000 foreign
 batches and beside a steady writer, and `verify` passed.

@@ -33,4 +33,4 @@ refusal speaks of one copy alone, so a 403 after a broken connection is `Outcome
   whose results count the money paid. With a fresh key for each copy planted in the libraries, that test failed at the 2nd transfer in Java
   and the 46th in Python.
 - `chaos` counts all copies under one key as one sending, so any second run is a result too many. Twelve faults of keys are planted in its
-  record in `crates/trials/tests/chaos.rs`.
+  record in `tools/trials/tests/chaos.rs`.

@@ -36,7 +36,7 @@ the same as a hand-written folder. Its rows are in slot order, but so are those 
 | `local up` | Ctrl-C left up to three servers in our runs, as they have process groups of their own. | It kills its own children, and a first start then removes its files. |
 | `init`, `certificates`, `cluster.json` | Nothing: they write their identity last, never overwrite, or rename. | `certificates` also syncs its folder. |
 
-**What catches its kind.** `crates/cli/tests/interrupted.rs` has strace kill a command at each write, sync, rename and deletion in turn, and loads what is left.
+**What catches its kind.** `tools/cli/tests/interrupted.rs` has strace kill a command at each write, sync, rename and deletion in turn, and loads what is left.
 `chaos` kills exports and `init` under load. Neither drops unsynced data, so the order of the syncs is reasoned.
 
 **Wrong guesses.**

@@ -9,7 +9,7 @@ rows, which is the step that epochs wait for each other in. Who should make the 
 | The engine's thread writes when the socket is idle | No wake-up on the way out. | One call per message, all on the one thread that must not wait. TLS would run there too. |
 | **It appends to a queue, and the link's task writes** | Messages to one peer share a call, and peers are served in parallel. | One wake-up per burst. |
 
-Measured with `crates/node/examples/measure_mesh.rs` on the mesh of a795e50, the first option as an
+Measured with `crates/mesh/examples/measure_mesh.rs` on the mesh of a795e50, the first option as an
 uncommitted ten-line change. One node sends two messages to each peer and waits for the echoes. One
 run each, on a 32-core Xeon (Emerald Rapids) VM shared with builds, at a load average of 80 to 90, so
 treat differences under a third as noise. Medians, direct / queued:

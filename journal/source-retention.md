@@ -49,5 +49,5 @@ before it writes the markers, on the strength of `__transaction_state`, which ha
 
 ## What now catches their kind
 
-`crates/node/tests/kafka_log/retention.rs` runs against a real broker whose retention is seen to take an equally old record from another topic.
+`crates/kafka-connector/tests/kafka_log/retention.rs` runs against a real broker whose retention is seen to take an equally old record from another topic.
 `chaos` dates three quarters of its partitions wrongly, and excuses no loss unless it is told that sources are unsynced.

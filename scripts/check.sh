@@ -10,6 +10,7 @@ fi
 
 cargo fmt --all --check
 scripts/licences.sh
+scripts/layout.sh
 cargo build --release --locked --workspace --all-targets
 cargo clippy --release --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --release --locked --workspace --no-deps

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Shows that the simulation can fail: plants each bug of crates/testkit/planted in a scratch copy of
+# Shows that the simulation can fail: plants each bug of tools/simulator/planted in a scratch copy of
 # the tree, and expects the seeds that the tests run to catch it.
 #
 # usage: scripts/planted-bugs.sh [PATCH...]
@@ -8,7 +8,7 @@ root=$(cd "$(dirname "$0")/.." && pwd)
 seeds=0..2000
 patches=()
 for patch in "$@"; do patches+=("$(realpath "$patch")"); done
-[ $# -gt 0 ] || patches=("$root"/crates/testkit/planted/*.patch)
+[ $# -gt 0 ] || patches=("$root"/tools/simulator/planted/*.patch)
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
@@ -19,7 +19,7 @@ export CARGO_TARGET_DIR=$scratch/target
 
 # Prints the first failure, if there is one. A patch that does not compile has not been caught.
 first_failure() {
-  cargo build --quiet --release --locked -p ledgerline-testkit 2>build.log || { cat build.log >&2; exit 1; }
+  cargo build --quiet --release --locked -p ledgerline-simulator 2>build.log || { cat build.log >&2; exit 1; }
   target/release/simulate "$seeds" --most-failures 1 >run.log 2>/dev/null || true
   grep -q ' passed and ' run.log || { echo "the simulation itself died" >&2; exit 1; }
   sed -n 's/^\(seed [0-9]* broke [A-Za-z]*\).*/\1/p' run.log | sort -n -k2 | sed -n 1p

@@ -73,7 +73,7 @@ down() {
 }
 
 check_clients() {
-  up --shards 1 --replicas 1 --from crates/tallyway/vectors/genesis
+  up --shards 1 --replicas 1 --from examples/tallyway/vectors/genesis
   local brokers jars
   brokers=$("$python" -c 'import json, sys; print(json.load(sys.stdin)["kafka"])' <"$scratch/cluster/cluster.json")
   jars=("$("$ledgerline" local fetch)"/kafka-*/)

@@ -47,7 +47,7 @@ services:
       kafka: { condition: service_healthy }
     volumes:
       - ./ledgerline.toml:/etc/ledgerline/ledgerline.toml:ro
-      - ../../crates/tallyway/vectors/genesis:/tables:ro
+      - ../../examples/tallyway/vectors/genesis:/tables:ro
       - store:/var/lib/ledgerline-store
 
   node-0-0:

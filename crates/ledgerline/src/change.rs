@@ -9,14 +9,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use ledgerline_checkpoints::{Archive, Proposal, Verdict};
+use ledgerline_config::identity::{Era, Identity};
+use ledgerline_config::security::Role;
+use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::{Epoch, Layout};
-use ledgerline_node::archive::{Archive, Proposal, Verdict};
-use ledgerline_node::config::{Config, NodeConfig};
-use ledgerline_node::identity::{Era, Identity};
-use ledgerline_node::log::kafka;
-pub use ledgerline_node::log::kafka::Start;
-use ledgerline_node::security::Role;
-use ledgerline_node::status::{Phase, Stage, Status};
+use ledgerline_kafka_connector as kafka;
+pub use ledgerline_kafka_connector::Start;
+use ledgerline_runtime::status::{Phase, Stage, Status};
 use tokio::time::sleep;
 
 use crate::{Application, snapshot};

@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use ledgerline_config::security::Role;
+use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Decision;
-use ledgerline_node::config::{Config, NodeConfig};
-use ledgerline_node::security::Role;
 
 /// Longer than a node takes to say that the ledger is stalled.
 const PATIENCE: Duration = Duration::from_secs(60);

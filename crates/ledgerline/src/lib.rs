@@ -20,7 +20,7 @@ use clap::Parser;
 
 pub use commands::Command;
 pub use ledgerline_api::*;
-pub use ledgerline_node::embedded;
+pub use ledgerline_server::embedded;
 pub use process::{run, shutdown_signal};
 
 /// Runs a ledger: serializable multi-key transactions over parallel event streams.

@@ -10,7 +10,7 @@ use std::hint::black_box;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use ledgerline_node::MemoryGauge;
+use ledgerline_runtime::MemoryGauge;
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 
 /// Batches are allocated on one thread and freed on another, which the system allocator does slowly.

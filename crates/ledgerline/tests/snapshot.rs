@@ -6,11 +6,11 @@ use std::sync::Arc;
 use axum::Router;
 use axum::routing::post;
 use ledgerline::snapshot::{self, Format};
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::identity::Identity;
+use ledgerline_config::{Config, NodeConfig, StoreConfig};
 use ledgerline_engine::Checkpoint;
-use ledgerline_node::archive::Archive;
-use ledgerline_node::config::{Config, NodeConfig, StoreConfig};
-use ledgerline_node::identity::Identity;
-use ledgerline_node::tables;
+use ledgerline_tables as tables;
 use tempfile::TempDir;
 
 /// Nothing listens on this port.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use ledgerline_node::security::SecurityConfig;
+use ledgerline_config::security::SecurityConfig;
 use ledgerline_security::TestFiles;
 
 /// What to make, and where.

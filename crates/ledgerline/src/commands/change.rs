@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use ledgerline_node::config::Config;
+use ledgerline_config::Config;
 
 use crate::change::Start;
 use crate::{Application, change};

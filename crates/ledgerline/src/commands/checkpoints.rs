@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::StoreConfig;
 use ledgerline_engine::{LaneState, Partition, SourceState};
-use ledgerline_node::archive::Archive;
-use ledgerline_node::config::StoreConfig;
 use serde_json::json;
 
 use crate::Application;

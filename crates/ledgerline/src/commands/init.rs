@@ -7,11 +7,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::ensure;
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::identity::Identity;
+use ledgerline_config::{Config, NO_LOG_SERVERS};
 use ledgerline_engine::Checkpoint;
-use ledgerline_node::archive::Archive;
-use ledgerline_node::config::{Config, NO_LOG_SERVERS};
-use ledgerline_node::identity::Identity;
-use ledgerline_node::log::kafka::{self, Start, TopicNames};
+use ledgerline_kafka_connector::{self as kafka, Start, TopicNames};
 
 use super::checkpoints::open_store;
 use super::origin::Origin;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use ledgerline_node::config::Config;
+use ledgerline_config::Config;
 
 use crate::shutdown_signal;
 
@@ -24,7 +24,7 @@ impl LogServer {
     pub(super) async fn run(self) -> anyhow::Result<()> {
         let config = Config::load(&self.config)?;
         let own = config.log_server(&self.name)?;
-        let listener = ledgerline_node::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
-        ledgerline_node::log_server::run(&config, &self.name, listener, shutdown_signal()).await
+        let listener = ledgerline_server::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
+        ledgerline_server::log_server::run(&config, &self.name, listener, shutdown_signal()).await
     }
 }

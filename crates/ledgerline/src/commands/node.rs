@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::ensure;
-use ledgerline_node::config::Config;
+use ledgerline_config::Config;
 
 use crate::{Application, shutdown_signal};
 
@@ -31,9 +31,9 @@ impl Node {
             self.config.display()
         );
         let (_, own) = config.member(&self.name)?;
-        let listener = ledgerline_node::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
+        let listener = ledgerline_server::listen(self.listen.as_ref().unwrap_or(&own.http)).await?;
         tracing::info!("{} is at {}", self.name, config.security.url(listener.local_addr()?));
-        let node = ledgerline_node::Node::new(application, config, &self.name, listener)?;
+        let node = ledgerline_server::Server::new(application, config, &self.name, listener)?;
         #[cfg(feature = "mimalloc")]
         crate::memory::stay_within(node.memory());
         node.run(shutdown_signal()).await

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ledgerline_node::archive::Archive;
-use ledgerline_node::config::Config;
-use ledgerline_node::log::order::{self, Recovery};
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::Config;
+use ledgerline_runtime::log::order::{self, Recovery};
 
 use crate::Application;
 

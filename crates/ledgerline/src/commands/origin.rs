@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use ledgerline_checkpoints::{Archive, Manifest, StartingTables};
 use ledgerline_engine::{Epoch, Layout};
-use ledgerline_node::archive::{Archive, Manifest, StartingTables};
-use ledgerline_node::tables::{self, Snapshot, SourcePositions};
+use ledgerline_tables::{self as tables, Snapshot, SourcePositions};
 use tokio::task::spawn_blocking;
 
 use crate::Application;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use ledgerline_node::config::Config;
+use ledgerline_config::Config;
 
 use crate::{Application, poison};
 

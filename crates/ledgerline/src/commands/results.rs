@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_config::Config;
 use ledgerline_engine::Decision;
 use ledgerline_engine::publisher::{Hold, Mark};
-use ledgerline_node::config::Config;
-use ledgerline_node::status::{HeldResults, Status, Surveyor};
+use ledgerline_runtime::status::{Status, Surveyor};
+use ledgerline_support::HeldResults;
 
 use crate::decisions;
 

@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::Config;
 use ledgerline_engine::{Decision, Partition};
 use ledgerline_kafka::TopicPartition;
-use ledgerline_node::archive::Archive;
-use ledgerline_node::config::Config;
-use ledgerline_node::log::kafka::{TopicNames, skip_arguments};
-use ledgerline_node::status::Surveyor;
+use ledgerline_kafka_connector::{TopicNames, skip_arguments};
+use ledgerline_runtime::status::Surveyor;
 
 use crate::{Application, decisions};
 

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use ledgerline_node::config::Config;
-use ledgerline_node::status::{LaneOverview, NodeOverview, Overview, Phase, Surveyor};
+use ledgerline_config::Config;
+use ledgerline_runtime::status::{LaneOverview, NodeOverview, Overview, Phase, Surveyor};
 
 const HEADINGS: [&str; 10] =
     ["NODE", "SHARD", "PHASE", "EPOCH", "LAG", "CHECKPOINT", "QUEUED", "WAITING", "EVENTS", "UP"];

@@ -1,6 +1,6 @@
 //! Rejecting an event on which the application hangs or crashes.
 //!
-//! [`ledgerline_node::poison`] describes the nodes' side. The verdict must contradict nothing that
+//! [`ledgerline_runtime::poison`] describes the nodes' side. The verdict must contradict nothing that
 //! anyone has seen. So the nodes replay with the event held back, and must still get as far as
 //! they ever did: as far as every published result, every part of a checkpoint and every answer
 //! that they remember. Whatever they reach in that way cannot depend on the event.
@@ -12,10 +12,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use ledgerline_checkpoints::{Archive, Finding};
+use ledgerline_config::Config;
 use ledgerline_engine::CallId;
-use ledgerline_node::archive::{Archive, Finding};
-use ledgerline_node::config::Config;
-use ledgerline_node::poison::Exhibit;
+use ledgerline_runtime::poison::Exhibit;
 use tokio::time::sleep;
 
 use self::witnesses::Witnesses;

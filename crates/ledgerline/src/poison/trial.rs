@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_node::poison::{self, Exhibit, STACK_BYTES};
+use ledgerline_runtime::poison::{self, Exhibit};
+use ledgerline_support::STACK_BYTES;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::time::timeout;

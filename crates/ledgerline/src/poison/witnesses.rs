@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::identity::Identity;
+use ledgerline_config::security::Role;
+use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::{Epoch, NodeId};
-use ledgerline_node::archive::Archive;
-use ledgerline_node::config::{Config, NodeConfig};
-use ledgerline_node::identity::Identity;
-use ledgerline_node::log::kafka::published_epochs;
-use ledgerline_node::poison::{self, Exhibit, Reach, Testimony};
-use ledgerline_node::security::Role;
+use ledgerline_kafka_connector::published_epochs;
+use ledgerline_runtime::poison::{self, Exhibit, Reach, Testimony};
 
 use crate::Application;
 

@@ -2,8 +2,8 @@
 
 use std::process::Command;
 
+use ledgerline_config::Config;
 use ledgerline_local::Ports;
-use ledgerline_node::config::Config;
 use tempfile::TempDir;
 
 use crate::{HEALTHY, PATIENCE, alert_in, assert_holds, eventually, failing};

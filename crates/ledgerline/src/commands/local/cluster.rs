@@ -10,16 +10,16 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use ledgerline_config::security::SecurityConfig;
+use ledgerline_config::{
+    Config, KafkaConfig, Mechanism, OrderLogConfig, SaslConfig, StoreConfig, Tuning,
+    machine_memory_bytes,
+};
 use ledgerline_local::{
     BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Servers, Service, Size, bring_up, cores, find,
     shut_down,
 };
-use ledgerline_node::config::{
-    Config, KafkaConfig, Mechanism, OrderLogConfig, SaslConfig, StoreConfig, Tuning,
-    machine_memory_bytes,
-};
-use ledgerline_node::security::SecurityConfig;
-use ledgerline_node::status::{LaneOverview, Overview, Surveyor};
+use ledgerline_runtime::status::{LaneOverview, Overview, Surveyor};
 use ledgerline_security::TestFiles;
 use serde_json::{Value, json};
 use tokio::runtime::Handle;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
+use ledgerline_config::LogServerConfig;
 use ledgerline_local::Service;
-use ledgerline_node::config::LogServerConfig;
 use ledgerline_security::TestFiles;
 
 use super::node::{answers_ok, this_executable};

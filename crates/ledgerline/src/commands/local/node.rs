@@ -8,9 +8,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use ledgerline_config::NodeConfig;
 use ledgerline_local::Service;
-use ledgerline_node::config::NodeConfig;
-use ledgerline_node::poison;
+use ledgerline_runtime::poison;
 use ledgerline_security::TestFiles;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use ledgerline_checkpoints::{Archive, Verdict};
+use ledgerline_config::Config;
 use ledgerline_local::{Lifetime, bring_up, shut_down};
-use ledgerline_node::archive::{Archive, Verdict};
-use ledgerline_node::config::Config;
 use tokio::runtime::Handle;
 
 use super::cluster::{Cluster, START_PATIENCE, STOP_PATIENCE, lock, no_cluster_in};

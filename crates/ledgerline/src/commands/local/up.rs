@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ledgerline_config::Tuning;
 use ledgerline_local::{Child, Jars};
-use ledgerline_node::config::Tuning;
 use ledgerline_security::TestFiles;
 
 use super::cluster::{Cluster, STOP_PATIENCE, lock, no_cluster_in};

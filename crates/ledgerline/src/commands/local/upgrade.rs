@@ -3,9 +3,9 @@
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::Config;
 use ledgerline_local::Child;
-use ledgerline_node::archive::Archive;
-use ledgerline_node::config::Config;
 use tokio::runtime::Handle;
 
 use super::cluster::{Cluster, STOP_PATIENCE};

@@ -1,0 +1,166 @@
+//! Creating a ledger. Everything is first written under names that nothing refers to, and
+//! then one conditional write of the identity makes it the ledger. So a creator that fails, dies
+//! or loses a race leaves no half-made ledger, and harms no finished one.
+
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, TableId, TableSchema};
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Checkpoint, Epoch, Layout};
+use serde::{Deserialize, Serialize};
+
+use super::layer::LayerName;
+use super::manifest::manifest_path;
+use super::objects::REQUESTS_AT_ONCE;
+use super::row_file::RowFile;
+use super::{
+    Archive, ArchiveError, GENESIS, IDENTITY, Manifest, PARTS, Result, StagedTable, document,
+};
+
+/// Epoch 0's bases: written to the store, and waiting for [`Archive::create_ledger`].
+#[derive(Debug)]
+pub struct StartingTables {
+    layout: Layout,
+    tables: Vec<String>,
+    expiring: Vec<TableId>,
+    /// The time that their deadlines go by, at which the new ledger starts.
+    time: LedgerTime,
+    attempt: u64,
+    bases: Vec<(LayerName, Vec<RowFile>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Root {
+    identity: Identity,
+    attempt: u64,
+    locations: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Genesis {
+    manifest: Manifest,
+    bases: Vec<(LayerName, Vec<RowFile>)>,
+}
+
+fn genesis_path(attempt: u64) -> String {
+    format!("{GENESIS}/{attempt:016x}.json")
+}
+
+impl StartingTables {
+    /// Tables of these names, with no rows.
+    pub fn empty(tables: impl IntoIterator<Item = impl Into<String>>, layout: &Layout) -> Self {
+        let tables: Vec<String> = tables.into_iter().map(Into::into).collect();
+        let attempt = rand::random();
+        let mut bases = Vec::new();
+        for table in (0..=u8::MAX).take(tables.len()).map(Some) {
+            for slots in layout.all_shards().map(|shard| layout.slots_of(shard)) {
+                let name = LayerName { from: None, to: Epoch(0), slots, table, attempt };
+                bases.push((name, Vec::new()));
+            }
+        }
+        let (expiring, time) = Default::default();
+        Self { layout: layout.clone(), tables, expiring, time, attempt, bases }
+    }
+
+    /// An application's tables, with no rows, as of this time.
+    pub fn of(application: &Application, layout: &Layout, time: LedgerTime) -> Self {
+        let empty = Self::empty(application.tables().iter().map(TableSchema::name), layout);
+        Self { expiring: application.expiring_tables().collect(), time, ..empty }
+    }
+
+    /// Makes staged rows their table's. `ranges` cover all slots in order, and are all written.
+    pub fn add(&mut self, staged: &StagedTable, ranges: &[Range<u16>]) -> Result<()> {
+        for (name, _) in self.bases.iter_mut().filter(|(name, _)| name.holds(staged.table)) {
+            name.attempt = staged.attempt;
+        }
+        for file in staged.files(ranges)? {
+            let base = self.base_of(staged.table, file.slots.start);
+            self.bases[base].1.push(file);
+        }
+        Ok(())
+    }
+
+    fn base_of(&self, table: TableId, slot: u16) -> usize {
+        let shard = self.layout.owner_of_slot(slot);
+        usize::from(table.0) * usize::from(self.layout.shards) + usize::from(shard.0)
+    }
+}
+
+impl Archive {
+    /// The ledger's identity in its first era, or `None` if the store holds no ledger.
+    pub async fn identity(&self) -> Result<Option<Identity>> {
+        let root: Option<Root> = self.objects.find(IDENTITY).await?;
+        if root.is_none() && !self.checkpoints().await?.is_empty() {
+            return Ok(Some(self.objects.read::<Root>(IDENTITY).await?.identity));
+        }
+        if let Some(root) = &root {
+            self.objects.check_locations(root.attempt, root.locations).await?;
+        }
+        Ok(root.map(|root| root.identity))
+    }
+
+    /// Makes the starting tables epoch 0 of a new ledger. Refuses if the store holds one already.
+    pub async fn create_ledger(
+        &self,
+        identity: &Identity,
+        checkpoint: &Checkpoint,
+        tables: &StartingTables,
+    ) -> Result<()> {
+        assert!(checkpoint.epoch == Epoch(0) && identity.layout == tables.layout);
+        let StartingTables { layout, tables, expiring, time, attempt, bases } = tables;
+        let mut checkpoint = checkpoint.clone();
+        checkpoint.lanes[0].time = *time;
+        let manifest = Manifest {
+            lineage: Default::default(),
+            checkpoint,
+            era: 0,
+            layout: layout.clone(),
+            tables: tables.clone(),
+            expiring: expiring.clone(),
+        };
+        let genesis = Genesis { manifest, bases: bases.clone() };
+        self.objects.put(&genesis_path(*attempt), document::encode(&genesis)).await?;
+        self.objects.mark_locations(*attempt).await?;
+        let locations = self.objects.apart().len();
+        let root = Root { identity: identity.clone(), attempt: *attempt, locations };
+        let root = document::encode(&root);
+        if self.objects.create(IDENTITY, root.clone()).await? != root {
+            self.objects.delete(vec![genesis_path(*attempt)]).await?;
+            return Err(self.already_holds_a_ledger());
+        }
+        self.newest_manifest().await?;
+        self.forget_staged().await
+    }
+
+    /// The error for an attempt to create a second ledger here.
+    pub fn already_holds_a_ledger(&self) -> ArchiveError {
+        let url = self.url();
+        ArchiveError::Refused(format!("{url} already holds a ledger; name an empty store"))
+    }
+
+    pub(super) fn holds_no_ledger(&self) -> ArchiveError {
+        ArchiveError::Refused(format!("{} holds no ledger; run `init` first", self.url()))
+    }
+
+    /// Writes epoch 0's indexes and manifest, which follow from the identity. Anyone may.
+    pub(super) async fn finish_creating(&self) -> Result<Manifest> {
+        let Some(Root { attempt, .. }) = self.objects.find(IDENTITY).await? else {
+            return Err(self.holds_no_ledger());
+        };
+        if !self.objects.list(PARTS).await?.is_empty() {
+            // The ledger has run, so starting from epoch 0 could forget what it did.
+            let newest = self.checkpoints().await?.pop();
+            let newest = newest.ok_or_else(|| self.objects.missing("manifests/*.json"))?;
+            return self.manifest(newest).await;
+        }
+        let Genesis { manifest, bases } = self.objects.read(&genesis_path(attempt)).await?;
+        let indexes = stream::iter(bases).map(|(name, files)| async move {
+            self.objects.put(&name.index_path(), document::encode(&files)).await
+        });
+        indexes.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        self.objects.put(&manifest_path(Epoch(0)), document::encode(&manifest)).await?;
+        Ok(manifest)
+    }
+}

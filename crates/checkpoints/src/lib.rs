@@ -1,0 +1,180 @@
+//! The archive: everything that a ledger keeps in the object store, a folder or an S3 bucket.
+//!
+//! ```text
+//! ledger.json    the identity; once it exists, there is a ledger
+//! topics.json    only if `init` added topics to an existing ledger: their ids
+//! HALTED         only if replicas disagreed; no node starts while it exists
+//! order-log.json once the lanes exist on the log servers: where their offsets begin
+//! manifests/     one per complete checkpoint
+//! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
+//! layers/        the indexes of bases and other merged layers
+//! data/SLOTS/    row files, results files and key files
+//! pins/          checkpoints that are being read
+//! staged/        the pieces of starting tables that are loaded so far
+//! genesis/       epoch 0, as the ledger's creator described it
+//! eras/          each proposed change of the layout or version, and its verdict
+//! creator.json   a random mark, by which the ledger knows the topics that it created
+//! ordered/       how far the sources had been ordered at some earlier times
+//! marks/         one per lane: how many results each partition holds, and before which offset
+//! released/      after a change: how many results each home no longer needs
+//! poison/        verdicts on events that hang or crash the application
+//! builds/        which executable each node runs
+//! ```
+//!
+//! No node is in charge. Objects never change, a small document written last makes files count,
+//! and any node may do any job, even late or twice. A checkpoint's path is
+//! [`Archive::upload_part`], then in time [`Archive::merge_layers`] and
+//! [`Archive::collect_garbage`]. The way back is [`Archive::newest_manifest`], [`Archive::plan`]
+//! and [`Archive::read`].
+
+mod cases;
+mod columns;
+mod delta;
+mod document;
+mod eras;
+mod error;
+mod folder;
+mod garbage;
+mod genesis;
+mod keys;
+mod layer;
+mod lineage;
+mod location;
+mod manifest;
+mod marks;
+mod merge;
+mod objects;
+mod order_log;
+mod part;
+mod pin;
+mod plan;
+mod results;
+mod row_file;
+mod rows;
+mod sources;
+mod staging;
+mod uploads;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
+
+use ledgerline_config::StoreConfig;
+use ledgerline_engine::{LaneId, Partition};
+use ledgerline_support::Pace;
+use parking_lot::Mutex;
+
+pub use self::cases::{Case, Finding};
+pub use self::delta::Delta;
+pub use self::delta::SlotSorter;
+pub use self::eras::{Proposal, Verdict};
+pub use self::error::{ArchiveError, Result};
+pub use self::garbage::{Collected, Retention};
+pub use self::genesis::StartingTables;
+use self::layer::LayerName;
+pub use self::lineage::{Lineage, Stamp};
+pub use self::manifest::Manifest;
+use self::marks::LaneMarks;
+pub use self::merge::Merged;
+use self::objects::Objects;
+pub use self::objects::block_on;
+pub use self::order_log::OrderLogOrigin;
+pub use self::part::SortedPart;
+pub use self::plan::{Piece, Plan};
+pub use self::row_file::Row;
+pub use self::row_file::{put_row, rows_in};
+pub use self::rows::Rows;
+pub use self::staging::StagedTable;
+
+const OUTAGE_RETRY: Duration = Duration::from_secs(1);
+
+const IDENTITY: &str = "ledger.json";
+const ADDED_TOPICS: &str = "topics.json";
+const HALTED: &str = "HALTED";
+const ORDER_LOG: &str = "order-log.json";
+const MANIFESTS: &str = "manifests";
+const PARTS: &str = "parts";
+const LAYERS: &str = "layers";
+const DATA: &str = "data";
+const PINS: &str = "pins";
+const STAGED: &str = "staged";
+const ERAS: &str = "eras";
+const RELEASED: &str = "released";
+const POISON: &str = "poison";
+const BUILDS: &str = "builds";
+const MARKS: &str = "marks";
+const GENESIS: &str = "genesis";
+
+/// A ledger's place in an object store. Cloning is cheap, and it works under any async runtime.
+#[derive(Clone)]
+pub struct Archive {
+    objects: Objects,
+    /// How many of each partition's results may be collected.
+    released: Arc<Mutex<BTreeMap<Partition, u64>>>,
+    /// For parts that stay only for their results: a count that must be released before they go.
+    awaited: Arc<Mutex<HashMap<LayerName, (Partition, u64)>>>,
+    /// How far each lane's results are published.
+    marks: Arc<Mutex<BTreeMap<LaneId, LaneMarks>>>,
+    /// How many requests wait for the next merge to give every table a new base.
+    bases_asked: Arc<AtomicUsize>,
+    /// The shard whose part was last found missing. It is likely to be late again.
+    late_shard: Arc<AtomicUsize>,
+    /// For uploading parts.
+    pace: Pace,
+}
+
+impl Archive {
+    /// Opens the store, without making a request. A missing folder is created.
+    pub fn open(config: &StoreConfig) -> Result<Self> {
+        let objects = Objects::open(config)?;
+        let (released, awaited, marks, bases_asked, late_shard, pace) = Default::default();
+        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, pace })
+    }
+
+    /// This archive, slowed so that [`Archive::upload_part`] keeps a pace. A result counts as a row.
+    pub fn paced(&self, pace: Pace) -> Self {
+        Self { pace, ..self.clone() }
+    }
+
+    /// Where the store is, for messages.
+    pub fn url(&self) -> &str {
+        self.objects.url()
+    }
+
+    /// Keeps all nodes from starting until an operator has looked. The first reason given stays.
+    pub async fn halt(&self, reason: &str) -> Result<()> {
+        self.objects.create(HALTED, format!("{reason}\n").into()).await.map(drop)
+    }
+
+    /// Lets nodes start again, if the ledger is halted for this reason and no other.
+    pub async fn lift_halt(&self, reason: &str) -> Result<()> {
+        if self.objects.get(HALTED).await?.is_some_and(|given| given == format!("{reason}\n")) {
+            self.objects.delete(vec![HALTED.into()]).await?;
+        }
+        self.check_not_halted().await
+    }
+
+    /// Fails with [`ArchiveError::Refused`] if the ledger is halted.
+    pub async fn check_not_halted(&self) -> Result<()> {
+        let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
+        Err(ArchiveError::Refused(format!(
+            "the ledger is halted: {}\nOnce the cause is fixed, delete {} and start the nodes",
+            String::from_utf8_lossy(&reason).trim_end(),
+            self.objects.locate(HALTED),
+        )))
+    }
+}
+
+/// Repeats a request until the checkpoint store answers it, or refuses it for good.
+pub async fn patiently<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) -> anyhow::Result<T> {
+    loop {
+        match ask().await {
+            Err(error) if error.is_retryable() => {
+                tracing::warn!("waiting for the archive: {error}")
+            }
+            answer => return Ok(answer?),
+        }
+        tokio::time::sleep(OUTAGE_RETRY).await;
+    }
+}

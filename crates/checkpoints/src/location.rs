@@ -1,0 +1,142 @@
+//! A store may have several *locations*, each a folder or a prefix in a bucket, to share the load.
+//!
+//! A row or results file lies in the location that a hash of its path picks. Every document lies in
+//! the first, so conditional writes and listings are as they would be with one. The hash depends on
+//! the locations' number and order, so each is marked with its place when the ledger is created.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_config::StoreConfig;
+use object_store::aws::AmazonS3Builder;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::objects::Objects;
+use super::uploads::SpreadingConnector;
+use super::{ArchiveError, DATA, IDENTITY, Result, folder};
+
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+const MARK: &str = "LOCATION";
+
+#[derive(Clone)]
+pub(super) struct Location {
+    pub store: Arc<dyn ObjectStore>,
+    pub url: String,
+    pub folder: Option<PathBuf>,
+    endpoint: Option<String>,
+}
+
+impl Location {
+    pub fn open(config: &StoreConfig) -> Result<Self> {
+        let url = config.url.trim_end_matches('/');
+        let opened = match url.split_once("://") {
+            Some(("s3", location)) => open_s3(config, location).map(|store| (store, None)),
+            Some(_) => Err(anyhow::anyhow!("give `s3://bucket/prefix`, or the path of a folder")),
+            None => folder::open(url.as_ref()).map(|store| (store, Some(url.into()))),
+        };
+        let (store, folder) = opened.map_err(|error| {
+            ArchiveError::Refused(format!("cannot open the store {url}: {error:#}"))
+        })?;
+        Ok(Self { store, url: url.into(), folder, endpoint: config.endpoint.clone() })
+    }
+
+    pub fn locate(&self, path: &str) -> String {
+        let server = self.endpoint.as_ref().map(|endpoint| format!(" at {endpoint}"));
+        format!("{}/{path}{}", self.url, server.unwrap_or_default())
+    }
+
+    pub fn unavailable(
+        &self,
+        action: &'static str,
+        path: &str,
+        why: impl ToString,
+    ) -> ArchiveError {
+        ArchiveError::Unavailable { action, object: self.locate(path), reason: why.to_string() }
+    }
+}
+
+/// The locations that can hold something under `prefix`.
+pub(super) fn sharing<'a>(all: &'a [Location], prefix: &str) -> &'a [Location] {
+    if prefix.split('/').next() == Some(DATA) { all } else { &all[..1] }
+}
+
+/// The location of an object.
+pub(super) fn holding<'a>(all: &'a [Location], path: &str) -> &'a Location {
+    let sharing = sharing(all, path);
+    &sharing[(xxh3_64(path.as_bytes()) % sharing.len() as u64) as usize]
+}
+
+impl Objects {
+    /// Claims every location for the ledger that `attempt` creates.
+    pub async fn mark_locations(&self, attempt: u64) -> Result<()> {
+        for (index, location) in self.apart().enumerate().filter(|_| self.apart().len() > 1) {
+            let mark = self.mark(attempt, index);
+            if location.get(IDENTITY).await?.is_some()
+                || location.create(MARK, mark.clone().into()).await? != mark
+            {
+                return Err(ArchiveError::Refused(format!(
+                    "{} is listed twice, or is another ledger's; name an empty location",
+                    location.locate("")
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses any other locations than the `count` that were claimed.
+    pub async fn check_locations(&self, attempt: u64, count: usize) -> Result<()> {
+        let refuse = |problem: String| {
+            Err(ArchiveError::Refused(format!(
+                "{problem}; list the same [[store.more]] in the same order as when the ledger at \
+                 {} was created",
+                self.url()
+            )))
+        };
+        if self.apart().len() != count {
+            return refuse(format!("the store has {count} locations, not {}", self.apart().len()));
+        }
+        for (index, location) in self.apart().enumerate().skip(1) {
+            if location.get(MARK).await?.is_none_or(|mark| mark != self.mark(attempt, index)) {
+                return refuse(format!("{} is not location {}", location.locate(""), index + 1));
+            }
+        }
+        Ok(())
+    }
+
+    fn mark(&self, attempt: u64, index: usize) -> String {
+        format!("location {} of {} of store {attempt:016x}\n", index + 1, self.apart().len())
+    }
+}
+
+fn open_s3(config: &StoreConfig, location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    use object_store::ClientConfigKey::{ConnectTimeout, NoSystemCertificates, Timeout};
+    use object_store::aws::AmazonS3ConfigKey::Client;
+
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let retry = RetryConfig { max_retries: 4, retry_timeout: RETRY_TIMEOUT, ..Default::default() };
+    let mut builder = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        .with_skip_signature(config.anonymous)
+        .with_config(Client(ConnectTimeout), format!("{}s", CONNECT_TIMEOUT.as_secs()))
+        .with_config(Client(Timeout), format!("{}s", REQUEST_TIMEOUT.as_secs()))
+        .with_http_connector(SpreadingConnector)
+        .with_retry(retry);
+    if let Some(endpoint) = &config.endpoint {
+        let is_plain = endpoint.starts_with("http://");
+        let is_url = is_plain || endpoint.starts_with("https://");
+        anyhow::ensure!(is_url, "its endpoint must start with http:// or https://");
+        builder = builder
+            .with_endpoint(endpoint)
+            .with_allow_http(is_plain)
+            .with_config(Client(NoSystemCertificates), is_plain.to_string());
+    }
+    if let Some(region) = &config.region {
+        builder = builder.with_region(region);
+    }
+    Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+}

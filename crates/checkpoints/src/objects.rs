@@ -1,0 +1,301 @@
+//! The few things that the archive asks of an object store, with its errors sorted.
+//!
+//! Requests run on threads of their own, so that signing and copying large files never delays the
+//! node's runtime, and so that blocking code can make them too.
+
+use std::collections::BTreeSet;
+use std::future::Future;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::pin::Pin;
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Poll};
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use ledgerline_config::StoreConfig;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+
+use super::location::{self, Location};
+use super::uploads::Spread;
+use super::{ArchiveError, Result, folder};
+
+/// More would share the network so thinly that each could run into its timeout.
+const UPLOADS_AT_ONCE: usize = 8;
+/// How many small requests one operation makes at a time.
+pub(super) const REQUESTS_AT_ONCE: usize = 16;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(cores.min(4)).thread_name("archive").enable_all();
+    builder.on_thread_start(ledgerline_support::background::lower_priority);
+    builder.build().expect("the archive's threads can be started")
+});
+
+/// Work on the archive's threads, which is cancelled when this is dropped.
+pub(super) struct Task<T>(JoinHandle<T>);
+
+pub(super) fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    Task(RUNTIME.spawn(work))
+}
+
+/// Runs blocking work on the archive's threads. Once begun, it runs to its end.
+pub(super) fn spawn_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Task<T> {
+    Task(RUNTIME.spawn_blocking(work))
+}
+
+/// Lets work finish on the archive's threads even if nobody waits for it.
+pub(super) fn detach(work: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+    RUNTIME.spawn(work)
+}
+
+/// Waits for archive work from a thread that is not running async code.
+pub fn block_on<T>(work: impl Future<Output = T>) -> T {
+    RUNTIME.block_on(work)
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let joined = Pin::new(&mut self.0).poll(context);
+        joined.map(|joined| joined.unwrap_or_else(|e| std::panic::resume_unwind(e.into_panic())))
+    }
+}
+
+impl<T> Drop for Task<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// One object in a listing.
+pub(super) struct Listed {
+    pub path: String,
+    pub bytes: u64,
+    /// By the store's clock, which is never compared with a node's.
+    pub written: SystemTime,
+}
+
+impl Listed {
+    /// The file name up to its first dot.
+    pub fn stem(&self) -> &str {
+        let name = self.path.rsplit('/').next().unwrap_or_default();
+        name.split('.').next().unwrap_or_default()
+    }
+}
+
+/// All of a store's locations, seen as one.
+#[derive(Clone)]
+pub(super) struct Objects {
+    locations: Arc<[Location]>,
+    uploads: Arc<Semaphore>,
+}
+
+impl Objects {
+    pub fn open(config: &StoreConfig) -> Result<Self> {
+        // Threads inherit their priority, so these are not left for background work to start.
+        LazyLock::force(&RUNTIME);
+        let locations = config.locations().map(Location::open).collect::<Result<_>>()?;
+        Ok(Self { locations, uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)) })
+    }
+
+    /// The first location's.
+    pub fn url(&self) -> &str {
+        &self.locations[0].url
+    }
+
+    /// Each location, as a store of its own.
+    pub fn apart(&self) -> impl ExactSizeIterator<Item = Self> {
+        let alone = |location: &Location| Arc::from([location.clone()]);
+        self.locations.iter().map(move |it| Self { locations: alone(it), ..self.clone() })
+    }
+
+    /// A whole object, or `None` if there is none.
+    pub async fn get(&self, path: &str) -> Result<Option<Bytes>> {
+        let get =
+            self.request(path, |store, path| async move { store.get(&path).await?.bytes().await });
+        match get.await {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(self.unavailable("read", path, error)),
+        }
+    }
+
+    /// Exactly these bytes of an object.
+    pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        let Range { start, end } = range;
+        let get = self.request(path, |store, at| async move { store.get_range(&at, range).await });
+        let error = match get.await {
+            Ok(bytes) if bytes.len() as u64 == end - start => return Ok(bytes),
+            Ok(_) => return Err(self.corrupt(path, "it is truncated")),
+            Err(object_store::Error::NotFound { .. }) => return Err(self.missing(path)),
+            Err(error) => error,
+        };
+        // A range that starts past the end fails just as an outage does.
+        match self.request(path, |store, path| async move { store.head(&path).await }).await {
+            Ok(object) if object.size < end => Err(self.corrupt(path, "it is truncated")),
+            _ => Err(self.unavailable("read", path, error)),
+        }
+    }
+
+    /// Writes an object durably, all or nothing.
+    pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+        let put = self.request(path, |store, at| async move { store.put(&at, bytes.into()).await });
+        put.await.map(drop).map_err(|error| self.unavailable("write", path, error))
+    }
+
+    /// As [`Self::put`], taking turns with other large files.
+    pub async fn upload(&self, path: &str, bytes: Bytes, spread: Option<Spread>) -> Result<()> {
+        let _turn = self.uploads.acquire().await;
+        let mut options = PutOptions::default();
+        if let Some(spread) = spread {
+            options.extensions.insert(spread);
+        }
+        let put = self.request(path, |store, path| async move {
+            store.put_opts(&path, bytes.into(), options).await
+        });
+        put.await.map(drop).map_err(|error| self.unavailable("write", path, error))
+    }
+
+    /// Writes an object unless there is one, and returns what it then holds.
+    ///
+    /// Callers compare contents, since a retried request can collide with its own first try.
+    pub async fn create(&self, path: &str, bytes: Bytes) -> Result<Bytes> {
+        let payload = bytes.clone().into();
+        let put = self.request(path, |store, path| async move {
+            store.put_opts(&path, payload, PutMode::Create.into()).await
+        });
+        match put.await {
+            Ok(_) => Ok(bytes),
+            Err(error @ object_store::Error::AlreadyExists { .. }) => {
+                self.settle(path.rsplit_once('/').map_or("", |(folder, _)| folder)).await?;
+                self.get(path).await?.ok_or_else(|| self.unavailable("write", path, error))
+            }
+            Err(error) => Err(self.unavailable("write", path, error)),
+        }
+    }
+
+    /// The objects under `prefix`, in order of their paths. All of them are durable.
+    pub async fn list(&self, prefix: &str) -> Result<Vec<Listed>> {
+        let lists = self.ask_all(prefix, |store, prefix| store.list(Some(&prefix)).try_collect());
+        let lists: Vec<Vec<ObjectMeta>> = lists.await?;
+        let mut objects = Vec::new();
+        for (list, location) in lists.into_iter().zip(&*self.locations) {
+            // A file in another location than its own cannot be read, and so is not there.
+            let is_own =
+                |path: &str| std::ptr::eq(location::holding(&self.locations, path), location);
+            objects.extend(list.into_iter().filter(|object| is_own(object.location.as_ref())));
+        }
+        // S3Proxy lists an unfinished upload as `NAME-UUID`. No extension of ours has a hyphen.
+        objects.retain(|object| object.location.extension().is_none_or(|it| !it.contains('-')));
+        self.settle(prefix).await?;
+        objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
+        let listed = objects.into_iter().map(|object| Listed {
+            path: object.location.into(),
+            bytes: object.size,
+            written: object.last_modified.into(),
+        });
+        Ok(listed.collect())
+    }
+
+    /// The paths of the folders directly under `prefix`.
+    pub async fn list_folders(&self, prefix: &str) -> Result<Vec<String>> {
+        let lists = self.ask_all(prefix, |store, prefix| async move {
+            store.list_with_delimiter(Some(&prefix)).await
+        });
+        let folders = lists.await?.into_iter().flat_map(|list| list.common_prefixes);
+        Ok(folders.map(String::from).collect::<BTreeSet<_>>().into_iter().collect())
+    }
+
+    /// Deletes those of these objects that are there.
+    pub async fn delete(&self, paths: Vec<String>) -> Result<()> {
+        let deletions = stream::iter(paths).map(|path| async move {
+            match self.request(&path, |store, at| async move { store.delete(&at).await }).await {
+                Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(self.unavailable("delete", &path, error)),
+            }
+        });
+        deletions.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    /// Makes durable what has been seen under `prefix`: a folder shows a file before its writer
+    /// has synced the file's name.
+    pub async fn settle(&self, prefix: &str) -> Result<()> {
+        self.in_folder("sync", prefix, |path| folder::sync(&path)).await
+    }
+
+    /// Deletes what writers that died before `before` left half written under `prefix`.
+    pub async fn sweep(&self, prefix: &str, before: SystemTime) -> Result<()> {
+        self.in_folder("clean", prefix, move |path| folder::sweep(&path, before)).await
+    }
+
+    pub fn corrupt(&self, path: &str, problem: impl ToString) -> ArchiveError {
+        ArchiveError::Corrupt { object: self.locate(path), problem: problem.to_string() }
+    }
+
+    pub fn missing(&self, path: &str) -> ArchiveError {
+        ArchiveError::Missing { what: self.locate(path) }
+    }
+
+    /// An object's full address, for people.
+    pub fn locate(&self, path: &str) -> String {
+        location::holding(&self.locations, path).locate(path)
+    }
+
+    fn unavailable(&self, action: &'static str, path: &str, why: impl ToString) -> ArchiveError {
+        location::holding(&self.locations, path).unavailable(action, path, why)
+    }
+
+    fn request<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        path: &str,
+        make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Task<T> {
+        let _inside = RUNTIME.enter();
+        spawn(make(location::holding(&self.locations, path).store.clone(), path.into()))
+    }
+
+    /// Asks every location that can hold something under `prefix` for a listing.
+    async fn ask_all<T: Send + 'static, F>(
+        &self,
+        prefix: &str,
+        make: impl Fn(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Result<Vec<T>>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let mut lists = Vec::new();
+        for location in location::sharing(&self.locations, prefix) {
+            let _inside = RUNTIME.enter();
+            let list = spawn(make(location.store.clone(), prefix.into()));
+            lists.push(list.map_err(|error| location.unavailable("list", prefix, error)));
+        }
+        future::try_join_all(lists).await
+    }
+
+    async fn in_folder(
+        &self,
+        action: &'static str,
+        prefix: &str,
+        work: impl FnOnce(PathBuf) -> std::io::Result<()> + Copy + Send + 'static,
+    ) -> Result<()> {
+        for location in location::sharing(&self.locations, prefix) {
+            let Some(path) = location.folder.as_ref().map(|it| it.join(prefix)) else { continue };
+            if let Err(error) = spawn_blocking(move || work(path)).await
+                && error.kind() != std::io::ErrorKind::NotFound
+            {
+                return Err(location.unavailable(action, prefix, error));
+            }
+        }
+        Ok(())
+    }
+}

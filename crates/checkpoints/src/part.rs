@@ -1,0 +1,233 @@
+//! Uploading a shard's part of a checkpoint, and completing the checkpoint.
+//!
+//! Files are named by their content, so replicas can write them at once. The first replica to
+//! create the part's document wins, and the others compare theirs with it. Every uploader then
+//! looks for all the parts, so the last of them is sure to see them all and write the manifest.
+
+use std::iter;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_engine::{Checkpoint, Epoch, KeyRecords, LaneState, Part, Results, ShardId};
+use ledgerline_support::Pace;
+use serde::{Deserialize, Serialize};
+
+use super::keys::{KeysFile, digest_keys, write_keys};
+use super::layer::{LayerName, LayerWriter};
+use super::manifest::manifest_path;
+use super::objects::{REQUESTS_AT_ONCE, block_on, spawn_blocking};
+use super::results::{ResultsSegment, digest_results, write_results};
+use super::row_file::RowFile;
+use super::{Archive, ArchiveError, Delta, Manifest, PARTS, Result, document};
+
+/// Hashing a result takes this share of a row's time, besides the whole that writing it takes.
+const DIGEST_SHARE: f64 = 0.2;
+/// How many parts an uploader must find one by one before it lists them all.
+const PARTS_TRIED: usize = 5;
+
+/// One shard's share of a checkpoint, ready for the archive. Cloning is cheap.
+#[derive(Clone)]
+pub struct SortedPart {
+    /// The last epoch that it includes.
+    pub epoch: Epoch,
+    /// The checkpoint before it.
+    pub previous: Epoch,
+    /// Whether it is the last of its era.
+    pub ends_era: bool,
+    /// The lanes that the shard is home to.
+    pub lanes: Vec<LaneState>,
+    /// Those lanes' results since `previous`, by epoch.
+    pub results: Vec<Results>,
+    /// The keys of the requests that those lanes have ordered since `previous`, by epoch.
+    pub keys: Vec<KeyRecords>,
+    /// The rows changed since `previous`.
+    pub delta: Arc<Delta>,
+}
+
+impl SortedPart {
+    /// Sorts a part's rows, which keeps a core busy for a while.
+    pub fn new(part: &Part) -> Self {
+        Self::paced(part, &Pace::default())
+    }
+
+    /// As [`SortedPart::new`], at a pace.
+    pub fn paced(part: &Part, pace: &Pace) -> Self {
+        Self {
+            epoch: part.epoch,
+            previous: part.previous,
+            ends_era: part.ends_era,
+            lanes: part.lanes.clone(),
+            results: part.results.clone(),
+            keys: part.keys.clone(),
+            delta: Arc::new(match part.spill() {
+                None => Delta::paced(part.changes(), pace),
+                Some(spill) => Delta::spilled(part.changes(), spill),
+            }),
+        }
+    }
+}
+
+/// The document that makes a part count.
+#[derive(Serialize, Deserialize)]
+pub(super) struct PartRecord {
+    summary: Summary,
+    /// The delta, each file with its table.
+    pub files: Vec<(u8, RowFile)>,
+    pub results: Vec<ResultsSegment>,
+    #[serde(default)]
+    pub keys: Vec<KeysFile>,
+}
+
+/// What all replicas must agree on.
+#[derive(Clone, Serialize, Deserialize)]
+struct Summary {
+    previous: Epoch,
+    lanes: Vec<LaneState>,
+    rows_digest: u64,
+    results_digest: u64,
+    #[serde(default)]
+    keys_digest: u64,
+}
+
+impl Summary {
+    fn difference(&self, other: &Summary) -> Option<&'static str> {
+        let checks = [
+            (self.lanes != other.lanes, "where their lanes stand"),
+            (self.rows_digest != other.rows_digest, "the changed rows"),
+            (self.results_digest != other.results_digest, "the results"),
+            (self.keys_digest != other.keys_digest, "the keys of posted requests"),
+        ];
+        checks.into_iter().find_map(|(differs, what)| differs.then_some(what))
+    }
+}
+
+impl Archive {
+    /// Uploads a part, unless another replica has, and completes the checkpoint if all its parts
+    /// are there. Returns whether the checkpoint is now known to be complete.
+    ///
+    /// Fails with [`ArchiveError::Diverged`] if another replica's part differs.
+    pub async fn upload_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
+        let newest = self.newest_manifest().await?;
+        let is_complete = newest.epoch() >= part.epoch;
+        if !is_complete && newest.epoch() != part.previous {
+            return Err(self.objects.missing(&manifest_path(part.previous)));
+        }
+        // A late part may be of an earlier era, and is named by that era's layout.
+        let earlier = match is_complete && newest.era > 0 {
+            true => match self.manifest(part.previous).await {
+                Err(error) if error.is_missing() => return Ok(true),
+                found => Some(found?),
+            },
+            false => None,
+        };
+        let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part);
+        let path = name.index_path();
+        let (results, pacer) = (part.results.clone(), self.pace.pass(DIGEST_SHARE));
+        let keys = part.keys.clone();
+        let summary = Summary {
+            previous: part.previous,
+            lanes: part.lanes.clone(),
+            rows_digest: part.delta.digest(),
+            results_digest: spawn_blocking(move || digest_results(&results, pacer)).await,
+            keys_digest: spawn_blocking(move || digest_keys(&keys)).await,
+        };
+        let first: PartRecord = match self.objects.find(&path).await? {
+            Some(first) => first,
+            None if is_complete => return Ok(true),
+            None => {
+                self.save_marks().await?;
+                let (this, part, summary) = (self.clone(), part.clone(), summary.clone());
+                let first = spawn_blocking(move || write(&this, &name, &part, summary)).await?;
+                self.objects.decode(&path, &first)?
+            }
+        };
+        if let Some(what) = first.summary.difference(&summary) {
+            return Err(ArchiveError::Diverged { shard, epoch: part.epoch, what });
+        }
+        Ok(is_complete || self.complete(newest, shard, part).await?)
+    }
+
+    async fn complete(
+        &self,
+        mut previous: Manifest,
+        own: ShardId,
+        part: &SortedPart,
+    ) -> Result<bool> {
+        let shards = previous.layout.all_shards();
+        let paths: Vec<_> =
+            shards.map(|shard| part_name(&previous, shard, part).index_path()).collect();
+        if !self.has_all(&paths, own).await? {
+            return Ok(false);
+        }
+        let reads = stream::iter(paths).map(|path| async move { self.objects.find(&path).await });
+        let records: Vec<Option<PartRecord>> =
+            reads.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        // Only the parts of a complete checkpoint are ever deleted.
+        let Some(records) = records.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(true);
+        };
+        let summaries: Vec<_> = records.iter().map(|part| &part.summary).collect();
+        previous.lineage.extend(part.epoch, &document::encode(&summaries));
+        let mut lanes: Vec<_> = records.into_iter().flat_map(|part| part.summary.lanes).collect();
+        lanes.sort_by_key(|state| state.lane);
+        if !lanes.iter().map(|state| state.lane).eq(previous.layout.all_lanes()) {
+            let parts = format!("{PARTS}/{:020}_*", part.epoch.0);
+            return Err(self.objects.corrupt(&parts, "the parts do not name each lane once"));
+        }
+        let checkpoint = Checkpoint { epoch: part.epoch, lanes };
+        let mut manifest = Manifest { checkpoint, ..previous };
+        if part.ends_era {
+            manifest = self.open_next_era(manifest).await?;
+        }
+        self.objects.create(&manifest_path(part.epoch), document::encode(&manifest)).await?;
+        Ok(true)
+    }
+
+    /// Whether every shard's part is there, and durable. A listing grows with the shards and every
+    /// uploader asks, so a few parts that may well be missing are tried first.
+    async fn has_all(&self, paths: &[String], own: ShardId) -> Result<bool> {
+        let neighbours = (1..paths.len()).map(|step| usize::from(own.0) + step);
+        for shard in iter::once(self.late_shard.load(Relaxed)).chain(neighbours).take(PARTS_TRIED) {
+            if self.objects.get(&paths[shard % paths.len()]).await?.is_none() {
+                self.late_shard.store(shard, Relaxed);
+                return Ok(false);
+            }
+        }
+        let listed = self.objects.list(PARTS).await?;
+        let is_missing = |path: &String| listed.binary_search_by(|it| it.path.cmp(path)).is_err();
+        let late_shard = paths.iter().position(is_missing);
+        late_shard.inspect(|&shard| self.late_shard.store(shard, Relaxed));
+        Ok(late_shard.is_none())
+    }
+}
+
+fn part_name(manifest: &Manifest, shard: ShardId, part: &SortedPart) -> LayerName {
+    let slots = manifest.layout.slots_of(shard);
+    LayerName { from: Some(part.previous), to: part.epoch, slots, table: None, attempt: 0 }
+}
+
+/// Writes the files and then the document, and returns the document that won.
+fn write(
+    Archive { objects, pace, .. }: &Archive,
+    name: &LayerName,
+    part: &SortedPart,
+    summary: Summary,
+) -> Result<Bytes> {
+    let (mut writer, mut pacer) = (LayerWriter::new(objects, name.clone()), pace.pass(1.0));
+    writer.uploads.spreads = pace.is_leisurely();
+    let results = write_results(&mut writer.uploads, name, &part.results, &mut pacer)?;
+    let keys = write_keys(&mut writer.uploads, name, &part.keys)?;
+    let mut files = Vec::new();
+    for table in part.delta.tables() {
+        for (key, value) in part.delta.rows_of(table) {
+            writer.push(key, value)?;
+            pacer.count(1);
+        }
+        files.extend(writer.end_table()?.into_iter().map(|file| (table.0, file)));
+    }
+    writer.uploads.finish()?;
+    let record = document::encode(&PartRecord { summary, files, results, keys });
+    block_on(objects.create(&name.index_path(), record))
+}

@@ -1,0 +1,231 @@
+//! Finding the layers that take some slots from one epoch, or from nothing, to a checkpoint.
+//!
+//! Slots are cut wherever a layer starts or ends, so it does not matter which shards wrote them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_api::erased::{LedgerTime, SLOTS, TableId};
+use ledgerline_engine::Epoch;
+
+use super::layer::{LayerName, overlap};
+use super::objects::REQUESTS_AT_ONCE;
+use super::pin::Pin;
+use super::row_file::RowFile;
+use super::{Archive, ArchiveError, Manifest, Result};
+
+/// A piece is this large in the store, unless a single slot is larger.
+const PIECE_BYTES: u64 = 48 << 20;
+/// Changes come in smaller pieces, which a reader can hold in memory and share among its threads.
+const CHANGES_PIECE_BYTES: u64 = 8 << 20;
+/// What opening one more layer is taken to cost.
+const LAYER_COST_BYTES: u64 = 64 << 10;
+
+/// The rows to apply to reach a checkpoint. Keep it while reading: it holds off their collection.
+pub struct Plan {
+    /// Disjoint pieces in key order. Slots in which nothing changed may have none.
+    pub pieces: Vec<Piece>,
+    pin: Pin,
+}
+
+impl Plan {
+    /// Lets the rows be collected. Dropping a plan does so too, unless the process ends first.
+    pub async fn finish(self) {
+        self.pin.release().await;
+    }
+}
+
+/// One table's rows in a range of slots, to be read with [`Archive::read`].
+#[derive(Clone, Debug)]
+pub struct Piece {
+    /// The table.
+    pub table: TableId,
+    /// The slots.
+    pub slots: Range<u16>,
+    /// Whether these are *all* of the rows, so that whatever the reader holds in these slots must
+    /// go. It can be so even in a plan that starts from an epoch.
+    pub replaces: bool,
+    /// About how much reading it downloads.
+    pub bytes: u64,
+    /// If the table expires, the checkpoint's time. Rows that have expired by then read as deleted.
+    pub(super) time: Option<LedgerTime>,
+    /// Each layer's files, oldest layer first.
+    pub(super) layers: Vec<Vec<RowFile>>,
+}
+
+impl Piece {
+    /// The share of this piece that lies in `slots`, if any does.
+    pub fn within(&self, slots: &Range<u16>) -> Option<Piece> {
+        let slots = self.slots.start.max(slots.start)..self.slots.end.min(slots.end);
+        let layers = self.layers.iter().map(Vec::as_slice);
+        (!slots.is_empty()).then(|| Piece::new(self.table, self.time, slots, self.replaces, layers))
+    }
+
+    fn new<'a>(
+        table: TableId,
+        time: Option<LedgerTime>,
+        slots: Range<u16>,
+        replaces: bool,
+        layers: impl Iterator<Item = &'a [RowFile]>,
+    ) -> Piece {
+        let layers = layers.map(|files| {
+            files.iter().filter(|file| overlap(&file.slots, &slots)).cloned().collect()
+        });
+        let layers: Vec<Vec<_>> = layers.filter(|files: &Vec<_>| !files.is_empty()).collect();
+        let bytes = layers.iter().flatten().map(|file| bytes_within(file, &slots)).sum();
+        Piece { table, slots, replaces, bytes, time, layers }
+    }
+}
+
+/// The layers to lay over each other for one table's slots, oldest first.
+pub(super) struct Chain {
+    pub table: TableId,
+    time: Option<LedgerTime>,
+    pub slots: Range<u16>,
+    pub layers: Vec<Layer>,
+}
+
+/// The share of a layer that lies in one chain's slots.
+#[derive(Clone)]
+pub(super) struct Layer {
+    pub name: LayerName,
+    pub files: Vec<RowFile>,
+    pub bytes: u64,
+}
+
+impl Archive {
+    /// Plans how to take `slots` from the checkpoint `from`, or from nothing, to the checkpoint `to`.
+    ///
+    /// If this or reading a piece fails with [`ArchiveError::Missing`], plan again for the newest.
+    pub async fn plan(
+        &self,
+        slots: Range<u16>,
+        from: Option<Epoch>,
+        to: &Manifest,
+    ) -> Result<Plan> {
+        let (chains, pin) = self.chains(slots, from, to).await?;
+        Ok(Plan { pieces: chains.iter().flat_map(Chain::pieces).collect(), pin })
+    }
+
+    pub(super) async fn chains(
+        &self,
+        slots: Range<u16>,
+        from: Option<Epoch>,
+        to: &Manifest,
+    ) -> Result<(Vec<Chain>, Pin)> {
+        let epoch = to.epoch();
+        assert!(from <= Some(epoch), "a plan cannot go back in time");
+        // A reader that catches up may use deltas that longer layers hold too, while they are kept.
+        let horizon = match from {
+            Some(from) => {
+                self.checkpoints().await?.first().map_or(epoch, |&it| it.clamp(from, epoch))
+            }
+            None => epoch,
+        };
+        let pin = Pin::new(&self.objects, horizon).await;
+        let all = self.layers_around(&slots).await?;
+        let tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
+        let is_useful = |name: &LayerName, table| {
+            let is_in_range = name.holds(table) && from < Some(name.to) && name.to <= epoch;
+            is_in_range && overlap(&name.slots, &slots) && !name.is_superseded(table, &all, horizon)
+        };
+        let useful = all.iter().filter(|name| tables.clone().any(|table| is_useful(name, table)));
+        let files = self.files_of_all(useful.cloned().collect()).await?;
+        let mut chains = Vec::new();
+        for table in tables {
+            let names: Vec<_> = all.iter().filter(|name| is_useful(name, table)).collect();
+            let time = to.expiring.contains(&table).then(|| to.checkpoint.time());
+            for slots in cut(&slots, &names) {
+                let names = names.iter().filter(|name| overlap(&name.slots, &slots));
+                let layers = names.map(|&name| Layer::new(name, &files[name], table, &slots));
+                let layers = cheapest(layers.collect(), from, epoch).ok_or_else(|| {
+                    let (table, url) = (&to.tables[usize::from(table.0)], self.url());
+                    let what =
+                        format!("a layer of `{table}`, slots {slots:?}, epoch {epoch}, in {url}");
+                    ArchiveError::Missing { what }
+                })?;
+                chains.push(Chain { table, time, slots, layers });
+            }
+        }
+        Ok((chains, pin))
+    }
+
+    /// The layers that overlap `slots`, and all that may help to stand in for one of those.
+    async fn layers_around(&self, slots: &Range<u16>) -> Result<Vec<LayerName>> {
+        let mut all = self.objects.catalog(&(0..SLOTS)).await?.layers;
+        let touching = all.iter().map(|name| &name.slots).filter(|other| overlap(other, slots));
+        let around = touching.fold(slots.clone(), |around, other| {
+            around.start.min(other.start)..around.end.max(other.end)
+        });
+        all.retain(|name| overlap(&name.slots, &around));
+        Ok(all)
+    }
+
+    async fn files_of_all(
+        &self,
+        names: Vec<LayerName>,
+    ) -> Result<HashMap<LayerName, Vec<(u8, RowFile)>>> {
+        let reads = stream::iter(names).map(|name| async move {
+            self.objects.files_of(&name).await.map(|files| (name, files))
+        });
+        reads.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+    }
+}
+
+/// Cuts `slots` so that each layer covers each range wholly or not at all.
+fn cut(slots: &Range<u16>, layers: &[&LayerName]) -> Vec<Range<u16>> {
+    let edges = layers.iter().flat_map(|name| [name.slots.start, name.slots.end]);
+    let edges = edges.filter(|edge| slots.contains(edge)).chain([slots.start, slots.end]);
+    let edges: BTreeSet<u16> = edges.collect();
+    edges.iter().zip(edges.iter().skip(1)).map(|(&start, &end)| start..end).collect()
+}
+
+/// The chain from one epoch to another that takes the fewest bytes to read.
+fn cheapest(mut layers: Vec<Layer>, from: Option<Epoch>, to: Epoch) -> Option<Vec<Layer>> {
+    layers.sort_by_key(|layer| layer.name.to);
+    let mut reached = BTreeMap::from([(from, (0, Vec::new()))]);
+    for (index, Layer { name, bytes, .. }) in layers.iter().enumerate() {
+        // A base is all that there is to read, so nothing goes under it.
+        let starts =
+            if name.from.is_none() { from..Some(name.to) } else { name.from..Some(name.to) };
+        let Some((cost, chain)) = reached.range(starts).map(|(_, way)| way).min() else { continue };
+        let way = (cost + bytes + LAYER_COST_BYTES, [chain.as_slice(), &[index]].concat());
+        if reached.get(&Some(name.to)).is_none_or(|known| way < *known) {
+            reached.insert(Some(name.to), way);
+        }
+    }
+    let (_, chain) = reached.get(&Some(to))?;
+    Some(chain.iter().map(|&index| layers[index].clone()).collect())
+}
+
+impl Layer {
+    fn new(name: &LayerName, files: &[(u8, RowFile)], table: TableId, slots: &Range<u16>) -> Self {
+        let files = files.iter().filter(|(of, file)| *of == table.0 && overlap(&file.slots, slots));
+        let files: Vec<_> = files.map(|(_, file)| file.clone()).collect();
+        let bytes = files.iter().map(|file| bytes_within(file, slots)).sum();
+        Self { name: name.clone(), files, bytes }
+    }
+}
+
+/// Estimates a file's bytes in some slots, as rows spread evenly over slots.
+fn bytes_within(file: &RowFile, slots: &Range<u16>) -> u64 {
+    let shared = file.slots.start.max(slots.start)..file.slots.end.min(slots.end);
+    file.bytes.saturating_mul(shared.len() as u64).div_ceil(file.slots.len().max(1) as u64)
+}
+
+impl Chain {
+    pub fn pieces(&self) -> Vec<Piece> {
+        let replaces = self.layers.first().is_some_and(|layer| layer.name.from.is_none());
+        let bytes: u64 = self.layers.iter().map(|layer| layer.bytes).sum();
+        let slot_count = self.slots.len() as u64;
+        let piece_bytes = if replaces { PIECE_BYTES } else { CHANGES_PIECE_BYTES };
+        let count = bytes.div_ceil(piece_bytes).clamp(replaces.into(), slot_count);
+        let edge = |piece: u64| self.slots.start + (piece * slot_count / count) as u16;
+        let pieces = (0..count).map(|piece| {
+            let layers = self.layers.iter().map(|layer| layer.files.as_slice());
+            Piece::new(self.table, self.time, edge(piece)..edge(piece + 1), replaces, layers)
+        });
+        pieces.collect()
+    }
+}

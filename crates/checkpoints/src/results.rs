@@ -1,0 +1,216 @@
+//! Results are archived with each part, so that a publisher can fill a results partition that is
+//! behind the checkpoint, or has lost its tail.
+//!
+//! A results file is a series of Zstandard segments, each of one partition. The part's document says
+//! where each lies, which results it holds, and its checksum.
+
+use std::cmp::Reverse;
+use std::io::{self, Write};
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use ledgerline_engine::{Epoch, LaneState, Partition, Results, ShardId};
+use ledgerline_support::pace::Pacer;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use zstd::zstd_safe::CParameter;
+
+use super::layer::LayerName;
+use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
+use super::part::PartRecord;
+use super::uploads::Uploads;
+use super::{Archive, ArchiveError, PARTS, RELEASED, Result, document};
+
+const SEGMENT_BYTES: usize = 4 << 20;
+const FILE_BYTES: usize = 16 << 20;
+
+/// Consecutive results of one partition.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ResultsSegment {
+    partition: Partition,
+    counts: Range<u64>,
+    path: String,
+    range: Range<u64>,
+    raw_bytes: usize,
+    checksum: u64,
+}
+
+impl Archive {
+    /// A few MiB of a partition's results, in order. The first element holds result number `count`,
+    /// and may start before it. Empty if the newest complete checkpoint does not reach that far.
+    ///
+    /// Fails with [`ArchiveError::Missing`] if the result was released and collected.
+    pub async fn results_from(&self, partition: Partition, count: u64) -> Result<Vec<Results>> {
+        self.results_after(partition, count, None).await
+    }
+
+    /// Like [`Archive::results_from`], but it looks first in the checkpoints from `epoch` on, oldest
+    /// first. A publisher that has days to catch up on thus reads few parts for each piece.
+    pub async fn results_after(
+        &self,
+        partition: Partition,
+        count: u64,
+        epoch: Option<Epoch>,
+    ) -> Result<Vec<Results>> {
+        let mut results = self.results_around(partition, count, epoch).await?;
+        results.retain(|results| results.end() > count);
+        Ok(results)
+    }
+
+    /// As [`Archive::results_after`], with the earlier results that were read along with those.
+    pub async fn results_around(
+        &self,
+        partition: Partition,
+        count: u64,
+        epoch: Option<Epoch>,
+    ) -> Result<Vec<Results>> {
+        let newest = self.newest_manifest().await?;
+        let mut counts = newest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
+        if !counts.any(|(it, results)| it == partition && results > count) {
+            return Ok(Vec::new());
+        }
+        let home = newest.layout.slots_of(newest.layout.home_of(newest.layout.lane_of(partition)));
+        let listed = self.objects.list(PARTS).await?;
+        let mut names: Vec<_> =
+            listed.iter().filter_map(|it| LayerName::parse(it.stem())).collect();
+        names.sort_by_key(|name| {
+            let soon_after = epoch.filter(|&epoch| epoch <= name.to).map(|_| Reverse(name.to));
+            (name.slots != home, Reverse(soon_after), Reverse(name.to))
+        });
+        let mut parts = stream::iter(names)
+            .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await })
+            .buffered(REQUESTS_AT_ONCE);
+        while let Some(part) = parts.next().await {
+            let mut segments = part?.into_iter().flat_map(|part| part.results);
+            let wanted =
+                |it: &ResultsSegment| it.partition == partition && it.counts.contains(&count);
+            if let Some(segment) = segments.find(wanted) {
+                return self.read_segment(segment).await;
+            }
+        }
+        let (url, stream, index) = (self.url(), partition.stream.0, partition.number());
+        let kind = if partition.is_posted() { "posted result" } else { "result" };
+        let what = format!("{kind} {count} of stream {stream}, partition {index}, in {url}");
+        Err(ArchiveError::Missing { what })
+    }
+
+    /// Lets collections through this archive and its clones delete a partition's first `count`
+    /// results. Until then they are kept, however old they are.
+    pub fn release_results(&self, partition: Partition, count: u64) {
+        self.released.lock().insert(partition, count);
+    }
+
+    /// A part of an earlier layout holds the results of what are now several homes, and only each
+    /// home knows which of its own may go. So all say so, and a collector of such parts `listens`.
+    pub(super) async fn share_released(&self, shard: ShardId, listens: bool) -> Result<()> {
+        let own = Vec::from_iter(self.released.lock().clone());
+        self.objects.put(&format!("{RELEASED}/{shard}.json"), document::encode(&own)).await?;
+        if !listens {
+            return Ok(());
+        }
+        for object in self.objects.list(RELEASED).await? {
+            let theirs: Vec<(Partition, u64)> = self.objects.read(&object.path).await?;
+            let mut released = self.released.lock();
+            for (partition, count) in theirs {
+                let known = released.entry(partition).or_default();
+                *known = count.max(*known);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a part's results may all go. Hundreds of parts wait for that, and are asked about
+    /// after every checkpoint, so one is read again only once what it waited for has come.
+    pub(super) async fn has_released_results(&self, part: &LayerName) -> Result<bool> {
+        let is_held = |&(partition, end): &(Partition, u64)| {
+            self.released.lock().get(&partition).is_none_or(|&count| count < end)
+        };
+        if self.awaited.lock().get(part).is_some_and(is_held) {
+            return Ok(false);
+        }
+        let record: Option<PartRecord> = self.objects.find(&part.index_path()).await?;
+        let segments = record.iter().flat_map(|it| &it.results);
+        let held = segments.map(|segment| (segment.partition, segment.counts.end)).find(is_held);
+        self.awaited.lock().extend(held.map(|held| (part.clone(), held)));
+        Ok(held.is_none())
+    }
+
+    async fn read_segment(&self, segment: ResultsSegment) -> Result<Vec<Results>> {
+        let stored = self.objects.get_range(&segment.path, segment.range.clone()).await?;
+        let objects = self.objects.clone();
+        let decode = move || segment.decode(&stored).map_err(|e| objects.corrupt(&segment.path, e));
+        spawn_blocking(decode).await
+    }
+}
+
+impl ResultsSegment {
+    fn decode(&self, stored: &[u8]) -> Result<Vec<Results>, String> {
+        if xxh3_64(stored) != self.checksum {
+            return Err("a segment fails its checksum".into());
+        }
+        let raw = zstd::bulk::decompress(stored, self.raw_bytes).map_err(|e| e.to_string())?;
+        Results::decode_all(&raw.into()).map_err(|error| error.to_string())
+    }
+}
+
+pub(super) fn digest_results(results: &[Results], mut pacer: Pacer) -> u64 {
+    // The digest does not depend on how results are cut, as the first release did not cut them.
+    let mut hasher = Xxh3::new();
+    for pieces in results.chunk_by(|a, b| (a.epoch, a.partition) == (b.epoch, b.partition)) {
+        Results::encode_joined(pieces, |bytes| hasher.update(bytes));
+        pacer.count(pieces.iter().map(|piece| piece.count as usize).sum());
+    }
+    hasher.digest()
+}
+
+/// Uploads a part's results. It blocks.
+pub(super) fn write_results(
+    uploads: &mut Uploads,
+    name: &LayerName,
+    results: &[Results],
+    pacer: &mut Pacer,
+) -> Result<Vec<ResultsSegment>> {
+    let mut sorted: Vec<&Results> = results.iter().collect();
+    sorted.sort_by_key(|results| (results.partition, results.first));
+    let mut rest = sorted.as_slice();
+    let mut segments = Vec::new();
+    while !rest.is_empty() {
+        let (mut file, first_segment) = (Vec::new(), segments.len());
+        while !rest.is_empty() && file.len() < FILE_BYTES {
+            let segment = take_segment(&mut rest, &mut file, pacer);
+            segments.push(segment.expect("any bytes can be compressed"));
+        }
+        let path = name.file_path(xxh3_64(&file), "results");
+        uploads.send(path.clone(), Bytes::from(file))?;
+        segments[first_segment..].iter_mut().for_each(|segment| segment.path.clone_from(&path));
+    }
+    Ok(segments)
+}
+
+/// Moves one segment's worth of `rest` to the end of `file`, which has no path yet.
+fn take_segment(
+    rest: &mut &[&Results],
+    file: &mut Vec<u8>,
+    pacer: &mut Pacer,
+) -> io::Result<ResultsSegment> {
+    let (partition, mut counts) = (rest[0].partition, rest[0].first..rest[0].first);
+    let (start, mut raw_bytes, mut encoded) = (file.len(), 0, Vec::new());
+    let mut compressor = zstd::Encoder::new(&mut *file, 1)?;
+    // Short matches in random ids are chance, and cost both time and bytes. What repeats is close by.
+    compressor.set_parameter(CParameter::MinMatch(7))?;
+    compressor.set_parameter(CParameter::HashLog(12))?;
+    while let Some((results, later)) = rest.split_first()
+        && (results.partition, results.first) == (partition, counts.end)
+        && raw_bytes < SEGMENT_BYTES
+    {
+        encoded.clear();
+        results.encode(&mut encoded);
+        compressor.write_all(&encoded)?;
+        pacer.count(results.count as usize);
+        (counts.end, *rest, raw_bytes) = (results.end(), later, raw_bytes + encoded.len());
+    }
+    compressor.finish()?;
+    let (range, checksum) = (start as u64..file.len() as u64, xxh3_64(&file[start..]));
+    Ok(ResultsSegment { partition, counts, path: String::new(), range, raw_bytes, checksum })
+}

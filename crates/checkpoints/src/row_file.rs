@@ -1,0 +1,258 @@
+//! The row file: rows in key order, in checksummed blocks that can be read one at a time.
+//!
+//! ```text
+//! file   = block* entry* magic               one index entry per block
+//! block  = row*, compressed if its stored length is less than its raw length
+//! row    = varint(key length) varint(0 if deleted, else value length + 1) key value
+//! entry  = first slot u16, last slot u16, stored length u32, raw length u32, checksum u64
+//! magic  = "LLROWS" version u16
+//! ```
+//!
+//! Integers are little-endian and checksums are XXH3. The index vouches for each block, and the
+//! [`RowFile`] that refers to the file vouches for the index, so a damaged, truncated or swapped
+//! file is always noticed.
+//!
+//! Version 2 compresses [by columns](super::columns). Version 1, which is only read, used LZ4.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::columns::{Packer, unpack};
+
+const MAGIC: &[u8; 8] = b"LLROWS\x02\x00";
+const LZ4_MAGIC: &[u8; 8] = b"LLROWS\x01\x00";
+const ENTRY_BYTES: usize = 20;
+const BLOCK_BYTES: usize = 128 << 10;
+/// A block ends with the row that fills it, and no row comes near this size.
+const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// A file is uploaded in one request, so this bounds a writer's memory and a request's time.
+const FILE_BYTES: usize = 16 << 20;
+/// How many blocks are stored as they are after one that compressed badly.
+const BLOCKS_BETWEEN_TRIES: u32 = 31;
+
+/// A stored key and its value, which is `None` for a deleted row.
+pub type Row<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// Appends a row in the file's encoding.
+#[inline]
+pub fn put_row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
+    put_varint(out, key.len());
+    put_varint(out, value.map_or(0, |value| value.len() + 1));
+    out.extend_from_slice(key);
+    out.extend_from_slice(value.unwrap_or_default());
+}
+
+/// Takes a row off the front of `input`. `None` at its end, or if what is there is not a row.
+#[inline]
+pub(crate) fn take_row<'a>(input: &mut &'a [u8]) -> Option<Row<'a>> {
+    let mut rest = *input;
+    let key_bytes = take_varint(&mut rest).filter(|&bytes| bytes >= KEY_PREFIX_BYTES)?;
+    let value_bytes = take_varint(&mut rest)?.checked_sub(1);
+    let key = rest.split_off(..key_bytes)?;
+    let value = match value_bytes {
+        Some(bytes) => Some(rest.split_off(..bytes)?),
+        None => None,
+    };
+    *input = rest;
+    Some((key, value))
+}
+
+/// The rows of a buffer that [`put_row`] filled.
+pub fn rows_in(mut encoded: &[u8]) -> impl Iterator<Item = Row<'_>> {
+    std::iter::from_fn(move || take_row(&mut encoded))
+}
+
+#[inline]
+fn put_varint(out: &mut Vec<u8>, mut number: usize) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline]
+pub(super) fn take_varint(input: &mut &[u8]) -> Option<usize> {
+    let mut number = 0;
+    for shift in [0, 7, 14, 21] {
+        let byte = *input.split_off_first()?;
+        number |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+/// The first eight bytes as a number: where two of these differ, they order as the bytes do.
+#[inline]
+pub(crate) fn leading_bytes(bytes: &[u8]) -> u64 {
+    match bytes.first_chunk() {
+        Some(chunk) => u64::from_be_bytes(*chunk),
+        None => bytes.iter().zip((0..8).rev()).map(|(&byte, at)| u64::from(byte) << (at * 8)).sum(),
+    }
+}
+
+/// Where a row file is, and what it takes to check it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RowFile {
+    pub path: String,
+    /// The slots from its first row's to its last row's.
+    pub slots: Range<u16>,
+    pub bytes: u64,
+    pub blocks: u32,
+    pub index_checksum: u64,
+}
+
+impl RowFile {
+    /// Where the index and magic lie in the file.
+    pub fn index_range(&self) -> Range<u64> {
+        let index_bytes = u64::from(self.blocks) * ENTRY_BYTES as u64 + MAGIC.len() as u64;
+        self.bytes.saturating_sub(index_bytes)..self.bytes
+    }
+
+    /// Decodes the bytes at [`Self::index_range`].
+    pub fn decode_index(&self, index: &[u8]) -> Result<Vec<Block>, &'static str> {
+        if xxh3_64(index) != self.index_checksum {
+            return Err("its index fails its checksum");
+        }
+        let is_lz4 = index.ends_with(LZ4_MAGIC);
+        let entries = index.strip_suffix(if is_lz4 { LZ4_MAGIC } else { MAGIC });
+        let entries = entries.ok_or("it has an unknown format version")?;
+        let mut offset = 0;
+        let mut blocks = Vec::with_capacity(entries.len() / ENTRY_BYTES);
+        for mut entry in entries.chunks_exact(ENTRY_BYTES) {
+            let slots = entry.get_u16_le()..entry.get_u16_le().saturating_add(1);
+            let (stored_bytes, raw_bytes) = (entry.get_u32_le(), entry.get_u32_le());
+            if stored_bytes == 0 || stored_bytes > raw_bytes || raw_bytes as usize > MAX_BLOCK_BYTES
+            {
+                return Err("its index gives an impossible block length");
+            }
+            let range = offset..offset + u64::from(stored_bytes);
+            offset = range.end;
+            blocks.push(Block { slots, range, raw_bytes, checksum: entry.get_u64_le(), is_lz4 });
+        }
+        if offset != self.index_range().start {
+            return Err("its blocks do not add up to its length");
+        }
+        Ok(blocks)
+    }
+}
+
+/// One entry of a file's index.
+#[derive(Clone, Debug)]
+pub(super) struct Block {
+    pub slots: Range<u16>,
+    pub range: Range<u64>,
+    raw_bytes: u32,
+    checksum: u64,
+    is_lz4: bool,
+}
+
+impl Block {
+    /// Checks the block as stored, and puts its encoded rows in `raw`.
+    pub fn decode(&self, stored: &[u8], raw: &mut Vec<u8>) -> Result<(), &'static str> {
+        if xxh3_64(stored) != self.checksum {
+            return Err("a block fails its checksum");
+        }
+        raw.resize(self.raw_bytes as usize, 0);
+        let is_whole = if stored.len() == raw.len() {
+            raw.copy_from_slice(stored);
+            true
+        } else if self.is_lz4 {
+            lz4_flex::block::decompress_into(stored, raw).ok() == Some(raw.len())
+        } else {
+            unpack(stored, raw).is_some()
+        };
+        if is_whole { Ok(()) } else { Err("a block cannot be decompressed") }
+    }
+}
+
+/// Encodes one table's rows, given in key order, as a series of files.
+#[derive(Default)]
+pub(super) struct RowFileWriter {
+    file: Vec<u8>,
+    index: Vec<u8>,
+    file_first_slot: u16,
+    block: Vec<u8>,
+    block_first_slot: u16,
+    last_slot: u16,
+    packer: Packer,
+    blocks_until_try: u32,
+}
+
+impl RowFileWriter {
+    #[inline]
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.last_slot = slot_of(key);
+        if self.block.is_empty() {
+            self.block_first_slot = self.last_slot;
+        }
+        put_row(&mut self.block, key, value);
+        if self.block.len() >= BLOCK_BYTES {
+            self.end_block();
+        }
+    }
+
+    /// Whether it is time to [`Self::take_file`].
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.file.len() >= FILE_BYTES
+    }
+
+    /// Ends the file, if it has any rows. `name` makes its path from its checksum.
+    pub fn take_file(&mut self, name: impl FnOnce(u64) -> String) -> Option<(RowFile, Bytes)> {
+        if !self.block.is_empty() {
+            self.end_block();
+        }
+        if self.file.is_empty() {
+            return None;
+        }
+        let blocks = (self.index.len() / ENTRY_BYTES) as u32;
+        self.index.extend_from_slice(MAGIC);
+        let index_checksum = xxh3_64(&self.index);
+        self.file.append(&mut self.index);
+        let file = RowFile {
+            path: name(index_checksum),
+            slots: self.file_first_slot..self.last_slot + 1,
+            bytes: self.file.len() as u64,
+            blocks,
+            index_checksum,
+        };
+        Some((file, std::mem::take(&mut self.file).into()))
+    }
+
+    fn end_block(&mut self) {
+        assert!(self.block.len() <= MAX_BLOCK_BYTES, "a row is over the size limits");
+        if self.file.is_empty() {
+            self.file_first_slot = self.block_first_slot;
+        }
+        let packed = self.compress();
+        let stored = packed.as_ref().unwrap_or(&self.block);
+        self.index.put_u16_le(self.block_first_slot);
+        self.index.put_u16_le(self.last_slot);
+        self.index.put_u32_le(stored.len() as u32);
+        self.index.put_u32_le(self.block.len() as u32);
+        self.index.put_u64_le(xxh3_64(stored));
+        self.file.extend_from_slice(stored);
+        self.block.clear();
+    }
+
+    /// Compressing costs more than all else that is done to a row, so it has to save an eighth.
+    fn compress(&mut self) -> Option<Vec<u8>> {
+        if self.blocks_until_try > 0 {
+            self.blocks_until_try -= 1;
+            return None;
+        }
+        let packed = self.packer.pack(&self.block);
+        if packed.len() * 8 > self.block.len() * 7 {
+            self.blocks_until_try = BLOCKS_BETWEEN_TRIES;
+            return None;
+        }
+        Some(packed)
+    }
+}

@@ -1,0 +1,95 @@
+//! How a node's memory is shared out among everything that holds events, rows or results.
+//!
+//! Each share is a worst case, and they seldom come together. So the store's cache is given more
+//! than they leave, and gives way while they need it; see the runtime's `MemoryGauge`.
+//! With ample memory the buffers have sizes beyond which they gain nothing.
+
+use ledgerline_api::Application;
+use ledgerline_engine::{Layout, Settings, publisher};
+use ledgerline_kafka::ConsumerOptions;
+
+/// What does not shrink with the memory: code, stacks, and the files being uploaded and merged.
+const FIXED_BYTES: usize = 320 << 20;
+/// About what an event takes while its epoch is open, with its keys, rows and result.
+const OPEN_EVENT_BYTES: usize = 1024;
+/// How many copies of an event's bytes there are then, counting those in other forms.
+const OPEN_COPIES: usize = 3;
+/// A fetch is compressed, and a few are on their way before a partition can be paused.
+const FETCH_GROWTH: usize = 8;
+/// The most that a remembered key takes, in a hash table that has just grown.
+const KEY_BYTES: usize = 120;
+const LEAST_BUFFER_BYTES: usize = 16 << 10;
+
+/// One node's memory, and how much work it is home to.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    memory_bytes: usize,
+    /// The most lanes that a shard has. Every node reckons with that, so all cut batches alike.
+    lanes: usize,
+    /// About how many source partitions those lanes have.
+    partitions: usize,
+}
+
+impl Budget {
+    /// The budget of a node with this much memory.
+    pub fn new(memory_bytes: u64, application: &Application, layout: &Layout) -> Budget {
+        let lanes = usize::from(layout.lanes.div_ceil(layout.shards));
+        let all: usize = application.streams().iter().map(|it| it.partitions as usize).sum();
+        Budget {
+            memory_bytes: usize::try_from(memory_bytes).unwrap_or(usize::MAX),
+            lanes,
+            partitions: (all * lanes).div_ceil(layout.lanes.into()),
+        }
+    }
+
+    /// Lowers the engine's bounds to fit: a sixteenth of the memory for the epochs in flight, and a
+    /// sixty-fourth each for the events and the reads that wait for one. What no checkpoint holds
+    /// yet gets a quarter, as the checkpoint before it and its sorted copy can take as much again
+    /// until they are stored. Posted requests that wait get a sixteenth, and their keys an eighth.
+    pub(super) fn fit(self, wanted: Settings) -> Settings {
+        let batch_room = self.memory_bytes / 16 / self.lanes / wanted.epochs_in_flight as usize;
+        let source_room = self.buffer_bytes(self.partitions * 2);
+        let read_room = self.buffer_bytes(self.lanes * 2);
+        let free_bytes = self.memory_bytes - FIXED_BYTES.min(self.memory_bytes / 2);
+        Settings {
+            unsaved_bytes: free_bytes as u64 / 4,
+            batch_events: wanted.batch_events.min(batch_room / OPEN_EVENT_BYTES).max(1),
+            batch_bytes: wanted.batch_bytes.min(batch_room / OPEN_COPIES).max(LEAST_BUFFER_BYTES),
+            batch_work_bytes: wanted.batch_work_bytes.min(batch_room),
+            ahead_bytes: wanted.ahead_bytes.min(self.memory_bytes / 16),
+            source_buffer_bytes: wanted.source_buffer_bytes.min(source_room),
+            read_buffer_bytes: wanted.read_buffer_bytes.min(read_room),
+            post_buffer_bytes: wanted.post_buffer_bytes.min(self.memory_bytes / 16 / self.lanes),
+            most_keys: (self.memory_bytes / 8 / self.lanes / KEY_BYTES) as u64,
+            ..wanted
+        }
+    }
+
+    /// How much to fetch from the sources at a time.
+    pub fn sources(self) -> ConsumerOptions {
+        let ample = ConsumerOptions::default();
+        let partition_bytes = self.buffer_bytes(self.partitions * FETCH_GROWTH);
+        ConsumerOptions {
+            partition_bytes: ample.partition_bytes.min(partition_bytes),
+            total_bytes: ample.total_bytes.min(self.buffer_bytes(FETCH_GROWTH)),
+            ..ample
+        }
+    }
+
+    /// What oversized epochs leave behind gets a thirty-second, and beyond that goes to disk.
+    pub fn spill_bytes(self) -> usize {
+        self.buffer_bytes(1)
+    }
+
+    /// Results that Kafka has yet to take get a sixteenth.
+    pub fn publisher(self) -> publisher::Settings {
+        let ample = publisher::Settings::default();
+        let backlog_bytes = ample.backlog_bytes.min(self.memory_bytes as u64 / 16);
+        publisher::Settings { backlog_bytes, ..ample }
+    }
+
+    /// The size of each of so many buffers, which share a thirty-second.
+    fn buffer_bytes(self, buffers: usize) -> usize {
+        (self.memory_bytes / 32 / buffers).max(LEAST_BUFFER_BYTES)
+    }
+}

@@ -1,0 +1,218 @@
+//! What makes a ledger this ledger. It is written last of all when the ledger is created, and anew
+//! for each *era*: a stretch of epochs with one layout, one set of nodes and one version.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_api::Application;
+use ledgerline_engine::{Layout, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, NodeConfig};
+
+/// The facts that every node, disk and peer must agree on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// Drawn at random when the ledger is created.
+    pub ledger: u64,
+    /// The application's name.
+    pub application: String,
+    /// The application's fingerprint.
+    pub fingerprint: u64,
+    /// The ledger's shape.
+    pub layout: Layout,
+    /// `None` for a ledger that only takes posted events.
+    pub kafka: Option<KafkaIdentity>,
+    /// The era that all this holds for.
+    pub era: Era,
+}
+
+/// What tells one era from another, beside the layout and the fingerprint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era {
+    /// It rises from 0, and skips the numbers of cancelled changes.
+    pub number: u32,
+    /// The application's version.
+    pub version: u32,
+    /// Every node, in the order of their ids.
+    pub members: Vec<Member>,
+}
+
+/// One node of an era.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Its part in the layout.
+    pub id: NodeId,
+    /// Its name in the configuration.
+    pub name: String,
+    /// Its mesh address, for nodes whose configuration does not list it.
+    pub mesh: Option<String>,
+    /// Its HTTP address, likewise.
+    pub http: String,
+}
+
+impl Era {
+    /// This era with a configuration's nodes. One that stays in its shard keeps its id if it can,
+    /// since replies to its clients are addressed to that.
+    pub fn with_members(&self, config: &Config) -> Era {
+        let mut free: Vec<NodeId> = config.members().map(|(id, _)| id).collect();
+        let mut take = |wanted: &dyn Fn(NodeId) -> bool| {
+            Some(free.remove(free.iter().position(|&id| wanted(id))?))
+        };
+        let kept = config
+            .nodes
+            .iter()
+            .map(|node| take(&|id| id.shard.0 == node.shard && self.id_of(&node.name) == Some(id)));
+        let kept: Vec<_> = kept.collect();
+        let members = config.nodes.iter().zip(kept).map(|(node, kept)| {
+            let id = kept.or_else(|| take(&|id| id.shard.0 == node.shard));
+            let id = id.expect("a shard has an id for each of its nodes");
+            Member { id, name: node.name.clone(), mesh: node.mesh.clone(), http: node.http.clone() }
+        });
+        let mut members: Vec<_> = members.collect();
+        members.sort_by_key(|member| member.id);
+        Era { members, ..*self }
+    }
+
+    /// The part that the node of this name has, if any.
+    pub fn id_of(&self, name: &str) -> Option<NodeId> {
+        self.members.iter().find(|member| member.name == name).map(|member| member.id)
+    }
+
+    /// Whether both have the same nodes in the same parts, wherever they listen.
+    pub fn has_members_of(&self, other: &Era) -> bool {
+        self.members.len() == other.members.len()
+            && self.members.iter().all(|member| other.id_of(&member.name) == Some(member.id))
+    }
+}
+
+/// The things in Kafka that belong to a ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KafkaIdentity {
+    /// Each topic's id by its name, so that a recreated topic is noticed.
+    pub topic_ids: BTreeMap<String, String>,
+    /// The producer id that all publishers share.
+    pub producer_id: i64,
+    /// False for a ledger that was created by the first version, whose batches bore no seal.
+    #[serde(default)]
+    pub seals_all_results: bool,
+    /// The source topics that this ledger created, and so may trim. The first release kept no
+    /// such record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub created_sources: Option<BTreeSet<String>>,
+}
+
+impl Identity {
+    /// The identity of a ledger that is about to be created.
+    pub fn draw(
+        application: &Application,
+        config: &Config,
+        kafka: Option<KafkaIdentity>,
+    ) -> Identity {
+        Identity {
+            ledger: rand::random(),
+            application: application.name().into(),
+            fingerprint: application.fingerprint(),
+            layout: config.layout(application),
+            kafka,
+            era: Era { version: application.version(), ..Era::default() }.with_members(config),
+        }
+    }
+
+    /// Whether the ledger is a cluster's, and not an embedded one.
+    pub fn is_cluster(&self) -> bool {
+        self.kafka.is_some() || self.era.members.iter().any(|member| member.mesh.is_some())
+    }
+
+    /// The Kafka topic in which a ledger created by Ledgerline 0.1 began its order log.
+    pub fn order_log_topic(&self) -> Option<&str> {
+        let suffix = format!("{}.order-log", self.application);
+        self.kafka.as_ref()?.topic_ids.keys().map(String::as_str).find(|it| it.ends_with(&suffix))
+    }
+
+    /// Refuses a binary or a configuration that is not this ledger's in any era.
+    pub fn check(&self, application: &Application, config: &Config) -> Result<()> {
+        ensure!(
+            self.application == application.name(),
+            "the ledger at {} belongs to the application `{}`, but this binary holds `{}`; \
+             run that application's binary, or name another [store]",
+            config.store.url,
+            self.application,
+            application.name(),
+        );
+        ensure!(
+            self.is_cluster() == config.is_cluster(),
+            "an embedded ledger is run with `serve`, and a cluster's with `node` and \
+             [[log_servers]]; the ledger at {} is of the other kind",
+            config.store.url,
+        );
+        ensure!(
+            self.kafka.is_some() == config.kafka.is_some(),
+            "the ledger at {} was created {} a [kafka] section, and that cannot be changed",
+            config.store.url,
+            if self.kafka.is_some() { "with" } else { "without" },
+        );
+        let (ours, theirs) = (config.layout(application).lanes, self.layout.lanes);
+        ensure!(
+            ours == theirs,
+            "the ledger has {theirs} lanes, but the configuration describes {ours}. Lanes cannot \
+             be changed; set `lanes` under [order_log] as the ledger was created with",
+        );
+        Ok(())
+    }
+
+    /// Refuses a configuration that describes other shards or replicas than this era has.
+    pub fn check_layout(&self, application: &Application, config: &Config) -> Result<()> {
+        let shape = |Layout { shards, replicas, .. }: &Layout| {
+            format!("{shards} shards and {replicas} replicas")
+        };
+        let (ours, theirs) = (shape(&config.layout(application)), shape(&self.layout));
+        ensure!(
+            ours == theirs,
+            "the ledger's layout is {theirs}, but the configuration describes {ours}; \
+             use the ledger's own configuration, or change its layout with `layout apply`",
+        );
+        Ok(())
+    }
+
+    /// The version that this era runs, from among those that `application` holds.
+    pub fn version_in<'a>(
+        &self,
+        application: &'a Arc<Application>,
+    ) -> Result<&'a Arc<Application>> {
+        let found = application.versions().find(|it| it.fingerprint() == self.fingerprint);
+        found.with_context(|| {
+            let (name, needed) = (&self.application, self.era.version);
+            let held: Vec<_> = application.versions().map(|it| it.version()).collect();
+            let problem = match held.contains(&needed) {
+                true => "this binary's version of that number has other tables or streams".into(),
+                false => format!("this binary holds only the versions {held:?}"),
+            };
+            format!(
+                "the ledger needs version {needed} of `{name}`, but {problem}; \
+                 run a binary that holds the ledger's version"
+            )
+        })
+    }
+
+    /// The slots of the node of this name, if it has a part in this era.
+    pub fn slots_of(&self, name: &str) -> Option<Range<u16>> {
+        self.era.id_of(name).map(|id| self.layout.slots_of(id.shard))
+    }
+
+    /// `config` with this era's nodes. The file may be older or newer than the era: the era says
+    /// who holds what, and the file where they listen, if it lists them.
+    pub fn configure(&self, config: &Config) -> Config {
+        let nodes = self.era.members.iter().map(|Member { id, name, mesh, http }| {
+            let listed = config.nodes.iter().find(|node| node.name == *name).cloned();
+            let node = listed.unwrap_or_else(|| {
+                let (name, mesh, http) = (name.clone(), mesh.clone(), http.clone());
+                NodeConfig { name, shard: 0, dir: Default::default(), mesh, http }
+            });
+            NodeConfig { shard: id.shard.0, ..node }
+        });
+        Config { nodes: nodes.collect(), ..config.clone() }
+    }
+}

@@ -1,0 +1,181 @@
+//! The `[security]` section: who may reach a node's two ports, and what commands show there.
+//!
+//! A port beyond loopback must be secured, unless the configuration says in so many words that it
+//! need not be. Files are read by whoever needs them, so a machine holds only its own secrets.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_security::{Secret, SecretSource, TestFiles, TlsFiles};
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use serde::{Deserialize, Serialize};
+
+/// How every error about a missing protection ends.
+pub(crate) const OR_ALLOW: &str =
+    "or, on a network that you trust, set `allow_insecure_network = true` in [security]";
+const LEAST_TOKEN_BYTES: usize = 16;
+
+/// How the nodes' ports are protected. By default they are not, and stay on loopback.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SecurityConfig {
+    /// Lets nodes listen beyond loopback without the protections below.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_insecure_network: bool,
+    /// Mutual TLS between nodes. It needs all three fields, and whoever has a certificate from its
+    /// `ca` is trusted as a node.
+    pub mesh: Option<TlsFiles>,
+    /// TLS for the HTTP API. Commands check the nodes against its `ca`.
+    pub http: Option<TlsFiles>,
+    /// Bearer tokens for the HTTP API. With this section, only the health probes are open.
+    pub tokens: Option<Tokens>,
+}
+
+/// Each role's tokens, one to a line. Commands send the first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tokens {
+    /// May read rows, the status and metrics.
+    pub read: Option<SecretSource>,
+    /// May also send events.
+    pub write: Option<SecretSource>,
+    /// May do everything, such as taking a checkpoint.
+    pub admin: Option<SecretSource>,
+}
+
+/// What a token allows. Each role includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Reading rows, the status and metrics.
+    Read,
+    /// Sending events.
+    Write,
+    /// Everything else.
+    Admin,
+}
+
+impl Role {
+    /// Its name in the configuration.
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Read => "read",
+            Role::Write => "write",
+            Role::Admin => "admin",
+        }
+    }
+}
+
+impl SecurityConfig {
+    /// Every protection, with certificates and tokens for trials.
+    pub fn for_trials(files: &TestFiles) -> SecurityConfig {
+        let [read, write, admin] = files.tokens().map(Some);
+        SecurityConfig {
+            allow_insecure_network: false,
+            mesh: Some(files.node()),
+            http: Some(files.node()),
+            tokens: Some(Tokens { read, write, admin }),
+        }
+    }
+
+    /// The URL of the HTTP API at `host:port`.
+    pub fn url(&self, address: impl std::fmt::Display) -> String {
+        format!("{}://{address}", if self.http.is_some() { "https" } else { "http" })
+    }
+
+    /// A client of the nodes' HTTP API, which may do what `role` allows.
+    pub fn client(&self, role: Role) -> Result<reqwest::ClientBuilder> {
+        let mut client = reqwest::Client::builder().no_proxy();
+        client = match &self.http {
+            Some(files) => {
+                let tls = TlsFiles::trusting(files.ca.clone()).client_config();
+                client.tls_backend_preconfigured(tls.context("in [security.http]")?)
+            }
+            None => client.tls_certs_only([]),
+        };
+        let Some(tokens) = &self.tokens else { return Ok(client) };
+        let mut value = HeaderValue::try_from(format!("Bearer {}", tokens.least(role)?.expose()))?;
+        value.set_sensitive(true);
+        Ok(client.default_headers(HeaderMap::from_iter([(AUTHORIZATION, value)])))
+    }
+
+    /// Fails if the HTTP API would listen there without the protections that it needs.
+    pub fn check_http(&self, address: SocketAddr) -> Result<()> {
+        let secured = self.http.is_some() && self.tokens.is_some();
+        ensure!(
+            secured || self.allow_insecure_network || address.ip().is_loopback(),
+            "the HTTP API would listen at {address}, beyond loopback, without both TLS and tokens; \
+             add [security.http] and [security.tokens] to the configuration, {OR_ALLOW}"
+        );
+        Ok(())
+    }
+
+    /// Fails if the mesh would listen there without the protections that it needs.
+    pub fn check_mesh(&self, address: &str, is_loopback: bool) -> Result<()> {
+        ensure!(
+            self.mesh.is_some() || self.allow_insecure_network || is_loopback,
+            "the mesh would listen at {address}, beyond loopback, without TLS; \
+             add [security.mesh] to the configuration, {OR_ALLOW}"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn is_default(&self) -> bool {
+        matches!(self, Self { allow_insecure_network: false, mesh: None, http: None, tokens: None })
+    }
+
+    pub(crate) fn start_at(&mut self, folder: &Path) {
+        self.mesh.iter_mut().chain(&mut self.http).for_each(|files| files.start_at(folder));
+        if let Some(Tokens { read, write, admin }) = &mut self.tokens {
+            [read, write, admin].into_iter().flatten().for_each(|source| source.start_at(folder));
+        }
+    }
+}
+
+impl Tokens {
+    /// Every token with its role.
+    pub fn read_all(&self) -> Result<Vec<(Secret, Role)>> {
+        let mut all = Vec::new();
+        for (role, source) in self.sources() {
+            all.extend(read_tokens(role, source)?.into_iter().map(|token| (token, role)));
+        }
+        ensure!(!all.is_empty(), "[security.tokens] is empty; give `read`, `write` or `admin`");
+        Ok(all)
+    }
+
+    /// The weakest token at hand that allows `needed`.
+    fn least(&self, needed: Role) -> Result<Secret> {
+        let mut first_failure = None;
+        for (role, source) in self.sources().filter(|(role, _)| *role >= needed) {
+            match read_tokens(role, source) {
+                Ok(mut tokens) => return Ok(tokens.swap_remove(0)),
+                Err(error) => first_failure = first_failure.or(Some(error)),
+            }
+        }
+        match first_failure {
+            Some(error) => Err(error),
+            None => bail!("this needs a token; give `{}` in [security.tokens]", needed.name()),
+        }
+    }
+
+    fn sources(&self) -> impl Iterator<Item = (Role, &SecretSource)> {
+        let all =
+            [(Role::Read, &self.read), (Role::Write, &self.write), (Role::Admin, &self.admin)];
+        all.into_iter().filter_map(|(role, source)| Some((role, source.as_ref()?)))
+    }
+}
+
+/// Returns at least one.
+fn read_tokens(role: Role, source: &SecretSource) -> Result<Vec<Secret>> {
+    let text = source.read().with_context(|| format!("cannot get the `{}` token", role.name()))?;
+    let tokens: Vec<_> = text.expose().lines().map(str::trim).filter(|it| !it.is_empty()).collect();
+    let is_sound = |token: &&str| {
+        token.len() >= LEAST_TOKEN_BYTES && token.bytes().all(|byte| byte.is_ascii_graphic())
+    };
+    ensure!(
+        !tokens.is_empty() && tokens.iter().all(is_sound),
+        "each line of {source} must be a token of at least {LEAST_TOKEN_BYTES} ASCII characters \
+         without spaces; `openssl rand -hex 24` makes one"
+    );
+    Ok(tokens.into_iter().map(Secret::from).collect())
+}

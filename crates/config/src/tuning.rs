@@ -1,0 +1,142 @@
+//! The `[tuning]` section, and the memory, cores and pacing that follow from it and the machine.
+
+use std::net::IpAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use ledgerline_engine::Settings;
+use serde::{Deserialize, Serialize};
+
+use super::{Budget, Config, NodeConfig};
+
+/// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
+const EPOCH_EVENTS: usize = 32_768;
+const MOST_BATCH_EVENTS: usize = 16_384;
+const POSTED_BACKLOG_EVENTS: u64 = 100_000_000;
+const IDEMPOTENCY_WINDOW_S: u64 = 120;
+const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A process that stands still for longer drops the requests that waited for it.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// The longest time from a request's receipt until it is given to a replica.
+pub const LONGEST_RECEIPT: Duration = Duration::from_secs(10);
+/// Lanes keep keys for this much longer than the idempotency window, to cover both.
+const WINDOW_SLACK: Duration = LONGEST_PAUSE.saturating_add(LONGEST_RECEIPT);
+
+/// Numbers that most users leave alone.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tuning {
+    /// The memory of each node. By default, the nodes with one host in their addresses share half
+    /// of the machine's.
+    pub memory_mib: Option<u64>,
+    /// The cores that each node should count on. By default, all that it may use.
+    pub cores: Option<usize>,
+    /// The least time between two epochs. By default 10, or 2 on an embedded ledger.
+    pub epoch_interval_ms: Option<u64>,
+    /// The most events in an epoch. By default 32,768, and never over 16,384 a lane.
+    pub epoch_events: Option<usize>,
+    /// How many epochs may be begun and not yet done. By default 8.
+    pub epochs_in_flight: Option<u64>,
+    /// Data of this size or more goes to one replica of a shard, and is only offered to the rest.
+    /// By default 8,192.
+    pub offer_from_bytes: Option<usize>,
+    /// After an epoch of this many events, the next are planned while they are being logged. By
+    /// default 4,000.
+    pub guess_from_events: Option<u32>,
+    /// A checkpoint is begun early once a node has this much to save. By default 256.
+    pub checkpoint_mib: Option<u64>,
+    /// The time between checkpoints while events arrive. By default 10,000.
+    pub checkpoint_interval_ms: Option<u64>,
+    /// For how long a request with an `Idempotency-Key` may be sent again. By default 120.
+    pub idempotency_window_s: Option<u64>,
+    /// How many posted events may wait in the checkpoint store for Kafka to take them. New ones are
+    /// then turned away. By default 100,000,000.
+    pub posted_backlog_events: Option<u64>,
+    /// An epoch gets one executor for about this many events, by default 1,500. It is part of
+    /// the layout.
+    pub events_per_executor: Option<u32>,
+    /// With more shards than this, by default 48, data goes through relays. It is part of the
+    /// layout.
+    pub relay_above_shards: Option<u16>,
+}
+
+impl Config {
+    /// The memory that one node may use, if it has its machine to itself or the file says.
+    pub fn memory_bytes(&self) -> u64 {
+        self.tuning.memory_mib.map_or_else(|| machine_memory_bytes() / 2, |mib| mib << 20)
+    }
+
+    /// The memory that this node may use, with the others that the file puts on its machine.
+    pub fn memory_bytes_of(&self, own: &NodeConfig) -> u64 {
+        let neighbours = self.nodes.iter().filter(|node| host_of(node) == host_of(own)).count();
+        let share_bytes = physical_memory_bytes() / 2 / neighbours.max(1) as u64;
+        self.memory_bytes().min(self.tuning.memory_mib.map_or(share_bytes, |_| u64::MAX))
+    }
+
+    /// The share of that memory for the store's caches.
+    pub fn store_memory_bytes(&self) -> u64 {
+        self.memory_bytes() / 2
+    }
+
+    /// The cores that one node should count on.
+    pub fn cores(&self) -> usize {
+        let available = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.tuning.cores.unwrap_or_else(available)
+    }
+
+    /// For how long a request with a key may be sent again.
+    pub fn idempotency_window(&self) -> Duration {
+        Duration::from_secs(self.tuning.idempotency_window_s.unwrap_or(IDEMPOTENCY_WINDOW_S))
+    }
+
+    /// The engine's pacing and bounds.
+    pub fn settings(&self, budget: Budget) -> Settings {
+        let (tuning, usual) = (&self.tuning, Settings::default());
+        let lanes = usize::from(self.lanes());
+        let usual_interval =
+            if self.is_cluster() { usual.epoch_interval } else { EMBEDDED_EPOCH_INTERVAL };
+        let epoch_events = tuning.epoch_events.unwrap_or(EPOCH_EVENTS);
+        let epoch_interval = tuning.epoch_interval_ms.map(Duration::from_millis);
+        let checkpoint_interval = tuning.checkpoint_interval_ms.map(Duration::from_millis);
+        let checkpoint_bytes = tuning.checkpoint_mib.map(|mib| mib.saturating_mul(1 << 20));
+        let posted_backlog = tuning.posted_backlog_events.unwrap_or(POSTED_BACKLOG_EVENTS);
+        budget.fit(Settings {
+            publishes: self.kafka.is_some(),
+            batch_events: (epoch_events / lanes).clamp(1, MOST_BATCH_EVENTS),
+            epoch_interval: epoch_interval.unwrap_or(usual_interval),
+            epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
+            offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),
+            guess_from_events: tuning.guess_from_events.unwrap_or(usual.guess_from_events),
+            checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
+            checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
+            most_unpublished: posted_backlog.div_ceil(lanes as u64),
+            key_window: self.idempotency_window() + WINDOW_SLACK,
+            ..usual
+        })
+    }
+}
+
+/// All loopback addresses are one machine's.
+fn host_of(node: &NodeConfig) -> &str {
+    let address = node.mesh.as_ref().unwrap_or(&node.http);
+    let host = address.rsplit_once(':').map_or("", |(host, _)| host).trim_matches(['[', ']']);
+    if host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()) { "localhost" } else { host }
+}
+
+/// The machine's memory, or the limit of this process's container or service if that is less.
+pub fn machine_memory_bytes() -> u64 {
+    let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let own = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let limit_of =
+        |group| first_number(&Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
+    Path::new(own).ancestors().filter_map(limit_of).fold(physical_memory_bytes(), u64::min)
+}
+
+fn physical_memory_bytes() -> u64 {
+    first_number(Path::new("/proc/meminfo")).map_or(8 << 30, |kib| kib << 10)
+}
+
+fn first_number(file: &Path) -> Option<u64> {
+    std::fs::read_to_string(file).ok()?.split_whitespace().find_map(|word| word.parse().ok())
+}

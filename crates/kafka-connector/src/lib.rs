@@ -1,0 +1,198 @@
+//! A cluster's sources and results, which are in Kafka.
+//!
+//! [`prepare`] creates the topics of a new ledger, and [`KafkaLog::start`] checks them before a
+//! replica may use them. Broker faults are waited out. Only what no retry can cure stops the node.
+
+mod lag;
+mod published;
+pub mod results;
+mod sources;
+mod start;
+mod topics;
+mod trim;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use ledgerline_api::Application;
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::identity::{Identity, KafkaIdentity};
+use ledgerline_config::{Budget, KafkaConfig};
+use ledgerline_engine::{Checkpoint, Decision, Epoch, Layout, LogCommand, ShardId, SourceState};
+use ledgerline_kafka::Client;
+use ledgerline_support::{Alert, CaughtUp, HeldResults, Inputs, SourceLag, Tasks, supervise};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::lag::{Lag, Monitor};
+pub use self::published::published_epochs;
+use self::results::{Destinations, Publishing};
+pub use self::sources::skip_arguments;
+use self::sources::{Sources, Wishes};
+pub use self::start::Start;
+use self::topics::{Audit, Topics, UNREACHABLE};
+pub use self::topics::{
+    Prepared, TopicNames, add_posted_topics, check, create_for_trial, fix, prepare, prepare_version,
+};
+use self::trim::Trimmer;
+pub use self::trim::trimmed_sources;
+
+/// One replica's use of Kafka.
+pub struct KafkaLog {
+    client: Client,
+    config: KafkaConfig,
+    topics: Arc<Topics>,
+    wishes: Arc<Wishes>,
+    publishing: Publishing,
+    lag: Arc<Lag>,
+    audit: Arc<Audit>,
+    trimmer: Arc<Trimmer>,
+    _tasks: AbortOnDropHandle<()>,
+}
+
+impl KafkaLog {
+    /// Waits until the brokers answer, however long that takes, and checks the ledger's topics.
+    /// Then it starts the work for a replica of `shard` that resumes from `checkpoint`.
+    pub async fn start(
+        (config, budget): (&KafkaConfig, Budget),
+        application: &Application,
+        identity: &Identity,
+        (shard, caught_up): (ShardId, CaughtUp),
+        checkpoint: &Checkpoint,
+        archive: &Archive,
+        inputs: &Inputs,
+    ) -> anyhow::Result<Self> {
+        let client = config.client()?;
+        let names = TopicNames::new(config, application);
+        let ids =
+            identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
+        let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
+        let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, archive));
+        if !config.foreign_records.is_empty() {
+            tracing::warn!(
+                "[kafka.foreign_records] has no effect any more, as the ledger steps over foreign \
+                 records by itself; remove that section from the configuration"
+            );
+        }
+        let results = Destinations {
+            topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
+            posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),
+        };
+        let (results, archive, sink) =
+            ((results, budget.publisher()), archive.clone(), inputs.clone());
+        let publishing =
+            Publishing::start(&client, results, identity, shard, checkpoint, archive, sink)?;
+
+        let mut tasks = Tasks::new();
+        tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
+        let sources = Sources::new(&client, topics.clone(), inputs.clone(), config, budget);
+        let wishes = start_sources(sources, caught_up.clone(), identity.layout.clone(), &mut tasks);
+        checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));
+        let monitor = Monitor::new(&client, &topics, caught_up, &identity.layout, shard);
+        let lag = Arc::new(Lag::at(checkpoint));
+        let audit = Arc::new(Audit::new(config, topics.clone()));
+        tasks.spawn(audit.clone().run(client.clone()));
+        tasks.spawn(monitor.run(lag.clone(), audit.clone()));
+        if shard == ShardId(0) {
+            tasks.spawn(trimmer.clone().run());
+        }
+
+        let _tasks = supervise(tasks, inputs);
+        let config = config.clone();
+        Ok(Self { client, config, topics, wishes, publishing, lag, audit, trimmer, _tasks })
+    }
+
+    /// Carries out a command about sources or results.
+    pub fn handle(&self, command: LogCommand) {
+        match command {
+            LogCommand::Follow { partition, from } => self.wishes.follow(partition, from),
+            LogCommand::Pause(partition) => self.wishes.pause(partition),
+            LogCommand::ReadLog { .. } | LogCommand::Append { .. } => {}
+            LogCommand::Publish { results, leading } => self.publishing.publish(results, leading),
+            LogCommand::PublishedElsewhere(counts) => self.publishing.published_elsewhere(counts),
+            LogCommand::Decided(decision) => {
+                tracing::info!(?decision, "an operator has decided");
+                self.wishes.decide(&decision);
+                if let Decision::ReleaseResults { partition, mark } = decision {
+                    self.publishing.release(partition, mark);
+                }
+            }
+        }
+    }
+
+    /// See [`Log::completed`](super::Log::completed).
+    pub fn completed(&self, checkpoint: Epoch) {
+        self.publishing.archived(checkpoint);
+    }
+
+    /// Says that the replica has just cut a batch, which sets the rhythm of its fetches.
+    pub fn note_cut(&self) {
+        self.wishes.note_cut();
+    }
+
+    /// See [`Log::answered`](super::Log::answered).
+    pub fn answered(&self, sources: Vec<SourceState>) {
+        self.lag.advance(sources);
+    }
+
+    /// See [`Log::lag`](super::Log::lag).
+    pub fn lag(&self) -> Vec<SourceLag> {
+        self.lag.report()
+    }
+
+    /// See [`Log::alerts`](super::Log::alerts).
+    pub fn alerts(&self) -> Vec<Alert> {
+        [
+            self.audit.alerts(),
+            self.lag.alerts(),
+            self.trimmer.alerts(),
+            self.wishes.alerts(),
+            self.publishing.alerts(),
+        ]
+        .concat()
+    }
+
+    /// See [`Log::held_results`](super::Log::held_results).
+    pub fn held_results(&self) -> Vec<HeldResults> {
+        self.publishing.held()
+    }
+
+    /// See [`Log::problem`](super::Log::problem).
+    pub fn problem(&self) -> Option<String> {
+        match self.client.outage() {
+            Some(error) => Some(format!("{UNREACHABLE}: {error}")),
+            None => self.topics.stalled(&self.client.metadata(), &self.config),
+        }
+    }
+}
+
+async fn wait_for_topics(
+    client: &Client,
+    config: &KafkaConfig,
+    names: &TopicNames,
+    identity: &KafkaIdentity,
+) -> anyhow::Result<Topics> {
+    loop {
+        match Topics::check(client, config, names, Some(identity)).await {
+            Err(error)
+                if error.downcast_ref().is_some_and(ledgerline_kafka::Error::is_retriable) =>
+            {
+                tracing::warn!("waiting for Kafka: {error:#}");
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            checked => return checked,
+        }
+    }
+}
+
+fn start_sources(
+    sources: Sources,
+    caught_up: CaughtUp,
+    layout: Layout,
+    tasks: &mut Tasks,
+) -> Arc<Wishes> {
+    let wishes = Arc::new(sources.wishes());
+    let caught_up = move |partition| caught_up.includes(layout.lane_of(partition));
+    tasks.spawn(sources.run(wishes.clone(), caught_up));
+    wishes
+}

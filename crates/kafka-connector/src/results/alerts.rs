@@ -1,0 +1,84 @@
+//! What operators are told about foreign records and held results partitions.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ledgerline_engine::Partition;
+use ledgerline_engine::publisher::{Hold, Mark};
+use ledgerline_support::{Alert, HeldResults};
+
+/// Foreign records stay for as long as retention says, so their alert ends once no more come.
+const FOREIGN_ALERT_TIME: Duration = Duration::from_secs(3600);
+const FOREIGN_LOG_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Troubles {
+    foreign: BTreeMap<Partition, Foreign>,
+    held: BTreeMap<Partition, HeldResults>,
+}
+
+struct Foreign {
+    name: String,
+    mark: Mark,
+    seen_at: Instant,
+    logged_at: Instant,
+}
+
+impl Troubles {
+    pub fn note_foreign(&mut self, partition: Partition, name: String, mark: Mark) {
+        let now = Instant::now();
+        let logged_at = self.foreign.get(&partition).map(|known| known.logged_at);
+        let logged_at = logged_at.filter(|at| now < *at + FOREIGN_LOG_INTERVAL);
+        let foreign = Foreign { name, mark, seen_at: now, logged_at: logged_at.unwrap_or(now) };
+        if logged_at.is_none() {
+            tracing::warn!("{}", foreign.alert().message);
+        }
+        self.foreign.insert(partition, foreign);
+    }
+
+    pub fn note_hold(&mut self, partition: Partition, name: String, hold: Option<Hold>) {
+        let Some(hold) = hold else {
+            self.held.remove(&partition);
+            return tracing::info!("results partition {name} is no longer held");
+        };
+        let held = HeldResults { name, partition, hold };
+        if self.held.insert(partition, held.clone()).is_none() {
+            tracing::error!("{}", alert_of_hold(&held).message);
+        }
+    }
+
+    pub fn held(&self) -> Vec<HeldResults> {
+        self.held.values().cloned().collect()
+    }
+
+    pub fn alerts(&self) -> Vec<Alert> {
+        let recent = self.foreign.values().filter(|it| it.seen_at.elapsed() < FOREIGN_ALERT_TIME);
+        self.held.values().map(alert_of_hold).chain(recent.map(Foreign::alert)).collect()
+    }
+}
+
+impl Foreign {
+    fn alert(&self) -> Alert {
+        let Foreign { name, mark, .. } = self;
+        let message = format!(
+            "results partition {name} holds {} foreign records before offset {}. The ledger steps \
+             over them and loses no result, but consumers meet them. Find the other writer, and \
+             deny it by ACL",
+            mark.foreign_records(),
+            mark.place.offset,
+        );
+        Alert { kind: "foreign_results".into(), subject: name.clone(), message }
+    }
+}
+
+fn alert_of_hold(HeldResults { name, hold, .. }: &HeldResults) -> Alert {
+    let Hold { doubt, resume, least, most, likely } = hold;
+    let likely = likely.map(|count| format!(", most likely {count}")).unwrap_or_default();
+    let message = format!(
+        "results partition {name} is held, because {doubt}. Its events still run, and their \
+         results wait in the checkpoint store. From {least} to {most} results were published before \
+         offset {}{likely}. Find out how many, and run `results release --partition {name} --count N`",
+        resume.place.offset,
+    );
+    Alert { kind: "results_held".into(), subject: name.clone(), message }
+}

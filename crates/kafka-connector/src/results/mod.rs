@@ -1,0 +1,289 @@
+//! Publishes a shard's results to Kafka.
+//!
+//! Every decision is the engine's [`Publisher`]'s. This shell looks up leaders, carries requests
+//! on one connection per broker, and fetches old results from the archive. Each request runs as a
+//! task of its own, so a stalled broker or store holds up nothing else.
+
+mod alerts;
+mod link;
+mod seal;
+mod topics;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::publisher::{
+    Broker, Input, Mark, Output, Published, Publisher, Request, Settings,
+};
+use ledgerline_engine::{Checkpoint, Epoch, Partition, Results, ShardId};
+use ledgerline_kafka::Client;
+use ledgerline_support::{Alert, HeldResults, Inputs};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use self::alerts::Troubles;
+use self::link::Link;
+pub use self::seal::SEAL_HEADER;
+pub use self::topics::Destinations;
+use self::topics::ResultsTopics;
+
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+/// Checkpoints save the marks too. This is for a ledger that has gone idle, and makes none.
+const SAVE_MARKS_INTERVAL: Duration = Duration::from_secs(10);
+/// Publishing begins without the saved marks if they take longer than this to load.
+const MARKS_PATIENCE: Duration = Duration::from_secs(2);
+const STORE_RETRY: Duration = Duration::from_secs(1);
+
+/// One replica's publisher. It stops when dropped, and none of its methods block.
+pub struct Publishing {
+    /// Its task never waits for anything else, and the engine is told when results pile up.
+    queue: mpsc::UnboundedSender<Input>,
+    troubles: Arc<Mutex<Troubles>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Publishing {
+    /// Starts publishing `shard`'s results from `checkpoint` on.
+    pub fn start(
+        client: &Client,
+        (destinations, settings): (Destinations, Settings),
+        identity: &Identity,
+        shard: ShardId,
+        checkpoint: &Checkpoint,
+        archive: Archive,
+        inputs: Inputs,
+    ) -> Result<Publishing> {
+        destinations
+            .topics
+            .iter()
+            .chain(&destinations.posted)
+            .for_each(|topic| client.track(topic));
+        let troubles = Arc::default();
+        let seals_all = identity.kafka.as_ref().is_some_and(|kafka| kafka.seals_all_results);
+        let settings = Settings { may_find_unsealed: !seals_all, ..settings };
+        let shell = Shell {
+            publisher: Publisher::new(settings, &identity.layout, shard, checkpoint),
+            topics: Arc::new(ResultsTopics::new(destinations, identity, shard)?),
+            client: client.clone(),
+            archive,
+            inputs: inputs.clone(),
+            started_at: Instant::now(),
+            idle_links: BTreeMap::new(),
+            errands: JoinSet::new(),
+            recalled_epochs: BTreeMap::new(),
+            awaits_marks: true,
+            troubles: Arc::clone(&troubles),
+        };
+        let (queue, queued) = mpsc::unbounded_channel();
+        let run = AbortOnDropHandle::new(tokio::spawn(shell.run(queued)));
+        let task = tokio::spawn(async move {
+            if let Err(error) = run.await.unwrap_or_else(|panic| Err(panic.into())) {
+                inputs.fail(error.context("cannot publish results"));
+            }
+        });
+        Ok(Publishing { queue, troubles, _task: AbortOnDropHandle::new(task) })
+    }
+
+    /// Carries out [`LogCommand::Publish`](ledgerline_engine::LogCommand::Publish).
+    pub fn publish(&self, results: Vec<Results>, leading: bool) {
+        self.send(Input::Publish { results, leading });
+    }
+
+    /// Takes note of what a sibling saw published.
+    pub fn published_elsewhere(&self, published: Vec<Published>) {
+        self.send(Input::PublishedElsewhere(published));
+    }
+
+    /// Carries out [`Decision::ReleaseResults`](ledgerline_engine::Decision::ReleaseResults).
+    pub fn release(&self, partition: Partition, mark: Mark) {
+        self.send(Input::Released(partition, mark));
+    }
+
+    /// The partitions that wait for a release.
+    pub fn held(&self) -> Vec<HeldResults> {
+        self.troubles.lock().held()
+    }
+
+    /// Those, and the partitions that have had foreign records of late.
+    pub fn alerts(&self) -> Vec<Alert> {
+        self.troubles.lock().alerts()
+    }
+
+    /// Says that a checkpoint is complete. Results stay in memory until theirs is.
+    pub fn archived(&self, epoch: Epoch) {
+        self.send(Input::Archived(epoch));
+    }
+
+    fn send(&self, input: Input) {
+        // The task ends only after failing the node.
+        let _ = self.queue.send(input);
+    }
+}
+
+struct Shell {
+    publisher: Publisher,
+    topics: Arc<ResultsTopics>,
+    client: Client,
+    archive: Archive,
+    inputs: Inputs,
+    started_at: Instant,
+    /// A link travels with its request, and comes back with the answer unless it broke.
+    idle_links: BTreeMap<Broker, Link>,
+    errands: JoinSet<Result<(Input, Option<Link>)>>,
+    /// Where in the checkpoints each partition's last recall ended.
+    recalled_epochs: BTreeMap<Partition, Epoch>,
+    /// While this holds, the publisher is told of no leader, and so asks Kafka nothing.
+    awaits_marks: bool,
+    troubles: Arc<Mutex<Troubles>>,
+}
+
+impl Shell {
+    async fn run(mut self, mut queued: mpsc::UnboundedReceiver<Input>) -> Result<()> {
+        let mut metadata = self.client.watch_metadata();
+        let _saving = AbortOnDropHandle::new(tokio::spawn(save_marks(self.archive.clone())));
+        self.load_marks();
+        loop {
+            while let Some(output) = self.publisher.poll(self.started_at.elapsed()) {
+                self.carry_out(output);
+            }
+            let wait = self.publisher.deadline().saturating_sub(self.started_at.elapsed());
+            tokio::select! {
+                Some(input) = queued.recv() => self.handle(input),
+                Some(finished) = self.errands.join_next() => {
+                    let (answer, link) = finished??;
+                    self.idle_links.extend(link.map(|link| (link.broker(), link)));
+                    self.handle(answer);
+                }
+                Ok(()) = metadata.changed() => self.tell_leaders(),
+                () = sleep(wait.min(LONGEST_SLEEP)) => {}
+            }
+            // Whatever has arrived meanwhile can share the next requests.
+            while let Ok(input) = queued.try_recv() {
+                self.handle(input);
+            }
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        if let Input::Recalled(partition, results) = &input {
+            self.recalled_epochs.extend(results.last().map(|last| (*partition, last.epoch)));
+        }
+        let has_marks = matches!(input, Input::Remembered(_));
+        self.publisher.handle(input, self.started_at.elapsed());
+        if has_marks {
+            self.awaits_marks = false;
+            self.tell_leaders();
+        }
+    }
+
+    fn tell_leaders(&mut self) {
+        if !self.awaits_marks || self.started_at.elapsed() > MARKS_PATIENCE {
+            self.handle(Input::Leaders(self.topics.leaders(&self.client.metadata())));
+        }
+    }
+
+    fn load_marks(&mut self) {
+        let archive = self.archive.clone();
+        let lanes: Vec<_> = self.topics.layout.lanes_of(self.topics.shard).collect();
+        self.errands.spawn(async move {
+            loop {
+                match try_join_all(lanes.iter().map(|&lane| archive.load_marks(lane))).await {
+                    Ok(marks) => return Ok((Input::Remembered(marks.concat()), None)),
+                    Err(error) => tracing::warn!("cannot load the results' counts yet: {error}"),
+                }
+                sleep(STORE_RETRY).await;
+            }
+        });
+    }
+
+    fn note_marks(&self, partition: Partition) {
+        if let Some(marks) = self.publisher.marks(partition) {
+            self.archive.note_marks(self.topics.layout.lane_of(partition), partition, marks);
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::FindLeaders => {
+                self.client.refresh_soon();
+                self.tell_leaders();
+            }
+            Output::Send(broker, request) => self.send(broker, request),
+            Output::Recall { partition, first } => self.recall(partition, first),
+            Output::Published(published) => {
+                published.iter().for_each(|it| self.note_marks(it.partition));
+                self.inputs.send(ledgerline_engine::Input::Published(published))
+            }
+            Output::Backlog(backlogged) => {
+                if backlogged {
+                    tracing::warn!("Kafka is not taking results fast enough; new events must wait");
+                }
+                self.inputs.send(ledgerline_engine::Input::Backlog(backlogged));
+            }
+            Output::Flushed(counts) => {
+                for (partition, count) in counts {
+                    self.note_marks(partition);
+                    self.archive.release_results(partition, count);
+                }
+            }
+            Output::Foreign(partition, mark) => {
+                self.troubles.lock().note_foreign(partition, self.topics.name(partition), mark);
+            }
+            Output::Held(partition, hold) => {
+                self.troubles.lock().note_hold(partition, self.topics.name(partition), hold);
+            }
+        }
+    }
+
+    fn send(&mut self, broker: Broker, request: Request) {
+        let link = self
+            .idle_links
+            .remove(&broker)
+            .or_else(|| Some(Link::new(self.client.connect(broker.0).ok()?, self.topics.clone())));
+        let Some(mut link) = link else { return self.handle(Input::Disconnected(broker)) };
+        let started_at = self.started_at;
+        self.errands.spawn(async move {
+            Ok(match link.exchange(request, started_at).await? {
+                Some(answer) => (answer, Some(link)),
+                None => (Input::Disconnected(broker), None),
+            })
+        });
+    }
+
+    fn recall(&mut self, partition: Partition, first: u64) {
+        let (archive, place) = (self.archive.clone(), self.topics.partition(partition));
+        let epoch = self.recalled_epochs.get(&partition).copied();
+        tracing::info!("{place} has only {first} results; filling it from checkpoints");
+        self.errands.spawn(async move {
+            let results = match archive.results_after(partition, first, epoch).await {
+                Err(error) if error.is_retryable() => {
+                    tracing::warn!("cannot fill {place} yet: {error}");
+                    sleep(STORE_RETRY).await;
+                    Vec::new()
+                }
+                Err(error) if error.is_missing() => {
+                    return Ok((Input::Collected(partition, first), None));
+                }
+                recalled => recalled.with_context(|| format!("cannot fill {place}"))?,
+            };
+            Ok((Input::Recalled(partition, results), None))
+        });
+    }
+}
+
+async fn save_marks(archive: Archive) {
+    loop {
+        sleep(SAVE_MARKS_INTERVAL).await;
+        if let Err(error) = archive.save_marks().await {
+            tracing::warn!("the results' counts will be saved later: {error}");
+        }
+    }
+}

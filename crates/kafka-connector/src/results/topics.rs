@@ -1,0 +1,95 @@
+//! Where in Kafka a shard's results go, and under whose name.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use ledgerline_api::erased::StreamId;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::publisher::{Broker, Leader};
+use ledgerline_engine::{LaneId, Layout, Partition, ShardId};
+use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
+
+use super::seal::Signer;
+
+/// Where a ledger's results go.
+pub struct Destinations {
+    /// Each stream's results topic, in the order of the streams.
+    pub topics: Vec<String>,
+    /// Likewise, the topic for each stream's posted events.
+    pub posted: Vec<String>,
+}
+
+pub struct ResultsTopics {
+    /// Each stream's results topic, with the id that it had when the ledger was created.
+    topics: Vec<(Arc<str>, TopicId)>,
+    /// Likewise for posted events.
+    posted: Vec<(Arc<str>, TopicId)>,
+    pub layout: Layout,
+    pub shard: ShardId,
+    pub signer: Signer,
+}
+
+impl ResultsTopics {
+    pub fn new(
+        destinations: Destinations,
+        identity: &Identity,
+        shard: ShardId,
+    ) -> Result<ResultsTopics> {
+        let kafka = identity.kafka.as_ref().context("an embedded ledger has no results topics")?;
+        let with_id = |name: String| {
+            let id = kafka.topic_ids.get(&name).and_then(|id| id.parse().ok());
+            let id = id.with_context(|| format!("`{name}` is not a topic of this ledger"))?;
+            Ok((name.into(), id))
+        };
+        Ok(ResultsTopics {
+            topics: destinations.topics.into_iter().map(with_id).collect::<Result<_>>()?,
+            posted: destinations.posted.into_iter().map(with_id).collect::<Result<_>>()?,
+            layout: identity.layout.clone(),
+            shard,
+            signer: Signer { ledger: identity.ledger, producer_id: kafka.producer_id },
+        })
+    }
+
+    fn topic(&self, partition: Partition) -> &(Arc<str>, TopicId) {
+        let topics = if partition.is_posted() { &self.posted } else { &self.topics };
+        &topics[usize::from(partition.stream.0)]
+    }
+
+    pub fn partition(&self, partition: Partition) -> TopicPartition {
+        TopicPartition::new(self.topic(partition).0.clone(), partition.number() as i32)
+    }
+
+    pub fn topic_id(&self, partition: Partition) -> TopicId {
+        self.topic(partition).1
+    }
+
+    /// The leaders of those of this shard's partitions that have one.
+    pub fn leaders(&self, metadata: &Metadata) -> Vec<(Partition, Leader)> {
+        let mut leaders = Vec::new();
+        let results = self.topics.iter().zip(0..).map(|topic| (topic, false));
+        let posted = self.posted.iter().zip(0..).map(|topic| (topic, true));
+        for (((name, id), stream), is_posted) in results.chain(posted) {
+            // A topic that is missing or was replaced gets no results, and its watcher stops the node.
+            let Some(topic) = metadata.topic(name).ok().filter(|it| it.id == *id) else { continue };
+            for (described, index) in topic.partitions.iter().zip(0..) {
+                let partition = match is_posted {
+                    false => Partition { stream: StreamId(stream), index },
+                    true if index >= self.layout.lanes.into() => break,
+                    true => Partition::posted(StreamId(stream), LaneId(index as u16)),
+                };
+                let is_ours = self.layout.home_of(self.layout.lane_of(partition)) == self.shard;
+                if let Some(broker) = described.leader.filter(|_| is_ours) {
+                    let leader = Leader { broker: Broker(broker), epoch: described.leader_epoch };
+                    leaders.push((partition, leader));
+                }
+            }
+        }
+        leaders
+    }
+
+    /// The partition as Kafka's tools name it, such as `transfers.results-3`.
+    pub fn name(&self, partition: Partition) -> String {
+        let TopicPartition { topic, index } = self.partition(partition);
+        format!("{topic}-{index}")
+    }
+}

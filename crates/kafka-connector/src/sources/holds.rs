@@ -1,0 +1,129 @@
+//! Source partitions that cannot be read: the alerts about them, and the decisions that release them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use ledgerline_engine::{Decision, Partition, Position};
+use ledgerline_kafka::{Cause, Obstacle, TopicPartition};
+use ledgerline_support::Alert;
+use parking_lot::Mutex;
+
+/// How long `status` tells of records that were missing, though reading went on.
+const LOSS_SHOWN_FOR: Duration = Duration::from_secs(3600);
+
+/// The arguments with which `skip-input` gives up these offsets. An alert that holds them is the
+/// command's proof that the ledger waits exactly there.
+pub fn skip_arguments(partition: &TopicPartition, offsets: &Range<i64>) -> String {
+    format!("--partition {} --offsets {offsets:?}`", short(partition))
+}
+
+/// A partition as Kafka's tools write it.
+fn short(partition: &TopicPartition) -> String {
+    format!("{}-{}", partition.topic, partition.index)
+}
+
+#[derive(Default)]
+pub(super) struct Holds {
+    held: Mutex<BTreeMap<TopicPartition, Alert>>,
+    losses: Mutex<BTreeMap<TopicPartition, (Instant, Alert)>>,
+    decisions: Mutex<Vec<Decision>>,
+}
+
+impl Holds {
+    pub fn alerts(&self) -> Vec<Alert> {
+        let mut losses = self.losses.lock();
+        losses.retain(|_, (since, _)| since.elapsed() < LOSS_SHOWN_FOR);
+        self.held.lock().values().chain(losses.values().map(|(_, alert)| alert)).cloned().collect()
+    }
+
+    pub fn decide(&self, decision: &Decision) {
+        self.decisions.lock().push(decision.clone());
+    }
+
+    /// How far a reader that has come to `position`, and cannot read `offset`, may skip.
+    pub fn skip_end(&self, source: Partition, position: Position, offset: i64) -> Option<i64> {
+        let end = |decision: &Decision| match decision {
+            Decision::SkipInput { partition, offsets, leader_epoch } if *partition == source => {
+                let applies = offsets.contains(&offset) && position.leader_epoch <= *leader_epoch;
+                applies.then_some(offsets.end)
+            }
+            _ => None,
+        };
+        self.decisions.lock().iter().filter_map(end).max()
+    }
+
+    pub fn hold(&self, name: &TopicPartition, Obstacle { offsets, cause, .. }: &Obstacle) {
+        let (kind, what) = match cause {
+            Cause::Deleted => (
+                "source_deleted",
+                "were deleted before the ledger read them. Find out what deleted them".to_owned(),
+            ),
+            Cause::Damaged(why) => (
+                "source_damaged",
+                format!(
+                    "are damaged on the leader's disk or on their way ({why}). They are fetched \
+                     again and again, so first move the leadership to another replica"
+                ),
+            ),
+            Cause::Unsupported(why) => (
+                "source_unsupported",
+                format!(
+                    "may be valid, but this build of Ledgerline cannot read them ({why}). First \
+                     try another leader, and a newer build"
+                ),
+            ),
+        };
+        let message = format!(
+            "{name} is held, because its offsets {offsets:?} {what}. To go on without those events, \
+             which then get no result and are safe to resend, run `skip-input --config FILE {}",
+            skip_arguments(name, offsets),
+        );
+        self.raise(name, kind, message);
+    }
+
+    /// A hold that no decision releases, as the records may be there.
+    pub fn hold_unreadable(&self, name: &TopicPartition, offset: i64, why: &str) {
+        let message = format!(
+            "{name} is held at offset {offset}: {why}. Check its leader, and the ledger's right to \
+             read the topic; reading goes on by itself once it can"
+        );
+        self.raise(name, "source_unreadable", message);
+    }
+
+    pub fn release(&self, name: &TopicPartition) {
+        if self.held.lock().remove(name).is_some() {
+            tracing::info!("{name} is no longer held");
+        }
+    }
+
+    pub fn report_gap(&self, name: &TopicPartition, offsets: Range<i64>) {
+        let message = format!(
+            "{name} has no records at offsets {offsets:?}, and the ledger has read on, as any \
+             consumer would. Either the topic was compacted, or its leader's disk is damaged. \
+             Check `cleanup.policy`, and resend the events that have no result"
+        );
+        self.report_loss(name, message);
+    }
+
+    pub fn report_lost_tail(&self, name: &TopicPartition, offsets: Range<i64>) {
+        let message = format!(
+            "Kafka lost offsets {offsets:?} of {name} and will reuse them. Whatever of them is in \
+             the order log still counts; an event without a result is safe to resend"
+        );
+        self.report_loss(name, message);
+    }
+
+    fn report_loss(&self, name: &TopicPartition, message: String) {
+        tracing::warn!("{message}");
+        let alert = Alert { kind: "source_gap".into(), subject: short(name), message };
+        self.losses.lock().insert(name.clone(), (Instant::now(), alert));
+    }
+
+    fn raise(&self, name: &TopicPartition, kind: &str, message: String) {
+        let alert = Alert { kind: kind.into(), subject: short(name), message };
+        if self.held.lock().insert(name.clone(), alert.clone()).as_ref() != Some(&alert) {
+            tracing::error!("{}", alert.message);
+        }
+    }
+}

@@ -1,0 +1,344 @@
+//! Reads the source partitions that the replica follows, and hands it their committed records.
+//!
+//! Everything odd about a source ends here: codecs, markers, aborted records and gaps. Nothing that
+//! a source holds stops the node, or holds up any partition but its own. A source that loses its
+//! tail is read again from where its log now differs. Its new records have a higher leader epoch,
+//! so they come after everything read before, though they reuse its offsets.
+
+mod cutter;
+mod holds;
+mod rhythm;
+mod wishes;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_config::{Budget, KafkaConfig};
+use ledgerline_engine::{Chunk, ChunkBuilder, Input, Partition, Position};
+use ledgerline_kafka::{
+    self as kafka, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched, Obstacle,
+    Scratch, TopicPartition,
+};
+use ledgerline_support::Inputs;
+use tokio::sync::Semaphore;
+use tokio::task::{self, AbortHandle, JoinSet};
+
+use self::cutter::{Cut, Cutter, Effort, Rest};
+use self::holds::Holds;
+pub use self::holds::skip_arguments;
+use self::wishes::Wish;
+pub use self::wishes::Wishes;
+use super::topics::Topics;
+
+/// Reading waits while this much may be on its way to the engine's thread, which cannot pause a
+/// partition for records that it has not seen yet.
+const UNSEEN_BYTES: usize = 16 << 20;
+/// A reader that a sibling has overtaken by fewer records than this reads on, and drops them.
+const NEAR_RECORDS: i64 = 4096;
+/// How often a position must be refused, with its lane read to the end, before that is believed.
+/// Refusals come about four times a second.
+const REFUSALS: u32 = 12;
+/// The time between the fetches of a replica that cuts no batches.
+const STANDBY_PACE: Duration = Duration::from_millis(20);
+/// The time between two questions to a leader about an obstacle.
+const PROBE_PACE: Duration = Duration::from_millis(50);
+/// The time between two tries at a batch that this build cannot read.
+const UNSUPPORTED_PACE: Duration = Duration::from_secs(2);
+/// How many threads may decompress giant records at once.
+const LONG_CUTS: usize = 2;
+
+/// Reads all of one replica's sources.
+pub struct Sources {
+    client: Client,
+    topics: Arc<Topics>,
+    inputs: Inputs,
+    consumer: Consumer,
+    deliveries: kafka::Deliveries,
+    followed: BTreeMap<TopicPartition, Source>,
+    holds: Arc<Holds>,
+    scratch: Scratch,
+    side_jobs: JoinSet<(TopicPartition, Finding)>,
+    long_cuts: Arc<Semaphore>,
+    /// The sizes of the chunks sent last.
+    sent_bytes: VecDeque<usize>,
+}
+
+struct Source {
+    partition: Partition,
+    /// Everything before this is handed over, or ordered already.
+    position: Position,
+    fetched_to: i64,
+    /// Whether the consumer may still be reading what a sibling has ordered.
+    overtaken: bool,
+    paused: bool,
+    /// `Some` while the consumer cannot read its offset.
+    refusals: Option<u32>,
+    /// Slow work that the other partitions must not wait for. Fetching pauses until it ends.
+    side_job: Option<AbortHandle>,
+}
+
+/// What a side job found.
+enum Finding {
+    /// The cut of a fetch that began at this position, and the reading that it put aside.
+    Cut(kafka::Position, Cut, Box<Scratch>),
+    /// What the leader says is in the way at this position.
+    Obstacle(kafka::Position, kafka::Result<Option<Obstacle>>),
+}
+
+impl Sources {
+    pub fn new(
+        client: &Client,
+        topics: Arc<Topics>,
+        inputs: Inputs,
+        config: &KafkaConfig,
+        budget: Budget,
+    ) -> Self {
+        let mut options = budget.sources();
+        let eager_pace = config.fetch_interval_ms.map_or(options.pace, Duration::from_millis);
+        (options.pace, options.eager_pace) = (eager_pace.max(STANDBY_PACE), eager_pace);
+        let (consumer, deliveries) = Consumer::start(client, options);
+        Self {
+            client: client.clone(),
+            topics,
+            inputs,
+            consumer,
+            deliveries,
+            followed: BTreeMap::new(),
+            holds: Arc::default(),
+            scratch: Scratch::default(),
+            side_jobs: JoinSet::new(),
+            long_cuts: Arc::new(Semaphore::new(LONG_CUTS)),
+            sent_bytes: VecDeque::new(),
+        }
+    }
+
+    /// The way for the replica to steer this reader.
+    pub fn wishes(&self) -> Wishes {
+        Wishes::new(self.consumer.clone(), self.holds.clone())
+    }
+
+    /// Reads what is wished for. `caught_up` says whether the replica has read a partition's lane
+    /// to its end. Ends only if a side job panics.
+    pub async fn run(
+        mut self,
+        wishes: Arc<Wishes>,
+        caught_up: impl Fn(Partition) -> bool,
+    ) -> anyhow::Result<()> {
+        loop {
+            let pending = std::mem::take(&mut *wishes.pending.lock());
+            pending.into_iter().for_each(|(partition, wish)| self.grant(partition, wish));
+            if self.engine_is_behind() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                continue;
+            }
+            tokio::select! {
+                biased;
+                () = wishes.changed.notified() => {}
+                Some(ended) = self.side_jobs.join_next_with_id() => match ended {
+                    Ok((job, (name, finding))) => self.take_finding(&name, job, finding),
+                    Err(error) if error.is_panic() => return Err(error.into()),
+                    Err(_aborted) => {}
+                },
+                delivery = self.deliveries.next() => self.take(delivery, &caught_up),
+            }
+        }
+    }
+
+    fn grant(&mut self, partition: Partition, Wish { from, paused }: Wish) {
+        let name = self.topics.names.source_partition(partition);
+        let far = match (self.followed.get_mut(&name), from) {
+            (None, None) => return,
+            (None, Some(position)) => {
+                let source = Source {
+                    partition,
+                    position,
+                    fetched_to: 0,
+                    overtaken: false,
+                    paused,
+                    refusals: None,
+                    side_job: None,
+                };
+                self.followed.insert(name.clone(), source);
+                true
+            }
+            (Some(source), Some(from)) if from > source.position => {
+                let near = source.refusals.is_none()
+                    && source.side_job.is_none()
+                    && from.leader_epoch == source.position.leader_epoch
+                    && from.offset - source.fetched_to < NEAR_RECORDS;
+                (source.position, source.overtaken) = (from, true);
+                self.holds.release(&name);
+                !near
+            }
+            (Some(_), _) => false,
+        };
+        let source = self.source(&name);
+        source.paused = paused;
+        if far {
+            self.seek(&name);
+        } else if source.side_job.is_none() {
+            self.consumer.set_paused(&name, paused);
+        }
+    }
+
+    fn source(&mut self, name: &TopicPartition) -> &mut Source {
+        self.followed.get_mut(name).expect("only followed partitions are read")
+    }
+
+    /// Makes the consumer go on from the source's position.
+    fn seek(&mut self, name: &TopicPartition) {
+        let Position { leader_epoch, offset } = self.followed[name].position;
+        let leader_epoch = Some(leader_epoch).filter(|epoch| *epoch >= 0);
+        self.fetch_from(name, kafka::Position { offset, leader_epoch });
+    }
+
+    fn fetch_from(&mut self, name: &TopicPartition, position: kafka::Position) {
+        let source = self.source(name);
+        (source.fetched_to, source.overtaken, source.refusals) = (position.offset, false, None);
+        source.side_job.take().inspect(|job| job.abort());
+        self.consumer.assign_exactly(name, self.topics.id(&name.topic), position);
+        self.consumer.set_paused(name, self.followed[name].paused);
+    }
+
+    /// Of all that waits for the engine, the worst case is that it is our latest chunks.
+    fn engine_is_behind(&mut self) -> bool {
+        self.sent_bytes.truncate(self.inputs.waiting());
+        self.sent_bytes.iter().sum::<usize>() > UNSEEN_BYTES
+    }
+
+    fn take(&mut self, delivery: Delivery, caught_up: impl Fn(Partition) -> bool) {
+        let Delivery { partition: name, content, .. } = delivery;
+        let source = self.followed.get_mut(&name).expect("only followed partitions are assigned");
+        match content {
+            // It was fetched before the pause took hold, and will be fetched again.
+            _ if source.side_job.is_some() => {}
+            Content::Records(fetched) => self.take_records(&name, fetched),
+            Content::Diverged { from, to } => {
+                (source.fetched_to, source.refusals) = (to.offset, None);
+                self.holds.report_lost_tail(&name, to.offset..from.offset);
+            }
+            // Missing and recreated topics are for the watch on topics to judge.
+            Content::Failed { error, .. } if error.is_retriable() => {}
+            Content::Failed { .. } if source.overtaken => self.seek(&name),
+            Content::Failed { at, error } => {
+                // A replica that is behind its lane will be told to follow from further on.
+                let refusals = source.refusals.get_or_insert(0);
+                *refusals += u32::from(caught_up(source.partition));
+                let may_be_skipped = matches!(error, Error::Damaged(_) | Error::Unsupported(_))
+                    || error.code() == Some(ErrorCode::OffsetOutOfRange);
+                let skip_end = self.holds.skip_end(source.partition, source.position, at.offset);
+                if may_be_skipped && (*refusals >= REFUSALS || skip_end.is_some()) {
+                    self.look_for_obstacle(&name, at, PROBE_PACE);
+                } else if *refusals >= REFUSALS {
+                    self.holds.hold_unreadable(&name, at.offset, &error.to_string());
+                }
+            }
+        }
+    }
+
+    fn take_records(&mut self, name: &TopicPartition, fetched: Fetched) {
+        let Source { partition, position, overtaken, .. } = self.followed[name];
+        let cut = Cutter::cut(partition, position, &fetched, &mut self.scratch, Effort::Short);
+        if cut.rest != Rest::Unread || cut.to != position || overtaken {
+            return self.hand_over(name, fetched.from, cut);
+        }
+        let (mut scratch, threads) = (Box::new(self.scratch.split_off()), self.long_cuts.clone());
+        self.start_side_job(name, async move {
+            let permit = threads.acquire_owned().await;
+            let cut = task::spawn_blocking(move || {
+                let cut = Cutter::cut(partition, position, &fetched, &mut scratch, Effort::Long);
+                drop(permit);
+                Finding::Cut(fetched.from, cut, scratch)
+            });
+            cut.await.expect("cutting does not panic")
+        });
+    }
+
+    fn hand_over(&mut self, name: &TopicPartition, fetched_from: kafka::Position, cut: Cut) {
+        let source = self.source(name);
+        let is_stuck = cut.to == source.position && !source.overtaken;
+        (source.position, source.refusals) = (cut.to, None);
+        cut.chunks.into_iter().for_each(|chunk| self.send(chunk));
+        cut.gap.into_iter().for_each(|gap| self.holds.report_gap(name, gap));
+        if let Some((offsets, why)) = cut.fault {
+            tracing::warn!(
+                "offsets {offsets:?} of {name} are rejected as malformed, because no consumer can \
+                 read their batch from there on: {why}. Look for the producer that wrote it"
+            );
+        }
+        match cut.rest {
+            Rest::Unsupported if is_stuck => {
+                return self.look_for_obstacle(name, fetched_from, UNSUPPORTED_PACE);
+            }
+            Rest::Unsupported | Rest::Unread => self.seek(name),
+            Rest::Nothing { next } if self.followed[name].side_job.is_some() => {
+                self.fetch_from(name, next);
+            }
+            Rest::Nothing { next } => self.source(name).fetched_to = next.offset,
+        }
+        self.holds.release(name);
+    }
+
+    fn send(&mut self, chunk: Chunk) {
+        self.sent_bytes.push_front(chunk.bytes());
+        self.inputs.send(Input::Source(chunk));
+    }
+
+    fn look_for_obstacle(&mut self, name: &TopicPartition, at: kafka::Position, delay: Duration) {
+        let (client, partition) = (self.client.clone(), name.clone());
+        self.start_side_job(name, async move {
+            tokio::time::sleep(delay).await;
+            Finding::Obstacle(at, client.obstacle(&partition, at.offset).await)
+        });
+    }
+
+    fn start_side_job(
+        &mut self,
+        name: &TopicPartition,
+        job: impl Future<Output = Finding> + Send + 'static,
+    ) {
+        self.consumer.set_paused(name, true);
+        let partition = name.clone();
+        let job = self.side_jobs.spawn(async move { (partition, job.await) });
+        self.source(name).side_job.replace(job).inspect(|earlier| earlier.abort());
+    }
+
+    fn take_finding(&mut self, name: &TopicPartition, job: task::Id, finding: Finding) {
+        if self.source(name).side_job.as_ref().is_none_or(|wanted| wanted.id() != job) {
+            return;
+        }
+        match finding {
+            Finding::Cut(fetched_from, cut, scratch) => {
+                self.scratch.merge(*scratch);
+                self.hand_over(name, fetched_from, cut);
+            }
+            Finding::Obstacle(at, Ok(Some(obstacle))) => self.skip_or_hold(name, at, &obstacle),
+            // The trouble may have passed, and then the next records end the hold.
+            Finding::Obstacle(at, found) => {
+                let why = found.err().map(|error| error.to_string());
+                let why = why.as_deref().unwrap_or("its leader does not serve that offset");
+                self.holds.hold_unreadable(name, at.offset, why);
+                self.fetch_from(name, at);
+            }
+        }
+    }
+
+    /// Gives up only offsets that an operator has named, and that cannot be read even now.
+    fn skip_or_hold(&mut self, name: &TopicPartition, at: kafka::Position, obstacle: &Obstacle) {
+        let Source { partition, position, .. } = self.followed[name];
+        let Some(end) = self.holds.skip_end(partition, position, at.offset) else {
+            self.holds.hold(name, obstacle);
+            return self.fetch_from(name, at);
+        };
+        let end = end.min(obstacle.offsets.end);
+        tracing::warn!("going on without offsets {}..{end} of {name}, as decided", at.offset);
+        if end > position.offset {
+            let to = Position { offset: end, ..position };
+            self.send(ChunkBuilder::default().finish(partition, position, to));
+            self.source(name).position = to;
+        }
+        self.holds.release(name);
+        self.fetch_from(name, kafka::Position::at(end));
+    }
+}

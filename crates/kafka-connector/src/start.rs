@@ -1,0 +1,170 @@
+//! Where a new ledger, or a new stream of a running one, begins to read its sources.
+//!
+//! Nothing in a record says whether the starting tables include it. So if a source holds records,
+//! the operator must say where to begin, and an export's positions are checked against the topic.
+
+use anyhow::{Result, bail, ensure};
+use ledgerline_api::Application;
+use ledgerline_config::KafkaConfig;
+use ledgerline_engine::{Partition, Position};
+use ledgerline_kafka::{OffsetOf, TopicPartition};
+use ledgerline_tables::{SourcePositions, TopicPositions};
+
+use super::{Prepared, TopicNames};
+
+/// Where to begin in sources that hold records already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Start {
+    /// Applies every record that they hold. The starting tables must include none of them.
+    Earliest,
+    /// Applies none of the records that they hold now, and gives those no result.
+    Latest,
+    /// Applies exactly the records that the export, or the copied checkpoint, lacks.
+    Export,
+    /// As `export`, but where those records or their topic are gone, goes on without them.
+    ExportSkippingLost,
+}
+
+/// What one source partition holds.
+struct Held<'a> {
+    name: TopicPartition,
+    topic_id: &'a str,
+    first: Position,
+    /// The start of the first open transaction, or else `end`.
+    stable_end: i64,
+    end: i64,
+}
+
+impl Prepared {
+    /// The position at which each new source partition begins, if the starting tables have applied
+    /// the sources up to `exported`.
+    pub async fn starts_at(
+        &self,
+        config: &KafkaConfig,
+        application: &Application,
+        start: Option<Start>,
+        exported: &SourcePositions,
+    ) -> Result<Vec<(Partition, Position)>> {
+        ensure!(
+            !exported.is_empty()
+                || !matches!(start, Some(Start::Export | Start::ExportSkippingLost)),
+            "the starting tables have no source positions to start at. Only `init` can take them, \
+             from an export or a checkpoint of a ledger on Kafka. If an earlier release made the \
+             export, make it again with this one; otherwise pass `--start earliest` or `latest`",
+        );
+        let (client, names) = (config.client()?, TopicNames::new(config, application));
+        let mut starts = Vec::new();
+        for partitions in self.starts.chunk_by(|a, b| a.0.stream == b.0.stream) {
+            let stream = partitions[0].0.stream;
+            let (topic, schema) = (names.source(stream), &application.streams()[stream.0 as usize]);
+            let stable_ends = client.offsets(topic, OffsetOf::StableEnd).await?;
+            let ends = client.offsets(topic, OffsetOf::End).await?;
+            let unknown =
+                || format!("a broker is behind on the partitions of `{topic}`; try again");
+            let topic_id = &self.identity.topic_ids[topic];
+            let exported = exported.get(&*schema.name);
+            let same = exported.filter(|it| it.topic_id == *topic_id);
+            // A partition that is left out would be read from offset 0.
+            let last = same.and_then(|it| it.partitions.keys().last());
+            ensure!(last.is_none_or(|&last| (last as usize) < partitions.len()), unknown());
+            ensure!(
+                stable_ends.len() == partitions.len() && ends.len() == partitions.len(),
+                unknown()
+            );
+            for ((&(partition, first), stable_end), end) in
+                partitions.iter().zip(stable_ends).zip(ends)
+            {
+                let name = names.source_partition(partition);
+                let held = Held { name, topic_id, first, stable_end, end };
+                starts.push((partition, held.start(start, exported)?));
+            }
+        }
+        Ok(starts)
+    }
+}
+
+impl Held<'_> {
+    fn start(&self, start: Option<Start>, exported: Option<&TopicPositions>) -> Result<Position> {
+        let Held { name, first, end, .. } = self;
+        let applied = exported
+            .filter(|it| it.topic_id == self.topic_id)
+            .map(|it| it.partitions.get(&(name.index as u32)).copied().unwrap_or(Position::START));
+        let Some(start) = start else {
+            ensure!(
+                first.offset == *end,
+                "{name} already holds records, at offsets {}..{end}, so say where to begin. {}\
+                 `--start earliest` applies them all, and `--start latest` applies none of them",
+                first.offset,
+                match applied {
+                    Some(_) => "`--start export` applies those that the starting tables lack, ",
+                    None => "",
+                },
+            );
+            if let Some(old) = exported.filter(|_| applied.is_none() && name.index == 0) {
+                tracing::warn!(
+                    "the export was made from another topic than `{}`, so later events of its \
+                     `{}` are applied only if you send them again",
+                    name.topic,
+                    old.topic,
+                );
+            }
+            return applied.map_or(Ok(*first), |applied| self.resume(applied, false));
+        };
+        let skips_lost = start == Start::ExportSkippingLost;
+        match (start, exported, applied) {
+            (Start::Latest, ..) => Ok(Position { offset: self.stable_end, ..Position::START }),
+            (Start::Earliest, _, Some(Position { offset, .. })) if offset > first.offset => {
+                tracing::warn!("{name} will be applied a second time up to offset {offset}");
+                Ok(*first)
+            }
+            // A stream that is newer than the export has had no effect on its tables.
+            (Start::Earliest, ..) | (_, None, _) => Ok(*first),
+            (_, Some(_), Some(applied)) => self.resume(applied, skips_lost),
+            (_, Some(old), None) => {
+                let problem = format!(
+                    "topic `{}` is not the one that the export's positions refer to, `{}` with \
+                     the id {}: that was deleted and recreated, or this is another topic or cluster",
+                    name.topic, old.topic, old.topic_id,
+                );
+                ensure!(
+                    skips_lost,
+                    "{problem}. Check `brokers` and `topic_prefix` under [kafka]. If that topic is \
+                     gone, and this one holds only events that the export lacks, pass \
+                     `--start export-skipping-lost`",
+                );
+                if name.index == 0 {
+                    tracing::warn!("{problem}; it is read from its first record");
+                }
+                Ok(*first)
+            }
+        }
+    }
+
+    fn resume(&self, applied: Position, skips_lost: bool) -> Result<Position> {
+        let (name, first, end, offset) = (&self.name, self.first.offset, self.end, applied.offset);
+        let (loss, instead) = if offset < first {
+            let loss = format!(
+                "offsets {offset}..{first} of {name} have been deleted, and the export lacks them"
+            );
+            (loss, self.first)
+        } else if offset > end {
+            let loss =
+                format!("{name} has lost offsets {end}..{offset}, which the export has applied");
+            // Given a leader epoch, the reader finds where the log now differs, as after a restart.
+            (
+                loss,
+                Position { offset: if applied.leader_epoch < 0 { end } else { offset }, ..applied },
+            )
+        } else {
+            return Ok(applied);
+        };
+        if !skips_lost {
+            bail!(
+                "{loss}. Use a newer export if there is one. To go on without those records, pass \
+                 `--start export-skipping-lost`"
+            );
+        }
+        tracing::warn!("{loss}; going on without them");
+        Ok(instead)
+    }
+}

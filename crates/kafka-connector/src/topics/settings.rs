@@ -1,0 +1,188 @@
+//! The settings that each kind of topic needs. One table both creates and checks them.
+
+use ledgerline_config::KafkaConfig;
+use ledgerline_kafka::{Settings, Topic};
+
+const MIB: i64 = 1 << 20;
+const HOUR_MS: i64 = 3_600_000;
+const MAX_BATCH_BYTES: &str = "max.message.bytes";
+/// Kafka has no labels for topics. This setting means something only on a compacted one.
+const CREATOR_LABEL: &str = "delete.retention.ms";
+
+/// What a topic is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Source,
+    Results,
+    Posted,
+    /// Kafka's own topic, which decides whether a transactional producer's events count.
+    TransactionState,
+}
+
+struct Rule {
+    name: &'static str,
+    /// What a new topic gets, and what an error suggests.
+    value: String,
+    accepts: Accepts,
+    /// Completes "…, so".
+    harm: &'static str,
+}
+
+enum Accepts {
+    OnlyThat,
+    AtLeast(i64),
+    UnlimitedOrAtLeast(i64),
+    /// The setting helps, and no promise depends on it.
+    Anything,
+}
+
+/// How many replicas must hold a record before it counts.
+pub fn least_in_sync(config: &KafkaConfig) -> usize {
+    if config.replication >= 3 { 2 } else { 1 }
+}
+
+fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
+    use Accepts::{Anything, AtLeast, OnlyThat, UnlimitedOrAtLeast};
+    let rule = |name, value: &dyn ToString, accepts, harm| Rule {
+        name,
+        value: value.to_string(),
+        accepts,
+        harm,
+    };
+    let in_sync = least_in_sync(config) as i64;
+    let mut rules = vec![
+        rule("min.insync.replicas", &in_sync, AtLeast(in_sync), "one lost disk can lose records"),
+        rule("unclean.leader.election.enable", &false, OnlyThat, "an election can lose records"),
+        rule("cleanup.policy", &"delete", OnlyThat, "compaction can remove records"),
+    ];
+    let synced = || rule("flush.messages", &1, OnlyThat, "a power cut can lose records");
+    let retained = |harm| rule("retention.ms", &(168 * HOUR_MS), UnlimitedOrAtLeast(HOUR_MS), harm);
+    let stamped = |accepts, harm| rule("message.timestamp.type", &"LogAppendTime", accepts, harm);
+    match role {
+        Role::Source => {
+            let unlimited = |name| {
+                let harm = "Kafka can delete events before the ledger reads them (to accept that, \
+                            set `allow_event_loss_by_retention` under [kafka])";
+                let allowed = config.allow_event_loss_by_retention;
+                rule(name, &-1, if allowed { Anything } else { OnlyThat }, harm)
+            };
+            rules.extend([
+                unlimited("retention.ms"),
+                unlimited("retention.bytes"),
+                rule("message.timestamp.type", &"CreateTime", Anything, ""),
+                rule(MAX_BATCH_BYTES, &(2 * MIB), Anything, ""),
+                // Each entry of the index dirties two more files, which the fsync then has to write.
+                rule("index.interval.bytes", &(MIB / 4), Anything, ""),
+            ]);
+            let harm = "a power cut can lose events that Kafka acknowledged (to accept that, set \
+                        `allow_event_loss_on_power_cut` under [kafka])";
+            rules
+                .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
+        }
+        Role::TransactionState => {
+            let harm = "a power cut can abort a producer's committed transaction, or leave one open \
+                        for ever. That matters only if producers of the sources use transactions";
+            rules.clear();
+            rules
+                .extend((!config.allow_event_loss_on_power_cut).then(|| Rule { harm, ..synced() }));
+        }
+        Role::Results | Role::Posted => rules.extend([
+            retained("brokers can forget the publisher and take a result twice"),
+            stamped(OnlyThat, "a slow clock can make brokers take a result twice"),
+            match role {
+                // Written as a JSON string, an event of 1 MiB can take more than seven.
+                Role::Posted => {
+                    rule(MAX_BATCH_BYTES, &(8 * MIB), AtLeast(8 * MIB), "large events do not fit")
+                }
+                _ => {
+                    rule(MAX_BATCH_BYTES, &(2 * MIB), AtLeast(MIB), "batches of results do not fit")
+                }
+            },
+        ]),
+    }
+    rules
+}
+
+impl Rule {
+    fn is_met_by(&self, actual: &str) -> bool {
+        let number = actual.parse::<i64>();
+        match self.accepts {
+            Accepts::OnlyThat => actual == self.value,
+            Accepts::AtLeast(least) => number.is_ok_and(|n| n >= least),
+            Accepts::UnlimitedOrAtLeast(least) => number.is_ok_and(|n| n < 0 || n >= least),
+            Accepts::Anything => true,
+        }
+    }
+}
+
+pub fn for_new_topic(role: Role, config: &KafkaConfig) -> Vec<(String, String)> {
+    rules(role, config).into_iter().map(|rule| (rule.name.to_owned(), rule.value)).collect()
+}
+
+/// The setting by which a later `init` knows a source that an interrupted one created.
+pub fn creator_label(mark: u32) -> (String, String) {
+    (CREATOR_LABEL.to_owned(), (25 * HOUR_MS + i64::from(mark)).to_string())
+}
+
+/// The values that would make a topic's unsafe settings safe.
+pub fn fixes(role: Role, config: &KafkaConfig, settings: &Settings) -> Vec<(String, String)> {
+    broken_rules(role, config, settings)
+        .map(|(rule, _)| (rule.name.to_owned(), rule.value))
+        .collect()
+}
+
+fn broken_rules<'a>(
+    role: Role,
+    config: &KafkaConfig,
+    settings: &'a Settings,
+) -> impl Iterator<Item = (Rule, &'a str)> + use<'a> {
+    rules(role, config).into_iter().filter_map(|rule| {
+        let actual = settings.get(rule.name).map_or("nothing", String::as_str);
+        (!rule.is_met_by(actual)).then_some((rule, actual))
+    })
+}
+
+/// Each unsafe setting of a topic, with its fix.
+pub fn unsafe_settings(
+    name: &str,
+    role: Role,
+    config: &KafkaConfig,
+    settings: &Settings,
+) -> Vec<String> {
+    let brokers = config.brokers.join(",");
+    let describe = |(Rule { name: setting, value, harm, .. }, actual)| {
+        format!(
+            "topic `{name}` has {setting}={actual}, so {harm}. Fix: kafka-configs.sh \
+             --bootstrap-server {brokers} --alter --topic {name} --add-config {setting}={value}"
+        )
+    };
+    broken_rules(role, config, settings).map(describe).collect()
+}
+
+/// Everything that is unsafe about a topic, each with its fix.
+pub fn problems(
+    name: &str,
+    role: Role,
+    config: &KafkaConfig,
+    topic: &Topic,
+    settings: &Settings,
+) -> Vec<String> {
+    let mut problems = Vec::new();
+    let (partitions, lanes) = (topic.partitions.len(), usize::from(config.lanes));
+    if role == Role::Posted && partitions < lanes {
+        problems.push(format!(
+            "topic `{name}` has {partitions} partitions, but the ledger has {lanes} lanes. \
+             Fix: add partitions"
+        ));
+    }
+    let copies = topic.partitions.iter().map(|it| it.replicas.len()).min().unwrap_or(0);
+    if copies < config.replication.into() {
+        problems.push(format!(
+            "topic `{name}` has a replication factor of {copies}, but `replication` under [kafka] \
+             is {}. Fix: add replicas with kafka-reassign-partitions.sh",
+            config.replication
+        ));
+    }
+    problems.extend(unsafe_settings(name, role, config, settings));
+    problems
+}

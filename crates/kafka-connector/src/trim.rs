@@ -1,0 +1,122 @@
+//! Deletes the records of the ledger's own sources a stated time after it has ordered them.
+//!
+//! Kafka's retention goes by producers' timestamps and knows nothing of readers, so it can take an
+//! event that has only just arrived. Sources therefore keep everything, and the nodes of shard 0
+//! delete behind a complete checkpoint. They all do the same, and none depends on another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::KafkaConfig;
+use ledgerline_config::identity::KafkaIdentity;
+use ledgerline_engine::{Partition, Position};
+use ledgerline_kafka::{self as kafka, Client};
+use ledgerline_support::Alert;
+use parking_lot::Mutex;
+
+use super::topics::Topics;
+
+const DEFAULT_AGE: Duration = Duration::from_secs(7 * 86_400);
+/// A record outstays its time by two turns at most. Each turn can leave a note in the store.
+const TURNS_PER_AGE: u32 = 100;
+const SHORTEST_TURN: Duration = Duration::from_secs(1);
+const LONGEST_TURN: Duration = Duration::from_secs(3600);
+const PARTITIONS_AT_ONCE: usize = 8;
+
+pub struct Trimmer {
+    client: Client,
+    topics: Arc<Topics>,
+    archive: Archive,
+    own_sources: BTreeSet<String>,
+    age: Duration,
+    /// By topic, what Kafka refused in the last turn for a reason that will not pass.
+    refusals: Mutex<BTreeMap<String, kafka::Error>>,
+}
+
+/// The source topics that a ledger trims.
+pub fn trimmed_sources(config: &KafkaConfig, identity: &KafkaIdentity) -> BTreeSet<String> {
+    let stated = || config.created_sources.iter().cloned().collect();
+    identity.created_sources.clone().unwrap_or_else(stated)
+}
+
+impl Trimmer {
+    pub fn new(
+        client: &Client,
+        config: &KafkaConfig,
+        identity: &KafkaIdentity,
+        topics: &Arc<Topics>,
+        archive: &Archive,
+    ) -> Trimmer {
+        Trimmer {
+            client: client.clone(),
+            topics: topics.clone(),
+            archive: archive.clone(),
+            own_sources: trimmed_sources(config, identity),
+            age: config.trim_sources_after_seconds.map_or(DEFAULT_AGE, Duration::from_secs),
+            refusals: Mutex::default(),
+        }
+    }
+
+    /// Whatever fails is tried again in the next turn.
+    pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
+        let mut trimmed = BTreeMap::new();
+        while !self.own_sources.is_empty() {
+            match self.archive.ordered_for(self.age).await {
+                Ok(due) => self.trim_all(due, &mut trimmed).await,
+                Err(error) => tracing::warn!("the sources are not trimmed for now: {error}"),
+            }
+            tokio::time::sleep((self.age / TURNS_PER_AGE).clamp(SHORTEST_TURN, LONGEST_TURN)).await;
+        }
+        Ok(())
+    }
+
+    async fn trim_all(
+        &self,
+        mut due: BTreeMap<Partition, Position>,
+        trimmed: &mut BTreeMap<Partition, Position>,
+    ) {
+        let names = &self.topics.names;
+        due.retain(|partition, position| {
+            // Without a leader epoch, a position is where the ledger began and not what it read.
+            position.leader_epoch >= 0
+                && trimmed.get(partition) != Some(position)
+                && names.streams().any(|stream| stream == partition.stream)
+                && self.own_sources.contains(names.source(partition.stream))
+        });
+        let trim = |(partition, to)| async move { (partition, to, self.trim(partition, to).await) };
+        let mut outcomes = stream::iter(due).map(trim).buffer_unordered(PARTITIONS_AT_ONCE);
+        let mut refusals = BTreeMap::new();
+        while let Some((partition, to, outcome)) = outcomes.next().await {
+            match outcome {
+                Ok(()) => drop(trimmed.insert(partition, to)),
+                // The other replica can delete a record just as this one looks at it.
+                Err(error) if error.code() == Some(kafka::ErrorCode::OffsetOutOfRange) => {}
+                Err(error) if error.is_retriable() => tracing::debug!("cannot trim: {error}"),
+                Err(error) => drop(refusals.insert(names.source(partition.stream).into(), error)),
+            }
+        }
+        *self.refusals.lock() = refusals;
+    }
+
+    async fn trim(&self, partition: Partition, to: Position) -> kafka::Result<()> {
+        let name = self.topics.names.source_partition(partition);
+        let to = kafka::Position { offset: to.offset, leader_epoch: Some(to.leader_epoch) };
+        let leader = self.client.connect_to_leader(&name).await?;
+        leader.delete_read(&name, self.topics.id(&name.topic), to).await
+    }
+
+    pub fn alerts(&self) -> Vec<Alert> {
+        let alert = |(topic, error): (&String, _)| Alert {
+            kind: "source_not_trimmed".into(),
+            subject: topic.clone(),
+            message: format!(
+                "topic `{topic}` grows without limit, because the ledger cannot trim it; check \
+                 that the nodes' user may `Delete` on it: {error}"
+            ),
+        };
+        self.refusals.lock().iter().map(alert).collect()
+    }
+}

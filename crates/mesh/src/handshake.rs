@@ -1,0 +1,166 @@
+//! The first bytes on a connection: the dialler says who it is, and the listener gives a verdict.
+//!
+//! A verdict reveals nothing about the listener. Neither side can know which of the two is set up
+//! wrongly, so a refusal is reported on both and stops neither.
+
+use std::{fmt, io};
+
+use anyhow::{bail, ensure};
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{NodeId, ShardId};
+use ledgerline_security::is_tls_failure;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use xxhash_rust::xxh3::xxh3_64;
+
+const MAGIC: [u8; 8] = *b"LDGRMESH";
+/// Covers the frames and the messages in them. Every version starts with a hello of the same shape.
+const VERSION: u64 = 4;
+const WELCOME: u8 = 0;
+
+/// The magic, the version, ledger, application, layout, era and sender, receiver, and a checksum.
+type Hello = [[u8; 8]; 8];
+
+/// Why a listener turned a dialler away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Refusal {
+    Version = 1,
+    Ledger,
+    Application,
+    Layout,
+    Address,
+    /// No mistake: the nodes of a ledger reach a new era one by one.
+    Era,
+    /// Found by TLS, and so never sent as a verdict.
+    Certificate,
+}
+
+impl Refusal {
+    /// In the order of the hello's words.
+    const ALL: [Refusal; 6] = [
+        Refusal::Version,
+        Refusal::Ledger,
+        Refusal::Application,
+        Refusal::Layout,
+        Refusal::Address,
+        Refusal::Era,
+    ];
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Refusal::Version => {
+                "the two speak different versions of the mesh protocol; \
+                 run the same release of Ledgerline on every node"
+            }
+            Refusal::Ledger => {
+                "the two belong to different ledgers; \
+                 give every node the same [store], and each ledger its own `mesh` addresses"
+            }
+            Refusal::Application => {
+                "the two hold different applications; run the same binary on every node"
+            }
+            Refusal::Layout => {
+                "the two differ in layout; \
+                 give every node the configuration that the ledger was created with"
+            }
+            Refusal::Address => {
+                "another node than the one dialled listens at that address; \
+                 list the nodes in the same order, with the same `mesh` addresses, on every machine"
+            }
+            Refusal::Era => {
+                "one of the two has yet to follow a change of the layout or version, or a \
+                 `poison reject`; if this lasts, check that it reaches the object store"
+            }
+            Refusal::Certificate => {
+                "TLS failed; give every node [security.mesh] with the same `ca`, and a certificate \
+                 from it that names the node's `mesh` host and serves both clients and servers"
+            }
+        })
+    }
+}
+
+impl std::error::Error for Refusal {}
+
+/// Marks a failure of TLS as a refusal. Either side may find it as late as its first read.
+pub(super) fn blame_certificates(error: anyhow::Error) -> anyhow::Error {
+    let is_tls = error.downcast_ref::<io::Error>().is_some_and(is_tls_failure);
+    if is_tls { error.context(Refusal::Certificate) } else { error }
+}
+
+/// What a node says about itself, and expects its peers to agree with.
+pub(super) struct Credentials {
+    facts: [u64; 4],
+    /// The era's number, mixed with the number of cases against poison events.
+    era: u32,
+    node: NodeId,
+}
+
+impl Credentials {
+    pub fn new((identity, cases): (&Identity, usize), node: NodeId) -> Credentials {
+        let shape = serde_json::to_vec(&identity.layout).expect("a layout is plain data");
+        let facts = [VERSION, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
+        let era = identity.era.number ^ (cases as u32).reverse_bits();
+        Credentials { facts, era, node }
+    }
+
+    /// Introduces this node to `peer`. If it is turned away, the error is a [`Refusal`].
+    pub async fn introduce(
+        &self,
+        socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        peer: NodeId,
+    ) -> anyhow::Result<()> {
+        let [version, ledger, application, layout] = self.facts;
+        let (from, to) = (u64::from(self.era) << 32 | node_word(self.node), node_word(peer));
+        let mut hello: Hello =
+            [0, version, ledger, application, layout, from, to, 0].map(u64::to_le_bytes);
+        hello[0] = MAGIC;
+        hello[7] = checksum(&hello);
+        socket.write_all(hello.as_flattened()).await?;
+        socket.flush().await?;
+
+        let mut answer = [0; MAGIC.len() + 1];
+        socket.read_exact(&mut answer).await?;
+        let [magic @ .., verdict] = answer;
+        if magic == MAGIC && verdict == WELCOME {
+            return Ok(());
+        }
+        match Refusal::ALL.into_iter().find(|&refusal| refusal as u8 == verdict) {
+            Some(refusal) if magic == MAGIC => Err(refusal.into()),
+            _ => bail!("what listens there is no Ledgerline node; check its `mesh` address"),
+        }
+    }
+
+    /// Hears a dialler out and says who it is. If it is turned away, the error is a [`Refusal`].
+    pub async fn admit(
+        &self,
+        socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        is_peer: impl Fn(NodeId) -> bool,
+    ) -> anyhow::Result<NodeId> {
+        let mut hello = Hello::default();
+        socket.read_exact(hello.as_flattened_mut()).await?;
+        ensure!(hello[0] == MAGIC && hello[7] == checksum(&hello), "it is no Ledgerline node");
+        let [_, facts @ .., from, to, _] = hello.map(u64::from_le_bytes);
+        let peer = NodeId { shard: ShardId((from >> 8) as u16), replica: from as u8 };
+        let verdict = match (0..facts.len()).find(|&index| facts[index] != self.facts[index]) {
+            _ if facts[..2] == self.facts[..2] && from >> 32 != u64::from(self.era) => {
+                Err(Refusal::Era)
+            }
+            Some(index) => Err(Refusal::ALL[index]),
+            None if to == node_word(self.node) && is_peer(peer) => Ok(peer),
+            None => Err(Refusal::Address),
+        };
+        let code = verdict.map_or_else(|refusal| refusal as u8, |_| WELCOME);
+        socket.write_all(&[&MAGIC[..], &[code]].concat()).await?;
+        socket.flush().await?;
+        Ok(verdict?)
+    }
+}
+
+fn node_word(node: NodeId) -> u64 {
+    u64::from(node.shard.0) << 8 | u64::from(node.replica)
+}
+
+fn checksum(hello: &Hello) -> [u8; 8] {
+    xxh3_64(hello[..7].as_flattened()).to_le_bytes()
+}

@@ -1,0 +1,214 @@
+//! The node's port: admitting peers, turning strangers away, and reading what peers send.
+//!
+//! A stranger gets a few seconds, for TLS and 64 bytes. When too many wait, or one name has too many
+//! connections, the oldest makes room, so that whoever holds sockets open cannot lock a peer out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use anyhow::Context;
+use ledgerline_engine::{Input, NodeId};
+use ledgerline_security::Socket;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::handshake::{Refusal, blame_certificates};
+use super::pulse::{PATIENCE, Pulse};
+use super::{Shared, frame};
+
+const BACKLOG: u32 = 4096;
+/// Handshakes that may be under way, beyond one for each peer.
+const STRANGERS: usize = 128;
+/// Room for two processes under one name, each with a dead connection not yet noticed.
+const CONNECTIONS_PER_PEER: usize = 4;
+/// Small messages share a read through this; larger ones go straight to their own memory.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const REPEAT_REFUSAL_AFTER: Duration = Duration::from_secs(60);
+
+/// A listening socket that can be closed at once, without waiting for the task that uses it.
+pub(super) struct Listener(Mutex<Option<TcpListener>>);
+
+/// An IP address or `localhost` is bound as it is. Another name may mean one address here and
+/// another to peers, so for it the server listens on every interface.
+pub fn bind(address: &str) -> io::Result<TcpListener> {
+    address.parse().map(listen).unwrap_or_else(|_| {
+        let (host, port) = address.rsplit_once(':').ok_or(io::ErrorKind::InvalidInput)?;
+        let port = port.parse().map_err(|_| io::ErrorKind::InvalidInput)?;
+        let on = |ip: IpAddr| listen(SocketAddr::new(ip, port));
+        if host == "localhost" {
+            return on(Ipv4Addr::LOCALHOST.into());
+        }
+        on(Ipv6Addr::UNSPECIFIED.into()).or_else(|_| on(Ipv4Addr::UNSPECIFIED.into()))
+    })
+}
+
+impl Listener {
+    pub fn bind(address: &str) -> anyhow::Result<Listener> {
+        let listener = bind(address).with_context(|| {
+            format!(
+                "cannot listen for peers at {address}; check that this node is not running \
+                 already, and that its `mesh` address is a free port of this machine"
+            )
+        })?;
+        Ok(Listener(Mutex::new(Some(listener))))
+    }
+
+    /// Whether [`Listener::bind`] would be out of other machines' reach.
+    pub fn stays_on_loopback(address: &str) -> bool {
+        let is_localhost = address.rsplit_once(':').is_some_and(|(host, _)| host == "localhost");
+        is_localhost || address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback())
+    }
+
+    pub fn close(&self) {
+        self.0.lock().take();
+    }
+
+    /// Serves the port for as long as it is polled.
+    pub async fn serve(self: Arc<Self>, shared: Arc<Shared>) {
+        let (mut handshakes, mut connections) = (JoinSet::new(), JoinSet::new());
+        let mut strangers = Seats::new(STRANGERS + shared.links.len());
+        let mut peers = BTreeMap::new();
+        let mut reported = BTreeMap::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(_) = connections.join_next() => {}
+                Some(ended) = handshakes.join_next() => match ended {
+                    Ok((_, Ok((peer, socket)))) => {
+                        let task = connections.spawn(receive(socket, peer, shared.clone()));
+                        let seats = || Seats::new(CONNECTIONS_PER_PEER);
+                        peers.entry(peer).or_insert_with(seats).take(task);
+                    }
+                    Ok((from, Err(error))) => report(from, &error, &mut reported),
+                    Err(_unseated) => {}
+                },
+                (socket, from) = self.accept() => {
+                    let admitted = admit(socket, shared.clone());
+                    strangers.take(handshakes.spawn(async move { (from, admitted.await) }));
+                    // A peer's hello must get its turn before a flood can unseat it.
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    }
+
+    async fn accept(&self) -> (TcpStream, SocketAddr) {
+        loop {
+            let accepted = poll_fn(|context| match &*self.0.lock() {
+                Some(listener) => listener.poll_accept(context),
+                None => Poll::Pending,
+            });
+            match accepted.await {
+                Ok(accepted) => return accepted,
+                Err(error) => {
+                    tracing::warn!("cannot accept a peer: {error}; check `ulimit -n`");
+                    sleep(ACCEPT_AGAIN_AFTER).await;
+                }
+            }
+        }
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// A bounded number of tasks, of which the oldest gives way to a new one.
+struct Seats {
+    bound: usize,
+    taken: VecDeque<AbortHandle>,
+}
+
+impl Seats {
+    fn new(bound: usize) -> Seats {
+        Seats { bound, taken: VecDeque::new() }
+    }
+
+    fn take(&mut self, task: AbortHandle) {
+        self.taken.retain(|task| !task.is_finished());
+        self.taken.push_back(task);
+        let excess = self.taken.len().saturating_sub(self.bound);
+        self.taken.drain(..excess).for_each(|oldest| oldest.abort());
+    }
+}
+
+async fn admit(socket: TcpStream, shared: Arc<Shared>) -> anyhow::Result<(NodeId, Socket)> {
+    socket.set_nodelay(true)?;
+    let admitted = async {
+        let mut socket = shared.acceptor.secure(socket).await?;
+        let is_peer = |peer| shared.links.contains_key(&peer);
+        Ok((shared.credentials.admit(&mut socket, is_peer).await?, socket))
+    };
+    timeout(shared.limits.heartbeat_interval * PATIENCE, admitted)
+        .await?
+        .map_err(blame_certificates)
+}
+
+/// A refused node dials again and again, and must not fill the log.
+fn report(from: SocketAddr, error: &anyhow::Error, reported: &mut BTreeMap<Refusal, Instant>) {
+    match error.downcast_ref::<Refusal>().filter(|kind| **kind != Refusal::Era) {
+        Some(kind) if reported.get(kind).is_none_or(|at| at.elapsed() > REPEAT_REFUSAL_AFTER) => {
+            reported.insert(*kind, Instant::now());
+            tracing::error!("refused a node that dialled from {}: {error:#}", from.ip());
+        }
+        _ => tracing::debug!("turned {from} away: {error:#}"),
+    }
+}
+
+async fn receive(socket: Socket, peer: NodeId, shared: Arc<Shared>) {
+    shared.links[&peer].peer_is_up();
+    let (reader, writer) = ledgerline_security::split(socket);
+    let pulse = Pulse::default();
+    let Err(error) = tokio::select! {
+        biased;
+        ended = read(reader, peer, &pulse, &shared) => ended,
+        ended = send_heartbeats(writer, &pulse, shared.limits.heartbeat_interval) => ended,
+    };
+    if error.is::<io::Error>() {
+        tracing::debug!("{peer} hung up: {error:#}");
+    } else {
+        tracing::warn!("closed the connection from {peer}: {error:#}");
+    }
+}
+
+async fn read(
+    socket: impl AsyncRead + Unpin,
+    peer: NodeId,
+    pulse: &Pulse,
+    shared: &Shared,
+) -> anyhow::Result<Infallible> {
+    let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+    // The peer is not to blame for the silence while this node does not read.
+    let hand_over = |input, bytes| shared.intake.hand_over(input, bytes, || pulse.heard());
+    hand_over(Input::Connected(peer), 0).await;
+    loop {
+        if let Some((message, bytes)) = frame::read(&mut socket, pulse).await? {
+            hand_over(Input::Peer(peer, message), bytes).await;
+        }
+    }
+}
+
+async fn send_heartbeats(
+    mut socket: impl AsyncWrite + Unpin,
+    pulse: &Pulse,
+    interval: Duration,
+) -> anyhow::Result<Infallible> {
+    loop {
+        pulse.tick(interval).await?;
+        socket.write_all(&[0]).await?;
+        socket.flush().await?;
+    }
+}

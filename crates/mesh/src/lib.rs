@@ -1,0 +1,209 @@
+//! The mesh: TCP between all nodes, and the data that a node keeps for its peers.
+//!
+//! Each node dials every other and sends only on the connections that it dialled. So there is no
+//! race to settle when two nodes dial at once, and a second process under one name takes no
+//! connection from the first.
+//!
+//! The engine asks again for whatever it misses. That lets the mesh drop a message whenever the
+//! alternative is to wait or to grow, and [`Mesh::handle`] never blocks.
+//!
+//! With `[security.mesh]`, mutual TLS comes before the first byte of the mesh's own: both ends need
+//! a certificate from the ledger's authority, and the listener's must name the host that was dialled.
+
+mod frame;
+mod handshake;
+mod inbound;
+mod intake;
+mod kept;
+mod link;
+mod pulse;
+mod spill;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use ledgerline_config::Config;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{MeshCommand, NodeId};
+use ledgerline_security::{Acceptor, Connector};
+use ledgerline_support::Inputs;
+use tokio::task::JoinSet;
+
+use self::handshake::Credentials;
+use self::inbound::Listener;
+pub use self::inbound::bind;
+use self::intake::Intake;
+use self::kept::Kept;
+use self::link::Link;
+
+/// The mesh's bounds in memory and time.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// What may wait to be sent to one peer. The message that crosses the bound still goes.
+    pub queue_bytes: usize,
+    /// What may wait for the engine's thread before the mesh stops reading its sockets.
+    pub intake_bytes: usize,
+    /// Kept data beyond this goes to disk.
+    pub kept_memory_bytes: u64,
+    /// How long data outlives its retirement, so that a node that is nearly caught up can finish.
+    pub retire_after: Duration,
+    /// The time between signs of life. A connection that misses three in a row is closed.
+    pub heartbeat_interval: Duration,
+}
+
+impl Limits {
+    /// The bounds for a node that may use this much memory in all.
+    pub fn for_memory(memory_bytes: u64) -> Limits {
+        let share = (memory_bytes / 16).min(64 << 20) as usize;
+        // With little memory, the disk is a better place for what is seldom asked for.
+        let kept_parts = if memory_bytes < 4 << 30 { 16 } else { 8 };
+        Limits {
+            queue_bytes: share,
+            intake_bytes: share,
+            kept_memory_bytes: memory_bytes / kept_parts,
+            // Longer than a checkpoint interval, which is how far behind a restored node may start.
+            retire_after: Duration::from_secs(12),
+            heartbeat_interval: Duration::from_secs(1),
+        }
+    }
+}
+
+/// The mesh's state at one moment, for `status` and metrics.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct MeshReport {
+    /// The peers that this node cannot send to, each with the reason and its cure.
+    pub unreachable: Vec<(NodeId, String)>,
+    /// What waits to be sent, over all peers.
+    pub queued_bytes: u64,
+    /// Messages dropped because a peer was down or slow.
+    pub dropped_messages: u64,
+    /// Kept data in memory.
+    pub kept_bytes: u64,
+    /// Kept data on disk.
+    pub spilled_bytes: u64,
+}
+
+/// One node's end of the mesh. Dropping it frees the port at once and ends all its work.
+pub struct Mesh {
+    shared: Arc<Shared>,
+    kept: Kept,
+    listener: Arc<Listener>,
+    _tasks: JoinSet<()>,
+}
+
+/// What all of the mesh's tasks use.
+struct Shared {
+    credentials: Credentials,
+    connector: Connector,
+    acceptor: Acceptor,
+    limits: Limits,
+    links: BTreeMap<NodeId, Link>,
+    intake: Intake,
+    inputs: Inputs,
+}
+
+impl Mesh {
+    /// Listens at the node's address and starts to dial its peers, on the current tokio runtime.
+    /// Kept data spills into `dir`, which is made when it is first needed. Peers must have the same
+    /// identity, and know of as many [cases](ledgerline_runtime::poison).
+    pub fn start(
+        config: &Config,
+        identity: (&Identity, usize),
+        node: NodeId,
+        dir: &Path,
+        inputs: Inputs,
+    ) -> anyhow::Result<Mesh> {
+        let limits = Limits::for_memory(config.memory_bytes());
+        Mesh::start_with(limits, config, identity, node, dir, inputs)
+    }
+
+    /// Like [`Mesh::start`], with other bounds.
+    pub fn start_with(
+        limits: Limits,
+        config: &Config,
+        identity: (&Identity, usize),
+        node: NodeId,
+        dir: &Path,
+        inputs: Inputs,
+    ) -> anyhow::Result<Mesh> {
+        let mut addresses = mesh_addresses(config)?;
+        let own = addresses.remove(&node).with_context(|| format!("{node} is not configured"))?;
+        let (connector, acceptor) = protections(config, &own)?;
+        let listener = Arc::new(Listener::bind(&own)?);
+        let link = |(peer, address)| (peer, Link::new(peer, address, limits.queue_bytes));
+        let shared = Arc::new(Shared {
+            credentials: Credentials::new(identity, node),
+            connector,
+            acceptor,
+            links: addresses.into_iter().map(link).collect(),
+            intake: Intake::new(inputs.clone(), limits.intake_bytes),
+            limits,
+            inputs,
+        });
+        let kept = Kept::start(shared.clone(), dir)?;
+        let mut tasks = JoinSet::new();
+        tasks.spawn(listener.clone().serve(shared.clone()));
+        for &peer in shared.links.keys() {
+            let shared = shared.clone();
+            tasks.spawn(async move { shared.links[&peer].run(&shared).await });
+        }
+        Ok(Mesh { shared, kept, listener, _tasks: tasks })
+    }
+
+    /// Does what the engine asks, without waiting for any socket or disk.
+    pub fn handle(&self, command: MeshCommand) {
+        match command {
+            MeshCommand::Send(peer, message) => self.shared.send(peer, &message),
+            MeshCommand::Keep(data) => self.kept.keep(data),
+            MeshCommand::Resend(peer, names) => self.kept.resend(peer, names),
+            MeshCommand::Retire(epoch) => self.kept.retire(epoch),
+        }
+    }
+
+    /// Describes the mesh's state.
+    pub fn report(&self) -> MeshReport {
+        let mut report = MeshReport::default();
+        self.shared.links.values().for_each(|link| link.describe(&mut report));
+        self.kept.describe(&mut report);
+        report
+    }
+}
+
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        self.listener.close();
+    }
+}
+
+impl Shared {
+    fn send(&self, peer: NodeId, message: &ledgerline_engine::Message) {
+        let Some(link) = self.links.get(&peer) else { return };
+        if let Err(error) = link.send(message) {
+            self.inputs.fail(error.context(format!("cannot send to {peer}")));
+        }
+    }
+}
+
+/// The TLS of the node at `address`. Fails if its files are unusable, or it needs TLS and has none.
+pub fn protections(config: &Config, address: &str) -> anyhow::Result<(Connector, Acceptor)> {
+    config.security.check_mesh(address, Listener::stays_on_loopback(address))?;
+    let Some(files) = &config.security.mesh else { return Ok(Default::default()) };
+    let acceptor = files.mutual_acceptor().context("in [security.mesh]")?;
+    Ok((files.connector().context("in [security.mesh]")?, acceptor))
+}
+
+/// Checks that a node that does not run yet will be able to listen for its peers.
+pub fn check_address(config: &Config, node: NodeId) -> anyhow::Result<()> {
+    mesh_addresses(config)?.get(&node).map_or(Ok(()), |own| Listener::bind(own).map(drop))
+}
+
+fn mesh_addresses(config: &Config) -> anyhow::Result<BTreeMap<NodeId, String>> {
+    let addresses = config.members().map(|(id, node)| {
+        let missing = || format!("node `{}` has no `mesh` address; give it one", node.name);
+        Ok((id, node.mesh.clone().with_context(missing)?))
+    });
+    addresses.collect()
+}

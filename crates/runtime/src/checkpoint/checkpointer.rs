@@ -1,0 +1,302 @@
+//! Taking the engine's parts to the archive and then into the store, one after the other.
+//!
+//! Every node has its part at the same moment, and a core that is taken delays epochs everywhere.
+//! So each step is [paced](Pace) to fill a share of the time between checkpoints, and of a shard's
+//! replicas only one begins at once.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use futures::FutureExt;
+use ledgerline_api::erased::{LedgerTime, TableId};
+use ledgerline_checkpoints::{Archive, ArchiveError, Retention, SortedPart, Stamp};
+use ledgerline_engine::{Epoch, Input, Layout, NodeId, Part};
+use ledgerline_state::{Store, StoreError, Writer};
+use ledgerline_support::{Inputs, Pace, background};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::failure::{Failure, persist};
+use super::tidy::{self, Retire, Stored, Turns};
+
+/// How long a replica gives the one before it to upload, besides the time that its pace takes.
+const TURN: Duration = Duration::from_millis(300);
+const TURN_PER_ROW: Duration = Duration::from_nanos(300);
+/// Peers tell of a completion at once. Polling is for when its finder died, so it slows down.
+const FIRST_POLL: Duration = Duration::from_millis(500);
+const SLOWEST_POLL: Duration = Duration::from_secs(5);
+/// The engine lets go of a part soon after it is stored. Holding it for longer makes the freeing ours.
+const HOLD_STORED_PART: Duration = Duration::from_millis(100);
+/// A crash replays what is not yet uploaded, so the first two steps are the shorter ones.
+const SORTING: Step = Step { share: 0.12, most_per_row: Duration::from_nanos(400) };
+const UPLOADING: Step = Step { share: 0.25, most_per_row: Duration::from_nanos(700) };
+/// Written at once, a checkpoint would also hold up the order log's fsyncs on a shared disk.
+const INGESTING: Step = Step { share: 0.5, most_per_row: Duration::from_micros(5) };
+/// Bounds the wait for a large checkpoint that follows a quiet time.
+const LONGEST_GAP: Duration = Duration::from_secs(10);
+/// A node that must stop does not wait out an outage first.
+const HALT_WITHIN: Duration = Duration::from_secs(10);
+
+/// How long one step of saving may take.
+struct Step {
+    /// Of the time since the checkpoint before.
+    share: f64,
+    /// A small checkpoint is no burden, and is soon saved.
+    most_per_row: Duration,
+}
+
+impl Step {
+    fn time(&self, gap: Duration, rows: usize) -> Duration {
+        gap.min(LONGEST_GAP).mul_f64(self.share).min(self.most_per_row.mul_f64(rows as f64))
+    }
+
+    fn pace(&self, gap: Duration, rows: usize, hurry: &CancellationToken) -> Pace {
+        Pace::new(self.time(gap, rows).div_f64(rows.max(1) as f64), hurry.clone())
+    }
+}
+
+/// What a [`Checkpointer`] works with.
+pub struct Setup {
+    /// The store, just restored.
+    pub store: Arc<Store>,
+    /// The archive.
+    pub archive: Archive,
+    /// The ledger's shape.
+    pub layout: Layout,
+    /// This node.
+    pub node: NodeId,
+    /// How much the archive keeps.
+    pub retention: Retention,
+    /// Gets [`Input::CheckpointComplete`], [`Input::CheckpointStored`] and fatal errors.
+    pub inputs: Inputs,
+    /// Is told of the oldest checkpoint that is kept, whenever that moves.
+    pub retire: Retire,
+}
+
+/// Saves one replica's checkpoints. It stops when dropped, and none of its methods block.
+pub struct Checkpointer {
+    /// Bounded by the engine, which counts a part against its memory until it is stored.
+    parts: mpsc::UnboundedSender<(Part, Instant)>,
+    complete: watch::Sender<Epoch>,
+    _tasks: JoinSet<()>,
+}
+
+impl Checkpointer {
+    /// Starts on the current tokio runtime.
+    pub fn start(setup: Setup) -> Checkpointer {
+        let Setup { store, archive, layout, node, retention, inputs, retire } = setup;
+        let epoch = store.epoch().expect("the store is restored before checkpoints are saved");
+        let (parts, unsaved) = mpsc::unbounded_channel();
+        let (complete, completions) = watch::channel(epoch);
+        let (to_ingest, uploaded) = mpsc::unbounded_channel();
+        let (stored, stores) = watch::channel(Stored::default());
+        let uploader = Uploader {
+            archive: archive.clone(),
+            node,
+            replicas: layout.replicas,
+            completions,
+            inputs: inputs.clone(),
+        };
+        let mut tasks = JoinSet::new();
+        let upload = uploader.run(unsaved, to_ingest);
+        tasks.spawn(supervise(upload, archive.clone(), inputs.clone()));
+        let ingest = ingest_all(store.writer(), uploaded, stored, inputs.clone());
+        tasks.spawn(supervise(ingest, archive.clone(), inputs.clone()));
+        let turns = Turns::new(stores, node, layout.shards);
+        let merge = tidy::merge(archive.clone(), node, turns.clone());
+        tasks.spawn(supervise(merge, archive.clone(), inputs.clone()));
+        let collect = tidy::collect(archive.clone(), node, retention, retire, turns);
+        tasks.spawn(supervise(collect, archive, inputs));
+        Checkpointer { parts, complete, _tasks: tasks }
+    }
+
+    /// Handles [`Output::Save`](ledgerline_engine::Output::Save).
+    pub fn save(&self, part: Part) {
+        // This fails only after an error that is already stopping the node.
+        let _ = self.parts.send((part, Instant::now()));
+    }
+
+    /// Handles [`Output::Complete`](ledgerline_engine::Output::Complete).
+    pub fn completed(&self, epoch: Epoch) {
+        self.complete.send_modify(|newest| *newest = epoch.max(*newest));
+    }
+}
+
+/// Writes the marker that stops every node at its next checkpoint, and keeps them from starting.
+pub async fn halt(archive: &Archive, reason: &str) {
+    tracing::error!("halting the ledger: {reason}");
+    let written =
+        timeout(HALT_WITHIN, persist("halting the ledger", || archive.halt(reason))).await;
+    if !matches!(written, Ok(Ok(()))) {
+        tracing::error!("cannot write the halt marker to {}; stop all nodes", archive.url());
+    }
+}
+
+/// Stops the node if `task` fails or panics.
+async fn supervise(
+    task: impl Future<Output = Result<(), Failure>>,
+    archive: Archive,
+    inputs: Inputs,
+) {
+    let outcome = AssertUnwindSafe(task).catch_unwind().await;
+    if let Ok(Err(Failure::Archive(diverged @ ArchiveError::Diverged { .. }))) = &outcome {
+        halt(&archive, &diverged.to_string()).await;
+    }
+    match outcome.ok().context("the checkpointer panicked; this is a bug") {
+        Ok(Ok(()) | Err(Failure::Store(StoreError::Superseded))) => {}
+        Ok(Err(failure)) => inputs.fail(failure.into_cause()),
+        Err(panic) => inputs.fail(panic),
+    }
+}
+
+/// A part of a complete checkpoint, on its way into the store. The engine bounds how many there are.
+struct Uploaded {
+    part: Part,
+    sorted: SortedPart,
+    stamp: Stamp,
+    /// The time between the part before and this one.
+    gap: Duration,
+    /// Cancelled once the next part is waiting, or the replica has ended.
+    hurry: CancellationToken,
+}
+
+struct Uploader {
+    archive: Archive,
+    node: NodeId,
+    replicas: u8,
+    completions: watch::Receiver<Epoch>,
+    inputs: Inputs,
+}
+
+impl Uploader {
+    async fn run(
+        mut self,
+        mut parts: mpsc::UnboundedReceiver<(Part, Instant)>,
+        to_ingest: mpsc::UnboundedSender<Uploaded>,
+    ) -> Result<(), Failure> {
+        let (mut last_at, mut hurry_on_drop) = (Instant::now(), None);
+        while let Some((mut part, at)) = parts.recv().await {
+            let gap = at - std::mem::replace(&mut last_at, at);
+            // Events wait for an era's last part, and a replica that has another waiting is behind.
+            let gap = if part.ends_era || !parts.is_empty() { Duration::ZERO } else { gap };
+            let hurry = CancellationToken::new();
+            let hurry_if_dropped = hurry.clone().drop_guard();
+            let mut sorted = self.complete(&part, gap, &hurry).await?;
+            self.inputs.send(Input::CheckpointComplete(part.epoch));
+            // The archive has the results now, and the store can take seconds over the rows.
+            let results = [&mut part.results, &mut sorted.results].map(std::mem::take);
+            let keys = [&mut part.keys, &mut sorted.keys].map(std::mem::take);
+            background::spawn("free", move || drop((results, keys)));
+            let newest = persist("storing a checkpoint", || self.archive.newest_manifest()).await?;
+            let stamp = newest.lineage.stamp(part.epoch);
+            drop(hurry_on_drop.replace(hurry_if_dropped));
+            let _ = to_ingest.send(Uploaded { part, sorted, stamp, gap, hurry });
+        }
+        Ok(())
+    }
+
+    /// Returns once the part's checkpoint is complete. A replica that did not upload still compares
+    /// its part with the archive's first, so rows that diverged never reach its disk.
+    async fn complete(
+        &mut self,
+        part: &Part,
+        gap: Duration,
+        hurry: &CancellationToken,
+    ) -> Result<SortedPart, Failure> {
+        const STEP: &str = "uploading a checkpoint";
+        let (place, rows) = (self.place(part), part.most_rows());
+        let results: usize = part.results.iter().map(|results| results.count as usize).sum();
+        if place > 0 {
+            self.hears_of_completion(part.epoch, SORTING.time(gap, rows)).await;
+        }
+        let (unsorted, pace) = (part.clone(), SORTING.pace(gap, rows, hurry));
+        let sorted = background::run("sort", move || SortedPart::paced(&unsorted, &pace)).await;
+        let rows = sorted.delta.len() + results;
+        let turn = TURN + TURN_PER_ROW.mul_f64(rows as f64) + UPLOADING.time(gap, rows);
+        self.hears_of_completion(part.epoch, turn * place).await;
+        persist(STEP, || self.archive.check_not_halted()).await?;
+        let archive = self.archive.paced(UPLOADING.pace(gap, rows, hurry));
+        let (shard, mut poll) = (self.node.shard, FIRST_POLL);
+        // Uploading again moves no rows, and writes the manifest if its finder died first.
+        while !persist(STEP, || archive.upload_part(shard, &sorted)).await?
+            && !self.hears_of_completion(part.epoch, poll).await
+        {
+            poll = SLOWEST_POLL.min(poll * 2);
+        }
+        Ok(sorted)
+    }
+
+    /// How many live replicas go first. They take turns at it, so that most parts are uploaded
+    /// once. Events wait for an era's last part, so for that they race.
+    fn place(&self, part: &Part) -> u32 {
+        let shuffle = xxh3_64(&part.epoch.0.to_le_bytes()) >> 1;
+        let rank = |replica: u8| (shuffle + u64::from(replica)) % u64::from(self.replicas);
+        let live = (0..self.replicas).filter(|replica| !part.silent_replicas.contains(replica));
+        let earlier = live.filter(|&replica| rank(replica) < rank(self.node.replica));
+        if part.ends_era { 0 } else { earlier.count() as u32 }
+    }
+
+    async fn hears_of_completion(&mut self, epoch: Epoch, within: Duration) -> bool {
+        let heard = self.completions.wait_for(|&newest| newest >= epoch);
+        matches!(timeout(within, heard).await, Ok(Ok(_)))
+    }
+}
+
+async fn ingest_all(
+    writer: Writer,
+    mut parts: mpsc::UnboundedReceiver<Uploaded>,
+    stored: watch::Sender<Stored>,
+    inputs: Inputs,
+) -> Result<(), Failure> {
+    let mut last_stored_at = Instant::now();
+    while let Some(Uploaded { part, sorted, stamp, gap, hurry }) = parts.recv().await {
+        let writer = writer.paced(INGESTING.pace(gap, sorted.delta.len(), &hurry));
+        let left = Arc::new(Mutex::new(sorted.delta.tables().collect()));
+        let time = part.time;
+        let attempt = || {
+            let (writer, sorted, left) = (writer.clone(), sorted.clone(), left.clone());
+            background::run("ingest", move || ingest(&writer, &sorted, stamp, time, &left))
+        };
+        persist("storing a checkpoint", attempt).await?;
+        let bytes = sorted.delta.bytes();
+        tracing::debug!(epoch = %part.epoch, rows = sorted.delta.len(), bytes, "stored a checkpoint");
+        inputs.send(Input::CheckpointStored(part.epoch));
+        let interval = std::mem::replace(&mut last_stored_at, Instant::now()).elapsed();
+        stored.send_replace(Stored { bytes, interval });
+        background::spawn("free", move || {
+            drop(sorted);
+            std::thread::sleep(HOLD_STORED_PART);
+            drop(part);
+        });
+    }
+    Ok(())
+}
+
+/// Puts a complete checkpoint's rows into the store. `left` names the tables that are still to do,
+/// so that retries on a full disk don't fill it further.
+fn ingest(
+    writer: &Writer,
+    part: &SortedPart,
+    stamp: Stamp,
+    time: LedgerTime,
+    left: &Mutex<Vec<TableId>>,
+) -> Result<(), StoreError> {
+    let (store, delta) = (writer.store(), &part.delta);
+    writer.check_follows(part.previous)?;
+    writer.begin(stamp)?;
+    let tables = left.lock().clone();
+    let threads = tables.len().min(store.resources().cores / 4);
+    background::share(threads, tables, |table| {
+        writer.change(table, || delta.rows_of(table))?;
+        left.lock().retain(|&other| other != table);
+        Ok(())
+    })?;
+    writer.expire(time)?;
+    writer.commit(part.epoch)
+}

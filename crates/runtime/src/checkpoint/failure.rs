@@ -1,0 +1,70 @@
+//! Which failures pass with time, and how long to wait for that.
+
+use std::time::Duration;
+
+use ledgerline_checkpoints::ArchiveError;
+use ledgerline_state::StoreError;
+
+const FIRST_WAIT: Duration = Duration::from_millis(50);
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Failure {
+    /// The error within, so that a caller can tell its kind.
+    pub fn into_cause(self) -> anyhow::Error {
+        match self {
+            Failure::Archive(error) => error.into(),
+            Failure::Store(error) => error.into(),
+        }
+    }
+}
+
+/// The waits between tries of one step.
+pub(super) struct Backoff {
+    step: &'static str,
+    wait: Duration,
+}
+
+impl Backoff {
+    pub fn new(step: &'static str) -> Backoff {
+        Backoff { step, wait: FIRST_WAIT }
+    }
+
+    /// How long to wait before the next try, or the failure itself if waiting does not cure it.
+    pub fn after(&mut self, failure: impl Into<Failure>) -> Result<Duration, Failure> {
+        match failure.into() {
+            failure @ (Failure::Archive(ArchiveError::Unavailable { .. })
+            | Failure::Store(StoreError::Disk { .. })) => Ok(self.next_wait(&failure)),
+            failure => Err(failure),
+        }
+    }
+
+    pub fn next_wait(&mut self, failure: &Failure) -> Duration {
+        tracing::warn!("{} is delayed: {failure}", self.step);
+        let wait = self.wait;
+        self.wait = LONGEST_WAIT.min(wait * 2);
+        wait
+    }
+}
+
+/// Repeats `attempt` until it succeeds, or fails for good.
+pub(super) async fn persist<T, E: Into<Failure>, F: Future<Output = Result<T, E>>>(
+    step: &'static str,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T, Failure> {
+    let mut backoff = Backoff::new(step);
+    loop {
+        let wait = match attempt().await {
+            Ok(value) => return Ok(value),
+            Err(failure) => backoff.after(failure)?,
+        };
+        tokio::time::sleep(wait).await;
+    }
+}

@@ -1,0 +1,178 @@
+//! Bringing the store to the newest complete checkpoint: one path for a restart, an old, empty or
+//! half-written disk, and a jump.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use ledgerline_checkpoints::{Archive, ArchiveError, Manifest, Piece, put_row, rows_in};
+use ledgerline_engine::{Checkpoint, Layout, RestoredKeys, ShardId};
+use ledgerline_state::{Store, StoreError, Writer};
+use ledgerline_support::background;
+use tokio_util::sync::CancellationToken;
+
+use super::failure::{Backoff, Failure, persist};
+
+const STEP: &str = "restoring the tables";
+/// After a round this long the ledger may be several checkpoints further, and taking those from
+/// the archive is far cheaper than replaying them.
+const LONG_ROUND: Duration = Duration::from_secs(5);
+/// Collection explains a missing file only while the archive changes.
+const TRIES_WITH_FILES_MISSING: u32 = 4;
+/// About what one thread holds while it downloads a piece and writes its file.
+const THREAD_BYTES: u64 = 32 << 20;
+/// Together they get one in this many parts of the store's memory, which its cache may fill already.
+const MEMORY_PARTS: u64 = 4;
+/// Changes up to this size pass through memory, which keeps the cache warm.
+const SMALL_PIECE_BYTES: u64 = 16 << 20;
+
+/// Brings the store to the newest complete checkpoint, reading only what it lacks, and returns that
+/// checkpoint. Any earlier [`Checkpointer`](super::Checkpointer) loses its right to write.
+/// It is `None` if that checkpoint is not of `era`, as the node may then need another store.
+///
+/// It waits out outages and a full disk, and may be cancelled or killed at any moment.
+pub async fn restore(
+    store: &Arc<Store>,
+    archive: &Archive,
+    era: u32,
+) -> anyhow::Result<Option<Checkpoint>> {
+    let writer = background::run("restore", {
+        let store = store.clone();
+        move || store.writer()
+    });
+    let writer = writer.await;
+    let mut last_round = Duration::MAX;
+    loop {
+        let (from, start) = (store.epoch(), Instant::now());
+        let reached = reach_newest(&writer, archive, era).await.map_err(Failure::into_cause);
+        let Some(reached) = reached.context("cannot restore the tables")? else { return Ok(None) };
+        let round = start.elapsed();
+        if from != Some(reached.epoch()) {
+            tracing::info!(epoch = %reached.epoch(), took = ?round, "restored the tables");
+        }
+        if round < LONG_ROUND || round >= last_round {
+            return Ok(Some(reached.checkpoint));
+        }
+        last_round = round;
+    }
+}
+
+/// The keys that `shard`'s lanes remember at `checkpoint`. It is `None` if some were collected
+/// because newer checkpoints have replaced that one. It waits out outages.
+pub async fn restore_keys(
+    archive: &Archive,
+    checkpoint: &Checkpoint,
+    layout: &Layout,
+    shard: ShardId,
+) -> anyhow::Result<Option<RestoredKeys>> {
+    const STEP: &str = "restoring the keys of posted requests";
+    let restore = async {
+        match persist(STEP, || archive.keys_at(checkpoint, layout, shard)).await {
+            Err(missing @ Failure::Archive(ArchiveError::Missing { .. })) => {
+                let kept = persist(STEP, || archive.checkpoints()).await?;
+                if kept.contains(&checkpoint.epoch) { Err(missing) } else { Ok(None) }
+            }
+            outcome => outcome.map(Some),
+        }
+    };
+    restore.await.map_err(Failure::into_cause).context("cannot restore the keys of posted requests")
+}
+
+async fn reach_newest(
+    writer: &Writer,
+    archive: &Archive,
+    era: u32,
+) -> Result<Option<Manifest>, Failure> {
+    persist(STEP, || archive.check_not_halted()).await?;
+    let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
+    loop {
+        let newest = persist(STEP, || archive.newest_manifest()).await?;
+        if newest.era != era {
+            return Ok(None);
+        }
+        tries = if failed_at == Some(newest.epoch()) { tries + 1 } else { 1 };
+        match reach(writer, archive, &newest).await {
+            Err(failure @ Failure::Archive(ArchiveError::Missing { .. }))
+                if tries < TRIES_WITH_FILES_MISSING =>
+            {
+                failed_at = Some(newest.epoch());
+                tokio::time::sleep(backoff.next_wait(&failure)).await;
+            }
+            outcome => return outcome.map(|()| Some(newest)),
+        }
+    }
+}
+
+async fn reach(writer: &Writer, archive: &Archive, target: &Manifest) -> Result<(), Failure> {
+    let (store, epoch) = (writer.store(), target.epoch());
+    let stamp = target.lineage.stamp(epoch);
+    let is_ancestor = store.newest() == stamp || target.lineage.includes(store.newest());
+    if store.epoch().is_some_and(|stored| stored > epoch || !is_ancestor) {
+        tracing::warn!(
+            %epoch,
+            "this disk is ahead of the archive, from an abandoned history or many hours old, and \
+             is restored from nothing"
+        );
+        persist(STEP, || write(writer, Writer::disown)).await?;
+    }
+    persist(STEP, || write(writer, move |writer| writer.begin(stamp))).await?;
+    if store.epoch() != Some(epoch) {
+        let plan = persist(STEP, || archive.plan(store.slots(), store.epoch(), target)).await?;
+        let cancelled = CancellationToken::new();
+        let _cancel_on_drop = cancelled.clone().drop_guard();
+        let resources = store.resources();
+        let threads =
+            resources.cores.min((resources.memory_bytes / MEMORY_PARTS / THREAD_BYTES) as usize);
+        let (writer, archive) = (writer.clone(), archive.clone());
+        let load_all = move || {
+            let plan = plan;
+            let load = |piece| load_patiently(&writer, &archive, piece, &cancelled);
+            background::share(threads.min(plan.pieces.len()), &plan.pieces, load)
+        };
+        background::run("restore", load_all).await?;
+    }
+    let time = target.checkpoint.time();
+    let commit = move |writer: &Writer| writer.expire(time).and_then(|()| writer.commit(epoch));
+    persist(STEP, || write(writer, commit)).await
+}
+
+async fn write(
+    writer: &Writer,
+    write: impl FnOnce(&Writer) -> Result<(), StoreError> + Send + 'static,
+) -> Result<(), StoreError> {
+    let writer = writer.clone();
+    background::run("restore", move || write(&writer)).await
+}
+
+/// Each piece is retried on its own, so that an outage does not cost the pieces that are done.
+fn load_patiently(
+    writer: &Writer,
+    archive: &Archive,
+    piece: &Piece,
+    cancelled: &CancellationToken,
+) -> Result<(), Failure> {
+    let mut backoff = Backoff::new(STEP);
+    while !cancelled.is_cancelled() {
+        match load(writer, archive, piece) {
+            Ok(()) => return Ok(()),
+            Err(failure) => std::thread::sleep(backoff.after(failure)?),
+        }
+    }
+    Err(StoreError::Superseded.into())
+}
+
+fn load(writer: &Writer, archive: &Archive, piece: &Piece) -> Result<(), Failure> {
+    let mut rows = archive.read(piece);
+    if !piece.replaces && piece.bytes <= SMALL_PIECE_BYTES {
+        let mut changes = Vec::new();
+        while let Some((key, value)) = rows.next_row()? {
+            put_row(&mut changes, key, value);
+        }
+        return Ok(writer.change(piece.table, || rows_in(&changes))?);
+    }
+    let mut load = writer.load(piece.table, piece.slots.clone(), piece.replaces)?;
+    while let Some((key, value)) = rows.next_row()? {
+        load.push(key, value)?;
+    }
+    Ok(load.finish()?)
+}

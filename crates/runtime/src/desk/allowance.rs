@@ -1,0 +1,36 @@
+//! The bound on the memory of answers, whose size nobody knows when a request is let in.
+//!
+//! Admission reserves a typical size. What an answer takes beyond that comes out of a pool of its
+//! own, so that large answers never cost an ordinary request its results.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// What one answer may take. It holds its share of the pool until it is dropped.
+pub struct Allowance {
+    typical_bytes: usize,
+    extra: Mutex<OwnedSemaphorePermit>,
+}
+
+impl Allowance {
+    /// An answer may take `typical_bytes`, and draws on `pool` for any more.
+    pub fn new(typical_bytes: usize, pool: &Arc<Semaphore>) -> Arc<Allowance> {
+        let nothing = pool.clone().try_acquire_many_owned(0).expect("the pool is never closed");
+        Arc::new(Allowance { typical_bytes, extra: Mutex::new(nothing) })
+    }
+
+    /// Makes room for an answer of this size in all, if there is any.
+    #[inline]
+    pub fn covers(&self, bytes: usize) -> bool {
+        bytes <= self.typical_bytes || self.grow_to(bytes - self.typical_bytes)
+    }
+
+    fn grow_to(&self, extra_bytes: usize) -> bool {
+        let mut extra = self.extra.lock();
+        let missing = u32::try_from(extra_bytes.saturating_sub(extra.num_permits()));
+        let more = extra.semaphore().clone().try_acquire_many_owned(missing.unwrap_or(u32::MAX));
+        more.map(|more| extra.merge(more)).is_ok()
+    }
+}

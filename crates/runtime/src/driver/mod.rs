@@ -1,0 +1,204 @@
+//! The engine's thread: it gives the replica its inputs and the time, and hands out its outputs.
+//!
+//! The thread sleeps only when the replica has nothing to do. Everything that it hands out goes
+//! into a queue, so no disk, socket or client can hold it up.
+
+mod pool;
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use crossbeam_channel::{Receiver, Select, TryRecvError};
+use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop};
+use ledgerline_mesh::Mesh;
+use ledgerline_state::Store;
+use ledgerline_support::Inputs;
+use tokio::sync::oneshot;
+
+use self::pool::Pool;
+use crate::MemoryGauge;
+use crate::checkpoint::Checkpointer;
+use crate::desk::Desk;
+use crate::log::Log;
+use crate::poison::Sentry;
+
+/// A flood of inputs must not keep the replica from acting on the first of them.
+const INPUTS_PER_POLL: usize = 32;
+/// A fetch has about a thousand keys at most, so only large rows come to this.
+const LARGE_FETCH_BYTES: usize = 2 << 20;
+/// The clock can't add a deadline that means "never".
+const LONGEST_SLEEP: Duration = Duration::from_secs(60);
+
+/// Where a replica's outputs go.
+pub(crate) struct Shell {
+    pub desk: Arc<Desk>,
+    pub log: Arc<dyn Log>,
+    /// `None` for an embedded ledger.
+    pub mesh: Option<Arc<Mesh>>,
+    pub checkpointer: Checkpointer,
+    pub workers: Workers,
+    pub memory: MemoryGauge,
+}
+
+/// The threads for a replica's jobs and fetches.
+pub(crate) struct Workers {
+    urgent_jobs: Pool<Job>,
+    other_jobs: Pool<Job>,
+    fetches: Pool<Fetch>,
+    sentry: Arc<Sentry>,
+}
+
+impl Workers {
+    pub fn start(
+        cores: usize,
+        store: Arc<Store>,
+        memory: MemoryGauge,
+        sentry: Arc<Sentry>,
+        inputs: &Inputs,
+    ) -> Result<Workers> {
+        let guard = sentry.clone();
+        let run = move |job: Job| Ok(guard.run(job).map(Input::Finished));
+        let fetch = move |fetch: Fetch| {
+            let fetched = store.fetch(&fetch)?;
+            if fetched.bytes() >= LARGE_FETCH_BYTES {
+                memory.note_large_rows();
+            }
+            Ok(Some(Input::Fetched(fetched)))
+        };
+        Ok(Workers {
+            urgent_jobs: Pool::start("urgent-job", cores.min(8), inputs, run.clone())?,
+            other_jobs: Pool::start("job", cores.min(8), inputs, run)?,
+            // A fetch may wait for the disk, so there are more of these than cores.
+            fetches: Pool::start("fetch", (cores * 2).clamp(4, 16), inputs, fetch)?,
+            sentry,
+        })
+    }
+}
+
+/// Why a replica ended, if not by an error of the shell.
+pub(crate) enum Ending {
+    /// Nobody is left to ask for its reports: the node is shutting down.
+    Dismissed,
+    /// It is too far behind, and must start again from the newest checkpoint.
+    Jump,
+    /// It can't go on.
+    Stop(Stop),
+}
+
+/// One replica, and all that it is connected to.
+pub(crate) struct Driver {
+    replica: Replica,
+    started: Instant,
+    inputs: Receiver<Result<Input>>,
+    questions: Receiver<oneshot::Sender<Report>>,
+    shell: Shell,
+}
+
+impl Driver {
+    /// The replica runs for as long as `questions` has a sender. Its time must start at zero.
+    pub fn new(
+        replica: Replica,
+        inputs: Receiver<Result<Input>>,
+        questions: Receiver<oneshot::Sender<Report>>,
+        shell: Shell,
+    ) -> Driver {
+        Driver { replica, started: Instant::now(), inputs, questions, shell }
+    }
+
+    /// Drives the replica on a thread of its own. Once this returns, the shell has been dropped.
+    pub async fn run(self) -> Result<Ending> {
+        let (sender, ending) = oneshot::channel();
+        let runtime = tokio::runtime::Handle::current();
+        let drive = move || {
+            let _may_spawn_tasks = runtime.enter();
+            drop(sender.send(self.drive()));
+        };
+        let thread = std::thread::Builder::new().name("engine".into());
+        thread.spawn(drive).context("could not start the engine's thread")?;
+        ending.await.ok().context("the engine panicked. This is a bug; restart the node")?
+    }
+
+    fn drive(mut self) -> Result<Ending> {
+        let ending = self.drive_to_end();
+        self.shell.workers.sentry.note_end(&self.replica.report());
+        ending
+    }
+
+    fn drive_to_end(&mut self) -> Result<Ending> {
+        let mut has_caught_up = false;
+        loop {
+            self.shell.memory.wait_for_room();
+            for input in self.inputs.try_iter().take(INPUTS_PER_POLL) {
+                self.replica.handle(input?, self.started.elapsed());
+            }
+            while let Some(output) = self.replica.poll(self.started.elapsed()) {
+                // A fetch means that the replica is working ahead, and inputs may be more pressing.
+                let may_yield = matches!(output, Output::Fetch(_));
+                if let ControlFlow::Break(ending) = self.shell.carry_out(output) {
+                    return Ok(ending);
+                }
+                if may_yield && !self.inputs.is_empty() {
+                    break;
+                }
+            }
+            if !has_caught_up && self.replica.is_caught_up() {
+                has_caught_up = true;
+                self.shell.desk.note_caught_up();
+            }
+            match self.questions.try_recv() {
+                Ok(asker) => drop(asker.send(self.replica.report())),
+                Err(TryRecvError::Empty) => self.sleep(),
+                Err(TryRecvError::Disconnected) => return Ok(Ending::Dismissed),
+            }
+        }
+    }
+
+    /// Waits for an input, a question or the replica's deadline.
+    fn sleep(&self) {
+        if !self.inputs.is_empty() {
+            return;
+        }
+        let timeout = self.replica.deadline().saturating_sub(self.started.elapsed());
+        let mut either = Select::new();
+        either.recv(&self.inputs);
+        either.recv(&self.questions);
+        let _ = either.ready_timeout(timeout.min(LONGEST_SLEEP));
+    }
+}
+
+impl Shell {
+    fn carry_out(&self, output: Output) -> ControlFlow<Ending> {
+        match output {
+            Output::Log(command) => self.log.handle(command),
+            Output::Mesh(command) => {
+                if let Some(mesh) = &self.mesh {
+                    mesh.handle(command);
+                }
+            }
+            Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
+            Output::Job(job) => self.workers.other_jobs.run(job),
+            Output::Fetch(fetch) => self.workers.fetches.run(fetch),
+            Output::Replies(replies) => self.desk.tickets.deliver(replies),
+            Output::Posted(replies) => self.desk.posts.deliver(replies),
+            Output::Save(part) => self.checkpointer.save(part),
+            Output::Complete(epoch) => {
+                self.checkpointer.completed(epoch);
+                self.log.completed(epoch);
+                self.desk.note_complete(epoch);
+            }
+            Output::Done(mut trace) => {
+                self.desk.note_logged(trace.epoch);
+                self.log.answered(std::mem::take(&mut trace.sources));
+                // Keys are clients' data, and stay out of the log.
+                self.desk.metrics.record_sample(std::mem::take(&mut trace.sample));
+                tracing::trace!(?trace);
+                self.desk.metrics.record_epoch(&trace);
+            }
+            Output::Jump => return ControlFlow::Break(Ending::Jump),
+            Output::Stop(stop) => return ControlFlow::Break(Ending::Stop(stop)),
+        }
+        ControlFlow::Continue(())
+    }
+}

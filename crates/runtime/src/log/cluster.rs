@@ -1,0 +1,213 @@
+//! The log of a cluster: the order log on the log servers, and sources and results in Kafka.
+//!
+//! Only the order log must be there for a replica to run. Its use of Kafka begins in the
+//! background, once the brokers have answered and the topics are found safe. So an outage of Kafka
+//! delays neither a node's start nor its answers to HTTP clients.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::Result;
+use ledgerline_api::Application;
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::identity::Identity;
+use ledgerline_config::{Budget, Config};
+use ledgerline_engine::{Checkpoint, Epoch, Input, LogCommand, Results, ShardId, SourceState};
+use ledgerline_kafka_connector::KafkaLog;
+use ledgerline_support::{Alert, HeldResults, Inputs, SourceLag, Tasks, supervise};
+use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Log;
+use super::order::OrderLog;
+
+const WAITING_FOR_KAFKA: &str =
+    "it has not reached Kafka yet; start the brokers, or correct `brokers` under [kafka]";
+
+/// One replica's use of the log servers, and of Kafka if the cluster has it.
+pub struct ClusterLog {
+    order: OrderLog,
+    kafka: Option<Arc<Kafka>>,
+    _tasks: AbortOnDropHandle<()>,
+}
+
+struct Kafka {
+    started: OnceLock<KafkaLog>,
+    early: Mutex<Early>,
+    /// The sources wait once this much of their results does.
+    backlog_bytes: u64,
+    inputs: Inputs,
+}
+
+/// What the replica has asked of Kafka before that could be used.
+#[derive(Default)]
+struct Early {
+    commands: Vec<LogCommand>,
+    results_bytes: u64,
+    completed: Option<Epoch>,
+}
+
+impl ClusterLog {
+    /// Starts the work for a replica of `shard` that resumes from `checkpoint`.
+    pub async fn start(
+        (config, budget): (&Config, Budget),
+        application: &Arc<Application>,
+        identity: &Identity,
+        shard: ShardId,
+        checkpoint: &Checkpoint,
+        archive: &Archive,
+        inputs: &Inputs,
+    ) -> Result<ClusterLog> {
+        let mut tasks = Tasks::new();
+        let order = OrderLog::start(config, identity, shard, archive, inputs, &mut tasks).await?;
+        let kafka = config.kafka.clone().map(|config| {
+            let kafka = Arc::new(Kafka {
+                started: OnceLock::new(),
+                early: Mutex::default(),
+                backlog_bytes: budget.publisher().backlog_bytes,
+                inputs: inputs.clone(),
+            });
+            let (application, identity) = (application.clone(), identity.clone());
+            let (checkpoint, archive) = (checkpoint.clone(), archive.clone());
+            let shard = (shard, order.caught_up());
+            let (waiting, inputs) = (Arc::downgrade(&kafka), inputs.clone());
+            tasks.spawn(async move {
+                let log = KafkaLog::start(
+                    (&config, budget),
+                    &application,
+                    &identity,
+                    shard,
+                    &checkpoint,
+                    &archive,
+                    &inputs,
+                )
+                .await?;
+                if let Some(kafka) = waiting.upgrade() {
+                    kafka.hand_over_to(log);
+                }
+                Ok(())
+            });
+            kafka
+        });
+        Ok(ClusterLog { order, kafka, _tasks: supervise(tasks, inputs) })
+    }
+
+    fn started_kafka(&self) -> Option<&KafkaLog> {
+        self.kafka.as_ref()?.started.get()
+    }
+}
+
+impl Kafka {
+    fn hand_over_to(&self, log: KafkaLog) {
+        let mut early = self.early.lock();
+        // From here on the publisher says whether there is a backlog, and it starts without one.
+        if early.results_bytes > self.backlog_bytes {
+            self.inputs.send(Input::Backlog(false));
+        }
+        early.commands.drain(..).for_each(|command| log.handle(command));
+        early.completed.into_iter().for_each(|checkpoint| log.completed(checkpoint));
+        let _ = self.started.set(log);
+    }
+
+    fn handle(&self, command: LogCommand) {
+        let mut early = self.early.lock();
+        if let Some(log) = self.started.get() {
+            return log.handle(command);
+        }
+        match &command {
+            LogCommand::Publish { results, .. } => {
+                let of_sources = results.iter().filter(|results| !results.partition.is_posted());
+                early.results_bytes += of_sources.map(Results::bytes).sum::<usize>() as u64;
+                if early.results_bytes > self.backlog_bytes {
+                    self.inputs.send(Input::Backlog(true));
+                }
+            }
+            // While a sibling uses Kafka these come without end. Only the newest of each matters.
+            LogCommand::Follow { partition, .. } | LogCommand::Pause(partition) => {
+                let follows = matches!(command, LogCommand::Follow { .. });
+                early.commands.retain(|earlier| match earlier {
+                    LogCommand::Follow { partition: same, .. } => same != partition || !follows,
+                    LogCommand::Pause(same) => same != partition,
+                    _ => true,
+                });
+            }
+            LogCommand::PublishedElsewhere(_) => return,
+            _ => {}
+        }
+        early.commands.push(command);
+    }
+
+    fn completed(&self, checkpoint: Epoch) {
+        let mut early = self.early.lock();
+        match self.started.get() {
+            Some(log) => log.completed(checkpoint),
+            None => early.note_completed(checkpoint),
+        }
+    }
+}
+
+impl Early {
+    /// Drops the posted events' results that the publisher can recall from the checkpoint. Each
+    /// partition's newest stay, as they tell the publisher how many there are.
+    fn note_completed(&mut self, checkpoint: Epoch) {
+        self.completed = Some(checkpoint);
+        let mut has_newer = BTreeSet::new();
+        for command in self.commands.iter_mut().rev() {
+            let LogCommand::Publish { results, .. } = command else { continue };
+            results.reverse();
+            results.retain(|it| {
+                has_newer.insert(it.partition) || !it.partition.is_posted() || it.epoch > checkpoint
+            });
+            results.reverse();
+        }
+        self.commands
+            .retain(|it| !matches!(it, LogCommand::Publish { results, .. } if results.is_empty()));
+    }
+}
+
+impl Log for ClusterLog {
+    fn handle(&self, command: LogCommand) {
+        match command {
+            LogCommand::ReadLog { lane, offset } => self.order.read(lane, offset),
+            LogCommand::Append { lane, batch } => {
+                self.order.append(lane, batch);
+                self.started_kafka().into_iter().for_each(KafkaLog::note_cut);
+            }
+            other => self.kafka.iter().for_each(|kafka| kafka.handle(other.clone())),
+        }
+    }
+
+    fn completed(&self, checkpoint: Epoch) {
+        self.kafka.iter().for_each(|kafka| kafka.completed(checkpoint));
+    }
+
+    fn retire(&self, oldest_kept: &Checkpoint) {
+        self.order.retire(oldest_kept);
+    }
+
+    fn answered(&self, sources: Vec<SourceState>) {
+        if let Some(kafka) = self.started_kafka() {
+            kafka.answered(sources);
+        }
+    }
+
+    fn lag(&self) -> Vec<SourceLag> {
+        self.started_kafka().map(KafkaLog::lag).unwrap_or_default()
+    }
+
+    fn alerts(&self) -> Vec<Alert> {
+        self.order
+            .alerts()
+            .chain(self.started_kafka().into_iter().flat_map(KafkaLog::alerts))
+            .collect()
+    }
+
+    fn held_results(&self) -> Vec<HeldResults> {
+        self.started_kafka().map(KafkaLog::held_results).unwrap_or_default()
+    }
+
+    fn problem(&self) -> Option<String> {
+        let started = self.kafka.as_ref()?.started.get();
+        started.map_or_else(|| Some(WAITING_FOR_KAFKA.into()), KafkaLog::problem)
+    }
+}

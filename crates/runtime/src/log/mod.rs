@@ -1,0 +1,53 @@
+//! The sources, the order log and the results, as one thing that a replica gives commands to.
+//!
+//! A cluster keeps its order log on log servers, and the other two in Kafka. The embedded ledger has
+//! no sources, keeps its order log in local files, and hands results only to their clients.
+
+pub mod cluster;
+pub mod embedded;
+pub mod order;
+
+use ledgerline_engine::{Checkpoint, Epoch, LogCommand, SourceState};
+use ledgerline_support::{Alert, HeldResults, SourceLag};
+
+/// One replica's sources, order log and publisher. It answers through [`Inputs`](ledgerline_support::Inputs),
+/// and stops when it is dropped. None of its methods may block.
+pub trait Log: Send + Sync {
+    /// Carries out a command of the replica.
+    fn handle(&self, command: LogCommand);
+
+    /// Why posted events should be turned away at once, if the order log is known to take none.
+    fn refusal(&self) -> Option<String> {
+        None
+    }
+
+    /// Says that a checkpoint is complete, so that the results up to it need not stay in memory.
+    fn completed(&self, _checkpoint: Epoch) {}
+
+    /// Deletes, in the background, what the order log holds before `oldest_kept`. No node will
+    /// ever start from an older checkpoint. Failing to delete is not an error.
+    fn retire(&self, oldest_kept: &Checkpoint);
+
+    /// Says how far the source partitions have results.
+    fn answered(&self, _sources: Vec<SourceState>) {}
+
+    /// How far the replica is behind each source, if those are kept elsewhere.
+    fn lag(&self) -> Vec<SourceLag> {
+        Vec::new()
+    }
+
+    /// What is wrong with single partitions or servers, while the rest of the ledger goes on.
+    fn alerts(&self) -> Vec<Alert> {
+        Vec::new()
+    }
+
+    /// The results partitions that wait for an operator's release. Each has an alert too.
+    fn held_results(&self) -> Vec<HeldResults> {
+        Vec::new()
+    }
+
+    /// What keeps it from making progress at the moment, with the cure, for `status`.
+    fn problem(&self) -> Option<String> {
+        None
+    }
+}

@@ -1,0 +1,181 @@
+//! A replica's use of the order log on the log servers.
+//!
+//! Appending is best effort, because the engine repeats what does not show up and skips what shows
+//! up twice. Only reading says that a batch is durable: a log server hands out a record only once a
+//! majority of its lane's group has fsynced it.
+
+mod migrate;
+mod packing;
+mod reader;
+mod recover;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use futures::future::join_all;
+use ledgerline_checkpoints::{Archive, OrderLogOrigin, patiently};
+use ledgerline_config::Config;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Checkpoint, LaneId, ShardId};
+use ledgerline_order_log::{Client, Plan};
+use ledgerline_support::{Alert, CaughtUp, Inputs, Tasks};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+pub use self::migrate::migrate;
+use self::packing::{Packer, Unpacker};
+use self::reader::Reader;
+pub use self::recover::{Recovery, recover};
+
+/// Far more than a replica has in flight. It appends again whatever is dropped.
+const MAX_QUEUED_BATCHES: usize = 32;
+/// How long to wait for every log server of a new ledger before saying which are missing.
+const CREATE_PATIENCE: Duration = Duration::from_secs(5);
+const CREATE_RETRY: Duration = Duration::from_millis(200);
+const PROBE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The lanes of one shard.
+pub struct OrderLog {
+    client: Client,
+    lanes: BTreeMap<LaneId, Lane>,
+    caught_up: CaughtUp,
+    /// For each of those lanes, the log servers' offset before which nothing is needed.
+    retired: watch::Sender<Vec<(LaneId, i64)>>,
+}
+
+struct Lane {
+    base_offset: i64,
+    appends: mpsc::Sender<Bytes>,
+    reads: mpsc::UnboundedSender<i64>,
+}
+
+impl OrderLog {
+    /// Starts the work for a replica of `shard`. For a new ledger, this first waits for every log
+    /// server, and creates the lanes.
+    pub(super) async fn start(
+        config: &Config,
+        identity: &Identity,
+        shard: ShardId,
+        archive: &Archive,
+        inputs: &Inputs,
+        tasks: &mut Tasks,
+    ) -> Result<OrderLog> {
+        let client = config.log_client(identity.ledger)?;
+        let origin = find_or_create(&client, config, identity, archive).await?;
+        let caught_up = CaughtUp::new(identity.layout.lanes);
+        let lanes = identity.layout.lanes_of(shard).map(|id| {
+            let base_offset = origin.base_offsets[usize::from(id.0)];
+            let (appends, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
+            // A replica asks again only once it has its answer, which bounds this queue.
+            let (reads, requests) = mpsc::unbounded_channel();
+            let (client, inputs, caught_up) = (client.clone(), inputs.clone(), caught_up.clone());
+            tasks.spawn(append_packed(client.clone(), id, batches));
+            tasks.spawn(Reader { client, lane: id, base_offset, inputs, caught_up }.run(requests));
+            (id, Lane { base_offset, appends, reads })
+        });
+        let lanes = lanes.collect();
+        let retired = watch::Sender::default();
+        tasks.spawn(trim_retired(client.clone(), retired.subscribe()));
+        Ok(OrderLog { client, lanes, caught_up, retired })
+    }
+
+    pub(super) fn append(&self, lane: LaneId, batch: Bytes) {
+        let _dropped_if_full = self.lanes[&lane].appends.try_send(batch);
+    }
+
+    pub(super) fn read(&self, lane: LaneId, offset: i64) {
+        let _ = self.lanes[&lane].reads.send(offset);
+    }
+
+    pub(super) fn retire(&self, oldest_kept: &Checkpoint) {
+        let ours = oldest_kept.lanes.iter().filter_map(|state| {
+            Some((state.lane, state.log_offset - self.lanes.get(&state.lane)?.base_offset))
+        });
+        self.retired.send_replace(ours.filter(|(_, offset)| *offset > 0).collect());
+    }
+
+    pub(super) fn caught_up(&self) -> CaughtUp {
+        self.caught_up.clone()
+    }
+
+    pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
+        self.client.problems().into_iter().map(|message| Alert {
+            kind: "order_log".into(),
+            subject: "log servers".into(),
+            message,
+        })
+    }
+}
+
+async fn find_or_create(
+    client: &Client,
+    config: &Config,
+    identity: &Identity,
+    archive: &Archive,
+) -> Result<OrderLogOrigin> {
+    let lanes = identity.layout.lanes;
+    loop {
+        if let Some(origin) = patiently(|| archive.order_log_origin()).await? {
+            return Ok(origin);
+        }
+        if let Some(topic) = identity.order_log_topic() {
+            bail!(
+                "this ledger was created by Ledgerline 0.1, and its order log is still in the Kafka \
+                 topic `{topic}`. Run `order-log migrate` to move it to the log servers"
+            );
+        }
+        let plan = Plan { group_size: config.log_replication(), lanes };
+        match client.create(&plan, CREATE_PATIENCE).await {
+            Ok(()) => {
+                let origin = OrderLogOrigin { base_offsets: vec![0; lanes.into()] };
+                return patiently(|| archive.mark_order_log(&origin)).await;
+            }
+            Err(error) => tracing::warn!("waiting to create the order log: {error}"),
+        }
+        tokio::time::sleep(CREATE_RETRY).await;
+    }
+}
+
+/// Fails if anything listens at a node's HTTP address, as even a paused node does.
+async fn require_stopped_nodes(config: &Config) -> Result<()> {
+    let probes = config.nodes.iter().map(async |node| {
+        let connected = timeout(PROBE_PATIENCE, TcpStream::connect(&node.http)).await;
+        matches!(connected, Ok(Ok(_))).then_some(node.name.as_str())
+    });
+    let running: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+    ensure!(running.is_empty(), "stop every node first; these still run: {}", running.join(", "));
+    Ok(())
+}
+
+/// Compresses off the engine's thread, and keeps the batches in order.
+async fn append_packed(
+    client: Client,
+    lane: LaneId,
+    mut batches: mpsc::Receiver<Bytes>,
+) -> Result<()> {
+    let mut packer = Packer::default();
+    while let Some(batch) = batches.recv().await {
+        client.append(lane.0, packer.pack(&batch));
+    }
+    Ok(())
+}
+
+/// A trim that fails is made good by the next one.
+async fn trim_retired(
+    client: Client,
+    mut retired: watch::Receiver<Vec<(LaneId, i64)>>,
+) -> Result<()> {
+    while retired.changed().await.is_ok() {
+        let lanes = retired.borrow_and_update().clone();
+        let trims = lanes.into_iter().map(async |(lane, offset)| {
+            if let Err(error) = client.trim(lane.0, offset).await {
+                tracing::warn!("the retired records of lane {lane} stay for now: {error}");
+            }
+        });
+        join_all(trims).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! Answers a replica's requests to read one lane.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use ledgerline_engine::{Input, LaneId};
+use ledgerline_order_log::{Client, ReadError, Records};
+use ledgerline_support::{CaughtUp, Inputs};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::Unpacker;
+
+/// How often a replica that needs trimmed records says so, while it waits for its state sync.
+const TRIMMED_RETRY: Duration = Duration::from_secs(5);
+
+pub(super) struct Reader {
+    pub client: Client,
+    pub lane: LaneId,
+    /// What is added to the log servers' offsets to give the engine's.
+    pub base_offset: i64,
+    pub inputs: Inputs,
+    pub caught_up: CaughtUp,
+}
+
+impl Reader {
+    /// Gives one answer to each offset that is asked for. Ends with an error if the log has lost
+    /// records.
+    pub async fn run(self, mut requests: UnboundedReceiver<i64>) -> Result<()> {
+        let (lane, mut unpacker) = (self.lane, Unpacker::default());
+        // The open stream, the offset that it goes on from, and whether that is the lane's end.
+        let mut open = None;
+        while let Some(offset) = requests.recv().await {
+            let (mut stream, _, at_end) = (open.take().filter(|(_, next, _)| *next == offset))
+                .unwrap_or_else(|| (self.stream_from(offset), offset, false));
+            self.caught_up.set(lane, at_end);
+            let Records { records, at_end } = self.next(&mut stream, offset).await?;
+            self.caught_up.set(lane, false);
+            let records: Vec<_> = (records.into_iter())
+                .map(|(offset, record)| (offset + self.base_offset, unpacker.unpack(record)))
+                .collect();
+            open = Some((stream, records.last().map_or(offset, |(last, _)| last + 1), at_end));
+            self.inputs.send(Input::Log { lane, records, at_end });
+        }
+        Ok(())
+    }
+
+    /// A checkpoint from before the base needs all that the log servers hold.
+    fn stream_from(&self, offset: i64) -> ledgerline_order_log::Reader {
+        self.client.read(self.lane.0, (offset - self.base_offset).max(0))
+    }
+
+    async fn next(
+        &self,
+        stream: &mut ledgerline_order_log::Reader,
+        offset: i64,
+    ) -> Result<Records> {
+        loop {
+            match stream.next().await {
+                Ok(records) => return Ok(records),
+                Err(error @ ReadError::Trimmed { .. }) => {
+                    self.caught_up.set(self.lane, false);
+                    tracing::info!("waiting to learn of a newer checkpoint: {error}");
+                    tokio::time::sleep(TRIMMED_RETRY).await;
+                    *stream = self.stream_from(offset);
+                }
+                Err(error @ ReadError::Lost { .. }) => bail!(
+                    "the order log has lost records that this ledger has used: {error}. Bring back \
+                     the log servers' disks. Failing that, follow \"Losing a majority\" in \
+                     docs/order-log.md"
+                ),
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Going on after a lane has lost a majority of its log servers' disks.
+//!
+//! The best copy that is left may lack batches that were run. Their events would be ordered anew,
+//! and could get other results than those that are out. So the ledger is halted first, and may start
+//! again only if the recovered log reaches as far as every published result and uploaded checkpoint.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use ledgerline_api::Application;
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::Config;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Chain, Checkpoint, Epoch, LaneId};
+use ledgerline_kafka_connector::published_epochs;
+use ledgerline_order_log::{Client, ReadError, Recovered};
+use tokio::time::timeout;
+
+use super::{Unpacker, require_stopped_nodes};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const HALT_REASON: &str = "`order-log recover` has not found the order log to cover every \
+    published result. Run it again. If it says that results are not covered, do not start this \
+    ledger: follow \"Starting over\" in docs/operations.md";
+
+/// What became of a recovery after which the ledger may start.
+pub struct Recovery {
+    /// The lanes that had no majority.
+    pub lanes: Vec<Recovered>,
+    /// The last epoch of which every lane has its batch.
+    pub epoch: Epoch,
+}
+
+/// Makes the lanes without a majority go on from their best copies. The ledger stays halted unless
+/// this succeeds.
+pub async fn recover(
+    config: &Config,
+    application: &Application,
+    archive: &Archive,
+) -> Result<Recovery> {
+    let identity = archive.current_identity().await?;
+    let origin = archive.order_log_origin().await?.context("the order log was never created")?;
+    let client = config.log_client(identity.ledger)?;
+    require_stopped_nodes(&identity.configure(config)).await?;
+    archive.halt(HALT_REASON).await?;
+    let lanes = client.recover_accepting_data_loss(PATIENCE).await?;
+
+    let checkpoint = archive.newest_manifest().await?.checkpoint;
+    let ends = identity.layout.all_lanes().zip(origin.base_offsets).map(|(lane, base_offset)| {
+        last_epoch(
+            &client,
+            Chain::after(identity.ledger, &checkpoint, lane),
+            &checkpoint,
+            (lane, base_offset),
+        )
+    });
+    let ends = timeout(PATIENCE, try_join_all(ends)).await.context("a lane cannot be read")??;
+    let epoch = ends.into_iter().min().expect("there is a lane");
+    let needed = newest_epoch_out(config, application, &identity, archive).await?;
+    ensure!(
+        needed <= epoch,
+        "the recovered order log is whole only up to epoch {epoch}, and results or tables of epoch \
+         {needed} are out. Going on could contradict them, so the ledger stays halted. The tables \
+         of epoch {} are safe: follow \"Starting over\" in docs/operations.md",
+        checkpoint.epoch,
+    );
+    archive.lift_halt(HALT_REASON).await?;
+    Ok(Recovery { lanes, epoch })
+}
+
+async fn last_epoch(
+    client: &Client,
+    mut chain: Chain,
+    checkpoint: &Checkpoint,
+    (lane, base_offset): (LaneId, i64),
+) -> Result<Epoch> {
+    let from = checkpoint.lanes[usize::from(lane.0)].log_offset - base_offset;
+    let (mut reader, mut unpacker) = (client.read(lane.0, from.max(0)), Unpacker::default());
+    loop {
+        let read = match reader.next().await {
+            Err(ReadError::Lost { .. }) => bail!(
+                "the best copy of lane {lane} ends before the newest checkpoint, so the ledger stays \
+                 halted. The tables of epoch {} are safe: follow \"Starting over\" in \
+                 docs/operations.md",
+                checkpoint.epoch
+            ),
+            read => read?,
+        };
+        for (_, record) in read.records {
+            chain.accept(&unpacker.unpack(record))?;
+        }
+        if read.at_end {
+            return Ok(chain.epoch());
+        }
+    }
+}
+
+/// The newest epoch of which a result is in Kafka, or a shard's tables are in the checkpoint store.
+async fn newest_epoch_out(
+    config: &Config,
+    application: &Application,
+    identity: &Identity,
+    archive: &Archive,
+) -> Result<Epoch> {
+    let mut epochs: Vec<_> = archive.uploaded_parts().await?.into_iter().map(|it| it.1).collect();
+    if let Some(kafka) = &config.kafka {
+        let published = timeout(PATIENCE, published_epochs(kafka, application, identity)).await;
+        epochs.extend(published.context("Kafka does not say what is published")??.into_values());
+    }
+    Ok(epochs.into_iter().max().unwrap_or_default())
+}

@@ -1,0 +1,103 @@
+//! The metrics that are read off a node's status when Prometheus asks.
+
+use std::sync::atomic::AtomicU64;
+
+use ledgerline_support::{Alert, SourceLag};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use super::{PREFIX, label};
+use crate::status::{Activity, Status};
+
+type Labels = Vec<(&'static str, String)>;
+type Gauges = Family<Labels, Gauge<f64, AtomicU64>>;
+
+pub(super) fn readings(status: &Status) -> Registry {
+    let mut registry = Registry::with_prefix(PREFIX);
+    add_state(status, &mut registry);
+    add_activity(&status.activity, &mut registry);
+    add_sources(&status.sources, &mut registry);
+    add_alerts(&status.alerts, &mut registry);
+    let node = Gauges::default();
+    let labels = vec![("node", label(&status.name)), ("shard", status.shard.to_string())];
+    node.get_or_create(&labels).set(1.0);
+    registry.register("node", "Always 1; names the node and its shard", node);
+    registry
+}
+
+fn add_state(status: &Status, registry: &mut Registry) {
+    let mut gauge = |name: &str, help: &str, value: u64| {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    };
+    gauge("ready", "Whether the node keeps up and has no problem", status.is_ready().into());
+    if let Some(engine) = &status.engine {
+        let behind = engine.begun.0.saturating_sub(engine.done.0);
+        let age_seconds = status.activity.checkpoint_age_ms / 1000;
+        gauge("done_epoch", "All duties up to this epoch are done", engine.done.0);
+        gauge("begun_epoch", "The newest epoch known to have begun", engine.begun.0);
+        gauge("replica_lag_epochs", "Epochs that have begun and are not done here", behind);
+        gauge("waiting_seconds", "How long the oldest of them is open", engine.waiting_ms / 1000);
+        gauge("complete_epoch", "The newest complete checkpoint", engine.complete.0);
+        gauge("checkpoint_age_seconds", "The time since the node learned of it", age_seconds);
+        gauge("stored_epoch", "The checkpoint that the local store holds", engine.stored.0);
+        gauge("holding", "Whether new events are held back", engine.holding.into());
+        gauge("unsaved_bytes", "What is kept for want of a checkpoint", engine.unsaved_bytes);
+        gauge("queued_events", "Events read but not yet ordered", engine.queued_events);
+        gauge("remembered_keys", "Keys of posted requests in memory", engine.remembered_keys);
+        gauge("unpublished_posted", "Posted events not yet in Kafka", engine.unpublished_posted);
+    }
+    if let Some(store) = &status.store {
+        let tables = || store.tables.iter();
+        gauge("store_disk_bytes", "The tables on disk", tables().map(|it| it.disk_bytes).sum());
+        gauge("store_cache_bytes", "The read cache", tables().map(|it| it.cache_bytes).sum());
+        gauge("store_fetched_keys", "Keys fetched since the start", store.fetched_keys);
+        gauge("store_missed_keys", "Those of them that the cache lacked", store.missed_keys);
+    }
+    if let Some(mesh) = &status.mesh {
+        gauge("unreachable_peers", "Peers with no connection", mesh.unreachable.len() as u64);
+        gauge("mesh_queued_bytes", "What waits to be sent to peers", mesh.queued_bytes);
+        gauge("mesh_kept_bytes", "Data kept in memory for peers", mesh.kept_bytes);
+        gauge("mesh_spilled_bytes", "Data kept on disk for peers", mesh.spilled_bytes);
+    }
+}
+
+fn add_activity(activity: &Activity, registry: &mut Registry) {
+    let rejections = Family::<Labels, Counter>::default();
+    for (reason, count) in &activity.rejections {
+        rejections.get_or_create(&vec![("reason", reason.clone())]).inc_by(*count);
+    }
+    registry.register("rejections", "Rejected events of this shard's lanes", rejections);
+
+    let shares = Gauges::default();
+    for hot in &activity.hot_keys {
+        let labels = vec![("table", hot.table.clone()), ("key", label(&hot.key))];
+        shares.get_or_create(&labels).set(hot.share);
+    }
+    registry.register("hot_key_share", "The share of recent events that write a key", shares);
+}
+
+fn add_alerts(alerts: &[Alert], registry: &mut Registry) {
+    let raised = Gauges::default();
+    for Alert { kind, subject, .. } in alerts {
+        raised.get_or_create(&vec![("kind", kind.clone()), ("subject", label(subject))]).set(1.0);
+    }
+    registry.register("alert", "1 for each alert that `status` shows for this node", raised);
+}
+
+fn add_sources(sources: &[SourceLag], registry: &mut Registry) {
+    let mut gauges = |name: &str, help: &str, read: &dyn Fn(&SourceLag) -> Option<f64>| {
+        let family = Gauges::default();
+        for (topic, value) in sources.iter().filter_map(|it| Some((&it.topic, read(it)?))) {
+            family.get_or_create(&vec![("topic", topic.clone())]).set(value);
+        }
+        registry.register(name, help, family);
+    };
+    let seconds = |ms: u64| ms as f64 / 1000.0;
+    gauges("source_lag_events", "Events without a result", &|it| Some(it.lag_events as f64));
+    gauges("source_lag_seconds", "The age of the oldest of them", &|it| Some(seconds(it.lag_ms)));
+    gauges("source_retention_headroom_seconds", "The time until Kafka may delete it", &|it| {
+        it.retention_headroom_ms.map(seconds)
+    });
+}

@@ -1,0 +1,245 @@
+//! Guarding one replica's calls of the application.
+//!
+//! Before a call, its thread stores a few words that only it writes, with no lock and no clock.
+//! Others read them once a second, or when the process crashes.
+
+use std::cell::{Cell, OnceCell};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use anyhow::Result;
+use ledgerline_api::Application;
+use ledgerline_checkpoints::{self as archive, Archive};
+use ledgerline_engine::{Call, CallId, Finished, Guard, Job, Report, Ruling};
+use parking_lot::Mutex;
+
+use super::crash::{self, NoteFile, SignalStack};
+use super::suspect::{Cause, Exhibit, Glimpse, Scope, Suspect, WORDS};
+use super::{PATIENCE_TICKS, Quarantine, TICK};
+
+/// What a replica runs, and where its cases are.
+pub struct Tenure {
+    pub ledger: u64,
+    pub era: u32,
+    pub application: Arc<Application>,
+    pub archive: Archive,
+}
+
+pub struct Sentry {
+    quarantine: Arc<Quarantine>,
+    tenure: Tenure,
+    pub(super) notes: NoteFile,
+    scope: Scope,
+    /// How many cases there were when the replica started. Its peers must know of as many.
+    pub cases: usize,
+    /// They never change: other rulings take another replica.
+    rulings: BTreeMap<CallId, Ruling>,
+    watched: Mutex<Vec<Watched>>,
+}
+
+/// Where one thread shows its call. It shares no cache line with another's.
+#[derive(Default)]
+#[repr(align(128))]
+struct Slot {
+    /// Counts the starts and ends of calls, so it is odd during one.
+    steps: AtomicU64,
+    glimpse: [AtomicU64; WORDS],
+    /// The value of `steps` during the last call that was suspected.
+    suspected: AtomicU64,
+}
+
+impl Slot {
+    fn glimpse(&self) -> Glimpse {
+        Glimpse(self.glimpse.each_ref().map(|word| word.load(Relaxed)))
+    }
+}
+
+/// A slot as the watchdog last saw it.
+struct Watched {
+    slot: Arc<Slot>,
+    thread: ThreadId,
+    steps: u64,
+    ticks: u32,
+}
+
+/// A suspected call, and the thread that is in it.
+pub(super) struct Hang {
+    pub suspect: Suspect<'static>,
+    slot: Arc<Slot>,
+    thread: ThreadId,
+    steps: u64,
+}
+
+impl Hang {
+    pub fn lasts(&self) -> bool {
+        self.slot.steps.load(Acquire) == self.steps
+    }
+
+    /// A thread cannot be ended from outside, so this one gets only the CPU that no other wants.
+    pub fn abandon(self) {
+        if self.lasts() {
+            let call = self.suspect.call();
+            tracing::warn!("a thread stays in event {call}; restart this node when it suits you");
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::setpriority_process(self.thread, 19);
+        }
+    }
+}
+
+type ThreadId = Option<rustix::process::Pid>;
+
+fn this_thread() -> ThreadId {
+    #[cfg(target_os = "linux")]
+    return Some(rustix::thread::gettid());
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
+impl Sentry {
+    pub(super) fn new(
+        quarantine: Arc<Quarantine>,
+        tenure: Tenure,
+        dir: &Path,
+        (scope, cases): (Scope, usize),
+        rulings: BTreeMap<CallId, Ruling>,
+    ) -> Result<Sentry> {
+        let (notes, watched) = (NoteFile::new(dir)?, Mutex::default());
+        Ok(Sentry { quarantine, tenure, notes, scope, cases, rulings, watched })
+    }
+
+    /// Runs a job, unless it comes to a call that is held. The thread must serve no other replica.
+    pub fn run(&self, job: Job) -> Option<Finished> {
+        thread_local!(static OWN: OnceCell<(Arc<Slot>, SignalStack)> = const { OnceCell::new() });
+        OWN.with(|own| {
+            let (slot, _) = own.get_or_init(|| {
+                let (slot, thread) = (Arc::<Slot>::default(), this_thread());
+                self.watched.lock().push(Watched {
+                    slot: slot.clone(),
+                    thread,
+                    steps: 0,
+                    ticks: 0,
+                });
+                (slot, SignalStack::install())
+            });
+            let post = Post { sentry: self, slot, is_fenced: Cell::new(false) };
+            crash::noting(&post, || job.run_guarded(&post)).filter(|_| !post.is_fenced.get())
+        })
+    }
+
+    /// The replica has ended, with this as its last report.
+    pub fn note_end(&self, report: &Report) {
+        self.quarantine.state.lock().before.extend(report);
+    }
+
+    pub(super) fn archive(&self) -> &Archive {
+        &self.tenure.archive
+    }
+
+    /// Whether there is a new case, or a call that this replica holds may go on.
+    pub(super) fn is_outdated(&self, cases: usize, rulings: &BTreeMap<CallId, Ruling>) -> bool {
+        let is_lifted = |(call, own): (&CallId, &Ruling)| rulings.get(call) != Some(own);
+        cases != self.cases || self.rulings.iter().any(is_lifted)
+    }
+
+    /// Takes the watchdog's next look, and returns the calls that have now lasted too long.
+    pub(super) fn find_hangs(&self) -> Vec<Hang> {
+        let look = |watched: &mut Watched| {
+            let (steps, glimpse) = (watched.slot.steps.load(Acquire), watched.slot.glimpse());
+            let is_same = std::mem::replace(&mut watched.steps, steps) == steps && steps % 2 == 1;
+            watched.ticks = if is_same { watched.ticks.saturating_add(1) } else { 0 };
+            (watched.ticks == PATIENCE_TICKS).then(|| {
+                watched.slot.suspected.store(steps, Relaxed);
+                let suspect = self.suspect(Cause::Hang, glimpse).into_owned();
+                tracing::error!("{suspect}");
+                Hang { suspect, slot: watched.slot.clone(), thread: watched.thread, steps }
+            })
+        };
+        self.watched.lock().iter_mut().filter_map(look).collect()
+    }
+
+    fn suspect(&self, cause: Cause, glimpse: Glimpse) -> Suspect<'_> {
+        let streams = self.tenure.application.streams();
+        let stream = streams.get(usize::from(glimpse.origin().0.stream.0));
+        let stream = stream.map_or("", |stream| &stream.name).into();
+        Suspect { cause, stream, glimpse, scope: self.scope, cases: self.cases }
+    }
+
+    #[cold]
+    fn hold(&self, call: &Call) {
+        let held = self.suspect(Cause::Held, Glimpse::of(call)).into_owned();
+        let exhibit = Exhibit::of(call, self.tenure.application.version());
+        let mut state = self.quarantine.state.lock();
+        // A job can outlast its replica, and must not speak for the next.
+        if state.fence == self.cases {
+            let known = state.suspects().find(|suspect| suspect.call() == call.id);
+            tracing::warn!("holding an event back: {}", known.unwrap_or(&held));
+            state.held.insert(call.id, (held, exhibit));
+        }
+    }
+
+    /// A call that is merely slow can fail a trial. So its outcome leaves this thread only once
+    /// the checkpoint store says that it has one. Returns whether a case has been opened meanwhile,
+    /// whose command may have looked before that, or have given this node up.
+    #[cold]
+    fn note_finished(&self, call: CallId) -> bool {
+        tracing::info!("the application has returned from event {call} after all");
+        let note = async || {
+            self.archive().note_finished(call).await?;
+            self.archive().cases(&[]).await
+        };
+        loop {
+            match archive::block_on(note()) {
+                Ok(cases) => return cases.len() != self.cases,
+                Err(error) => tracing::warn!("event {call} waits until that is recorded: {error}"),
+            }
+            std::thread::sleep(TICK);
+        }
+    }
+}
+
+/// One thread's guard.
+pub(super) struct Post<'a> {
+    pub sentry: &'a Sentry,
+    slot: &'a Slot,
+    /// Whether the job has found that its replica is behind a fence, so that nothing may come of it.
+    is_fenced: Cell<bool>,
+}
+
+impl Post<'_> {
+    /// The call that the thread is in, if any.
+    pub fn culprit(&self) -> Option<Suspect<'_>> {
+        let is_calling = self.slot.steps.load(Acquire) % 2 == 1;
+        is_calling.then(|| self.sentry.suspect(Cause::Crash, self.slot.glimpse()))
+    }
+}
+
+impl Guard for Post<'_> {
+    fn enter(&self, call: &Call) -> Ruling {
+        let Post { sentry, slot, .. } = self;
+        let ruling = sentry.rulings.get(&call.id).copied().unwrap_or(Ruling::Run);
+        match ruling {
+            Ruling::Run => {
+                let words = slot.glimpse.iter().zip(Glimpse::of(call).0);
+                words.for_each(|(word, value)| word.store(value, Relaxed));
+                slot.steps.store(slot.steps.load(Relaxed) + 1, Release);
+            }
+            Ruling::Hold => sentry.hold(call),
+            Ruling::Reject => {}
+        }
+        ruling
+    }
+
+    fn leave(&self) {
+        let steps = self.slot.steps.load(Relaxed);
+        self.slot.steps.store(steps + 1, Release);
+        if self.slot.suspected.load(Relaxed) == steps
+            && self.sentry.note_finished(self.slot.glimpse().call())
+        {
+            self.is_fenced.set(true);
+            self.sentry.quarantine.prompt.notify_one();
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Describing a call of the application: briefly for people, and in full for a trial.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use ledgerline_api::Application;
+use ledgerline_api::erased::{Declaration, Effects, Payload, StreamId};
+use ledgerline_checkpoints::{Case, Finding};
+use ledgerline_engine::{Call, CallId, CallKind, Epoch, Partition};
+use serde::{Deserialize, Serialize};
+
+/// The ledger, era and build under which a call was made. A suspicion holds for no others.
+pub(super) type Scope = (u64, u32, u64);
+
+const FIELDS: usize = 6;
+const SHOWN_BYTES: usize = 80;
+pub(super) const WORDS: usize = FIELDS + SHOWN_BYTES / 8;
+
+/// A call's name, its event's origin and the event's first bytes, as words that can be shared
+/// without a lock.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Glimpse(pub [u64; WORDS]);
+
+impl Glimpse {
+    #[inline]
+    pub fn of(&Call { id, partition, offset, event, .. }: &Call) -> Glimpse {
+        let (declares, batch) = match id.kind {
+            CallKind::Declare { batch } => (1, batch),
+            CallKind::Apply => (0, 0),
+        };
+        let mut start = [0; SHOWN_BYTES];
+        let shown = event.len().min(SHOWN_BYTES);
+        start[..shown].copy_from_slice(&event[..shown]);
+        let source = u64::from(partition.stream.0) << 32 | u64::from(partition.index);
+        let shape = (event.len() as u64) << 1 | declares;
+        let fields = [id.epoch.0, id.position, batch, shape, source, offset.cast_unsigned()];
+        let start = start.as_chunks().0;
+        let word = |index: usize| match index.checked_sub(FIELDS) {
+            None => fields[index],
+            Some(index) => u64::from_le_bytes(start[index]),
+        };
+        Glimpse(std::array::from_fn(word))
+    }
+
+    pub fn call(self) -> CallId {
+        let [epoch, position, batch, shape, ..] = self.0;
+        let kind = if shape & 1 == 1 { CallKind::Declare { batch } } else { CallKind::Apply };
+        CallId { epoch: Epoch(epoch), position, kind }
+    }
+
+    pub fn origin(self) -> (Partition, i64) {
+        let [_, _, _, _, source, offset, ..] = self.0;
+        let partition = Partition { stream: StreamId((source >> 32) as u16), index: source as u32 };
+        (partition, offset.cast_signed())
+    }
+
+    /// The event's length, and its first bytes.
+    fn payload(self) -> (usize, Vec<u8>) {
+        let [_, _, _, shape, _, _, start @ ..] = self.0;
+        let bytes = (shape >> 1) as usize;
+        (bytes, start.into_iter().flat_map(u64::to_le_bytes).take(bytes).collect())
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Cause {
+    Hang,
+    Crash,
+    /// This node has only held it.
+    Held,
+}
+
+/// A call that may be poison. Making and showing one allocates nothing, so a crash can do both.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Suspect<'a> {
+    pub(super) cause: Cause,
+    pub(super) stream: Cow<'a, str>,
+    pub(super) glimpse: Glimpse,
+    pub(super) scope: Scope,
+    /// How many cases its replica knew of.
+    pub(super) cases: usize,
+}
+
+impl Suspect<'_> {
+    pub(super) fn call(&self) -> CallId {
+        self.glimpse.call()
+    }
+
+    pub(super) fn into_owned(self) -> Suspect<'static> {
+        Suspect { stream: self.stream.into_owned().into(), ..self }
+    }
+
+    /// Whether it has been rejected, or found healthy since it was suspected.
+    pub(super) fn is_judged(&self, cases: &[Case]) -> bool {
+        let mut own = cases.iter().enumerate().filter(|(_, case)| case.call == self.call());
+        own.any(|(number, case)| match case.finding {
+            Some(Finding::Poison) => true,
+            Some(Finding::Healthy) => number >= self.cases,
+            Some(Finding::Withdrawn) | None => false,
+        })
+    }
+
+    /// The description for `status`. The log gets none of the payload, which is a client's data.
+    pub fn with_payload(&self) -> String {
+        let (bytes, start) = self.glimpse.payload();
+        let start = start.escape_ascii().to_string().replace("\\\"", "\"");
+        format!("{self}. The event has {bytes} bytes, and begins: {start}")
+    }
+}
+
+impl fmt::Display for Suspect<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (call, stream, (partition, offset)) =
+            (self.call(), &self.stream, self.glimpse.origin());
+        f.write_str(match self.cause {
+            Cause::Hang => "the application has run for seconds without returning from",
+            Cause::Crash => "the application overflowed its stack or aborted in",
+            Cause::Held => "a verdict is awaited before",
+        })?;
+        f.write_str(match call.kind {
+            CallKind::Declare { .. } => " parsing or declaring",
+            CallKind::Apply => " applying",
+        })?;
+        match partition.is_posted() {
+            true => write!(f, " event {call} ({stream}, posted). ")?,
+            false => write!(
+                f,
+                " event {call} ({stream}, partition {}, offset {offset}). ",
+                partition.index
+            )?,
+        }
+        write!(f, "Fix the application, or with every node started, run `poison reject {call}`")
+    }
+}
+
+/// All that one call depends on, so that it can be made again anywhere.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Exhibit {
+    /// The version of the application that it was to be made on.
+    pub version: u32,
+    kind: CallKind,
+    stream: StreamId,
+    event: Vec<u8>,
+    rows: Vec<Option<Vec<u8>>>,
+}
+
+impl Exhibit {
+    pub(super) fn of(call: &Call, version: u32) -> Exhibit {
+        let rows = (0..call.keys).map(|key| (call.row)(key).map(Vec::from)).collect();
+        let (kind, stream) = (call.id.kind, call.partition.stream);
+        Exhibit { version, kind, stream, event: call.event.into(), rows }
+    }
+
+    /// Makes the call. It may never return, or end the process.
+    pub fn run(&self, application: &Application) {
+        let Exhibit { stream, event, rows, .. } = self;
+        match self.kind {
+            CallKind::Declare { .. } => {
+                application.declare(*stream, Payload::Value(event), &mut Declaration::default());
+            }
+            CallKind::Apply => {
+                let row = |key: usize| rows[key].as_deref();
+                application.apply(*stream, event, rows.len(), &row, &mut Effects::default());
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Saying what is wrong and what to do about it: for one replica, and for a whole ledger.
+
+use ledgerline_engine::{Report, Wait};
+
+use super::{NodeOverview, Preparation};
+
+/// Longer than an election in a tuned Kafka, and than any epoch of a ledger that is merely busy.
+const STALL_MS: u64 = 5000;
+const MOST_NAMES: usize = 4;
+
+/// What a replica has waited for too long, if anything.
+pub fn stall(report: &Report) -> Option<String> {
+    if report.waiting_ms < STALL_MS {
+        return None;
+    }
+    // Waits come in the order of the stages, so the first explains the others.
+    let (wait, cure) = match report.waiting_for.first() {
+        None => ("its own work".into(), "check this machine's CPU and memory"),
+        Some(wait) => (wait.to_string(), cure(*wait)),
+    };
+    let (epoch, seconds) = (report.done.next(), report.waiting_ms / 1000);
+    Some(format!("epoch {epoch} has waited {seconds} s for {wait}; {cure}"))
+}
+
+fn cure(wait: Wait) -> &'static str {
+    match wait {
+        Wait::Batch(_) => "check the log servers of that lane, and their disks",
+        Wait::Data(..) => "see that one of that shard's nodes runs, and what it waits for",
+        Wait::Ingestion | Wait::Rows => "check this node's disk, and its log",
+    }
+}
+
+/// Everything that an operator should know, with causes before their symptoms.
+pub(super) fn findings(nodes: &[NodeOverview]) -> Vec<String> {
+    let mut by_shard: Vec<_> = nodes.iter().collect();
+    by_shard.sort_by_key(|node| node.shard);
+    let shards = by_shard.chunk_by(|a, b| a.shard == b.shard);
+    let silent = shards.filter(|nodes| nodes.iter().all(|node| node.status.is_none()));
+    let causes = silent.map(|nodes| {
+        let names: Vec<_> = nodes.iter().map(|node| node.name.as_str()).collect();
+        let (shard, names) = (nodes[0].shard, names.join(" or "));
+        format!("No node of shard {shard} answers, and the ledger needs one: start {names}.")
+    });
+    causes.chain(archive_outage(nodes)).chain(merged_remarks(nodes)).collect()
+}
+
+/// Each node words the same outage a little differently, so one speaks for all.
+fn archive_outage(nodes: &[NodeOverview]) -> Option<String> {
+    let failing = nodes
+        .iter()
+        .filter_map(|it| Some((&*it.name, it.status.as_ref()?.archive_error.as_ref()?)));
+    let (names, errors): (Vec<_>, Vec<_>) = failing.unzip();
+    let error = errors.first()?;
+    Some(format!(
+        "{}: cannot use the archive. Without checkpoints, events go on only until memory is full: \
+         {error}",
+        listed(&names)
+    ))
+}
+
+/// What several nodes say alike is said once.
+fn merged_remarks(nodes: &[NodeOverview]) -> impl Iterator<Item = String> {
+    let mut merged: Vec<(String, Vec<&str>)> = Vec::new();
+    for node in nodes {
+        for remark in remarks(node) {
+            match merged.iter_mut().find(|(known, _)| *known == remark) {
+                Some((_, names)) => names.push(&node.name),
+                None => merged.push((remark, vec![&node.name])),
+            }
+        }
+    }
+    merged.into_iter().map(|(remark, names)| format!("{}: {remark}", listed(&names)))
+}
+
+fn listed(names: &[&str]) -> String {
+    match names.split_at_checked(MOST_NAMES) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+fn remarks(node: &NodeOverview) -> Vec<String> {
+    let mut remarks: Vec<String> = node.error.iter().cloned().collect();
+    let Some(status) = &node.status else { return remarks };
+    remarks.extend(status.problems.iter().cloned());
+    remarks.extend(status.alerts.iter().map(|alert| alert.message.clone()));
+    if let Some(Preparation { stage, .. }) = &status.preparation {
+        remarks.push(format!("a change of the layout or version is proposed: {stage}"));
+    }
+    if status.engine.as_ref().is_some_and(|engine| engine.holding) {
+        let age_seconds = status.activity.checkpoint_age_ms / 1000;
+        remarks.push(format!(
+            "holds new events back until a checkpoint is complete or results are published. The \
+             last checkpoint was {age_seconds} s ago; if that grows, check the object store, and \
+             otherwise the brokers of the results topics"
+        ));
+    }
+    if let Some(mesh) = &status.mesh
+        && let Some((peer, reason)) = mesh.unreachable.first()
+    {
+        let count = mesh.unreachable.len();
+        remarks.push(format!("cannot reach {count} of its peers, first {peer}: {reason}"));
+    }
+    remarks
+}

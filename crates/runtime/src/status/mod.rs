@@ -1,0 +1,180 @@
+//! What a node says about itself at `GET /v1/status`, and all nodes together at `/v1/overview`.
+
+mod activity;
+mod diagnosis;
+mod order_log;
+mod overview;
+
+use std::fmt;
+use std::sync::Arc;
+
+use ledgerline_api::Application;
+use ledgerline_engine::{Epoch, NodeId, Report};
+use ledgerline_mesh::MeshReport;
+use ledgerline_state::StoreReport;
+use ledgerline_support::{Alert, HeldResults, SourceLag};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub use self::activity::{Activity, HotKey, RecentEpochs};
+pub use self::diagnosis::stall;
+pub use self::order_log::log_server_trouble;
+pub use self::order_log::{LaneOverview, LogServerOverview};
+pub use self::overview::{NodeOverview, Overview, Surveyor};
+
+/// One node's state at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The node's name in the configuration.
+    pub name: String,
+    /// The shard that it holds.
+    pub shard: u16,
+    /// Which of the shard's replicas it is.
+    pub replica: u8,
+    /// The application that it runs.
+    pub application: String,
+    /// The versions of it that the binary holds, newest first.
+    pub versions: Vec<u32>,
+    /// The version that its replica runs, while there is one.
+    pub version: Option<u32>,
+    /// That replica's era, which rises with each change of the layout or the version.
+    pub era: Option<u32>,
+    /// How far it is with a proposed era that has a part for it.
+    #[schema(value_type = Option<Object>)]
+    pub preparation: Option<Preparation>,
+    /// What it is doing.
+    pub phase: Phase,
+    /// How long its process has run.
+    pub uptime_ms: u64,
+    /// Events of its shard's lanes that this process has seen through, replayed ones included.
+    pub events: u64,
+    /// How many of them were rejected.
+    pub rejected_events: u64,
+    /// What the traffic has been like.
+    pub activity: Activity,
+    /// How far it is behind each source that its shard reads, on a cluster.
+    pub sources: Vec<SourceLag>,
+    /// What needs a person's attention, each with its cure.
+    pub problems: Vec<String>,
+    /// What needs attention too, but does not keep the node from serving.
+    #[serde(default)]
+    pub alerts: Vec<Alert>,
+    /// The results partitions that wait for `results release`.
+    #[serde(default)]
+    pub held_results: Vec<HeldResults>,
+    /// Why its last look at the archive failed. It stays ready, as events do not wait for that.
+    pub archive_error: Option<String>,
+    /// The replica's progress, while there is one.
+    #[schema(value_type = Option<Object>)]
+    pub engine: Option<Report>,
+    /// The local tables and their cache.
+    #[schema(value_type = Option<Object>)]
+    pub store: Option<StoreReport>,
+    /// The connections to peers, on a cluster.
+    #[schema(value_type = Option<Object>)]
+    pub mesh: Option<MeshReport>,
+}
+
+impl Status {
+    pub(crate) fn new(name: &str, node: NodeId, application: &Arc<Application>) -> Status {
+        Status {
+            name: name.into(),
+            shard: node.shard.0,
+            replica: node.replica,
+            application: application.name().into(),
+            versions: application.versions().map(|it| it.version()).collect(),
+            version: None,
+            era: None,
+            preparation: None,
+            phase: Phase::Starting,
+            uptime_ms: 0,
+            events: 0,
+            rejected_events: 0,
+            activity: Activity::default(),
+            sources: Vec::new(),
+            problems: Vec::new(),
+            alerts: Vec::new(),
+            held_results: Vec::new(),
+            archive_error: None,
+            engine: None,
+            store: None,
+            mesh: None,
+        }
+    }
+
+    /// Whether clients should be sent to this node.
+    pub fn is_ready(&self) -> bool {
+        self.phase == Phase::Serving && self.problems.is_empty()
+    }
+}
+
+/// How far a node is with a proposed era.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preparation {
+    /// The era's number.
+    pub era: u32,
+    /// How far it is.
+    pub stage: Stage,
+}
+
+/// A step in getting ready for an era.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It is loading its new slots.
+    Loading {
+        /// The size of what it has so far.
+        bytes: u64,
+    },
+    /// It is filling their cache.
+    Warming,
+    /// It has its new slots as of this checkpoint; `None` if it keeps those that it has.
+    Ready(Option<Epoch>),
+    /// It cannot get ready, for this reason, and keeps trying.
+    Failing(String),
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Stage::Loading { bytes } => write!(f, "loading its tables, {} MiB so far", bytes >> 20),
+            Stage::Warming => f.write_str("warming its cache"),
+            Stage::Ready(_) => f.write_str("ready"),
+            Stage::Failing(reason) => f.write_str(reason),
+        }
+    }
+}
+
+/// A stage in a node's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is finding its ledger, or loading the starting tables.
+    Starting,
+    /// It has no part in the ledger, and waits for `layout apply` to give it one.
+    Standby,
+    /// It is bringing its tables to the newest complete checkpoint.
+    Restoring,
+    /// It is replaying the order log, or waiting to hear from another shard.
+    CatchingUp,
+    /// It keeps up with the ledger.
+    Serving,
+    /// The engine's thread did not answer in time.
+    Unresponsive,
+    /// It is shutting down.
+    Stopping,
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Phase::Starting => "starting",
+            Phase::Standby => "standing by",
+            Phase::Restoring => "restoring",
+            Phase::CatchingUp => "catching up",
+            Phase::Serving => "serving",
+            Phase::Unresponsive => "unresponsive",
+            Phase::Stopping => "stopping",
+        })
+    }
+}

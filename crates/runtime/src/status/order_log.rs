@@ -1,0 +1,124 @@
+//! The order log, as its log servers tell it.
+
+use std::collections::BTreeSet;
+
+use ledgerline_config::LogServerConfig;
+use ledgerline_order_log::{LaneStatus, Role, ServerStatus};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// One log server's answer, or its lack.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct LogServerOverview {
+    /// Its name in the configuration.
+    pub name: String,
+    /// Where it was asked.
+    pub http: String,
+    /// Whether it counts toward the majority of all its lanes, and has no problem.
+    pub ready: bool,
+    /// Why it could not be asked.
+    pub error: Option<String>,
+    /// What it said.
+    #[schema(value_type = Option<Object>)]
+    pub status: Option<ServerStatus>,
+}
+
+/// One lane's Raft group.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct LaneOverview {
+    /// The lane.
+    pub lane: u16,
+    /// The log server that leads it, if one does.
+    pub leader: Option<String>,
+    /// The log servers that vote in it.
+    pub members: Vec<String>,
+    /// Those of them that answer, and count toward a majority.
+    pub counting: Vec<String>,
+    /// How many entries its slowest member is behind.
+    pub lag: u64,
+    /// The most changes of leader that any member has seen since it started.
+    pub elections: u64,
+}
+
+impl LogServerOverview {
+    pub(super) fn new(server: &LogServerConfig, answer: anyhow::Result<ServerStatus>) -> Self {
+        let explain =
+            |error: &anyhow::Error| format!("cannot ask {}: {}", server.http, error.root_cause());
+        LogServerOverview {
+            name: server.name.clone(),
+            http: server.http.clone(),
+            ready: answer.as_ref().is_ok_and(|status| log_server_trouble(status).is_empty()),
+            error: answer.as_ref().err().map(explain),
+            status: answer.ok(),
+        }
+    }
+
+    fn lane(&self, lane: u16) -> Option<&LaneStatus> {
+        self.status.as_ref()?.lanes.iter().find(|status| status.lane == lane)
+    }
+}
+
+impl LaneOverview {
+    pub(super) fn of(lane: u16, servers: &[LogServerOverview]) -> LaneOverview {
+        let views = || servers.iter().filter_map(|it| Some((&it.name, it.lane(lane)?)));
+        // A deposed leader may not know it yet, so the highest term has the word.
+        let newest = views().max_by_key(|(_, view)| (view.term, view.role == Role::Leader));
+        let members = newest.iter().flat_map(|(_, view)| &view.members);
+        let members: BTreeSet<_> = members.map(|member| member.name.clone()).collect();
+        let counting = views().filter(|(name, view)| view.counts && members.contains(*name));
+        let counting: BTreeSet<_> = counting.map(|(name, _)| name.clone()).collect();
+        LaneOverview {
+            lane,
+            leader: newest.filter(|(_, view)| view.role == Role::Leader).map(|it| it.0.clone()),
+            counting: counting.into_iter().collect(),
+            members: members.into_iter().collect(),
+            lag: views().map(|(_, view)| view.lag).max().unwrap_or(0),
+            elections: views().map(|(_, view)| view.elections).max().unwrap_or(0),
+        }
+    }
+
+    /// Whether it can commit batches.
+    pub fn has_majority(&self) -> bool {
+        self.leader.is_some() && 2 * self.counting.len() > self.members.len()
+    }
+
+    /// Whether it has a leader, and all its members count.
+    pub fn is_whole(&self) -> bool {
+        self.leader.is_some() && self.counting == self.members
+    }
+}
+
+/// Why a log server is not ready, if it is not.
+pub fn log_server_trouble(status: &ServerStatus) -> Vec<String> {
+    let behind = status.lanes.iter().filter(|lane| !lane.counts).map(|lane| lane.lane);
+    let catching_up = listed(behind).map(|lanes| {
+        format!("it is catching up in {lanes}, and counts toward no majority there until it has")
+    });
+    status.problems.iter().cloned().chain(catching_up).collect()
+}
+
+/// What an operator should know about the order log, the gravest first.
+pub(super) fn findings(servers: &[LogServerOverview], lanes: &[LaneOverview]) -> Vec<String> {
+    let stuck = listed(lanes.iter().filter(|lane| !lane.has_majority()).map(|lane| lane.lane));
+    let stuck = stuck.map(|lanes| {
+        format!(
+            "The order log has no leader with a majority in {lanes}, so the ledger waits. Start \
+             every log server: after a majority has restarted, a lane needs all its members once. \
+             If one is gone for good, follow \"Losing a majority\" in docs/order-log.md."
+        )
+    });
+    let remarks = servers.iter().flat_map(|server| {
+        let trouble = server.status.iter().flat_map(log_server_trouble);
+        server.error.iter().cloned().chain(trouble).map(|it| format!("{}: {it}", server.name))
+    });
+    stuck.into_iter().chain(remarks).collect()
+}
+
+fn listed(lanes: impl Iterator<Item = u16>) -> Option<String> {
+    let lanes: Vec<_> = lanes.map(|lane| lane.to_string()).collect();
+    match &lanes[..] {
+        [] => None,
+        [one] => Some(format!("lane {one}")),
+        several => Some(format!("lanes {}", several.join(", "))),
+    }
+}

@@ -1,0 +1,156 @@
+//! The whole ledger, as each of its nodes tells it.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use futures::future::join_all;
+use ledgerline_config::security::{Role, SecurityConfig};
+use ledgerline_config::{Config, LogServerConfig, NodeConfig};
+use ledgerline_order_log::ServerStatus;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use utoipa::ToSchema;
+
+use super::diagnosis::findings;
+use super::{LaneOverview, LogServerOverview, Status, order_log};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Every node's state at about one moment.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Overview {
+    /// Whether every node and log server is ready.
+    pub healthy: bool,
+    /// Whether every shard has a node that is, and every lane a majority.
+    pub serving: bool,
+    /// The newest epoch that any node has done.
+    pub epoch: Option<u64>,
+    /// What needs attention and what to do, with causes before their symptoms.
+    pub findings: Vec<String>,
+    /// The nodes, in the order of the configuration.
+    pub nodes: Vec<NodeOverview>,
+    /// The log servers, likewise.
+    pub log_servers: Vec<LogServerOverview>,
+    /// The lanes of a cluster's order log.
+    pub lanes: Vec<LaneOverview>,
+}
+
+/// One node's answer, or its lack.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct NodeOverview {
+    /// Its name in the configuration.
+    pub name: String,
+    /// Its shard there.
+    pub shard: u16,
+    /// Where it was asked.
+    pub http: String,
+    /// Whether clients should be sent to it.
+    pub ready: bool,
+    /// How many epochs it is behind the node that is furthest.
+    pub lag_epochs: Option<u64>,
+    /// Why it could not be asked.
+    pub error: Option<String>,
+    /// What it said.
+    pub status: Option<Status>,
+}
+
+/// Asks nodes for their status.
+pub struct Surveyor {
+    security: SecurityConfig,
+    client: reqwest::Client,
+    log_servers: Vec<LogServerConfig>,
+    lanes: u16,
+}
+
+impl Surveyor {
+    /// Reads the authority and the token that the nodes need.
+    pub fn new(config: &Config) -> anyhow::Result<Surveyor> {
+        let client = config.security.client(Role::Read)?.timeout(PATIENCE).build()?;
+        let lanes = if config.log_servers.is_empty() { 0 } else { config.lanes() };
+        let (security, log_servers) = (config.security.clone(), config.log_servers.clone());
+        Ok(Surveyor { security, client, log_servers, lanes })
+    }
+
+    /// Takes a few seconds at most, whichever nodes are down.
+    pub async fn survey(&self, nodes: &[NodeConfig]) -> Overview {
+        let nodes = nodes.iter().map(async |node| NodeOverview::new(node, self.ask(node).await));
+        let servers = self.log_servers.iter();
+        let servers =
+            servers.map(async |it| LogServerOverview::new(it, self.ask_log_server(it).await));
+        let (nodes, servers) = tokio::join!(join_all(nodes), join_all(servers));
+        Overview::of(nodes, servers, self.lanes)
+    }
+
+    async fn ask(&self, node: &NodeConfig) -> anyhow::Result<Status> {
+        let status: Status = self.status_at(&node.http).await?;
+        ensure!(status.name == node.name, "`{}` answers there instead", status.name);
+        Ok(status)
+    }
+
+    async fn ask_log_server(&self, server: &LogServerConfig) -> anyhow::Result<ServerStatus> {
+        let status: ServerStatus = self.status_at(&server.http).await?;
+        ensure!(status.name == server.name, "`{}` answers there instead", status.name);
+        Ok(status)
+    }
+
+    async fn status_at<T: DeserializeOwned>(&self, address: &str) -> reqwest::Result<T> {
+        let url = format!("{}/v1/status", self.security.url(address));
+        self.client.get(url).send().await?.error_for_status()?.json().await
+    }
+}
+
+impl Overview {
+    /// The overview of an embedded ledger, whose only node has this status.
+    pub fn of_embedded(node: &NodeConfig, status: Status) -> Overview {
+        Overview::of(vec![NodeOverview::new(node, Ok(status))], Vec::new(), 0)
+    }
+
+    fn of(
+        mut nodes: Vec<NodeOverview>,
+        log_servers: Vec<LogServerOverview>,
+        lanes: u16,
+    ) -> Overview {
+        let epoch = nodes.iter().filter_map(NodeOverview::done).max();
+        for node in &mut nodes {
+            node.lag_epochs = epoch.zip(node.done()).map(|(newest, done)| newest - done);
+        }
+        let is_served = |shard| nodes.iter().any(|node| node.shard == shard && node.ready);
+        let lanes: Vec<_> = (0..lanes).map(|lane| LaneOverview::of(lane, &log_servers)).collect();
+        let is_log_whole =
+            log_servers.iter().all(|it| it.ready) && lanes.iter().all(LaneOverview::is_whole);
+        Overview {
+            healthy: nodes.iter().all(|node| node.ready) && is_log_whole,
+            serving: nodes.iter().all(|node| is_served(node.shard))
+                && lanes.iter().all(LaneOverview::has_majority),
+            epoch,
+            findings: [order_log::findings(&log_servers, &lanes), findings(&nodes)].concat(),
+            nodes,
+            log_servers,
+            lanes,
+        }
+    }
+}
+
+impl NodeOverview {
+    fn new(node: &NodeConfig, answer: anyhow::Result<Status>) -> NodeOverview {
+        let explain = |error: &anyhow::Error| {
+            // The node's folder may be on this machine, and say why the node is down.
+            let crash = crate::poison::read_notes(&node.dir).pop();
+            let crash = crash.map(|it| format!(". At its last crash, {}", it.with_payload()));
+            format!("cannot ask {}: {}{}", node.http, error.root_cause(), crash.unwrap_or_default())
+        };
+        NodeOverview {
+            name: node.name.clone(),
+            shard: node.shard,
+            http: node.http.clone(),
+            ready: answer.as_ref().is_ok_and(Status::is_ready),
+            lag_epochs: None,
+            error: answer.as_ref().err().map(explain),
+            status: answer.ok(),
+        }
+    }
+
+    fn done(&self) -> Option<u64> {
+        Some(self.status.as_ref()?.engine.as_ref()?.done.0)
+    }
+}

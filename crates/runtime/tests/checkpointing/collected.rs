@@ -1,0 +1,112 @@
+//! A pin keeps a checkpoint, but not its layers. Readers that lose those to a merge plan again.
+
+use std::fs::{self, File};
+use std::sync::Arc;
+
+use ledgerline_engine::Checkpoint;
+use ledgerline_tables::{self as tables, Format};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
+use tempfile::tempdir;
+
+use crate::fixture::*;
+use crate::ledger::*;
+
+/// Enough for a merge to be due.
+const EPOCHS: u64 = 9;
+
+async fn merge_and_collect(ledger: &Ledger) {
+    let planned = row_files(&ledger.folder);
+    ledger.tidy().await;
+    assert!(planned.iter().any(|file| !file.exists()), "nothing was collected");
+}
+
+#[tokio::test]
+async fn a_restore_plans_again_when_a_merge_replaces_its_layers() {
+    let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=EPOCHS).await;
+    let (store, own) = (ledger.store("own"), folder.path().join("own"));
+    // This holds the restore up once it has planned, and before it has stored any piece.
+    let obstacle = Obstacle::at(own.join("staging"));
+    let interfere = async {
+        warnings.wait_on_any_thread_for(&format!("a checkpoint in {}", own.display())).await;
+        merge_and_collect(&ledger).await;
+        drop(obstacle);
+    };
+    tokio::join!(ledger.restore(&store), interfere);
+    warnings.wait_for("is missing").await;
+    check_holds(&store, EPOCHS);
+}
+
+#[tokio::test]
+async fn an_export_plans_again_when_a_merge_replaces_its_layers() {
+    let (folder, application) = (tempdir().unwrap(), Arc::new(application("sample")));
+    let ledger = Ledger::create(folder.path(), 1).await;
+    for epoch in 1..=EPOCHS {
+        let key = application.tables()[0].key_from_text(&epoch.to_string()).unwrap();
+        ledger.upload_changes(epoch, &Changes::from([(key, Some(b"\x01x".into()))])).await;
+    }
+    // Once it has planned, an export reads the old seal, and so blocks until this pipe is closed.
+    let out = tempdir().unwrap();
+    let [seal, table] = ["snapshot.json", "first.csv"].map(|it| out.path().join(it));
+    mknodat(CWD, &seal, FileType::Fifo, Mode::RWXU, 0).unwrap();
+    let (archive, into) = (ledger.archive.clone(), out.path().to_owned());
+    let manifest = archive.newest_manifest().await.unwrap();
+    let export = move || tables::export(&application, &archive, &manifest, &into, Format::Csv);
+    let export = std::thread::spawn(export);
+
+    let pipe = File::options().write(true).open(&seal).unwrap();
+    merge_and_collect(&ledger).await;
+    fs::remove_file(seal).unwrap();
+    drop(pipe);
+    assert_eq!(export.join().unwrap().unwrap().rows["first"], EPOCHS);
+    let text = fs::read_to_string(table).unwrap();
+    let mut lines: Vec<_> = text.lines().skip(1).collect();
+    lines.sort();
+    assert_eq!(lines, (1..=EPOCHS).map(|id| format!("{id},x")).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn a_copy_plans_again_when_a_merge_replaces_its_layers() {
+    let (folder, elsewhere) = (tempdir().unwrap(), tempdir().unwrap());
+    let (ledger, mut model) = (Ledger::create(folder.path(), 1).await, Model::new());
+    for epoch in 1..=EPOCHS {
+        // The second table keeps the copy busy, and the third is yet to be read.
+        let large = (0..30).map(|row| (key(1, epoch * 30 + row), Some(noise(50_000))));
+        let changes =
+            large.chain([0, 2].map(|table| (key(table, epoch), Some(noise(1))))).collect();
+        ledger.upload_changes(epoch, &changes).await;
+        apply(&mut model, &changes);
+    }
+    // The merge is made beforehand, and kept out of sight until the copy has planned.
+    let (planned, layers) = (row_files(&ledger.folder), folder.path().join("archive/layers"));
+    let [unmerged, merged] = ["unmerged", "merged"].map(|name| folder.path().join(name));
+    fs::create_dir(&unmerged).unwrap();
+    for index in fs::read_dir(&layers).unwrap().flatten() {
+        fs::copy(index.path(), unmerged.join(index.file_name())).unwrap();
+    }
+    ledger.merge().await;
+    fs::rename(&layers, &merged).and_then(|()| fs::rename(unmerged, &layers)).unwrap();
+
+    let target = Ledger::open(elsewhere.path(), 1);
+    let (from, to) = (ledger.archive.clone(), target.archive.clone());
+    let layout = target.identity.layout.clone();
+    let copy = move || tables::copy_checkpoint(&application("sample"), &layout, &from, None, &to);
+    let copy = std::thread::spawn(copy);
+    wait_until(|| elsewhere.path().join("archive/data").exists()).await;
+    for index in fs::read_dir(merged).unwrap().flatten() {
+        fs::rename(index.path(), layers.join(index.file_name())).unwrap();
+    }
+    planned.iter().try_for_each(fs::remove_file).unwrap();
+
+    let (tables, _) = copy.join().unwrap().unwrap();
+    let genesis = Checkpoint::genesis(&target.identity.layout, []);
+    target.archive.create_ledger(&target.identity, &genesis, &tables).await.unwrap();
+    let store = target.store("copied");
+    target.restore(&store).await;
+    check(&store, &model, &Vec::from_iter(model.keys().cloned()));
+}
+
+fn noise(bytes: usize) -> Vec<u8> {
+    rand::random_iter().take(bytes).collect()
+}

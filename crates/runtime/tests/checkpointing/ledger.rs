@@ -1,0 +1,205 @@
+//! An archive in a folder, and replicas whose engine is played by the test.
+
+use std::io::Write;
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Once};
+
+use crossbeam_channel::{Receiver, Sender};
+use ledgerline_checkpoints::{Archive, Retention, SortedPart, StartingTables};
+use ledgerline_config::StoreConfig;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Checkpoint, Epoch, Input, NodeId, Part, ShardId};
+use ledgerline_runtime::checkpoint::{Checkpointer, Setup, restore};
+use ledgerline_state::Store;
+use ledgerline_support::Inputs;
+
+use crate::fixture::*;
+
+const NUMBERS: u64 = 4000;
+
+/// What shard 0 changes in the checkpoint at `epoch`. Every epoch is a checkpoint.
+pub fn changes_at(epoch: u64) -> Changes {
+    random_changes(epoch, NUMBERS, 1500)
+}
+
+/// Checks that a store holds exactly the checkpoint at `epoch`.
+pub fn check_holds(store: &Store, epoch: u64) {
+    assert_eq!(store.epoch(), Some(Epoch(epoch)));
+    let mut model = Model::new();
+    (1..=epoch).for_each(|epoch| apply(&mut model, &changes_at(epoch)));
+    check(store, &model, &all_keys(NUMBERS));
+}
+
+/// The archive's row files, if the ledger has one shard.
+pub fn row_files(folder: &Path) -> Vec<PathBuf> {
+    let files = std::fs::read_dir(folder.join("archive/data/0000-4096")).unwrap();
+    files.map(|entry| entry.unwrap().path()).collect()
+}
+
+pub struct Ledger {
+    pub folder: PathBuf,
+    pub identity: Identity,
+    pub archive: Archive,
+}
+
+impl Ledger {
+    pub fn open(folder: &Path, shards: u16) -> Ledger {
+        let url = folder.join("archive").to_str().unwrap().into();
+        let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap();
+        Ledger { folder: folder.into(), identity: identity(shards), archive }
+    }
+
+    pub async fn create(folder: &Path, shards: u16) -> Ledger {
+        let ledger = Ledger::open(folder, shards);
+        let layout = &ledger.identity.layout;
+        let tables = StartingTables::empty(["first", "second", "third"], layout);
+        let genesis = Checkpoint::genesis(layout, []);
+        ledger.archive.create_ledger(&ledger.identity, &genesis, &tables).await.unwrap();
+        ledger
+    }
+
+    pub fn part(&self, epoch: u64, changes: &Changes) -> Part {
+        let lanes = Checkpoint::genesis(&self.identity.layout, []).lanes;
+        Part::of(Epoch(epoch - 1), Epoch(epoch), lanes, rows(changes))
+    }
+
+    /// Uploads shard 0's parts, as a replica elsewhere would.
+    pub async fn upload(&self, epochs: impl IntoIterator<Item = u64>) {
+        for epoch in epochs {
+            self.upload_changes(epoch, &changes_at(epoch)).await;
+        }
+    }
+
+    /// Uploads these changes as the checkpoint at `epoch`.
+    pub async fn upload_changes(&self, epoch: u64, changes: &Changes) {
+        let part = SortedPart::new(&self.part(epoch, changes));
+        self.archive.upload_part(ShardId(0), &part).await.unwrap();
+    }
+
+    /// Merges what is due for shard 0.
+    pub async fn merge(&self) {
+        let (archive, node) = (self.archive.clone(), NodeId { shard: ShardId(0), replica: 0 });
+        let newest = archive.newest_manifest().await.unwrap();
+        let merge = move || archive.merge_layers(node, &newest, |_| ControlFlow::Continue(()));
+        tokio::task::spawn_blocking(merge).await.unwrap().unwrap();
+    }
+
+    /// Merges what is due, and collects all but the newest checkpoint.
+    pub async fn tidy(&self) {
+        self.merge().await;
+        let retention = Retention { checkpoints: 1, ..Retention::default() };
+        self.archive.collect_garbage(ShardId(0), retention).await.unwrap();
+    }
+
+    pub fn store(&self, name: &str) -> Arc<Store> {
+        open(&self.folder.join(name), &self.identity, AMPLE_BYTES).unwrap()
+    }
+
+    pub async fn restore(&self, store: &Arc<Store>) -> u64 {
+        restore(store, &self.archive, 0).await.unwrap().unwrap().epoch.0
+    }
+
+    /// Restores and starts a replica of shard 0.
+    pub async fn replica(&self, replica: u8) -> Replica {
+        let store = self.store(&format!("replica-{replica}"));
+        self.restore(&store).await;
+        let ((inputs, received), (retire, retired)) =
+            (Inputs::new(), crossbeam_channel::unbounded());
+        let checkpointer = Checkpointer::start(Setup {
+            store: store.clone(),
+            archive: self.archive.clone(),
+            layout: self.identity.layout.clone(),
+            node: NodeId { shard: ShardId(0), replica },
+            retention: Retention::default(),
+            inputs,
+            retire: Box::new(move |oldest| retire.send(oldest.epoch.0).unwrap_or(())),
+        });
+        Replica { store, checkpointer, received, retired }
+    }
+}
+
+pub struct Replica {
+    pub store: Arc<Store>,
+    pub checkpointer: Checkpointer,
+    pub received: Receiver<anyhow::Result<Input>>,
+    pub retired: Receiver<u64>,
+}
+
+impl Replica {
+    /// Waits for the next stored checkpoint, or for the error that stops the node.
+    pub async fn stored(&self) -> anyhow::Result<u64> {
+        loop {
+            if let Input::CheckpointStored(epoch) = next(&self.received).await? {
+                return Ok(epoch.0);
+            }
+        }
+    }
+}
+
+pub async fn next<T: Send + 'static>(receiver: &Receiver<T>) -> T {
+    let receiver = receiver.clone();
+    tokio::task::spawn_blocking(move || receiver.recv_timeout(PATIENCE)).await.unwrap().unwrap()
+}
+
+/// The warnings that this thread logs, so that a test can mend a fault once it has been met.
+pub struct Warnings(Receiver<String>);
+
+thread_local! {
+    static LINES: (Sender<String>, Receiver<String>) = crossbeam_channel::unbounded();
+}
+
+static ALL_LINES: parking_lot::Mutex<String> = parking_lot::Mutex::new(String::new());
+
+struct ToThisThread;
+
+impl Write for ToThisThread {
+    fn write(&mut self, line: &[u8]) -> std::io::Result<usize> {
+        ALL_LINES.lock().push_str(&String::from_utf8_lossy(line));
+        let _ = LINES.try_with(|lines| lines.0.send(String::from_utf8_lossy(line).into()));
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Warnings {
+    pub fn capture() -> Warnings {
+        static SUBSCRIBE: Once = Once::new();
+        SUBSCRIBE.call_once(|| tracing_subscriber::fmt().with_writer(|| ToThisThread).init());
+        Warnings(LINES.with(|lines| lines.1.clone()))
+    }
+
+    /// `text` must be unique to one test.
+    pub async fn wait_on_any_thread_for(&self, text: &str) {
+        wait_until(|| ALL_LINES.lock().contains(text)).await;
+    }
+
+    pub async fn wait_for(&self, text: &str) {
+        while !next(&self.0).await.contains(text) {}
+    }
+}
+
+/// Puts a file where a folder should be, which fails every use of it, until this is dropped.
+pub struct Obstacle(PathBuf);
+
+impl Obstacle {
+    pub fn at(folder: PathBuf) -> Obstacle {
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::rename(&folder, folder.with_extension("away")).unwrap();
+        std::fs::write(&folder, "").unwrap();
+        Obstacle(folder)
+    }
+}
+
+impl Drop for Obstacle {
+    fn drop(&mut self) {
+        let (folder, away) = (&self.0, self.0.with_extension("away"));
+        // In one step, or a retry could find the folder missing and make an empty one.
+        let (here, swap) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+        rustix::fs::renameat_with(here, folder, here, &away, swap).unwrap();
+        std::fs::remove_file(away).unwrap();
+    }
+}

@@ -1,0 +1,165 @@
+//! Getting a store to the newest checkpoint, from every state that it can be left in.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_runtime::checkpoint::restore;
+use tempfile::tempdir;
+
+use crate::fixture::*;
+use crate::ledger::*;
+
+#[tokio::test]
+async fn a_disk_of_any_age_reaches_the_newest_checkpoint_also_while_it_is_open() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    let stores = [1, 2, 5, 13, 26].map(|lag| (lag, ledger.store(&format!("every-{lag}"))));
+    for epoch in 1..=26 {
+        ledger.upload([epoch]).await;
+        ledger.tidy().await;
+        for (_, store) in stores.iter().filter(|(lag, _)| epoch % lag == 0) {
+            assert_eq!(ledger.restore(store).await, epoch);
+            check_holds(store, epoch);
+            store.wait_until_warm();
+            check_holds(store, epoch);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restart_reads_only_what_the_disk_lacks() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=3).await;
+    ledger.restore(&ledger.store("own")).await;
+    row_files(folder.path()).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    ledger.upload(4..=5).await;
+    let store = ledger.store("own");
+    ledger.restore(&store).await;
+    check_holds(&store, 5);
+
+    let refusal = restore(&ledger.store("empty"), &ledger.archive, 0).await.unwrap_err();
+    assert!(format!("{refusal:#}").contains("is missing"));
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_was_stored_in_part_is_finished() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=2).await;
+    let store = ledger.store("own");
+    ledger.restore(&store).await;
+    ledger.upload(3..=4).await;
+    let (changes, table) = (changes_at(3), TableId(1));
+    store.writer().change(table, || rows(&changes).filter(|row| table_of(row.0) == table)).unwrap();
+    drop(store);
+    let store = ledger.store("own");
+    ledger.restore(&store).await;
+    check_holds(&store, 4);
+}
+
+#[tokio::test]
+async fn a_disk_that_is_ahead_of_the_archive_goes_back_to_it() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=2).await;
+    let store = ledger.store("own");
+    ledger.restore(&store).await;
+    write(&store.writer(), 3, &changes_at(3));
+    ledger.restore(&store).await;
+    check_holds(&store, 2);
+}
+
+#[tokio::test]
+async fn a_damaged_file_in_the_archive_fails_the_restore_and_is_named() {
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload([1]).await;
+    let file = row_files(folder.path()).pop().unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[10] ^= 1;
+    fs::write(&file, bytes).unwrap();
+    let store = ledger.store("own");
+    let refusal = format!("{:#}", restore(&store, &ledger.archive, 0).await.unwrap_err());
+    assert!(refusal.contains(file.to_str().unwrap()), "{refusal}");
+    assert_eq!(store.epoch(), None);
+}
+
+#[tokio::test]
+async fn a_restore_waits_out_an_outage_of_the_archive() {
+    let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload(1..=2).await;
+    let (store, obstacle) = (ledger.store("own"), Obstacle::at(folder.path().join("archive")));
+    let mend = async {
+        warnings.wait_for("restoring the tables is delayed").await;
+        drop(obstacle);
+    };
+    tokio::join!(ledger.restore(&store), mend);
+    check_holds(&store, 2);
+}
+
+/// Set in the process that the test below starts and kills.
+const VICTIM_FOLDER: &str = "LEDGERLINE_TEST_VICTIM_FOLDER";
+
+struct Victim(Child);
+
+impl Drop for Victim {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[tokio::test]
+async fn a_kill_at_any_moment_leaves_a_store_that_restores() {
+    if let Some(folder) = std::env::var_os(VICTIM_FOLDER) {
+        return save_until_killed(folder.as_ref()).await;
+    }
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    for round in 0..30 {
+        let child = Command::new(std::env::current_exe().unwrap())
+            .args(["a_kill_at_any_moment", "--nocapture"])
+            .env(VICTIM_FOLDER, folder.path())
+            .stdout(Stdio::piped())
+            .spawn();
+        let mut victim = Victim(child.unwrap());
+        let mut lines = BufReader::new(victim.0.stdout.take().unwrap()).lines();
+        let moment = ["opening", "restoring", "stored"][round % 3];
+        assert!(lines.any(|line| line.unwrap().ends_with(moment)), "the victim failed");
+        std::thread::sleep(Duration::from_micros(rand::random_range(0..40_000)));
+        drop(victim);
+
+        match round % 5 {
+            0 => _ = fs::remove_dir_all(folder.path().join("replica-0")),
+            1 | 2 => {}
+            _ => {
+                let store = ledger.store("replica-0");
+                check_holds(&store, ledger.restore(&store).await);
+            }
+        }
+        let newest = ledger.archive.newest_manifest().await.unwrap().epoch().0;
+        ledger.upload(newest + 1..=newest + 2).await;
+    }
+}
+
+async fn save_until_killed(folder: &Path) {
+    let ledger = Ledger::open(folder, 1);
+    println!("opening");
+    drop(ledger.store("replica-0"));
+    println!("restoring");
+    let replica = ledger.replica(0).await;
+    let first = replica.store.epoch().unwrap().0 + 1;
+    // Said ahead, so that the replica waits for no sibling.
+    replica.checkpointer.completed(ledgerline_engine::Epoch(u64::MAX));
+    for epoch in first.. {
+        replica.checkpointer.save(ledger.part(epoch, &changes_at(epoch)));
+        replica.stored().await.unwrap();
+        println!("stored");
+    }
+}

@@ -1,0 +1,131 @@
+//! The embedded order log keeps what it synced, drops what was torn, and refuses what is damaged.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use ledgerline_runtime::log::embedded::Segments;
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+const LEDGER: u64 = 7;
+/// What follows the last batch of a synced segment.
+const SEAL_BYTES: usize = 32;
+
+fn new_log() -> (TempDir, Segments) {
+    let folder = TempDir::new().unwrap();
+    fs::remove_dir(folder.path()).unwrap();
+    Segments::create(folder.path(), LEDGER).unwrap();
+    let log = Segments::open(folder.path(), LEDGER).unwrap();
+    (folder, log)
+}
+
+fn batch(number: u8, bytes: usize) -> Bytes {
+    vec![number; bytes].into()
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+fn replay(folder: &Path, from: u64) -> anyhow::Result<Vec<Bytes>> {
+    let log = Segments::open(folder, LEDGER)?;
+    let mut batches = Vec::new();
+    loop {
+        match log.read_from(from + batches.len() as u64)? {
+            more if more.is_empty() => return Ok(batches),
+            more => batches.extend(more),
+        }
+    }
+}
+
+/// Five batches in three segments.
+fn long_log() -> (TempDir, Segments, Vec<Bytes>) {
+    let (folder, mut log) = new_log();
+    let batches: Vec<_> = (0..5).map(|number| batch(number, 17 << 20)).collect();
+    batches.chunks(1).for_each(|one| log.append(one).unwrap());
+    assert_eq!(files(folder.path()).len(), 3);
+    (folder, log, batches)
+}
+
+#[test]
+fn retiring_keeps_every_batch_from_the_given_offset_on() {
+    let (folder, mut log, batches) = long_log();
+    assert!(replay(folder.path(), 0).unwrap() == batches);
+    log.retire(3).iter().for_each(|file| fs::remove_file(file).unwrap());
+    assert_eq!(files(folder.path()).len(), 2);
+    assert!(replay(folder.path(), 3).unwrap() == batches[3..]);
+    assert!(replay(folder.path(), 1).is_err());
+}
+
+#[test]
+fn a_missing_segment_is_refused() {
+    let (folder, _, _) = long_log();
+    fs::remove_file(&files(folder.path())[1]).unwrap();
+    let error = replay(folder.path(), 0).unwrap_err().to_string();
+    assert!(error.contains("missing"), "{error}");
+}
+
+#[test]
+fn a_log_that_ends_before_the_checkpoint_is_refused() {
+    let (folder, mut log) = new_log();
+    log.append(&[batch(0, 10)]).unwrap();
+    assert!(replay(folder.path(), 1).unwrap().is_empty());
+    assert!(replay(folder.path(), 2).is_err());
+}
+
+#[test]
+fn a_change_to_any_byte_of_an_acknowledged_batch_is_refused() {
+    let (folder, mut log) = new_log();
+    let path = &files(folder.path())[0];
+    log.append(&[batch(0, 40)]).unwrap();
+    log.append(&[batch(1, 9), batch(2, 50)]).unwrap();
+    let intact = fs::read(path).unwrap();
+    for position in 0..intact.len() - SEAL_BYTES {
+        let mut damaged = intact.clone();
+        damaged[position] ^= 0x10;
+        fs::write(path, &damaged).unwrap();
+        let error = replay(folder.path(), 0).unwrap_err().to_string();
+        assert!(error.contains("corrupt"), "byte {position}: {error}");
+        assert_eq!(fs::read(path).unwrap(), damaged, "a refused log is left as it was found");
+    }
+}
+
+#[test]
+fn the_log_of_another_ledger_is_refused() {
+    let (folder, _) = new_log();
+    assert!(Segments::open(folder.path(), LEDGER + 1).is_err());
+}
+
+proptest! {
+    /// A power cut may keep any part of an unsynced write, in any order.
+    #[test]
+    fn a_torn_append_loses_nothing_synced_and_the_log_goes_on(
+        kept_fraction in 0.0..=1.0,
+        holes in prop::collection::vec((any::<prop::sample::Index>(), 1..64usize), 0..3),
+    ) {
+        let (folder, mut log) = new_log();
+        let path = &files(folder.path())[0];
+            let batches = [batch(1, 70), batch(2, 30), batch(3, 90), batch(4, 5)];
+        log.append(&batches[..1]).unwrap();
+        let synced_bytes = fs::read(path).unwrap().len() - SEAL_BYTES;
+        log.append(&batches[1..]).unwrap();
+
+        let mut bytes = fs::read(path).unwrap();
+        let unsynced_bytes = bytes.len() - SEAL_BYTES - synced_bytes;
+        for (start, length) in holes {
+            let start = synced_bytes + start.index(unsynced_bytes);
+            bytes.iter_mut().skip(start).take(length).for_each(|byte| *byte = 0);
+        }
+        bytes.truncate(synced_bytes + (unsynced_bytes as f64 * kept_fraction) as usize);
+        fs::write(path, bytes).unwrap();
+
+        let mut expected = replay(folder.path(), 0).unwrap();
+        prop_assert!(!expected.is_empty() && batches.starts_with(&expected));
+        expected.push(batch(9, 3));
+        Segments::open(folder.path(), LEDGER).unwrap().append(&[batch(9, 3)]).unwrap();
+        prop_assert_eq!(replay(folder.path(), 0).unwrap(), expected);
+    }
+}

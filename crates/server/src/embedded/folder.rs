@@ -1,0 +1,111 @@
+//! An embedded ledger's folder: locked against other processes, and left as it was found if making
+//! the ledger fails.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_config::Config;
+use ledgerline_runtime::ORDER_LOG_FOLDER;
+use ledgerline_support::folders::{create_durably, lock_patiently};
+
+pub(super) const ARCHIVE_FOLDER: &str = "checkpoints";
+/// Exists while starting tables are loaded, so that a restart does not make an empty ledger instead.
+pub(super) const LOADING_FILE: &str = "loading";
+const CONFIG_FILE: &str = "ledgerline.toml";
+const NEXT_CONFIG_FILE: &str = "ledgerline.toml.next";
+
+pub(super) struct Folder {
+    path: PathBuf,
+    existed: bool,
+    held_a_config: bool,
+    handle: File,
+}
+
+impl Folder {
+    pub fn lock(path: &Path) -> Result<Folder> {
+        let shown = path.display();
+        let existed = path.exists();
+        let handle = create_durably(path)
+            .and_then(|()| File::open(path))
+            .with_context(|| format!("cannot open the folder {shown}"))?;
+        match lock_patiently(&handle) {
+            Err(TryLockError::WouldBlock) => {
+                bail!("{shown} is in use by another process; stop that one, or name another folder")
+            }
+            locked => locked.with_context(|| format!("cannot lock {shown}"))?,
+        }
+        let held_a_config = path.join(CONFIG_FILE).exists();
+        if !held_a_config {
+            let entries = fs::read_dir(path).with_context(|| format!("cannot list {shown}"))?;
+            let mut names = entries.flatten().map(|entry| entry.file_name());
+            if let Some(name) = names.find(|name| !is_harmless(&name.to_string_lossy())) {
+                bail!(
+                    "{shown} is not a ledger's folder: it holds {} and no {CONFIG_FILE}. \
+                     Name a new or empty folder",
+                    name.display()
+                );
+            }
+        }
+        Ok(Folder { path: path.into(), existed, held_a_config, handle })
+    }
+
+    pub fn config_file(&self) -> PathBuf {
+        self.path.join(CONFIG_FILE)
+    }
+
+    /// The configuration as it is written, with its relative paths.
+    pub fn read_config(&self) -> Result<Option<Config>> {
+        if !self.held_a_config {
+            return Ok(None);
+        }
+        let file = self.config_file();
+        ensure!(
+            !Config::load(&file)?.is_cluster(),
+            "{} describes a cluster; run it with `node` or `local up`",
+            file.display()
+        );
+        Ok(Some(toml::from_str(&fs::read_to_string(file)?)?))
+    }
+
+    pub fn write_config(&self, config: &Config) -> Result<()> {
+        let (text, next) = (toml::to_string(config)?, self.path.join(NEXT_CONFIG_FILE));
+        let write = || {
+            let mut file = File::create(&next)?;
+            file.write_all(text.as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&next, self.config_file())?;
+            self.handle.sync_all()
+        };
+        write().with_context(|| format!("cannot write {}", next.display()))
+    }
+
+    /// Removes what this process put into a folder that held nothing of a ledger before.
+    pub fn leave_as_found(&self) {
+        if self.held_a_config {
+            return;
+        }
+        for name in [ARCHIVE_FOLDER, ORDER_LOG_FOLDER] {
+            let _ = remove(&self.path.join(name));
+        }
+        for name in [LOADING_FILE, NEXT_CONFIG_FILE, CONFIG_FILE] {
+            let _ = fs::remove_file(self.path.join(name));
+        }
+        if !self.existed {
+            let _ = fs::remove_dir(&self.path);
+        }
+    }
+}
+
+/// A new volume has `lost+found`, and a shell may have sent this process's output to the folder.
+fn is_harmless(name: &str) -> bool {
+    name == "lost+found" || name == NEXT_CONFIG_FILE || name.ends_with(".log")
+}
+
+pub(super) fn remove(folder: &Path) -> Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", folder.display())),
+    }
+}

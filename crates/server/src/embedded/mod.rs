@@ -1,0 +1,182 @@
+//! The embedded ledger: one node, with everything that it needs in one folder.
+//!
+//! ```text
+//! ledgerline.toml   the configuration, for `status` and `snapshot export`, and for tuning
+//! checkpoints/      the archive; the ledger exists once its identity is there
+//! order-log/        every event since the oldest kept checkpoint
+//! store/            the tables, which are only a copy of the newest checkpoint
+//! ```
+
+mod folder;
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, anyhow, ensure};
+use ledgerline_api::Application;
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::identity::Identity;
+use ledgerline_config::security::SecurityConfig;
+use ledgerline_config::{Config, NodeConfig, StoreConfig, Tuning};
+use ledgerline_engine::Checkpoint;
+use ledgerline_runtime::log::embedded::Segments;
+use ledgerline_runtime::{ORDER_LOG_FOLDER, STORE_FOLDER};
+use ledgerline_tables as tables;
+use tokio::task::spawn_blocking;
+
+use self::folder::{ARCHIVE_FOLDER, Folder, LOADING_FILE, remove};
+use crate::{Server, listen};
+
+/// Where an embedded ledger listens unless told otherwise.
+pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7070";
+
+const NODE_NAME: &str = "embedded";
+
+/// What to open.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// The ledger's folder. A new ledger is made there if it is missing or empty.
+    #[arg(long, value_name = "DIR")]
+    pub dir: PathBuf,
+    /// A folder with the starting tables, as CSV or Parquet. Only a new ledger reads it.
+    #[arg(long, value_name = "TABLES")]
+    pub from: Option<PathBuf>,
+    /// The address of the HTTP API. It is remembered, and is 127.0.0.1:7070 at first.
+    #[arg(long, value_name = "ADDR")]
+    pub listen: Option<String>,
+    /// Sets `allow_insecure_network`: lets anyone who reaches that address use the ledger.
+    #[arg(long)]
+    pub allow_insecure_network: bool,
+    /// The memory to use. It is remembered, and is half of the machine's at first.
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..1 << 30))]
+    pub memory_mib: Option<u64>,
+}
+
+/// An embedded ledger whose folder this process has locked.
+pub struct EmbeddedLedger {
+    node: Server,
+    config: Config,
+    address: SocketAddr,
+    _folder: Folder,
+}
+
+impl EmbeddedLedger {
+    /// Opens the ledger in a folder, or makes it. If making it fails, the folder is left as it was.
+    pub async fn open(application: Arc<Application>, options: &Options) -> Result<Self> {
+        let folder = Folder::lock(&options.dir)?;
+        match Self::open_in(&folder, application, options).await {
+            Ok((node, config, address)) => Ok(Self { node, config, address, _folder: folder }),
+            Err(error) => {
+                folder.leave_as_found();
+                Err(error)
+            }
+        }
+    }
+
+    /// The address of the HTTP API.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The ledger's configuration.
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    /// Where to report the process's size, if it holds nothing but this ledger.
+    pub fn memory(&self) -> ledgerline_runtime::MemoryGauge {
+        self.node.memory()
+    }
+
+    /// Runs until `shutdown`, or an error that waiting does not cure.
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
+        self.node.run(shutdown).await
+    }
+
+    async fn open_in(
+        folder: &Folder,
+        application: Arc<Application>,
+        options: &Options,
+    ) -> Result<(Server, Config, SocketAddr)> {
+        let found = folder.read_config()?;
+        let mut wanted = found.clone().unwrap_or_else(first_config);
+        let named = options.listen.as_ref().unwrap_or(&wanted.nodes[0].http);
+        let listener = listen(named).await?;
+        let address = listener.local_addr()?;
+        wanted.security.allow_insecure_network |= options.allow_insecure_network;
+        let checked = wanted.security.check_http(address);
+        checked.map_err(|error| anyhow!("{error}, as --allow-insecure-network does"))?;
+        // The name stays, as requests may bear it. The port may have been left to the system.
+        let host = named.rsplit_once(':').map_or(named.as_str(), |(host, _)| host);
+        wanted.nodes[0].http = format!("{host}:{}", address.port());
+        wanted.tuning.memory_mib = options.memory_mib.or(wanted.tuning.memory_mib);
+        // An unchanged file keeps its comments, and needs no room on a full disk.
+        if found.as_ref().map(toml::to_string).transpose()? != Some(toml::to_string(&wanted)?) {
+            folder.write_config(&wanted)?;
+        }
+
+        let config = Config::load(&folder.config_file())?;
+        let node =
+            Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
+        let archive = Archive::open(&config.store)?;
+        if archive.identity().await?.is_none() {
+            create(application, &config, archive, options.from.clone()).await?;
+        } else if let Some(from) = &options.from {
+            tracing::info!("the ledger exists already, so {} is not loaded", from.display());
+        }
+        Ok((node, config, address))
+    }
+}
+
+fn first_config() -> Config {
+    let (name, dir, http) = (NODE_NAME.into(), ".".into(), DEFAULT_ADDRESS.into());
+    Config {
+        store: StoreConfig { url: ARCHIVE_FOLDER.into(), ..StoreConfig::default() },
+        kafka: None,
+        order_log: Default::default(),
+        log_servers: Vec::new(),
+        security: SecurityConfig::default(),
+        tuning: Tuning::default(),
+        nodes: vec![NodeConfig { name, shard: 0, dir, mesh: None, http }],
+    }
+}
+
+/// Makes a new ledger. Its identity comes last, so a kill at any point leaves none.
+async fn create(
+    application: Arc<Application>,
+    config: &Config,
+    archive: Archive,
+    from: Option<PathBuf>,
+) -> Result<()> {
+    let folder = &config.nodes[0].dir;
+    let order_log = folder.join(ORDER_LOG_FOLDER);
+    ensure!(
+        !folder.join(STORE_FOLDER).exists() && !Segments::was_opened(&order_log),
+        "{} held a ledger, but its checkpoints at {} are missing. Restore the folder from a \
+         backup, or name another",
+        folder.display(),
+        archive.url(),
+    );
+    let loading = folder.join(LOADING_FILE);
+    match &from {
+        Some(_) => File::create(&loading).and_then(|_| File::open(folder)?.sync_all())?,
+        None => ensure!(
+            !loading.exists(),
+            "{} was interrupted while it loaded its starting tables; pass --from again",
+            folder.display(),
+        ),
+    }
+    let identity = Identity::draw(&application, config, None);
+    remove(&order_log)?;
+    Segments::create(&order_log, identity.ledger)?;
+    let (layout, target) = (identity.layout.clone(), archive.clone());
+    let import = move || tables::import(&application, &layout, from.as_deref(), &target);
+    let tables = spawn_blocking(import).await??;
+    let genesis = Checkpoint::genesis(&identity.layout, []);
+    archive.create_ledger(&identity, &genesis, &tables).await?;
+    // Once the ledger exists, nothing looks at this file.
+    let _ = fs::remove_file(loading);
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Who may use which route. A route that nobody has thought about needs the strongest role.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderMap, Method, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use ledgerline_config::security::Role;
+use ledgerline_security::Secret;
+use tokio::time::timeout;
+
+use super::error::{Error, Kind};
+
+/// How long a refused request's body is read and thrown away, so that its sender sees the answer.
+const DISCARD_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(super) type Keys = Arc<[(Secret, Role)]>;
+
+fn role_needed(method: &Method, route: &str) -> Option<Role> {
+    match route {
+        "/healthz" | "/readyz" => None,
+        "/v1/reads" => Some(Role::Read),
+        _ if method == Method::GET || method == Method::HEAD => Some(Role::Read),
+        _ if route.starts_with("/v1/streams/") => Some(Role::Write),
+        _ => Some(Role::Admin),
+    }
+}
+
+fn role_shown(keys: &Keys, headers: &HeaderMap) -> Option<Role> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    let token = scheme.eq_ignore_ascii_case("bearer").then(|| token.trim().as_bytes())?;
+    keys.iter().filter(|(known, _)| known.matches(token)).map(|(_, role)| *role).max()
+}
+
+/// Runs before any room is reserved for a body, so a stranger takes none from real clients.
+pub(super) async fn check(
+    State(keys): State<Keys>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let needed = role_needed(request.method(), route.as_str());
+    let refusal = match (needed, role_shown(&keys, request.headers())) {
+        (Some(_), None) => {
+            Kind::Unauthenticated.because("send a valid token, as `Authorization: Bearer TOKEN`")
+        }
+        (Some(needed), Some(shown)) if shown < needed => Kind::Forbidden.because(format!(
+            "this needs the role `{}`, and the token has `{}`",
+            needed.name(),
+            shown.name()
+        )),
+        _ => return next.run(request).await,
+    };
+    ([(header::WWW_AUTHENTICATE, "Bearer")], refuse(request, refusal).await).into_response()
+}
+
+pub(super) async fn refuse(request: Request, refusal: Error) -> Response {
+    let mut body = request.into_body().into_data_stream();
+    let _ = timeout(DISCARD_PATIENCE, async { while let Some(Ok(_)) = body.next().await {} }).await;
+    ([(header::CONNECTION, "close")], refusal).into_response()
+}

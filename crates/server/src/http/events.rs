@@ -1,0 +1,142 @@
+//! Posting events. A single event is a batch of one, and a batch travels as one request: its lines
+//! are never parsed or waited for separately here.
+
+use std::ops::Range;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, Request, State};
+use axum::http::header::CONNECTION;
+use axum::response::{IntoResponse, Response};
+use ledgerline_api::erased::StreamId;
+use ledgerline_runtime::desk::Submission;
+use utoipa::ToSchema;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::error::{Error, Kind};
+use super::idempotency::Idempotency;
+use super::pauses::Connection;
+use super::{Api, JSON, Shared, answer};
+
+const NDJSON: &str = "application/x-ndjson";
+const MAX_BATCH_EVENTS: usize = ledgerline_engine::Request::MAX_LINES;
+/// About what an event costs beside its bytes: its reply and its line of the answer.
+const EVENT_BYTES: usize = 256;
+
+/// An event's result. The application adds fields of its own to an applied one.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "the engine writes results; this only describes them")]
+struct EventResult {
+    /// The epoch, and then the position, give the serial order.
+    epoch: u64,
+    position: u64,
+    /// The event's id, if it has one.
+    id: Option<String>,
+    /// `applied` or `rejected`.
+    status: String,
+    /// Why it was rejected.
+    reason: Option<String>,
+    /// More about the rejection, for people.
+    detail: Option<String>,
+}
+
+/// Run one event
+///
+/// The whole body is the event, whatever its content type. The answer comes once it is durable.
+#[utoipa::path(
+    post,
+    path = "/v1/streams/{stream}/events",
+    params(
+        ("stream" = String, Path),
+        ("Idempotency-Key" = Option<String>, Header, description = "Makes it safe to send copies"),
+        ("Idempotency-Time" = Option<u64>, Header, description = "When it was first sent, in ms"),
+    ),
+    request_body(content = Object),
+    responses(
+        (status = 200, body = EventResult, description = "Its result, which may be a rejection"),
+        (status = 504, body = Error, description = "The event may or may not take effect"),
+        (status = "default", body = Error, description = "The event had no effect"),
+    ),
+)]
+pub(super) async fn send_event(
+    State(api): Shared,
+    path: Result<Path<String>, PathRejection>,
+    request: Request,
+) -> Result<Response, Error> {
+    post(&api, &path?.0, Route::Event, request).await
+}
+
+/// Run a batch of events
+///
+/// Each line is an event and its own transaction. They run in order, and line *n* of the answer is
+/// the result of line *n*. A batch may have 50,000 lines and 8 MiB.
+#[utoipa::path(
+    post,
+    path = "/v1/streams/{stream}/batch",
+    params(
+        ("stream" = String, Path),
+        ("Idempotency-Key" = Option<String>, Header, description = "Makes it safe to send copies"),
+        ("Idempotency-Time" = Option<u64>, Header, description = "When it was first sent, in ms"),
+    ),
+    request_body(content = String, content_type = NDJSON),
+    responses(
+        (status = 200, body = EventResult, content_type = NDJSON, description = "A result per line"),
+        (status = 504, body = Error, description = "Any first part of the batch may take effect"),
+        (status = "default", body = Error, description = "None of the events had any effect"),
+    ),
+)]
+pub(super) async fn send_batch(
+    State(api): Shared,
+    path: Result<Path<String>, PathRejection>,
+    request: Request,
+) -> Result<Response, Error> {
+    post(&api, &path?.0, Route::Batch, request).await
+}
+
+#[derive(Clone, Copy)]
+enum Route {
+    Event,
+    Batch,
+}
+
+async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result<Response, Error> {
+    let (head, body) = request.into_parts();
+    let (body, mut room) = api.admission.receive(body).await?;
+    let Some(received_at) = head.extensions.get().and_then(Connection::receipt) else {
+        let refusal = "the node was paused, and this request may be an old one; send it again";
+        return Ok(([(CONNECTION, "close")], Kind::Unavailable.because(refusal)).into_response());
+    };
+    let stream = find_stream(api, stream).await?;
+    let Idempotency { key, sent_ms } = Idempotency::read(&head.headers, api.idempotency_window)?;
+    let (content_type, ranges) = match route {
+        Route::Event => (JSON, Vec::from_iter(std::iter::once(0..body.len()))),
+        Route::Batch => (NDJSON, split_lines(&body)?),
+    };
+    if ranges.is_empty() {
+        return Ok(answer(content_type, room, Vec::new()));
+    }
+    room.grow(ranges.len() * EVENT_BYTES)?;
+    let allowance = api.admission.allow(&mut room, ranges.len() * EVENT_BYTES);
+    let fingerprint = xxh3_64_with_seed(&body, u64::from(stream.0) << 8 | route as u64);
+    let events = Submission { stream, key, sent_ms, fingerprint, received_at, body, ranges };
+    Ok(answer(content_type, room, api.desk.post(events, &allowance).await?))
+}
+
+async fn find_stream(api: &Api, name: &str) -> Result<StreamId, Error> {
+    let application = api.desk.application().await?;
+    application.stream_named(name).ok_or_else(|| {
+        let names: Vec<&str> = application.streams().iter().map(|it| &*it.name).collect();
+        Kind::NotFound.because(format!("there is no stream `{name}`; try {}", names.join(", ")))
+    })
+}
+
+/// An empty line is an event too, so that results line up with the lines that were sent.
+fn split_lines(body: &[u8]) -> Result<Vec<Range<usize>>, Error> {
+    let unfinished = body.last().is_some_and(|&last| last != b'\n').then_some(body.len());
+    let ends = memchr::memchr_iter(b'\n', body).chain(unfinished).take(MAX_BATCH_EVENTS + 1);
+    let mut start = 0;
+    let lines: Vec<_> = ends.map(|end| std::mem::replace(&mut start, end + 1)..end).collect();
+    if lines.len() > MAX_BATCH_EVENTS {
+        return Err(Kind::TooLarge.because(format!("a batch may have {MAX_BATCH_EVENTS} lines")));
+    }
+    Ok(lines)
+}

@@ -1,0 +1,73 @@
+//! The headers `Idempotency-Key` and `Idempotency-Time`.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use aws_lc_rs::digest::{SHA256, digest};
+use axum::http::HeaderMap;
+use ledgerline_engine::RequestKey;
+use ledgerline_runtime::desk::Failure;
+
+use super::error::{Error, Kind};
+
+const KEY: &str = "Idempotency-Key";
+const TIME: &str = "Idempotency-Time";
+const MAX_KEY_BYTES: usize = 255;
+/// Once a key is forgotten, its lane refuses every time up to that key's. A key outlasts the window
+/// by more than this, so that a client with a fast clock cannot shorten the window of others.
+const MOST_AHEAD: Duration = Duration::from_secs(30);
+
+/// What a client has said about a request's copies.
+#[derive(Default)]
+pub(super) struct Idempotency {
+    pub key: Option<RequestKey>,
+    pub sent_ms: Option<u64>,
+}
+
+impl Idempotency {
+    /// Reads the headers. A time from before the window is refused.
+    pub fn read(headers: &HeaderMap, window: Duration) -> Result<Idempotency, Error> {
+        let key = only(headers, KEY)?.map(hash).transpose()?;
+        let Some(text) = only(headers, TIME)? else {
+            return Ok(Idempotency { key, sent_ms: None });
+        };
+        if key.is_none() {
+            return Err(Kind::BadRequest.because(format!("{TIME} needs an {KEY}; send both")));
+        }
+        let sent_ms =
+            str::from_utf8(text).ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+                Kind::BadRequest.because(format!("write {TIME} as whole milliseconds since 1970"))
+            })?;
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let sent = Duration::from_millis(sent_ms);
+        if sent > now + MOST_AHEAD {
+            return Err(Kind::BadRequest.because(format!(
+                "{TIME} is {sent_ms}, which is more than {MOST_AHEAD:?} ahead of this node's clock \
+                 at {}; write it in milliseconds since 1970, and check both clocks",
+                now.as_millis()
+            )));
+        }
+        if sent + window < now {
+            return Err(Failure::Expired.into());
+        }
+        Ok(Idempotency { key, sent_ms: Some(sent_ms) })
+    }
+}
+
+fn only<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a [u8]>, Error> {
+    let mut values = headers.get_all(name).into_iter();
+    match (values.next(), values.next()) {
+        (first, None) => Ok(first.map(|value| value.as_bytes())),
+        _ => Err(Kind::BadRequest.because(format!("a request may have only one {name}"))),
+    }
+}
+
+/// Clients choose their keys, so the hash must be one whose collisions nobody can find.
+fn hash(key: &[u8]) -> Result<RequestKey, Error> {
+    if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
+        let advice = format!("an {KEY} has 1 to {MAX_KEY_BYTES} bytes; a random UUID will do");
+        return Err(Kind::BadRequest.because(advice));
+    }
+    let digest = digest(&SHA256, key);
+    let (words, _) = digest.as_ref().as_chunks();
+    Ok(RequestKey([words[0], words[1]].map(u64::from_le_bytes)))
+}

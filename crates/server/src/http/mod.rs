@@ -1,0 +1,153 @@
+//! The HTTP API. It is the same on an embedded ledger and on every node of a cluster.
+//!
+//! Handlers turn requests into calls to the [`Desk`]. The router and the OpenAPI document are built
+//! from the same attributes, so neither can have a route that the other lacks.
+
+mod access;
+mod admission;
+mod connections;
+mod console;
+mod error;
+mod events;
+mod idempotency;
+mod operations;
+mod pauses;
+mod rows;
+mod web_pages;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use ledgerline_config::Config;
+use ledgerline_config::security::Tokens;
+use ledgerline_runtime::desk::Desk;
+use ledgerline_security::TlsFiles;
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::admission::{Admission, Room};
+use self::error::Kind;
+pub(crate) use self::operations::OPEN_METRICS;
+use self::operations::Survey;
+use self::web_pages::Hosts;
+
+const JSON: &str = "application/json";
+
+#[derive(OpenApi)]
+#[openapi(info(
+    title = "Ledgerline",
+    description = "Send events, get their durable results, and read rows."
+))]
+struct Document;
+
+struct Api {
+    desk: Arc<Desk>,
+    admission: Admission,
+    survey: Survey,
+    idempotency_window: Duration,
+}
+
+type Shared = State<Arc<Api>>;
+
+/// Serves until `closing`, and then until the requests in progress are answered.
+pub(crate) fn serve(
+    listener: TcpListener,
+    desk: Arc<Desk>,
+    config: &Config,
+    closing: CancellationToken,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let admission = Admission::for_memory(config.memory_bytes());
+    let api = Arc::new(Api {
+        desk,
+        admission,
+        survey: Survey::new(config),
+        idempotency_window: config.idempotency_window(),
+    });
+    accept(listener, router(api, config)?, config, closing)
+}
+
+/// Serves other routes than a node's, with the same TLS and tokens.
+pub(crate) fn serve_routes(
+    listener: TcpListener,
+    routes: Router,
+    config: &Config,
+    closing: CancellationToken,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    accept(listener, guard(routes, config)?, config, closing)
+}
+
+fn accept(
+    listener: TcpListener,
+    router: Router,
+    Config { security, .. }: &Config,
+    closing: CancellationToken,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    security.check_http(listener.local_addr()?)?;
+    let acceptor = security.http.as_ref().map(TlsFiles::acceptor).transpose();
+    let acceptor = acceptor.context("in [security.http]")?.unwrap_or_default();
+    Ok(connections::serve(listener, acceptor, router, closing))
+}
+
+/// Lets only those with a token use the routes. Without tokens, it keeps out web pages.
+fn guard<S: Clone + Send + Sync + 'static>(
+    routes: Router<S>,
+    config: &Config,
+) -> anyhow::Result<Router<S>> {
+    let keys = config.security.tokens.as_ref().map(Tokens::read_all).transpose()?;
+    Ok(match keys.map(access::Keys::from) {
+        Some(keys) => routes.route_layer(middleware::from_fn_with_state(keys, access::check)),
+        None => {
+            let hosts = Hosts::new(config);
+            routes.route_layer(middleware::from_fn_with_state(hosts, web_pages::keep_out))
+        }
+    })
+}
+
+fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
+    let (router, document) = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(events::send_event))
+        .routes(routes!(events::send_batch))
+        .routes(routes!(rows::read_row))
+        .routes(routes!(rows::read_rows))
+        .routes(routes!(operations::take_checkpoint))
+        .routes(routes!(operations::ask_for_bases))
+        .routes(routes!(operations::decide))
+        .routes(routes!(operations::look_for_change))
+        .routes(routes!(operations::testify))
+        .routes(routes!(operations::status))
+        .routes(routes!(operations::overview))
+        .routes(routes!(operations::health))
+        .routes(routes!(operations::readiness))
+        .routes(routes!(operations::metrics))
+        .split_for_parts();
+    let router = router.route("/openapi.json", get(async move || Json(document)));
+    Ok(guard(router, config)?
+        .route_layer(middleware::from_fn_with_state(api.clone(), measure))
+        .merge(console::router())
+        .method_not_allowed_fallback(async || {
+            Kind::WrongMethod.because("this route needs another method; see /openapi.json")
+        })
+        .fallback(async || Kind::NotFound.because("there is no such route; see /openapi.json"))
+        .with_state(api))
+}
+
+async fn measure(State(api): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
+    let started = Instant::now();
+    let response = next.run(request).await;
+    api.desk.metrics.record_request(route.as_str(), response.status().as_u16(), started.elapsed());
+    response
+}
+
+fn answer(content_type: &'static str, room: Room, body: Vec<u8>) -> Response {
+    ([(header::CONTENT_TYPE, content_type)], room.hold_for(body)).into_response()
+}

@@ -1,0 +1,205 @@
+//! The routes for operators and their tools.
+
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::State;
+use axum::extract::rejection::JsonRejection;
+use axum::http::header;
+use axum::response::IntoResponse;
+use ledgerline_config::{Config, NodeConfig};
+use ledgerline_engine::Decision;
+use ledgerline_runtime::poison::{self, Testimony};
+use ledgerline_runtime::status::{Overview, Status, Surveyor};
+use serde::Serialize;
+use tokio::sync::{Mutex, OnceCell};
+use utoipa::ToSchema;
+
+use super::Shared;
+use super::error::{Error, Kind};
+
+pub(crate) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// However many consoles are open, the other nodes are asked no more often than this.
+const OVERVIEW_LIFETIME: Duration = Duration::from_millis(500);
+
+/// Asks the other nodes on behalf of clients.
+pub(super) struct Survey {
+    config: Config,
+    /// Made at the first use, as it may need files that nothing else on this machine does.
+    surveyor: OnceCell<Surveyor>,
+    last: Mutex<Option<(Instant, Overview)>>,
+}
+
+impl Survey {
+    pub fn new(config: &Config) -> Survey {
+        Survey { config: config.clone(), surveyor: OnceCell::new(), last: Mutex::default() }
+    }
+
+    async fn overview(&self, nodes: &[NodeConfig]) -> anyhow::Result<Overview> {
+        let surveyor = self.surveyor.get_or_try_init(async || Surveyor::new(&self.config)).await?;
+        Ok(match &mut *self.last.lock().await {
+            Some((at, overview)) if at.elapsed() < OVERVIEW_LIFETIME => overview.clone(),
+            last => {
+                let overview = surveyor.survey(nodes).await;
+                last.insert((Instant::now(), overview)).1.clone()
+            }
+        })
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct CompleteCheckpoint {
+    /// The last epoch that it includes.
+    epoch: u64,
+}
+
+/// Take a checkpoint
+///
+/// Answers once a checkpoint is complete that includes every result seen before the request.
+#[utoipa::path(
+    post,
+    path = "/v1/checkpoints",
+    responses(
+        (status = 200, body = CompleteCheckpoint, description = "It is in the object store"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteCheckpoint>, Error> {
+    let _room = api.admission.enter()?;
+    Ok(Json(CompleteCheckpoint { epoch: api.desk.checkpoint().await?.0 }))
+}
+
+/// Write new bases of this shard's tables
+///
+/// The node begins after the next checkpoint, and logs each large base. This drops deleted and
+/// overwritten rows from the object store, which otherwise waits until a table's changes equal it.
+#[utoipa::path(
+    post,
+    path = "/v1/bases",
+    responses(
+        (status = 200, description = "It will, unless it is restarted first"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn ask_for_bases(State(api): Shared) -> Result<&'static str, Error> {
+    api.desk.ask_for_bases().await?;
+    Ok("they will be written\n")
+}
+
+/// Record an operator's decision about a held partition
+///
+/// The commands that release a partition call this, after checking that the decision fits. Use
+/// those, and not this route. Repeating a decision changes nothing.
+#[utoipa::path(
+    post,
+    path = "/v1/decisions",
+    request_body = Object,
+    responses(
+        (status = 200, description = "It is in the order log"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn decide(
+    State(api): Shared,
+    decision: Result<Json<Decision>, JsonRejection>,
+) -> Result<&'static str, Error> {
+    let _room = api.admission.enter()?;
+    let Json(decision) = decision.map_err(|error| Kind::BadRequest.because(error.body_text()))?;
+    api.desk.decide(decision).await?;
+    Ok("it is recorded\n")
+}
+
+/// Look for a change of the layout or version now
+///
+/// A change is proposed and approved in the object store. This only spares the wait until the node
+/// would look there by itself.
+#[utoipa::path(
+    post,
+    path = "/v1/changes/look",
+    responses((status = 200, body = Status, description = "The node's state before it looked")),
+)]
+pub(super) async fn look_for_change(State(api): Shared) -> Json<Status> {
+    api.desk.prompt();
+    Json(api.desk.status().await)
+}
+
+/// Look for a case against a poison event now
+///
+/// `poison reject` calls this. A case is opened and decided in the checkpoint store.
+#[utoipa::path(
+    post,
+    path = "/v1/poison/look",
+    responses((status = 200, body = Object, description = "What the node knew before it looked")),
+)]
+pub(super) async fn testify(State(api): Shared) -> Json<Testimony> {
+    Json(api.desk.testify().await)
+}
+
+/// Describe this node
+#[utoipa::path(
+    get,
+    path = "/v1/status",
+    responses((status = 200, body = Status, description = "Its state, in whatever phase")),
+)]
+pub(super) async fn status(State(api): Shared) -> Json<Status> {
+    Json(api.desk.status().await)
+}
+
+/// Describe every node
+///
+/// The same as `status --json` prints. This node asks the others.
+#[utoipa::path(
+    get,
+    path = "/v1/overview",
+    responses(
+        (status = 200, body = Overview, description = "What they say, and what to do about it"),
+        (status = "default", body = Error),
+    ),
+)]
+pub(super) async fn overview(State(api): Shared) -> Result<Json<Overview>, Error> {
+    let config = &api.survey.config;
+    if !config.is_cluster() {
+        return Ok(Json(Overview::of_embedded(&config.nodes[0], api.desk.status().await)));
+    }
+    let failed = |error| Kind::Internal.because(format!("cannot ask the other nodes: {error:#}"));
+    let nodes = api.desk.members().unwrap_or_else(|| config.nodes.clone());
+    api.survey.overview(&nodes).await.map(Json).map_err(failed)
+}
+
+/// Check that the process is alive
+#[utoipa::path(get, path = "/healthz", responses((status = 200, description = "It is")))]
+pub(super) async fn health() -> &'static str {
+    "alive\n"
+}
+
+/// Check that this node has caught up and takes events
+#[utoipa::path(
+    get,
+    path = "/readyz",
+    responses(
+        (status = 200, description = "It does"),
+        (status = 503, body = Error, description = "Why it does not"),
+    ),
+)]
+pub(super) async fn readiness(State(api): Shared) -> Result<&'static str, Error> {
+    let mut status = api.desk.status().await;
+    if status.is_ready() {
+        return Ok("ready\n");
+    }
+    if status.alerts.iter().any(|alert| alert.kind == poison::ALERT) {
+        return Err(Kind::Unavailable.because(poison::UNREADY));
+    }
+    let reason = status.problems.pop().unwrap_or_else(|| format!("the node is {}", status.phase));
+    Err(Kind::Unavailable.because(reason))
+}
+
+/// Metrics for Prometheus
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses((status = 200, body = String, content_type = OPEN_METRICS, description = "All of them")),
+)]
+pub(super) async fn metrics(State(api): Shared) -> impl IntoResponse {
+    let text = api.desk.metrics.encode(&api.desk.status().await);
+    ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
+}

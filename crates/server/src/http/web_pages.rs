@@ -1,0 +1,72 @@
+//! Keeps web pages away from a ledger that has no tokens.
+//!
+//! Any page can have its browser post to loopback, but the browser then adds an `Origin`. A page can
+//! also point its own host name at loopback, and then read the answers, but the browser sends that
+//! name as the `Host`. The console never posts, and is opened under one of the ledger's own names.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::header::{HOST, ORIGIN};
+use axum::http::uri::Authority;
+use axum::middleware::Next;
+use axum::response::Response;
+use ledgerline_config::Config;
+
+use super::access::refuse;
+use super::error::Kind;
+
+const NO_POSTS: &str = "a ledger without tokens takes no posts from web pages; \
+                        leave out the `Origin` header, or add [security.tokens]";
+const NO_STRANGE_HOSTS: &str = "a ledger on loopback without tokens does not answer to this \
+                                `Host`; use `localhost` or an IP address, or add [security.tokens]";
+
+/// The names under which a node may be asked.
+#[derive(Clone)]
+pub(super) enum Hosts {
+    /// It trusts a network, whose names for it are unknown.
+    Any,
+    /// These from the configuration, and those that no site on the web can own.
+    Local(Arc<[String]>),
+}
+
+impl Hosts {
+    /// Without tokens, a node is on loopback unless its configuration allows an insecure network.
+    pub fn new(config: &Config) -> Hosts {
+        if config.security.allow_insecure_network {
+            return Hosts::Any;
+        }
+        let nodes = config.nodes.iter().map(|node| &node.http);
+        let addresses = nodes.chain(config.log_servers.iter().map(|server| &server.http));
+        Hosts::Local(addresses.filter_map(|address| name_in(address.as_bytes())).collect())
+    }
+
+    fn include(&self, host_header: &[u8]) -> bool {
+        let Hosts::Local(configured) = self else { return true };
+        name_in(host_header).is_some_and(|name| {
+            !name.contains('.')
+                || name.ends_with(".localhost")
+                || name.parse::<IpAddr>().is_ok()
+                || configured.contains(&name)
+        })
+    }
+}
+
+/// The host of `host:port`, in one spelling.
+fn name_in(address: &[u8]) -> Option<String> {
+    let authority = Authority::try_from(address).ok()?;
+    Some(authority.host().trim_matches(['[', ']', '.']).to_ascii_lowercase())
+}
+
+pub(super) async fn keep_out(State(hosts): State<Hosts>, request: Request, next: Next) -> Response {
+    let headers = request.headers();
+    let advice = if !request.method().is_safe() && headers.contains_key(ORIGIN) {
+        NO_POSTS
+    } else if headers.get(HOST).is_some_and(|host| !hosts.include(host.as_bytes())) {
+        NO_STRANGE_HOSTS
+    } else {
+        return next.run(request).await;
+    };
+    refuse(request, Kind::Forbidden.because(advice)).await
+}

@@ -1,0 +1,106 @@
+//! The `log-server` role: one member of the Raft groups that hold a cluster's order log.
+//!
+//! The crate `ledgerline-order-log` does the work. This module finds out which ledger the server
+//! belongs to, and gives it probes, a status and metrics over HTTP.
+
+mod routes;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::{Config, LogServerConfig};
+use ledgerline_mesh as mesh;
+use ledgerline_order_log::{Server, ServerConfig, Tls};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::http;
+
+/// A copy of the ledger's id, so that a log server can restart while the checkpoint store is down.
+const LEDGER_ID_FILE: &str = "ledger-id";
+const DATA_FOLDER: &str = "lanes";
+const STORE_PATIENCE: Duration = Duration::from_secs(2);
+const STORE_RETRY: Duration = Duration::from_millis(250);
+
+/// Runs the log server that `config` calls `name`, with its HTTP routes on `listener`, until
+/// `shutdown` or an error that waiting does not cure.
+pub async fn run(
+    config: &Config,
+    name: &str,
+    listener: TcpListener,
+    shutdown: impl Future<Output = ()>,
+) -> Result<()> {
+    let own = config.log_server(name)?;
+    let address = &own.address;
+    let (connector, acceptor) = mesh::protections(config, address)?;
+    let own_listener = mesh::bind(address).with_context(|| {
+        format!(
+            "cannot listen at {address}; check that log server {name} is not running already, and \
+             that its `address` is a free port of this machine"
+        )
+    })?;
+    let started = Arc::new(OnceLock::new());
+    let router = routes::router(name, started.clone());
+    let serve = http::serve_routes(listener, router, config, CancellationToken::new())?;
+    let _http = AbortOnDropHandle::new(tokio::spawn(serve));
+
+    let mut shutdown = std::pin::pin!(shutdown);
+    let ledger = tokio::select! {
+        ledger = find_ledger(config, own) => ledger?,
+        () = &mut shutdown => return Ok(()),
+    };
+    let server = Server::start(ServerConfig {
+        ledger,
+        name: name.into(),
+        dir: own.dir.join(DATA_FOLDER),
+        listener: own_listener,
+        servers: config.log_members(),
+        tls: Tls { connector, acceptor },
+        tuning: Default::default(),
+    });
+    let server = server.await?;
+    let _only_a_copy = std::fs::write(own.dir.join(LEDGER_ID_FILE), format!("{ledger}\n"));
+    tracing::info!("log server {name} is at {address}");
+    let server = started.get_or_init(|| server);
+    tokio::select! {
+        error = server.failed() => Err(error.into()),
+        () = shutdown => {
+            tracing::info!("shutting down");
+            server.stop().await;
+            Ok(())
+        }
+    }
+}
+
+/// Waits until `init` has created the ledger, and returns its id.
+async fn find_ledger(config: &Config, own: &LogServerConfig) -> Result<u64> {
+    let archive = Archive::open(&config.store)?;
+    let copy = std::fs::read_to_string(own.dir.join(LEDGER_ID_FILE)).ok();
+    let copy = copy.and_then(|text| text.strip_suffix('\n')?.parse().ok());
+    let mut last_reason = String::new();
+    loop {
+        let patience = if copy.is_some() { STORE_PATIENCE } else { Duration::MAX };
+        let (reason, is_outage) = match timeout(patience, archive.identity()).await {
+            Ok(Ok(Some(identity))) => return Ok(identity.ledger),
+            Ok(Ok(None)) => (format!("`init` to create a ledger in {}", archive.url()), false),
+            Ok(Err(error)) if error.is_retryable() => {
+                (format!("the checkpoint store: {error}"), true)
+            }
+            Ok(Err(error)) => return Err(error).context("cannot read the ledger's identity"),
+            Err(_) => ("the checkpoint store".into(), true),
+        };
+        if let Some(ledger) = copy.filter(|_| is_outage) {
+            tracing::warn!("going on as a server of the same ledger as before, without {reason}");
+            return Ok(ledger);
+        }
+        if reason != last_reason {
+            tracing::warn!("waiting for {reason}");
+            last_reason = reason;
+        }
+        sleep(STORE_RETRY).await;
+    }
+}

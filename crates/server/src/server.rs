@@ -1,0 +1,80 @@
+//! A node together with its HTTP API.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use ledgerline_api::Application;
+use ledgerline_config::Config;
+use ledgerline_runtime::{MemoryGauge, Node};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+
+use crate::http;
+
+/// A node whose HTTP API is up. It answers 503 until it runs.
+pub struct Server {
+    node: Node,
+    http: TaskTracker,
+    http_closing: CancellationToken,
+    _http_task: AbortOnDropHandle<()>,
+}
+
+impl Server {
+    /// Starts to answer on `listener` as the node that `config` calls `name`.
+    pub fn new(
+        application: Arc<Application>,
+        config: Config,
+        name: &str,
+        listener: TcpListener,
+    ) -> Result<Server> {
+        let node = Node::new(application, config, name)?;
+        let (http, http_closing) = (TaskTracker::new(), CancellationToken::new());
+        let serve = http::serve(listener, node.desk(), node.config(), http_closing.clone())?;
+        let _http_task = AbortOnDropHandle::new(http.spawn(serve));
+        http.close();
+        Ok(Server { node, http, http_closing, _http_task })
+    }
+
+    /// Where to report the process's size, if it holds nothing but this node.
+    pub fn memory(&self) -> MemoryGauge {
+        self.node.memory()
+    }
+
+    /// Runs until `shutdown`, its removal from the layout, or an error that waiting does not cure.
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
+        let drain = || {
+            self.http_closing.cancel();
+            self.http.wait()
+        };
+        self.node.run(shutdown, drain).await
+    }
+}
+
+/// Binds the address of an HTTP API.
+pub async fn listen(address: &str) -> Result<TcpListener> {
+    let (host, port) = address.rsplit_once(':').unwrap_or(("", address));
+    let mistake = match port.parse::<u16>() {
+        _ if address.contains('/') => {
+            Some("it is a URL; write HOST:PORT, such as 127.0.0.1:7070".into())
+        }
+        Ok(_) if host.is_empty() => Some(format!(
+            "the host is missing; write 127.0.0.1:{port}, or 0.0.0.0:{port} for every interface"
+        )),
+        Ok(_) => None,
+        Err(_) => {
+            Some("it lacks a port up to 65535; write HOST:PORT, such as 127.0.0.1:7070".into())
+        }
+    };
+    if let Some(mistake) = mistake {
+        bail!("cannot listen on {address}: {mistake}");
+    }
+    TcpListener::bind(address).await.map_err(|error| {
+        let advice = match error.kind() {
+            std::io::ErrorKind::AddrInUse => "stop what uses that port, or name another address",
+            std::io::ErrorKind::PermissionDenied => "name a port that this user may open",
+            _ => "give a name or an IP address of this machine as the host",
+        };
+        anyhow::Error::new(error).context(format!("cannot listen on {address}; {advice}"))
+    })
+}

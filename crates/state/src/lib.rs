@@ -1,0 +1,244 @@
+//! A shard's tables on this node's disk, as of a complete checkpoint.
+//!
+//! The tables lie in RocksDB under a read cache. They change only through a [`Writer`], by whole
+//! sorted files; what is newer than the last stored checkpoint is the engine's to hold. The folder
+//! is only a copy of the archive, and can be lost at any time.
+
+mod cache;
+mod database;
+mod error;
+mod expiry;
+mod folder;
+mod manifest;
+mod sorted_file;
+mod tables;
+mod warmer;
+mod writer;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ledgerline_api::Application;
+use ledgerline_api::erased::TableId;
+use ledgerline_checkpoints::Stamp;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Epoch, Fetch, Fetched, ShardId};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use self::database::Database;
+pub use self::error::{Result, StoreError};
+use self::expiry::Expiry;
+use self::folder::{Folder, Mark, Owner};
+use self::tables::Tables;
+use self::warmer::Warmer;
+pub use self::writer::{Load, Writer};
+
+/// RocksDB's cache gets one part in this many of the memory. It mostly holds indexes and filters.
+const DATABASE_MEMORY_PARTS: usize = 8;
+
+/// What a store may use.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources {
+    /// Bounds the read cache and RocksDB's cache together.
+    pub memory_bytes: u64,
+    /// Bounds the threads of a restore, of warming and of compaction.
+    pub cores: usize,
+}
+
+/// One shard's tables. All threads share one.
+pub struct Store {
+    warmer: Warmer,
+    tables: Arc<Tables>,
+    names: Vec<String>,
+    resources: Resources,
+    mark: Mutex<Option<Mark>>,
+    /// As in the mark, but also kept while there is none.
+    newest: Mutex<Stamp>,
+    newest_writer: RwLock<u64>,
+}
+
+impl Store {
+    /// Opens the store in `folder`, or makes an empty one. This blocks.
+    ///
+    /// A folder that is in use or is somebody else's is refused. So is a corrupt one in an embedded
+    /// ledger, whose only archive is likely on the same disk; a cluster's node sets it aside.
+    pub fn open(
+        folder: &Path,
+        identity: &Identity,
+        shard: ShardId,
+        application: &Application,
+        resources: Resources,
+    ) -> Result<Arc<Store>> {
+        let slots = identity.layout.slots_of(shard);
+        let owner = Owner {
+            format: folder::FORMAT,
+            ledger: identity.ledger,
+            application: application.name().into(),
+            slots: slots.clone(),
+        };
+        let folder = Folder::lock(folder, owner)?;
+        let names: Vec<_> = application.tables().iter().map(|table| table.name()).collect();
+        let memory_bytes = usize::try_from(resources.memory_bytes).unwrap_or(usize::MAX);
+        let database_bytes = memory_bytes / DATABASE_MEMORY_PARTS;
+        let expiry = Expiry::new(application);
+        let open = || open_database(&folder, &names, &expiry, database_bytes, resources.cores);
+        let (database, mark) = match open() {
+            Err(StoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
+                tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
+                folder.set_aside()?;
+                open()?
+            }
+            opened => opened?,
+        };
+        let cache_bytes = memory_bytes - database_bytes;
+        let tables = Arc::new(Tables::new(folder, database, expiry, slots, cache_bytes));
+        Ok(Arc::new(Store {
+            warmer: Warmer::start(tables.clone(), resources.cores),
+            tables,
+            names: names.into_iter().map(String::from).collect(),
+            resources,
+            mark: Mutex::new(mark),
+            newest: Mutex::new(mark.map(|mark| mark.newest).unwrap_or_default()),
+            newest_writer: RwLock::new(0),
+        }))
+    }
+
+    /// Deletes the closed store in `folder`, if it is one of this ledger's. This blocks.
+    pub fn discard(folder: &Path, ledger: u64) -> Result<()> {
+        Folder::discard(folder, ledger)
+    }
+
+    /// Limits the cache to its own slots' share, where the node's stores have `all_slots` and at most
+    /// `all_bytes` together.
+    pub fn share_cache(&self, all_slots: usize, all_bytes: u64) {
+        if self.tables.cache.share(all_slots, usize::try_from(all_bytes).unwrap_or(usize::MAX)) {
+            self.warmer.wake();
+        }
+    }
+
+    /// Shrinks the cache to its share now. This blocks.
+    pub fn trim_cache(&self) {
+        self.tables.rebalance();
+    }
+
+    /// What the cache takes.
+    pub fn cache_bytes(&self) -> u64 {
+        let Tables { cache, database, .. } = &*self.tables;
+        database.tables().map(|table| cache.used_bytes(table) as u64).sum()
+    }
+
+    /// The checkpoint that the store holds; `None` until its first restore is over.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.mark.lock().map(|mark| mark.epoch)
+    }
+
+    /// The newest checkpoint that any of its rows may be from.
+    pub fn newest(&self) -> Stamp {
+        *self.newest.lock()
+    }
+
+    /// Whether any thread has found the tables corrupt.
+    pub fn is_corrupt(&self) -> bool {
+        self.tables.folder.check_undamaged().is_err()
+    }
+
+    /// The shard's slots.
+    pub fn slots(&self) -> Range<u16> {
+        self.tables.slots.clone()
+    }
+
+    /// The memory and cores that it was opened with.
+    pub fn resources(&self) -> Resources {
+        self.resources
+    }
+
+    /// Reads rows of this shard. It blocks on the disk for rows that are not cached, and never on a
+    /// writer. After an error the node must stop.
+    pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
+        self.tables.fetch(fetch)
+    }
+
+    /// Blocks until the cache holds all that it is going to load. Fetches need not wait for this.
+    pub fn wait_until_warm(&self) {
+        self.warmer.wait_until_idle();
+    }
+
+    /// Whether the cache is loading tables that it can hold much of, which is soon over.
+    pub fn is_worth_waiting_for(&self) -> bool {
+        self.warmer.is_busy_with_small_tables()
+    }
+
+    /// Describes the store's state.
+    pub fn report(&self) -> StoreReport {
+        let Tables { cache, database, fetched_keys, missed_keys, .. } = &*self.tables;
+        let describe = |(table, name): (TableId, &String)| TableReport {
+            name: name.clone(),
+            disk_bytes: database.disk_bytes(table),
+            cache_bytes: cache.used_bytes(table) as u64,
+            whole: cache.is_whole(table),
+        };
+        StoreReport {
+            epoch: self.epoch(),
+            warming: self.warmer.is_busy(),
+            fetched_keys: fetched_keys.load(Relaxed),
+            missed_keys: missed_keys.load(Relaxed),
+            tables: database.tables().zip(&self.names).map(describe).collect(),
+        }
+    }
+}
+
+fn open_database(
+    folder: &Folder,
+    names: &[&str],
+    expiry: &Expiry,
+    cache_bytes: usize,
+    cores: usize,
+) -> Result<(Database, Option<Mark>)> {
+    let mark = folder.recover()?;
+    if manifest::has_foreign_record(&folder.tables()) {
+        return Err(folder.corrupt("RocksDB's manifest is garbled"));
+    }
+    let opened = Database::open(folder, names, expiry, mark.is_none(), cache_bytes, cores);
+    let database = opened.map_err(|error| match error.kind() {
+        // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.
+        rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {
+            folder.disk_error("open the tables", error)
+        }
+        _ => folder.corrupt(error),
+    })?;
+    if mark.is_some_and(|mark| database.sequence() < mark.sequence) {
+        return Err(folder.corrupt("they are older than their label"));
+    }
+    Ok((database, mark))
+}
+
+/// A store's state, for `status` and metrics.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreReport {
+    /// The checkpoint that it holds.
+    pub epoch: Option<Epoch>,
+    /// Whether the cache is being loaded.
+    pub warming: bool,
+    /// How many keys were fetched since the store was opened.
+    pub fetched_keys: u64,
+    /// How many of them the cache could not answer.
+    pub missed_keys: u64,
+    /// Every table, in order.
+    pub tables: Vec<TableReport>,
+}
+
+/// One table's state in a store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableReport {
+    /// The table's name.
+    pub name: String,
+    /// The size of its files.
+    pub disk_bytes: u64,
+    /// The memory of its cached rows and filters.
+    pub cache_bytes: u64,
+    /// Whether all its rows are cached.
+    pub whole: bool,
+}

@@ -1,0 +1,5 @@
+//! The local store against a model.
+
+mod cache;
+mod fixture;
+mod folder;

@@ -1,0 +1,18 @@
+//! What the parts around the engine share, so that none of them has to import another.
+//!
+//! They hand the engine its inputs through [`Inputs`], and report trouble as an [`Alert`]. Work that
+//! no event waits for runs on [`background`] threads, at a [`Pace`].
+
+mod alert;
+pub mod background;
+mod caught_up;
+pub mod folders;
+mod inputs;
+pub mod pace;
+mod tasks;
+
+pub use alert::{Alert, HeldResults, SourceLag};
+pub use caught_up::CaughtUp;
+pub use inputs::{Inputs, STACK_BYTES};
+pub use pace::Pace;
+pub use tasks::{Tasks, supervise};

@@ -1,0 +1,119 @@
+//! Starting a ledger from another ledger's checkpoint, store to store.
+//!
+//! Rows are already sorted by slot, so they are only merged and cut for the new layout's shards.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_api::Application;
+use ledgerline_api::erased::{SLOTS, TableSchema};
+use ledgerline_checkpoints::{Archive, Manifest, Plan, StagedTable, StartingTables, block_on};
+use ledgerline_engine::{Epoch, Layout};
+
+use super::{MAX_RESTARTS, cut_slots, is_missing, progress_bar, workers};
+
+/// How many ranges a table is cut into. It is fixed, so that an interrupted copy can resume.
+const RANGES: u64 = 256;
+/// A table smaller than this is cut only where shards end.
+const SMALL_TABLE_BYTES: u64 = 256 << 20;
+
+/// Writes the rows of the checkpoint `epoch` in `source`, or of its newest, to `archive`, as
+/// [`import`](super::import) writes those of a folder. Also returns that checkpoint's manifest.
+/// It blocks.
+pub fn copy_checkpoint(
+    application: &Application,
+    layout: &Layout,
+    source: &Archive,
+    epoch: Option<Epoch>,
+    archive: &Archive,
+) -> Result<(StartingTables, Manifest)> {
+    let copy = || copy_once(application, layout, source, epoch, archive);
+    for _ in 0..MAX_RESTARTS {
+        match copy() {
+            // The newest checkpoint may have been collected before it was pinned.
+            Err(error) if is_missing(&error) && epoch.is_none() => {}
+            outcome => return outcome,
+        }
+    }
+    copy()
+}
+
+/// The manifest of the checkpoint `epoch` in `source`, or of its newest. It blocks.
+pub fn checkpoint_to_copy(source: &Archive, epoch: Option<Epoch>) -> Result<Manifest> {
+    let url = source.url();
+    block_on(source.identity())?.with_context(|| format!("{url} holds no ledger"))?;
+    Ok(match epoch {
+        None => block_on(source.newest_manifest())?,
+        Some(epoch) => {
+            let kept = block_on(source.checkpoints())?;
+            let list = kept.iter().map(Epoch::to_string).collect::<Vec<_>>().join(", ");
+            ensure!(kept.contains(&epoch), "{url} lacks checkpoint {epoch}; name one of: {list}");
+            block_on(source.manifest(epoch))?
+        }
+    })
+}
+
+fn copy_once(
+    application: &Application,
+    layout: &Layout,
+    source: &Archive,
+    epoch: Option<Epoch>,
+    archive: &Archive,
+) -> Result<(StartingTables, Manifest)> {
+    let url = source.url();
+    let manifest = checkpoint_to_copy(source, epoch)?;
+    let old = block_on(source.identity_in(manifest.era))?;
+    ensure!(
+        old.fingerprint == application.fingerprint(),
+        "{url} was written by another application or version; \
+         run a binary whose newest version is the one that wrote it",
+    );
+    let mut plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
+    let origin = format!("ledger {} at epoch {}", old.ledger, manifest.epoch());
+    let mut tables = StartingTables::of(application, layout, manifest.checkpoint.time());
+    for table in application.tables() {
+        let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id());
+        let is_small = pieces.map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;
+        let ranges = cut_slots(layout, if is_small { 1 } else { RANGES });
+        let staged = archive.staged_table(layout, table.id(), &origin);
+        for restarts in 0.. {
+            match copy_table(source, &plan, table, &staged, &ranges) {
+                // A pin keeps the checkpoint, but a merge that was under way may replace its layers.
+                Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => {
+                    plan = block_on(source.plan(0..SLOTS, None, &manifest))?;
+                }
+                Err(error) => return Err(error),
+                Ok(()) => break,
+            }
+        }
+        tables.add(&staged, &ranges)?;
+    }
+    block_on(plan.finish());
+    Ok((tables, manifest))
+}
+
+/// Writes those of a table's ranges that are not staged yet.
+fn copy_table(
+    source: &Archive,
+    plan: &Plan,
+    table: &TableSchema,
+    staged: &StagedTable,
+    ranges: &[Range<u16>],
+) -> Result<()> {
+    let pieces: Vec<_> = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
+    let missing = staged.missing(ranges)?;
+    let progress = progress_bar(missing.len() as u64);
+    progress.set_message(format!("copying {}", table.name()));
+    workers::run(workers::cores(), missing.iter(), |(): &mut (), slots| {
+        let mut writer = staged.writer(slots);
+        for piece in pieces.iter().filter_map(|piece| piece.within(slots)) {
+            let mut rows = source.read(&piece);
+            while let Some((key, value)) = rows.next_row()? {
+                writer.push(key, value)?;
+            }
+        }
+        progress.inc(1);
+        Ok(staged.record(slots, writer)?)
+    })?;
+    Ok(())
+}

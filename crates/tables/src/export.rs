@@ -1,0 +1,230 @@
+//! Exporting a complete checkpoint from the archive, while the ledger runs on.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, SLOTS, TableSchema};
+use ledgerline_checkpoints::{Archive, Manifest, Piece, Plan, block_on};
+use ledgerline_engine::Epoch;
+use parking_lot::Mutex;
+
+use super::parquet_writer::{ParquetFile, RowGroup};
+use super::snapshot::{SNAPSHOT_FILE, files_of_export};
+use super::{
+    Draft, Format, MAX_RESTARTS, Snapshot, csv, is_missing, progress_bar, source_positions, workers,
+};
+
+const CSV_BUFFER_BYTES: usize = 1 << 20;
+
+/// Exports the newest complete checkpoint into the folder `out`. An earlier export there is replaced
+/// only once this one is whole and synced. It blocks.
+pub fn export_newest(
+    application: &Arc<Application>,
+    archive: &Archive,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    // With the folder locked first, a slow export cannot replace a newer one.
+    let (draft, mut restarts) = (Draft::begin(out)?, 0);
+    loop {
+        let manifest = block_on(archive.newest_manifest())?;
+        match write(application, archive, &manifest, (out, &draft), format) {
+            Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => restarts += 1,
+            written => return written.and_then(|snapshot| draft.commit(&[]).map(|()| snapshot)),
+        }
+    }
+}
+
+/// As [`export_newest`], for one checkpoint. It has the tables and columns of the version that runs
+/// from that checkpoint on.
+pub fn export(
+    application: &Arc<Application>,
+    archive: &Archive,
+    manifest: &Manifest,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let draft = Draft::begin(out)?;
+    let snapshot = write(application, archive, manifest, (out, &draft), format)?;
+    draft.commit(&[]).map(|()| snapshot)
+}
+
+fn write(
+    application: &Arc<Application>,
+    archive: &Archive,
+    manifest: &Manifest,
+    (out, draft): (&Path, &Draft),
+    format: Format,
+) -> Result<Snapshot> {
+    let identity = block_on(archive.identity_in(manifest.era))?;
+    let application = identity.version_in(application)?;
+    ensure!(
+        application.tables().iter().map(TableSchema::name).eq(&manifest.tables),
+        "the ledger at {} has other tables than this binary; run the ledger's own binary",
+        archive.url(),
+    );
+    let mut plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
+    let unwritable = |path: &Path| format!("cannot export to {}", path.display());
+    check_nothing_stale(application, out, format).with_context(|| unwritable(out))?;
+    let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
+    let mut rows = BTreeMap::new();
+    for table in application.tables() {
+        progress.set_message(format!("exporting {}", table.name()));
+        let path = format.path(&draft.dir(), table.name());
+        for restarts in 0.. {
+            let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
+            let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
+            match source.write(&path, format) {
+                // A pin keeps the checkpoint, but a merge that was under way may replace its layers.
+                Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => {
+                    plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
+                }
+                written => {
+                    written.with_context(|| unwritable(out))?;
+                    rows.insert(table.name().to_owned(), source.rows.into_inner());
+                    break;
+                }
+            }
+        }
+    }
+    block_on(plan.finish());
+    let sources = source_positions(application, &identity, &manifest.checkpoint);
+    let application = application.name().to_owned();
+    let snapshot = Snapshot { epoch: manifest.epoch(), application, format, rows, sources };
+    let text = serde_json::to_string_pretty(&snapshot)? + "\n";
+    fs::write(draft.dir().join(SNAPSHOT_FILE), text).with_context(|| unwritable(out))?;
+    Ok(snapshot)
+}
+
+/// The newest checkpoint as lines of CSV that never reach a disk. It is kept until this is dropped.
+pub struct CsvStream {
+    archive: Archive,
+    epoch: Epoch,
+    plan: Plan,
+}
+
+impl CsvStream {
+    /// Finds the checkpoint's files.
+    pub async fn open(archive: Archive) -> Result<Self> {
+        let manifest = archive.newest_manifest().await?;
+        let plan = archive.plan(0..SLOTS, None, &manifest).await?;
+        Ok(Self { archive, epoch: manifest.epoch(), plan })
+    }
+
+    /// The last epoch that it includes.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// Calls `visit` on many threads with blocks of a table's lines, from about one in `one_in` of
+    /// its slots. It blocks.
+    pub fn scan(
+        &self,
+        table: &TableSchema,
+        one_in: usize,
+        visit: impl Fn(&[u8]) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let pieces = self.plan.pieces.iter().filter(|piece| piece.table == table.id());
+        let pieces: Vec<_> = pieces.step_by(one_in).collect();
+        let progress = progress_bar(pieces.iter().map(|piece| piece.bytes).sum());
+        progress.set_message(format!("reading {}", table.name()));
+        let archive = &self.archive;
+        let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
+        source.scan_csv(workers::cores(), visit)
+    }
+}
+
+/// An export leaves half of the cores, as the ledger may be running on the same machine.
+fn export_threads() -> usize {
+    workers::cores().div_ceil(2)
+}
+
+/// A table's file in the other format is deleted only if an earlier export wrote it.
+fn check_nothing_stale(application: &Application, out: &Path, format: Format) -> Result<()> {
+    let replaced = files_of_export(out);
+    for table in application.tables().iter().map(TableSchema::name) {
+        let others = Format::ALL.into_iter().filter(|&other| other != format);
+        for name in others.map(|other| other.file_name(table)).chain([format!("{table}.recipe")]) {
+            ensure!(
+                replaced.contains(&name) || !out.join(&name).exists(),
+                "its {name} is from no export, and would be left stale; name another folder"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// One table's rows in the archive.
+struct Source<'a> {
+    archive: &'a Archive,
+    table: &'a TableSchema,
+    pieces: Vec<&'a Piece>,
+    progress: &'a ProgressBar,
+    rows: AtomicU64,
+}
+
+impl Source<'_> {
+    fn write(&self, path: &Path, format: Format) -> Result<()> {
+        let file = File::create(path)?;
+        let file = match format {
+            Format::Csv => self.write_csv(file)?,
+            Format::Parquet => self.write_parquet(file)?,
+        };
+        // Only a descriptor that was open during a failed write is sure to be told of it.
+        Ok(file.sync_all()?)
+    }
+
+    fn write_csv(&self, mut file: File) -> Result<File> {
+        writeln!(file, "{}", csv::header(self.table))?;
+        let file = Mutex::new(file);
+        self.scan_csv(export_threads(), |lines| Ok(file.lock().write_all(lines)?))?;
+        Ok(file.into_inner())
+    }
+
+    fn scan_csv(&self, threads: usize, visit: impl Fn(&[u8]) -> Result<()> + Sync) -> Result<()> {
+        let remainders = self.scan(threads, |lines: &mut Vec<u8>, key, value| {
+            csv::write_row(self.table, key, value, lines)?;
+            if lines.len() >= CSV_BUFFER_BYTES {
+                visit(lines)?;
+                lines.clear();
+            }
+            Ok(())
+        })?;
+        remainders.iter().try_for_each(|lines| visit(lines))
+    }
+
+    fn write_parquet(&self, file: File) -> Result<File> {
+        let file = ParquetFile::new(file, self.table)?;
+        let mut remainders = self.scan(export_threads(), |group: &mut RowGroup, key, value| {
+            group.push(self.table, key, value)?;
+            if group.is_full() { file.append(group) } else { Ok(()) }
+        })?;
+        remainders.iter_mut().try_for_each(|group| file.append(group))?;
+        file.finish()
+    }
+
+    fn scan<State: Default + Send>(
+        &self,
+        threads: usize,
+        visit: impl Fn(&mut State, &[u8], &[u8]) -> Result<()> + Sync,
+    ) -> Result<Vec<State>> {
+        workers::run(threads, self.pieces.iter(), |state, piece| {
+            let (mut rows, mut count) = (self.archive.read(piece), 0);
+            while let Some((key, value)) = rows.next_row()? {
+                let row = value.and_then(|stored| self.table.live_row(stored, LedgerTime::START));
+                visit(state, key, row.expect("a plan from nothing has only live rows"))?;
+                count += 1;
+            }
+            self.rows.fetch_add(count, Ordering::Relaxed);
+            self.progress.inc(piece.bytes);
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,262 @@
+//! Loading starting tables into epoch 0's bases, a table at a time, by an external sort.
+//!
+//! The first pass parses the file and deals its rows into temporary files, one for each range of
+//! slots. The ranges are cut so that each fits in memory. The second pass sorts each range, which
+//! brings any repeated key together, and uploads it. A load that was interrupted leaves out the
+//! ranges that it had uploaded.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use indicatif::ProgressBar;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, TableSchema};
+use ledgerline_checkpoints::{Archive, SlotSorter, StagedTable, StartingTables, block_on, rows_in};
+use ledgerline_engine::Layout;
+
+use super::generate::Recipe;
+use super::snapshot::{SNAPSHOT_FILE, unfinished};
+use super::spill::{Spill, SpilledRange};
+use super::{
+    Draft, Format, ReadRow, Snapshot, csv, cut_slots, parquet_reader, progress_bar, workers,
+};
+
+/// A range is about this large, unless one slot alone is larger.
+const RANGE_BYTES: u64 = 24 << 20;
+const DAMAGED_EXPORT: &str = "The export is incomplete or was changed, so copy or export it \
+    again. If you changed it on purpose, correct `rows` in snapshot.json";
+
+/// Checks the table files in `folder` and writes them to the archive. A table without a file is
+/// empty, as all are without a folder. An export must be whole. It blocks.
+///
+/// The store holds no ledger until the outcome is given to [`Archive::create_ledger`].
+/// Temporary files, as large as the largest table, go where `TMPDIR` says.
+pub fn import(
+    application: &Application,
+    layout: &Layout,
+    folder: Option<&Path>,
+    archive: &Archive,
+) -> Result<StartingTables> {
+    if block_on(archive.identity())?.is_some() {
+        return Err(archive.already_holds_a_ledger().into());
+    }
+    let mut tables = StartingTables::of(application, layout, LedgerTime::START);
+    let Some(folder) = folder else { return Ok(tables) };
+    let files = find_whole_files(application, folder)?;
+    let sources = |files: &[TableFile]| -> Result<Vec<String>> {
+        files.iter().map(|file| file.source(application)).collect()
+    };
+    let read = sources(&files)?;
+    let progress = progress_bar(files.iter().map(|file| 2 * file.bytes).sum());
+    for (file, source) in files.iter().zip(&read) {
+        let staged = archive.staged_table(layout, file.table.id(), source);
+        file.load(layout, &staged, &mut tables, &progress)?;
+    }
+    ensure!(
+        read == sources(&find_whole_files(application, folder)?)?,
+        "the tables in {} changed while they were loaded; load them again",
+        folder.display(),
+    );
+    drop(progress);
+    for table in application.tables() {
+        let path = recipe_path(folder, table);
+        if path.exists() {
+            let mut load = || {
+                let text = fs::read_to_string(&path)?;
+                Recipe::new(application, layout, archive, table, &text)?.load(&mut tables)
+            };
+            load().with_context(|| format!("cannot load {}", path.display()))?;
+        }
+    }
+    Ok(tables)
+}
+
+fn recipe_path(folder: &Path, table: &TableSchema) -> PathBuf {
+    folder.join(format!("{}.recipe", table.name()))
+}
+
+/// Refuses an export that is unfinished or lacks a file, and notes how many rows each file must have.
+fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
+    let snapshot = Snapshot::of_folder(folder)?;
+    let mut files = find_files(application, folder)?;
+    ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));
+    for (table, rows) in snapshot.map_or_else(BTreeMap::new, |snapshot| snapshot.rows) {
+        match files.iter_mut().find(|file| file.table.name() == table) {
+            Some(file) => file.exported_rows = Some(rows),
+            None => ensure!(
+                rows == 0,
+                "{} has no file of the table `{table}`, but its {SNAPSHOT_FILE} counts {rows} \
+                 rows there. {DAMAGED_EXPORT}",
+                folder.display(),
+            ),
+        }
+    }
+    Ok(files)
+}
+
+/// Refuses a file that looks as if it was meant to be loaded and would not be.
+fn find_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
+    let unreadable = || format!("cannot read the starting tables in {}", folder.display());
+    let paths = fs::read_dir(folder).and_then(|it| it.map(|entry| Ok(entry?.path())).collect());
+    let mut paths: Vec<PathBuf> = paths.with_context(unreadable)?;
+    paths.sort();
+    let names: Vec<_> = application.tables().iter().map(TableSchema::name).collect();
+    let mut files: Vec<TableFile> = Vec::new();
+    for path in paths {
+        let mut known = application.tables().iter().flat_map(|it| Format::ALL.map(|of| (it, of)));
+        if let Some((table, format)) = known.find(|(it, of)| of.path(folder, it.name()) == path) {
+            let earlier = files.iter().find(|file| file.table.id() == table.id());
+            let recipe = Some(recipe_path(folder, table)).filter(|recipe| recipe.exists());
+            if let Some(other) = earlier.map(|file| file.path.clone()).or(recipe) {
+                let (first, second) = (other.display(), path.display());
+                bail!("{first} and {second} are both the table `{}`; keep one", table.name());
+            }
+            let bytes = fs::metadata(&path).with_context(|| path.display().to_string())?.len();
+            files.push(TableFile { table, format, path, bytes, exported_rows: None });
+            continue;
+        }
+        if application.tables().iter().any(|table| recipe_path(folder, table) == path) {
+            continue;
+        }
+        let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        let mut parts = name.split('.');
+        let stem = parts.next().unwrap_or_default();
+        let is_stray = names.iter().any(|table| table.eq_ignore_ascii_case(stem))
+            || (!stem.is_empty() && parts.any(|part| ["csv", "parquet", "recipe"].contains(&part)));
+        ensure!(
+            !is_stray,
+            "{} is not a table file; remove it, or name it TABLE.csv or TABLE.parquet after one \
+             of: {}",
+            path.display(),
+            names.join(", "),
+        );
+    }
+    Ok(files)
+}
+
+struct TableFile<'a> {
+    table: &'a TableSchema,
+    format: Format,
+    path: PathBuf,
+    bytes: u64,
+    /// The number of rows that an export wrote to it.
+    exported_rows: Option<u64>,
+}
+
+impl TableFile<'_> {
+    /// Changes whenever the file does, so that a resumed load never mixes two of its versions.
+    fn source(&self, application: &Application) -> Result<String> {
+        let describe = || {
+            let (file, path) = (fs::metadata(&self.path)?, self.path.canonicalize()?);
+            let stamp =
+                (file.len(), file.ino(), file.ctime(), file.ctime_nsec(), self.exported_rows);
+            anyhow::Ok(format!("{} {} {stamp:?}", application.fingerprint(), path.display()))
+        };
+        describe().with_context(|| self.path.display().to_string())
+    }
+
+    fn load(
+        &self,
+        layout: &Layout,
+        staged: &StagedTable,
+        tables: &mut StartingTables,
+        progress: &ProgressBar,
+    ) -> Result<()> {
+        progress.set_message(format!("reading {}", self.table.name()));
+        let decoded_bytes = match self.format {
+            Format::Csv => self.bytes,
+            Format::Parquet => parquet_reader::decoded_bytes(&self.path)?,
+        };
+        let ranges = cut_slots(layout, decoded_bytes.div_ceil(RANGE_BYTES));
+        let spill = Spill::new(staged.missing(&ranges)?)?;
+        if spill.ranges.is_empty() {
+            progress.inc(2 * self.bytes);
+            return Ok(tables.add(staged, &ranges)?);
+        }
+        let mut buffers = self.scan(progress, |(buffer, rows): &mut (_, u64), row| {
+            *rows += 1;
+            spill.add(buffer, row)
+        })?;
+        // A resumed load may not read the file, so nothing is uploaded before this.
+        self.check_whole(buffers.iter().map(|(_, rows)| rows).sum())?;
+        buffers.drain(..).try_for_each(|(mut buffer, _)| spill.flush(&mut buffer))?;
+
+        progress.set_message(format!("sorting {}", self.table.name()));
+        let share = self.bytes / spill.ranges.len() as u64;
+        workers::run(workers::cores(), spill.ranges.into_iter(), |sorter, range| {
+            self.upload(range, staged, sorter).inspect(|()| progress.inc(share))
+        })?;
+        Ok(tables.add(staged, &ranges)?)
+    }
+
+    fn check_whole(&self, rows: u64) -> Result<()> {
+        let path = self.path.display();
+        let Some(exported) = self.exported_rows else {
+            tracing::info!("read {rows} rows from {path}; no {SNAPSHOT_FILE} says how many it had");
+            return Ok(());
+        };
+        ensure!(
+            rows == exported,
+            "{path} has {rows} rows, but {SNAPSHOT_FILE} counts {exported}. {DAMAGED_EXPORT}"
+        );
+        // A last row that is cut short may still parse, as a smaller number.
+        let mut last = [0];
+        File::open(&self.path)?.read_exact_at(&mut last, self.bytes.saturating_sub(1))?;
+        ensure!(
+            self.format != Format::Csv || last == *b"\n",
+            "{path} ends in the middle of a line, so it was cut short; copy or export it again"
+        );
+        Ok(())
+    }
+
+    fn scan<State: Default + Send>(
+        &self,
+        progress: &ProgressBar,
+        visit: impl Fn(&mut State, ReadRow) -> Result<()> + Sync,
+    ) -> Result<Vec<State>> {
+        match self.format {
+            Format::Csv => csv::scan(&self.path, self.table, progress, visit),
+            Format::Parquet => parquet_reader::scan(&self.path, self.table, progress, visit),
+        }
+    }
+
+    fn upload(
+        &self,
+        range: SpilledRange,
+        staged: &StagedTable,
+        sorter: &mut SlotSorter,
+    ) -> Result<()> {
+        let slots = range.slots.clone();
+        let mut writer = staged.writer(&slots);
+        for mut rows in range.read_by_slot()? {
+            if let Some(key) = sorter.sort(&mut rows) {
+                return Err(self.locate_repeat(&key).unwrap_or_else(|error| error));
+            }
+            rows_in(&rows).try_for_each(|(key, value)| writer.push(key, value))?;
+        }
+        Ok(staged.record(&slots, writer)?)
+    }
+
+    /// Describes a repeated key. Reading the file again spares every row from carrying its line.
+    fn locate_repeat(&self, key: &[u8]) -> Result<anyhow::Error> {
+        let found = self.scan(&ProgressBar::hidden(), |numbers: &mut Vec<u64>, row| {
+            if row.key == key && numbers.len() < 2 {
+                numbers.push(row.number);
+            }
+            Ok(())
+        })?;
+        let (path, mut numbers) = (self.path.display(), found.concat());
+        numbers.sort_unstable();
+        let [first, second, ..] = numbers[..] else { bail!("{path} changed while it was read") };
+        let unit = if self.format == Format::Csv { "line" } else { "row" };
+        let fields: Vec<_> = self.table.key_columns().iter().map(|column| column.name).collect();
+        Ok(anyhow!(
+            "{path}, {unit} {second}, field `{}`: duplicate key, first seen in {unit} {first}; \
+             keep one of the two",
+            fields.join(","),
+        ))
+    }
+}

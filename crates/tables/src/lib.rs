@@ -1,0 +1,90 @@
+//! Tables as folders of CSV or Parquet files, one file per table: a ledger starts from such a
+//! folder, and a snapshot is exported as one.
+//!
+//! Both directions go straight between the files and the [archive](ledgerline_checkpoints), on several
+//! threads and in bounded memory. Neither involves a node.
+
+mod copy;
+mod csv;
+mod draft;
+mod export;
+mod generate;
+mod import;
+mod parquet_reader;
+mod parquet_writer;
+mod snapshot;
+mod spill;
+mod workers;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use ledgerline_checkpoints::ArchiveError;
+use ledgerline_engine::Layout;
+use serde::{Deserialize, Serialize};
+
+pub use self::copy::{checkpoint_to_copy, copy_checkpoint};
+pub use self::draft::Draft;
+pub use self::export::{CsvStream, export, export_newest};
+pub use self::generate::generate_share;
+pub use self::import::import;
+pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_positions};
+
+/// How often an export or a copy, or one of its tables, starts again after files were collected.
+const MAX_RESTARTS: usize = 8;
+
+/// The form of a table's file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Format {
+    /// A header line, then a line for each row.
+    #[default]
+    Csv,
+    /// Apache Parquet.
+    Parquet,
+}
+
+impl Format {
+    const ALL: [Format; 2] = [Format::Csv, Format::Parquet];
+
+    fn path(self, folder: &Path, table: &str) -> PathBuf {
+        folder.join(self.file_name(table))
+    }
+
+    fn file_name(self, table: &str) -> String {
+        match self {
+            Format::Csv => format!("{table}.csv"),
+            Format::Parquet => format!("{table}.parquet"),
+        }
+    }
+}
+
+/// A row read from a file, in its stored form.
+struct ReadRow<'a> {
+    /// Its line in a CSV file, or its row in a Parquet file, from 1.
+    number: u64,
+    key: &'a [u8],
+    value: &'a [u8],
+}
+
+/// Cuts all slots into at least `count` ranges if there are that many slots, each of one shard.
+fn cut_slots(layout: &Layout, count: u64) -> Vec<Range<u16>> {
+    let per_shard = count.div_ceil(layout.shards.into()).max(1);
+    let cut = |owned: Range<u16>| {
+        let width = (owned.len() as u64 / per_shard).max(1) as u16;
+        owned.clone().step_by(width.into()).map(move |start| start..owned.end.min(start + width))
+    };
+    layout.all_shards().flat_map(|shard| cut(layout.slots_of(shard))).collect()
+}
+
+/// A bar on standard error, if that is a terminal.
+fn progress_bar(length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg:24} [{wide_bar}] {percent:>3}% {eta:>4} left");
+    let style = style.expect("the template is valid").progress_chars("=> ");
+    ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+fn is_missing(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(ArchiveError::is_missing)
+}

@@ -1,0 +1,115 @@
+//! `snapshot.json`: what an export holds, and how far its ledger had read each source.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_api::Application;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Checkpoint, Epoch, Position};
+use serde::{Deserialize, Serialize};
+
+use super::{Draft, Format};
+
+pub(super) const SNAPSHOT_FILE: &str = "snapshot.json";
+/// Ledgerline 0.1 wrote the file under this name first.
+const UNFINISHED_FILE: &str = ".snapshot.json";
+
+/// The content of `snapshot.json`. A folder has that file only while it holds one whole export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The tables hold every event up to and including this epoch, and no other.
+    pub epoch: Epoch,
+    /// The application's name.
+    pub application: String,
+    /// The form of the table files.
+    pub format: Format,
+    /// Each table's number of rows.
+    pub rows: BTreeMap<String, u64>,
+    /// Empty if the ledger has no Kafka, or the export was made by Ledgerline 0.1.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sources: SourcePositions,
+}
+
+/// How far a set of tables has applied each stream's source, by the stream's name.
+pub type SourcePositions = BTreeMap<String, TopicPositions>;
+
+/// How far a set of tables has applied one topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopicPositions {
+    /// The topic's name.
+    pub topic: String,
+    /// Its id, which changes if it is deleted and created again.
+    pub topic_id: String,
+    /// Each partition's first record that the tables lack. One that is not listed is at offset 0.
+    pub partitions: BTreeMap<u32, Position>,
+}
+
+impl Snapshot {
+    /// The description of the export in `folder`, or `None` if its tables were written by hand.
+    pub fn of_folder(folder: &Path) -> Result<Option<Snapshot>> {
+        Draft::recover(folder)?;
+        let snapshot = read(folder)?;
+        ensure!(snapshot.is_some() || !folder.join(UNFINISHED_FILE).exists(), unfinished(folder));
+        Ok(snapshot)
+    }
+}
+
+pub(super) fn unfinished(folder: &Path) -> String {
+    format!(
+        "{} holds an unfinished export or `generate`, whose tables may lack rows; run that \
+         command again",
+        folder.display()
+    )
+}
+
+/// A file with no row counts is a person's note of an epoch, as `verify` takes one.
+fn read(folder: &Path) -> Result<Option<Snapshot>> {
+    let path = folder.join(SNAPSHOT_FILE);
+    let read = || {
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read?,
+        };
+        let json: serde_json::Value = serde_json::from_slice(&text)?;
+        anyhow::Ok(json.get("rows").is_some().then(|| serde_json::from_value(json)).transpose()?)
+    };
+    read().with_context(|| format!("cannot read {}; copy or export it again", path.display()))
+}
+
+/// The names of the table files that an export put in `folder`, as far as can be told.
+pub(super) fn files_of_export(folder: &Path) -> Vec<String> {
+    let Ok(Some(Snapshot { format, rows, .. })) = read(folder) else { return Vec::new() };
+    rows.keys().map(|table| format.file_name(table)).collect()
+}
+
+/// Where `checkpoint` stands in the sources of the ledger that has this identity.
+pub fn source_positions(
+    application: &Application,
+    identity: &Identity,
+    checkpoint: &Checkpoint,
+) -> SourcePositions {
+    let streams = application.streams();
+    let (Some(kafka), Some(first)) = (&identity.kafka, streams.first()) else {
+        return SourcePositions::new();
+    };
+    // A store alone does not say what `topic_prefix` is, but only one fits all of its topics.
+    let has = |topic: String| kafka.topic_ids.contains_key(&topic);
+    let mut prefixes = kafka.topic_ids.keys().filter_map(|it| it.strip_suffix(&*first.name));
+    let prefix = prefixes.find(|prefix| {
+        let mut sources = streams.iter().map(|stream| format!("{prefix}{}", stream.name));
+        sources.all(|source| has(format!("{source}.results")) && has(source))
+    });
+    let Some(prefix) = prefix else { return SourcePositions::new() };
+    let sources = checkpoint.lanes.iter().flat_map(|lane| &lane.sources);
+    let describe = |(stream, id): (&ledgerline_api::erased::StreamSchema, u16)| {
+        let own = sources.clone().filter(|source| source.partition.stream.0 == id);
+        let partitions = own.map(|source| (source.partition.index, source.position)).collect();
+        let topic = format!("{prefix}{}", stream.name);
+        let topic_id = kafka.topic_ids[&topic].clone();
+        (stream.name.to_string(), TopicPositions { topic, topic_id, partitions })
+    };
+    streams.iter().zip(0..).map(describe).collect()
+}

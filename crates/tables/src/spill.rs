@@ -1,0 +1,84 @@
+//! The first pass of a load: dealing a table's rows into a temporary file for each range of slots.
+
+use std::fs::File;
+use std::io::{Read, Seek, Write};
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use ledgerline_api::erased::{SLOTS, slot_of};
+use ledgerline_checkpoints::{put_row, rows_in};
+use parking_lot::Mutex;
+
+use super::ReadRow;
+
+/// How much each thread gathers before it writes to the temporary files.
+const BUFFER_BYTES: usize = 16 << 20;
+
+/// One table's rows in temporary files, which vanish even if the process is killed.
+pub(super) struct Spill {
+    pub ranges: Vec<SpilledRange>,
+    /// `None` for a slot that is loaded already.
+    range_of_slot: Vec<Option<usize>>,
+}
+
+pub(super) struct SpilledRange {
+    /// All of one shard.
+    pub slots: Range<u16>,
+    file: Mutex<File>,
+}
+
+/// One thread's rows that are not yet in the files, by range.
+#[derive(Default)]
+pub(super) struct Buffer {
+    ranges: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Spill {
+    pub fn new(ranges: Vec<Range<u16>>) -> Result<Self> {
+        let mut spill = Self { ranges: Vec::new(), range_of_slot: vec![None; SLOTS.into()] };
+        for slots in ranges {
+            spill.range_of_slot[slots.start.into()..slots.end.into()]
+                .fill(Some(spill.ranges.len()));
+            let file = tempfile::tempfile().with_context(cannot_spill)?.into();
+            spill.ranges.push(SpilledRange { slots, file });
+        }
+        Ok(spill)
+    }
+
+    pub fn add(&self, buffer: &mut Buffer, ReadRow { key, value, .. }: ReadRow) -> Result<()> {
+        buffer.ranges.resize_with(self.ranges.len(), Vec::new);
+        let Some(range) = self.range_of_slot[usize::from(slot_of(key))] else { return Ok(()) };
+        put_row(&mut buffer.ranges[range], key, Some(value));
+        buffer.bytes += key.len() + value.len();
+        if buffer.bytes >= BUFFER_BYTES { self.flush(buffer) } else { Ok(()) }
+    }
+
+    pub fn flush(&self, buffer: &mut Buffer) -> Result<()> {
+        for (range, rows) in self.ranges.iter().zip(&mut buffer.ranges) {
+            range.file.lock().write_all(rows).with_context(cannot_spill)?;
+            // A file that is itself an export comes in slot order, and fills each range in turn.
+            rows.clear();
+            rows.shrink_to(2 * BUFFER_BYTES / self.ranges.len());
+        }
+        buffer.bytes = 0;
+        Ok(())
+    }
+}
+
+impl SpilledRange {
+    pub fn read_by_slot(self) -> Result<Vec<Vec<u8>>> {
+        let (mut file, mut rows) = (self.file.into_inner(), Vec::new());
+        file.rewind().and_then(|()| file.read_to_end(&mut rows)).with_context(cannot_spill)?;
+        let mut slots = vec![Vec::new(); self.slots.len()];
+        for (key, value) in rows_in(&rows) {
+            put_row(&mut slots[usize::from(slot_of(key) - self.slots.start)], key, value);
+        }
+        Ok(slots)
+    }
+}
+
+fn cannot_spill() -> String {
+    let folder = std::env::temp_dir();
+    format!("cannot use a temporary file in {}; point TMPDIR at a disk with room", folder.display())
+}

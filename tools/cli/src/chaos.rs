@@ -1,0 +1,181 @@
+//! `chaos`: load under faults, and the check of what clients sent and saw.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{ValueEnum, value_parser};
+use ledgerline_config::Config;
+use ledgerline_config::security::Role;
+use ledgerline_trials::chaos::{Fault, Ledger, Shape, Sources, Trial, Verdict, schedule};
+use ledgerline_trials::load::{Accounts, Preset, fresh_seed};
+use tokio::runtime::Handle;
+
+#[derive(clap::Args)]
+pub struct Chaos {
+    /// A new folder for snapshots, data and logs; deleted if the trial passes
+    #[arg(long)]
+    dir: PathBuf,
+    /// Keeps that folder in any case
+    #[arg(long)]
+    keep: bool,
+    /// Decides the events and the faults [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How many wallets the starting tables have
+    #[arg(long, default_value_t = 100_000)]
+    wallets: u64,
+    /// Events a second through Kafka; every node also gets events and reads over HTTP
+    #[arg(long, default_value_t = 5_000, value_parser = value_parser!(u64).range(1..=10_000_000))]
+    rate: u64,
+    /// The shape of the traffic
+    #[arg(long, value_enum, default_value = "standard")]
+    load: Preset,
+    /// The time between snapshots
+    #[arg(long, value_name = "SECONDS", default_value_t = 15)]
+    snapshot_every: u32,
+    /// How long a ledger that ought to work may take to show it
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    patience: u32,
+    #[command(flatten)]
+    own: OwnCluster,
+    #[command(flatten)]
+    existing: ExistingCluster,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A cluster of its own, on this machine")]
+#[group(conflicts_with = "config")]
+struct OwnCluster {
+    /// How many shards it has
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=32))]
+    shards: u16,
+    /// How many nodes hold each shard
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..=3))]
+    replicas: u16,
+    /// How many Kafka brokers it has
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=8))]
+    brokers: u16,
+    /// Does not fsync the sources, so a power loss takes their tails
+    #[arg(long)]
+    unsynced_sources: bool,
+    /// A line for the [tuning] section; may be repeated
+    #[arg(long, value_name = "NAME=VALUE")]
+    tune: Vec<String>,
+    /// The faults to draw from [default: all]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// How many rounds of faults there are [default: one for each fault]
+    #[arg(long)]
+    rounds: Option<u16>,
+    /// Begins a change of the layout before each round, which moves every node to another shard
+    #[arg(long)]
+    changes: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "An existing cluster, which somebody else breaks and mends")]
+struct ExistingCluster {
+    /// Its configuration file
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Its starting tables [default: what `generate` writes for --wallets]
+    #[arg(long, value_name = "TABLES", requires = "config")]
+    from: Option<PathBuf>,
+    /// How long the load lasts
+    #[arg(long, default_value_t = 60, requires = "config")]
+    seconds: u32,
+}
+
+impl Chaos {
+    pub async fn run(self) -> Result<()> {
+        let runtime = Handle::current();
+        tokio::task::spawn_blocking(move || self.run_trial(&runtime)).await?
+    }
+
+    fn run_trial(&self, runtime: &Handle) -> Result<()> {
+        let trial = self.prepare()?;
+        let (seed, dir) = (trial.seed, trial.dir.display());
+        eprintln!("The seed is {seed}.");
+        let verdict = match &self.existing.config {
+            Some(config) => self.existing.run(config, &trial, runtime),
+            None => self.own.run(&trial, runtime),
+        };
+        let verdict = verdict.with_context(|| format!("chaos failed: seed {seed}; see {dir}"))?;
+        println!("chaos passed: seed {seed}, {verdict}");
+        if !self.keep {
+            fs::remove_dir_all(&trial.dir).with_context(|| format!("cannot delete {dir}"))?;
+        }
+        Ok(())
+    }
+
+    fn prepare(&self) -> Result<Trial> {
+        let (accounts, shown) = (Accounts::new(self.wallets)?, self.dir.display());
+        fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {shown}"))?;
+        ensure!(self.dir.read_dir()?.next().is_none(), "{shown} is not empty; name a new --dir");
+        let dir = self.dir.canonicalize()?;
+        let tables = self.existing.from.clone().unwrap_or_else(|| dir.join("tables"));
+        if self.existing.from.is_none() {
+            accounts.write_tables(&tables)?;
+        }
+        ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
+        Ok(Trial {
+            binary: std::env::current_exe().context("cannot find this program's own file")?,
+            dir,
+            tables,
+            accounts,
+            load: self.load.load(),
+            seed: self.seed.unwrap_or_else(fresh_seed),
+            rate: self.rate,
+            snapshot_interval: Duration::from_secs(self.snapshot_every.into()),
+            patience: Duration::from_secs(self.patience.into()),
+        })
+    }
+}
+
+impl OwnCluster {
+    fn run(&self, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
+        let OwnCluster { shards, replicas, brokers, unsynced_sources, changes, .. } = *self;
+        let shape = Shape {
+            shards,
+            replicas,
+            brokers,
+            unsynced_sources,
+            tuning: self.tune.clone(),
+            changes,
+        };
+        if let Some(fault) = self.faults.iter().find(|fault| !fault.suits(&shape)) {
+            anyhow::bail!("no ledger of this shape survives {fault}; give --brokers 3");
+        }
+        let wanted = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
+        let faults: Vec<_> = wanted.iter().copied().filter(|fault| fault.suits(&shape)).collect();
+        let rounds = schedule(trial.seed, &faults, self.rounds.map_or(faults.len(), usize::from));
+        trial.stage(&shape, &rounds, runtime, &tell)
+    }
+}
+
+impl ExistingCluster {
+    fn run(&self, file: &Path, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
+        let config = Config::load(file)?;
+        let kafka = config.kafka.context("that is an embedded ledger; `chaos` needs a cluster")?;
+        let ledger = Ledger {
+            config: file.to_owned(),
+            brokers: kafka.brokers.join(","),
+            security: kafka.security()?,
+            topic_prefix: kafka.topic_prefix,
+            nodes: config.nodes.iter().map(|node| config.security.url(&node.http)).collect(),
+            http: Ledger::http_client(config.security.client(Role::Write)?)?,
+        };
+        let sources = if kafka.allow_event_loss_on_power_cut {
+            Sources::MayLoseTails
+        } else {
+            Sources::Whole
+        };
+        trial.observe(&ledger, sources, Duration::from_secs(self.seconds.into()), runtime, &tell)
+    }
+}
+
+fn tell(news: String) {
+    eprintln!("{news}");
+}

@@ -1,0 +1,142 @@
+//! `verify`: a ledger's inputs, results and snapshots against the serial model.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use ledgerline::Application;
+use ledgerline::snapshot::{self, CsvStream, Format};
+use ledgerline_checkpoints::Archive;
+use ledgerline_config::{Config, KafkaConfig};
+use ledgerline_trials::Stream;
+use ledgerline_trials::model::{Lines, Model};
+use ledgerline_trials::verify::kafka::Topics;
+use ledgerline_trials::verify::{SerialRun, Snapshot, recording};
+
+use crate::progress::ProgressLine;
+
+#[derive(clap::Args)]
+pub struct Verify {
+    /// The ledger's configuration file
+    #[arg(long, value_name = "FILE", required_unless_present = "recording")]
+    config: Option<PathBuf>,
+    /// The starting tables, as `generate` wrote them or as CSV
+    #[arg(long, value_name = "TABLES")]
+    from: PathBuf,
+    /// What `bench --record` wrote of all posted events; a ledger without Kafka needs it
+    #[arg(long, value_name = "DIR")]
+    recording: Option<PathBuf>,
+    /// A CSV snapshot to check; may be repeated
+    #[arg(long = "snapshot", value_name = "DIR")]
+    snapshots: Vec<PathBuf>,
+    /// Afterwards, exports a snapshot of the running ledger to this folder, and checks it
+    #[arg(long, value_name = "DIR", requires = "config")]
+    final_snapshot: Option<PathBuf>,
+    /// Afterwards, checks a snapshot as it is read from the store, which needs no disk
+    #[arg(long, requires = "config")]
+    stream_snapshot: bool,
+    /// Streams only about one in N of the entries; one that is missing then goes unnoticed
+    #[arg(long, value_name = "N", requires = "stream_snapshot", default_value = "1")]
+    sample_entries: NonZeroUsize,
+    /// How many seconds to wait for a missing result or a silent broker
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    patience: u32,
+}
+
+impl Verify {
+    pub async fn run(self, application: Arc<Application>) -> Result<()> {
+        let started = Instant::now();
+        let config = self.config.as_deref().map(Config::load).transpose()?;
+        let posted = match config.as_ref().filter(|config| config.kafka.is_some()) {
+            Some(config) => posted_counts(config).await?,
+            None => Vec::new(),
+        };
+        let mut run = tokio::task::block_in_place(|| self.replay(config.as_ref(), &posted))?;
+        if let Some(config) = config.as_ref().filter(|_| self.stream_snapshot) {
+            eprintln!("Streaming and checking a final snapshot");
+            let stream = snapshot::stream(&application, config).await?;
+            let (epoch, one_entry_in) = (stream.epoch().0, self.sample_entries.get());
+            let tables = Streamed { application: &application, stream, one_entry_in };
+            tokio::task::block_in_place(|| run.check_final_lines(&"the snapshot", epoch, &tables))?;
+        }
+        if let Some((config, folder)) = config.zip(self.final_snapshot) {
+            eprintln!("Exporting and checking a final snapshot");
+            snapshot::export(application, &config, &folder, Format::Csv).await?;
+            tokio::task::block_in_place(|| run.check_final(&Snapshot::open(&folder)?))?;
+        }
+        let (checked, seconds) = (run.checked(), started.elapsed().as_secs());
+        match self.sample_entries.get() {
+            1 => println!("verify passed: {checked}, in {seconds} s"),
+            n => println!("verify passed: {checked} (1 in {n} of the entries), in {seconds} s"),
+        }
+        Ok(())
+    }
+
+    fn replay(&self, config: Option<&Config>, posted: &[(Stream, u32, u64)]) -> Result<SerialRun> {
+        let snapshots = self.snapshots.iter().map(|folder| Snapshot::open(folder));
+        let snapshots = snapshots.collect::<Result<_>>()?;
+        let open = |kafka: &KafkaConfig| {
+            let patience = Duration::from_secs(self.patience.into());
+            let (brokers, security) = (kafka.brokers.join(","), kafka.security()?);
+            let mut topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
+            topics.await_posted(posted).map(|()| topics)
+        };
+        let topics = config.and_then(|config| config.kafka.as_ref()).map(open).transpose()?;
+        let mut histories = match (&self.recording, &topics) {
+            (Some(folder), _) => recording::histories(folder)?,
+            (None, Some(topics)) => topics.posted_histories(),
+            (None, None) => {
+                bail!("the ledger has no topics; give the --recording of `bench --record`")
+            }
+        };
+        histories.extend(topics.iter().flat_map(Topics::source_histories));
+        eprintln!("Reading the starting tables");
+        let mut run = SerialRun::new(Model::load(&self.from)?);
+        eprintln!("Running every event serially");
+        let mut line = ProgressLine::new();
+        let mut verdict = run.replay(histories, snapshots, |checked| line.show(checked));
+        if let (Ok(()), Some(folder), Some(topics)) = (&verdict, &self.recording, &topics) {
+            eprintln!("Comparing the posted events in Kafka with the recording");
+            verdict = recording::ensure_published(folder, topics.posted_histories());
+        }
+        topics.as_ref().map(Topics::ensure_quiet).transpose()?;
+        verdict.map(|()| run)
+    }
+}
+
+/// How many posted events the newest checkpoint counts, which Kafka may not have yet.
+async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
+    let lanes = Archive::open(&config.store)?.newest_manifest().await?.checkpoint.lanes;
+    let counts = lanes.iter().flat_map(|state| {
+        let streams = state.posted.iter();
+        streams.filter_map(|(stream, &count)| {
+            Some((*Stream::ALL.get(usize::from(stream.0))?, state.lane.0.into(), count))
+        })
+    });
+    Ok(counts.collect())
+}
+
+/// A snapshot that is read straight from the store.
+struct Streamed<'a> {
+    application: &'a Application,
+    stream: CsvStream,
+    one_entry_in: usize,
+}
+
+impl Lines for Streamed<'_> {
+    fn scan(
+        &self,
+        table: &str,
+        _: &str,
+        visit: &(dyn Fn(&[u8]) -> Result<()> + Sync),
+    ) -> Result<()> {
+        let schema = self.application.table_named(table).expect("the model has Tallyway's tables");
+        self.stream.scan(schema, if self.is_sampled(table) { self.one_entry_in } else { 1 }, visit)
+    }
+
+    fn is_sampled(&self, table: &str) -> bool {
+        self.one_entry_in > 1 && table == tallyway::ENTRIES.name()
+    }
+}

@@ -1,0 +1,32 @@
+//! Deterministic simulation of a whole cluster, and checks of what it did.
+//!
+//! The engine's `Replica` and `Publisher` have no sockets, clocks or threads, so one thread can run
+//! a cluster of them against a simulated Kafka, object store and network. A seed decides the
+//! layout, the settings, the traffic, every delay and every fault, so a failure replays exactly.
+//!
+//! ```
+//! use ledgerline_simulator::Scenario;
+//!
+//! let summary = Scenario::from_seed(7).run().expect("the ledger keeps its promises");
+//! assert_eq!(Scenario::from_seed(7).run().unwrap().trace_digest, summary.trace_digest);
+//! ```
+//!
+//! `docs/testing.md` describes a run, and says which check holds which promise.
+
+mod application;
+mod dice;
+mod fault;
+mod history;
+mod model;
+mod poison;
+mod scenario;
+mod script;
+mod times;
+mod verdict;
+mod workload;
+mod world;
+
+pub use application::Flaw;
+pub use fault::Fault;
+pub use scenario::{Change, Scenario};
+pub use verdict::{Coverage, Failure, Promise, Summary};

@@ -1,0 +1,161 @@
+//! The engine under simulation. Replay a failing seed with `simulate SEED --trace`.
+
+use ledgerline_simulator::{Coverage, Flaw, Scenario};
+use rayon::prelude::*;
+
+/// Runs the scenarios on all cores, and names every one that fails.
+fn run_all(scenarios: impl IntoIterator<Item = Scenario>) -> Coverage {
+    let scenarios: Vec<_> = scenarios.into_iter().collect();
+    let verdicts: Vec<_> = scenarios.par_iter().with_max_len(1).map(Scenario::run).collect();
+    let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
+    for (Scenario { seed, shards, flaw, .. }, verdict) in scenarios.iter().zip(verdicts) {
+        match verdict {
+            Ok(summary) => coverage.add(&summary.coverage),
+            Err(failure) => {
+                failures.push(format!("seed {seed} ({shards} shards, {flaw:?}) {failure}"))
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+    coverage
+}
+
+#[test]
+fn every_promise_holds_under_faults_for_2000_seeds() {
+    let coverage = run_all((0..2000).map(Scenario::from_seed));
+    let outcomes = [
+        "applied",
+        "aborted",
+        "refused",
+        "insufficient_funds",
+        "malformed",
+        "panicked",
+        "too_large",
+        "undeclared_access",
+    ];
+    let rare_paths = [
+        "answers from checkpoints",
+        "checkpoints",
+        "copies expired",
+        "crashes",
+        "data resent",
+        "epochs without a plan",
+        "events replied to",
+        "fetches cut short",
+        "foreign records stepped over",
+        "holds",
+        "jumps",
+        "keys reused",
+        "late partitions",
+        "later slices",
+        "plans guessed",
+        "posts handed over",
+        "posts turned away",
+        "reads answered",
+        "reads deferred",
+        "replicas done without",
+        "requests split",
+        "result backlogs",
+        "result batches refused",
+        "result batches repeated",
+        "result tails lost",
+        "results partitions released",
+        "results recalled",
+        "rows forwarded",
+        "rows spilled",
+        "source records lost",
+        "sources paused",
+        "twins",
+    ];
+    for what in outcomes.into_iter().chain(rare_paths) {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 20, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
+fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
+    let coverage = run_all((0..2000).map(|seed| Scenario::from_seed(seed).with_changes()));
+    let rare_paths = [
+        "ends of eras found in the store",
+        "faults in mid-change",
+        "layouts changed",
+        "results recalled",
+        "versions activated",
+    ];
+    for what in rare_paths {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
+fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
+    let coverage = run_all((0..600).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_expiry();
+        if seed % 3 == 0 { scenario.with_changes() } else { scenario }
+    }));
+    for what in ["clock leaps", "expired rows dropped", "expired rows fetched", "rows expired"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
+fn every_promise_holds_when_some_events_are_rejected_as_poison() {
+    let coverage = run_all((0..200).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed).with_changes();
+        scenario.has_verdicts = true;
+        scenario
+    }));
+    assert!(coverage.0["poison"] >= 200);
+}
+
+#[test]
+fn on_1_to_64_shards_late_and_doubled_messages_leave_the_run_serial() {
+    run_all((1..=64).map(|shards| {
+        let mut scenario = Scenario::with_shape(shards.into(), shards, 1).without_faults();
+        (scenario.late_percent, scenario.doubled_percent) = (1, 20);
+        scenario
+    }));
+}
+
+/// The time is simulated, so this is about the protocol's timeouts, and not the machine's speed.
+#[test]
+fn losing_any_one_replica_delays_no_result_by_a_quarter_of_a_second() {
+    (0..150).into_par_iter().for_each(|seed| {
+        let wait = Scenario::failover(seed, 4, 2).run().map(|summary| summary.longest_wait);
+        assert!(matches!(wait, Ok(wait) if wait.as_millis() < 250), "seed {seed}: {wait:?}");
+    });
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (0..40).into_par_iter().for_each(|seed| {
+        let [first, second] = [(); 2].map(|()| Scenario::from_seed(seed).run());
+        assert_eq!(first, second, "seed {seed}");
+    });
+}
+
+#[test]
+fn an_application_that_is_not_deterministic_halts_the_ledger() {
+    let flaws = Flaw::ALL.into_iter().cycle();
+    run_all((0..300).zip(flaws).map(|(seed, flaw)| {
+        let (shards, replicas) = (1 + (seed % 5) as u16, 2 + (seed % 2) as u8);
+        Scenario::with_shape(seed, shards, replicas).with_flaw(flaw)
+    }));
+}
+
+/// Four times the nodes may cost twice the messages and a little; without relays they cost four times.
+#[test]
+fn the_busiest_nodes_messages_per_epoch_grow_with_the_square_root_of_the_node_count() {
+    let runs = [(64, 4), (256, 4), (256, 12)].par_iter().map(|&(shards, executors)| {
+        let summary = Scenario::fan_out(shards, executors).run().expect("answers are right");
+        let busiest = summary.busiest_node_messages;
+        assert!(busiest.len() >= 20, "only {} epochs were counted", busiest.len());
+        f64::from(busiest[busiest.len() / 2])
+    });
+    let [small, large, more_executors] = runs.collect::<Vec<_>>()[..] else { unreachable!() };
+    assert!(large < 2.2 * small, "{small} messages on 128 nodes, and {large} on 512");
+    assert!(more_executors < 1.5 * large, "{large} for 4 executors, and {more_executors} for 12");
+}

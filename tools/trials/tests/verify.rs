@@ -1,0 +1,274 @@
+//! `verify` passes a correct ledger, and catches every fault that is planted in one.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use ledgerline_trials::Stream;
+use ledgerline_trials::model::{Event, Model};
+use ledgerline_trials::verify::recording::{self, Recorder};
+use ledgerline_trials::verify::{
+    Checked, History, Promise, Record, SerialRun, Snapshot, Violation,
+};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const LAST_EPOCH: u64 = 9;
+
+/// What a correct ledger would show after the conformance vectors.
+struct Evidence {
+    /// By stream.
+    inputs: [Vec<Record>; 3],
+    results: [Vec<Record>; 3],
+    /// Holds the snapshots `genesis` and `final`.
+    folder: TempDir,
+}
+
+fn vectors() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tallyway/vectors")
+}
+
+impl Evidence {
+    fn correct() -> Evidence {
+        let (inputs, results) = Default::default();
+        let mut evidence = Evidence { inputs, results, folder: TempDir::new().unwrap() };
+        let lines = fs::read_to_string(vectors().join("events.jsonl")).unwrap();
+        for (number, line) in (0..).zip(lines.lines()) {
+            evidence.add(number, &serde_json::from_str(line).unwrap());
+        }
+        for (name, epoch) in [("genesis", 0), ("final", LAST_EPOCH)] {
+            let copy = evidence.folder.path().join(name);
+            fs::create_dir(&copy).unwrap();
+            for file in fs::read_dir(vectors().join(name)).unwrap().map(Result::unwrap) {
+                fs::write(copy.join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+            }
+            fs::write(copy.join("snapshot.json"), format!(r#"{{"epoch":{epoch}}}"#)).unwrap();
+        }
+        evidence
+    }
+
+    fn add(&mut self, number: u64, vector: &Value) {
+        let stream = Stream::named(vector["topic"].as_str().unwrap()).unwrap();
+        let value = vector["value"].as_str().unwrap_or("");
+        let mut result = vector["expect"].clone();
+        // Offsets and positions have gaps, as they may.
+        result["offset"] = json!(number);
+        result["epoch"] = json!(1 + number / 10);
+        result["position"] = json!(number % 10 * 2);
+        let mut key = Vec::new();
+        if Event::parse(stream, value.as_bytes()).is_some() {
+            // One vector has JSON that libraries refuse, so the id is cut out by hand.
+            let spelled = value.split_once(r#""id":""#).and_then(|(_, rest)| rest.split_once('"'));
+            let id = spelled.map_or("j2", |(id, _)| id);
+            (result["id"], key) = (json!(id), id.into());
+        }
+        let offset = Some(number);
+        self.inputs[stream as usize].push(Record { offset, key: vec![], value: value.into() });
+        self.results[stream as usize].push(Record {
+            offset,
+            key,
+            value: result.to_string().into(),
+        });
+    }
+
+    fn transfers(&mut self) -> &mut Vec<Record> {
+        &mut self.results[Stream::Transfers as usize]
+    }
+
+    /// Changes fields of an event's first result. Null removes a field.
+    fn alter(&mut self, id: &str, changes: Value) {
+        let mut results = self.results.iter_mut().flatten();
+        let record = results.find(|record| record.key == id.as_bytes()).unwrap();
+        let mut result: Value = serde_json::from_slice(&record.value).unwrap();
+        let fields = result.as_object_mut().unwrap();
+        fields.extend(changes.as_object().unwrap().clone());
+        fields.retain(|_, value| !value.is_null());
+        record.value = result.to_string().into();
+    }
+
+    fn edit(&mut self, file: &str, from: &str, to: &str) {
+        let path = self.folder.path().join(file);
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(text.contains(from), "{file} lacks {from}");
+        fs::write(path, text.replacen(from, to, 1)).unwrap();
+    }
+
+    fn snapshot(&self, name: &str) -> Snapshot {
+        Snapshot::open(&self.folder.path().join(name)).unwrap()
+    }
+
+    fn replay(&self) -> anyhow::Result<SerialRun> {
+        let history = |stream: Stream| History {
+            name: stream.name().into(),
+            stream,
+            inputs: Box::new(self.inputs[stream as usize].clone().into_iter()),
+            results: Box::new(self.results[stream as usize].clone().into_iter()),
+        };
+        let mut run = SerialRun::new(Model::load(&vectors().join("genesis"))?);
+        let snapshots = vec![self.snapshot("final"), self.snapshot("genesis")];
+        run.replay(Stream::ALL.map(history).into(), snapshots, |_| ())?;
+        Ok(run)
+    }
+}
+
+type Fault = (&'static str, fn(&mut Evidence));
+
+fn assert_caught(promise: Promise, faults: &[Fault]) {
+    for (name, plant) in faults {
+        let mut evidence = Evidence::correct();
+        plant(&mut evidence);
+        let error = evidence.replay().err().unwrap_or_else(|| panic!("missed: {name}"));
+        let broken = error.downcast_ref::<Violation>().map(|violation| violation.promise);
+        assert_eq!(broken, Some(promise), "{name}: {error:#}");
+    }
+}
+
+#[test]
+fn a_correct_ledger_passes() {
+    let evidence = Evidence::correct();
+    let Checked { events, snapshots, .. } = evidence.replay().unwrap().checked();
+    assert_eq!((events as usize, snapshots), (evidence.inputs.iter().flatten().count(), 2));
+}
+
+#[test]
+fn lost_repeated_and_reordered_results_are_caught() {
+    let faults: [Fault; 7] = [
+        ("one is lost", |ledger| drop(ledger.transfers().remove(3))),
+        ("the last is lost", |ledger| drop(ledger.transfers().pop())),
+        ("a partition has none", |ledger| ledger.transfers().clear()),
+        ("the last is repeated", |ledger| {
+            let last = ledger.transfers().len() - 1;
+            ledger.transfers().extend_from_within(last..);
+        }),
+        ("two are swapped", |ledger| ledger.transfers().swap(3, 4)),
+        ("one names another offset", |ledger| ledger.alter("t1", json!({"offset": 1}))),
+        ("an aborted input has one", |ledger| drop(ledger.inputs[0].remove(3))),
+    ];
+    assert_caught(Promise::OneResultEach, &faults);
+}
+
+#[test]
+fn results_of_the_wrong_form_are_caught() {
+    let faults: [Fault; 11] = [
+        ("not JSON", |ledger| ledger.transfers()[0].value.truncate(20)),
+        ("no key", |ledger| ledger.transfers()[0].key.clear()),
+        ("another key", |ledger| ledger.transfers()[0].key.push(b'1')),
+        ("a key on a malformed one", |ledger| ledger.transfers()[3].key.push(b'1')),
+        ("an id on a malformed one", |ledger| ledger.alter("", json!({"id": "t1"}))),
+        ("another id", |ledger| ledger.alter("t1", json!({"id": "t2"}))),
+        ("no epoch", |ledger| ledger.alter("t1", json!({"epoch": null}))),
+        ("a position out of range", |ledger| ledger.alter("t1", json!({"position": u64::MAX}))),
+        ("applied with no balance", |ledger| ledger.alter("t1", json!({"balance": null}))),
+        ("applied with a reason", |ledger| ledger.alter("t1", json!({"reason": "duplicate"}))),
+        ("rejected with a balance", |ledger| ledger.alter("s1", json!({"balance": 1}))),
+    ];
+    assert_caught(Promise::ResultForm, &faults);
+}
+
+#[test]
+fn a_broken_serial_order_is_caught() {
+    let faults: [Fault; 2] = [
+        ("two topics share a place", |ledger| ledger.alter("p1", json!({"position": 0}))),
+        ("a partition goes back", |ledger| ledger.alter("s2", json!({"epoch": 1}))),
+    ];
+    assert_caught(Promise::SerialOrder, &faults);
+}
+
+#[test]
+fn results_that_no_serial_run_gives_are_caught() {
+    let faults: [Fault; 5] = [
+        ("a balance is off by one", |ledger| ledger.alter("p1", json!({"balance": 8301}))),
+        ("a later rule's reason", |ledger| {
+            ledger.alter("s2", json!({"reason": "unknown_account"}))
+        }),
+        ("an overdraft", |ledger| {
+            ledger.alter("f1", json!({"status": "applied", "balance": 0, "reason": null}));
+        }),
+        ("a sound event is malformed", |ledger| ledger.alter("s1", json!({"reason": "malformed"}))),
+        ("a refund before its payment", |ledger| ledger.alter("r1", json!({"position": 1}))),
+    ];
+    assert_caught(Promise::SerialResults, &faults);
+}
+
+#[test]
+fn snapshots_that_differ_from_the_serial_run_are_caught() {
+    const OLD_ENTRY: &str = "old-no,payment,insufficient_funds,1,3,900,900,0\n";
+    let faults: [Fault; 8] = [
+        ("it claims a later epoch", |ledger| ledger.edit("genesis/snapshot.json", "0", "1")),
+        ("it claims an earlier epoch", |ledger| ledger.edit("final/snapshot.json", "9", "2")),
+        ("a row is missing", |ledger| ledger.edit("final/entries.csv", OLD_ENTRY, "")),
+        ("a row is invented", |ledger| ledger.edit("final/limits.csv", "\n", "\n77,1,1,1\n")),
+        ("one row is repeated, and another missing", |ledger| {
+            ledger.edit("final/entries.csv", "old-move,transfer,applied,1,3,10,9,0\n", OLD_ENTRY);
+        }),
+        ("a cell is wrong", |ledger| ledger.edit("genesis/limits.csv", ",400", ",401")),
+        ("a file is missing", |ledger| {
+            fs::remove_file(ledger.folder.path().join("final/limits.csv")).unwrap();
+        }),
+        ("money has moved", |ledger| {
+            ledger.edit("genesis/merchants.csv", "1,USD,0", "1,USD,1");
+            ledger.edit("genesis/merchants.csv", "3,USD,50", "3,USD,49");
+        }),
+    ];
+    assert_caught(Promise::Snapshots, &faults);
+}
+
+#[test]
+fn money_made_or_lost_is_caught() {
+    let faults: [Fault; 2] = [
+        ("half a transfer", |ledger| ledger.edit("genesis/wallets.csv", ",10000\n", ",9000\n")),
+        ("an FX position grows", |ledger| ledger.edit("genesis/fx_positions.csv", "500", "501")),
+    ];
+    assert_caught(Promise::MoneyConserved, &faults);
+}
+
+#[test]
+fn a_final_snapshot_older_than_a_result_is_caught() {
+    let evidence = Evidence::correct();
+    let mut run = evidence.replay().unwrap();
+    run.check_final(&evidence.snapshot("final")).unwrap();
+    let error = run.check_final(&evidence.snapshot("genesis")).unwrap_err();
+    assert!(error.to_string().contains("was seen before it"), "{error}");
+}
+
+#[test]
+fn a_recording_is_checked_unless_results_were_lost() {
+    let folder = TempDir::new().unwrap();
+    let mut recorder = Recorder::create(folder.path(), Stream::Refunds).unwrap();
+    for position in 0..5_000 {
+        let result = json!({
+            "offset": 0, "epoch": 1, "position": position,
+            "status": "rejected", "reason": "malformed",
+        });
+        recorder.sending(b"{}").unwrap();
+        recorder.answered(result.to_string().as_bytes()).unwrap();
+    }
+    drop(recorder);
+    let mut run = SerialRun::new(Model::default());
+    run.replay(recording::histories(folder.path()).unwrap(), vec![], |_| ()).unwrap();
+    assert_eq!(run.checked().events, 5_000);
+
+    Recorder::create(folder.path(), Stream::Refunds).unwrap().in_doubt().unwrap();
+    assert!(recording::histories(folder.path()).is_err());
+}
+
+#[test]
+fn foreign_records_are_left_out_and_a_repeat_of_the_ledgers_own_is_not() {
+    let result = br#"{"offset":0,"epoch":1,"position":0,"id":"x","status":"applied","balance":1}"#;
+    let mut sieve = ledgerline_trials::verify::Sieve::default();
+    let records = [
+        (0, None::<&[u8]>, &b"junk"[..], false),
+        // The first version's results bear no seal.
+        (1, None, result, true),
+        (2, Some(b"1,2,0"), result, true),
+        (3, None, b"a garbled result", true),
+        (4, None, result, false),
+        (5, Some(b"1,2,0"), result, true),
+        (6, None, result, true),
+        // Kafka has lost that batch.
+        (5, None, result, false),
+        (6, None, result, false),
+    ];
+    for (offset, seal, value, is_result) in records {
+        assert_eq!(sieve.is_result(offset, seal, value), is_result, "at offset {offset}");
+    }
+}

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use ledgerline_engine::publisher::Marks;
 use ledgerline_engine::{LaneId, Partition};
+use ledgerline_publisher::Marks;
 
 use super::{Archive, MARKS, Result, document};
 

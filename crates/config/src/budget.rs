@@ -5,8 +5,9 @@
 //! With ample memory the buffers have sizes beyond which they gain nothing.
 
 use ledgerline_api::Application;
-use ledgerline_engine::{Layout, Settings, publisher};
+use ledgerline_engine::{Layout, Settings};
 use ledgerline_kafka::ConsumerOptions;
+use ledgerline_publisher as publisher;
 
 /// What does not shrink with the memory: code, stacks, and the files being uploaded and merged.
 const FIXED_BYTES: usize = 320 << 20;

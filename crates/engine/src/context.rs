@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::guard::{Guard, Unfinished};
-use crate::job::Product;
+use crate::jobs::Product;
 use crate::{
     Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output, PostOutcome,
     PostReply, Reply, Settings, Setup, ShardId, Ticket, Trace,

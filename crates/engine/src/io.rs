@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::publisher::Published;
+use crate::mark::Published;
 use crate::{
     Chunk, Data, Decision, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId,
     Part, Partition, Position, Post, PostReply, Proposal, Read, Reply, Results, Trace,

@@ -7,65 +7,69 @@
 //! 2. `home` has the application declare its keys.
 //! 3. `groups` plans the epoch, lends the `rows` to an executor, and runs it there. Its data moves
 //!    between shards through the `exchange`.
-//! 4. `home` makes its result, and the [`publisher`] writes that exactly once.
+//! 4. `home` makes its result, and the `ledgerline-publisher` crate writes that exactly once.
 //! 5. `saving` hands the changed rows to a checkpoint.
 //!
-//! An event that comes over HTTP takes the same path, and `posted` brings it to its lane.
+//! An event that comes over HTTP takes the same path, and the `gateway` brings it to its lane.
+//!
+//! Imports point one way. From the bottom up, the layers are:
+//!
+//! 1. The identifiers and formats of `ledgerline-protocol`. Those that a shell needs are re-exported.
+//! 2. `jobs`, the pure computations, which may run on any thread.
+//! 3. `io`, the contract with the shell, and `context`, which the state machines share.
+//! 4. The state machines: `exchange`, `rows`, `gateway`, `lane`, `home`, `groups` and `saving`.
+//! 5. `replica`, which routes each input to one of them.
 
-mod batch;
-mod boundary;
 mod cadence;
-mod chain;
-mod checkpoint;
-mod codec;
 mod context;
-mod decision;
 mod exchange;
 mod fetch;
+mod gateway;
 mod generation;
 mod groups;
 mod guard;
 mod home;
-mod ids;
 mod index;
 mod io;
-mod job;
+mod jobs;
 mod lane;
-mod layout;
-mod limits;
-mod message;
-mod posted;
-pub mod publisher;
+mod part;
 mod replica;
 mod report;
-mod results;
+mod request_keys;
 mod rows;
 mod saving;
-mod settings;
+mod setup;
 mod shard;
-mod source;
 mod spill;
 mod transaction;
 
-pub use chain::Chain;
-pub use checkpoint::{Checkpoint, LaneState, Part, SourceState};
-pub use codec::Malformed;
-pub use decision::{Decision, Proposal};
+use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results, source};
+
 pub use fetch::{Fetch, Fetched};
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
-pub use ids::{Epoch, LaneId, NodeId, Partition, ShardId, Ticket};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
-pub use job::{Finished, Job};
-pub use layout::Layout;
-pub use limits::Limits;
-pub use message::{Bundle, Data, Hop, Message, Name, Progress, Read, ReadAnswer, Reply, Step};
-pub use posted::{
-    Inquiry, KeyRecords, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
-    RestoredKeys,
+pub use jobs::{Finished, Job};
+pub use ledgerline_protocol::chain::Chain;
+pub use ledgerline_protocol::checkpoint::{Checkpoint, LaneState, SourceState};
+pub use ledgerline_protocol::codec::Malformed;
+pub use ledgerline_protocol::decision::{Decision, Proposal};
+pub use ledgerline_protocol::ids::{Epoch, LaneId, NodeId, Partition, ShardId, Ticket};
+pub use ledgerline_protocol::layout::Layout;
+pub use ledgerline_protocol::limits::Limits;
+pub use ledgerline_protocol::mark::{Mark, Marks, Place, Published, Sequence};
+pub use ledgerline_protocol::message::{
+    Bundle, Data, Hop, Message, Name, Progress, Read, ReadAnswer, Reply, Step,
 };
-pub use replica::{Replica, Setup};
+pub use ledgerline_protocol::posted::{
+    Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
+};
+pub use ledgerline_protocol::results::Results;
+pub use ledgerline_protocol::settings::Settings;
+pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};
+pub use part::Part;
+pub use replica::Replica;
 pub use report::{Report, Trace, Wait};
-pub use results::Results;
-pub use settings::Settings;
-pub use source::{Chunk, ChunkBuilder, Position};
+pub use request_keys::{KeyRecords, RestoredKeys};
+pub use setup::Setup;
 pub use spill::Spill;

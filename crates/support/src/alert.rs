@@ -1,7 +1,7 @@
 //! Conditions that need a person's attention, though the node goes on serving.
 
 use ledgerline_engine::Partition;
-use ledgerline_engine::publisher::Hold;
+use ledgerline_publisher::Hold;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::{Layout, Limits, Settings, publisher};
+use ledgerline_engine::{Layout, Limits, Settings};
+use ledgerline_publisher as publisher;
 
 use crate::dice::{Dice, millis};
 use crate::verdict::{Failure, Summary};

@@ -3,13 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use super::executor::Borrowing;
-use super::plan::Work;
-use super::shortcut;
-use super::slices::Slices;
 use crate::context::Urgency;
 use crate::exchange::Gather;
-use crate::job::Product;
+use crate::jobs::executor::Borrowing;
+use crate::jobs::plan::Work;
+use crate::jobs::slices::Slices;
+use crate::jobs::{Product, shortcut};
 use crate::shard::Shard;
 use crate::{Epoch, Name, ShardId, Step, Stop};
 

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::plan::Route;
-use super::slices::Trailer;
 use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
-use crate::home::{Declared, Outcomes};
+use crate::jobs::plan::Route;
+use crate::jobs::slices::Trailer;
+use crate::jobs::{Declared, Outcomes};
 use crate::limits::USUAL_OUTCOME_BYTES;
 use crate::shard::Shard;
 use crate::transaction::{Key, Transaction};

@@ -1,10 +1,10 @@
-//! An executor's part in the [short cut](super::shortcut): once it has run, it waits for the owners'
+//! An executor's part in the [short cut](crate::jobs::shortcut): once it has run, it waits for the owners'
 //! word on which of its rows the next epoch needs, and forwards those.
 
-use super::executor::Worked;
-use super::plan::Plan;
-use super::shortcut;
 use crate::exchange::Gather;
+use crate::jobs::executor::Worked;
+use crate::jobs::plan::Plan;
+use crate::jobs::shortcut;
 use crate::shard::Shard;
 use crate::{Epoch, Name, ShardId, Step, Stop};
 

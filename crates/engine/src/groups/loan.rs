@@ -9,49 +9,17 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 
-use super::plan;
-use super::shortcut::{Lent, Redirected};
 use crate::codec::{Malformed, Put, Reader};
 use crate::index::CellId;
+use crate::jobs::lending::{Ask, Lent, Request};
+use crate::jobs::plan;
+use crate::jobs::shortcut::Redirected;
 use crate::rows::{Address, Rows};
 use crate::shard::Shard;
 use crate::{Epoch, ShardId};
 
 /// How far ahead to look for further rows that must be fetched, once one must.
 const ROWS_PER_FETCH: usize = 1024;
-
-/// What an executor wants of the rows that it names.
-#[derive(Clone, Copy)]
-pub(super) enum Ask {
-    /// The rows, until they have this many bytes. The last may go over.
-    Rows(usize),
-    /// Only their size in all.
-    Size,
-}
-
-/// What an executor asks of a lender for its next slice. It precedes the rows of a return.
-pub(super) struct Request {
-    pub ask: Ask,
-    /// As byte strings: each row's key or, if the epoch has a plan, its place in the plan's loan.
-    pub addresses: Bytes,
-}
-
-impl Request {
-    pub fn write(request: Option<&Request>, out: &mut Vec<u8>) {
-        out.put_optional(request.map(|request| &request.addresses[..]));
-        match request.map(|request| request.ask) {
-            Some(Ask::Rows(most_bytes)) => out.put_count(most_bytes.max(1)),
-            Some(Ask::Size) => out.put_count(0),
-            None => {}
-        }
-    }
-
-    fn read(body: &Bytes, reader: &mut Reader) -> Result<Option<Request>, Malformed> {
-        let Some(addresses) = reader.optional()? else { return Ok(None) };
-        let ask = Some(reader.number()?).filter(|&bytes| bytes > 0).map_or(Ask::Size, Ask::Rows);
-        Ok(Some(Request { ask, addresses: body.slice_ref(addresses) }))
-    }
-}
 
 pub(super) struct Loan {
     pub executor: ShardId,

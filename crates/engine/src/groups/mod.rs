@@ -7,22 +7,15 @@
 //!
 //! Transactions joined by a row that one of them writes form a group, and each group runs whole on
 //! one executor. So a hot row crosses the network twice an epoch, and not once per transaction.
-//! An executor whose rows or outcomes are too large to hold at once works in [`slices`].
-//! This file follows one epoch through a shard's four roles.
+//! An executor whose rows or outcomes are too large to hold at once works in [slices](crate::jobs::slices).
+//! This file follows one epoch through a shard's four roles. What they compute is in [`crate::jobs`].
 
 mod borrower;
-mod conflicts;
 mod errand;
-mod executor;
 mod holder;
 mod loan;
 mod owner;
-mod plan;
-mod planner;
 mod planning;
-mod remainder;
-mod shortcut;
-mod slices;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,15 +24,13 @@ use self::borrower::Borrower;
 use self::errand::Errand;
 use self::holder::Holder;
 use self::owner::Owner;
-use self::plan::Plan;
-pub(crate) use self::planner::Planned;
 use self::planning::Planning;
 pub(crate) use self::planning::send as send_plan;
-pub(crate) use self::slices::Executed;
 use crate::boundary::Boundary;
 use crate::codec::Malformed;
 use crate::exchange::Gather;
-use crate::home::Declared;
+use crate::jobs::plan::Plan;
+use crate::jobs::{Declared, Executed, Planned};
 use crate::shard::Shard;
 use crate::{Epoch, LaneId, Name, Step, Stop};
 

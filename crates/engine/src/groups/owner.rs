@@ -1,8 +1,8 @@
 //! An owner's part in each epoch: fetch rows ahead, lend them, and take them back.
 //!
 //! This is where epochs wait for each other. An epoch lends only when the one before has had its
-//! rows returned, or with the [short cut](super::shortcut), the one before that. An executor that
-//! needs several [slices](super::slices) gets the later ones only once its epoch is the oldest.
+//! rows returned, or with the [short cut](crate::jobs::shortcut), the one before that. An executor that
+//! needs several [slices](crate::jobs::slices) gets the later ones only once its epoch is the oldest.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,11 +10,11 @@ use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 
 use super::loan::Loan;
-use super::plan::Plan;
-use super::shortcut::Away;
 use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
 use crate::index::CellId;
+use crate::jobs::plan::Plan;
+use crate::jobs::shortcut::Away;
 use crate::shard::Shard;
 use crate::{Data, Epoch, Name, Step, Stop};
 

@@ -3,10 +3,10 @@
 
 use bytes::Bytes;
 
-use super::planner::{self, Planned};
 use crate::context::Urgency;
 use crate::exchange::Gather;
-use crate::job::Product;
+use crate::jobs::Product;
+use crate::jobs::planner::{self, Planned};
 use crate::shard::Shard;
 use crate::{Epoch, Name, NodeId, ShardId, Step, Stop};
 

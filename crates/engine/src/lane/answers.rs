@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use ledgerline_api::erased::StreamId;
 
-use crate::home::Passage;
-use crate::posted::Placed;
+use crate::jobs::Passage;
+use crate::request_keys::Placed;
 use crate::{Epoch, LaneId, LaneState, LineResults, Partition, PostOutcome};
 
 pub(super) struct Answers {

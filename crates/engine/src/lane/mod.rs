@@ -7,6 +7,7 @@
 mod answers;
 mod author;
 mod clock;
+mod head;
 mod post_queue;
 mod posts;
 mod queue;
@@ -17,12 +18,13 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use self::head::Head;
 pub(crate) use self::sequencer::{Cut, Pace, Sequencer};
 use crate::batch::Batch;
 use crate::boundary::Boundary;
 use crate::context::Context;
-use crate::home::Passage;
-use crate::posted::KeyTable;
+use crate::jobs::Passage;
+use crate::request_keys::KeyTable;
 use crate::{Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop};
 
 pub(crate) struct Lane {
@@ -36,14 +38,6 @@ pub(crate) struct Lane {
     read_to_end: bool,
     /// Whether it has been read to its end at least once.
     pub reached_end: bool,
-}
-
-/// The lane after the last batch that counted.
-pub(crate) struct Head {
-    epoch: Epoch,
-    state: LaneState,
-    /// Whether this is the lane's last batch, as far as this replica can know.
-    at_end: bool,
 }
 
 /// A batch that counts.

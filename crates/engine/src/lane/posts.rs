@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 
-use super::Head;
 use super::answers::Answers;
+use super::head::Head;
 use super::post_queue::{CopyId, PostQueue};
 use super::queue::Room;
 use crate::batch::Batch;
 use crate::context::Context;
-use crate::home::Passage;
-use crate::posted::{KeyTable, Pieces, Placed, Retention};
+use crate::jobs::Passage;
+use crate::posted::{Pieces, Retention};
+use crate::request_keys::{KeyTable, Placed};
 use crate::{
     Chunk, Epoch, Inquiry, KeyRecords, LaneState, Message, Post, PostOutcome, Request, RequestKey,
     Ticket,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Head;
+use super::head::Head;
 use crate::codec::Reader;
 use crate::context::Context;
 use crate::source::Record;

@@ -10,16 +10,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::Head;
 use super::author::Author;
 use super::clock::{Clock, IDLE_STEP};
+use super::head::Head;
 use super::posts::Posts;
 use super::queue::{Queue, Room};
 use super::reads::{MOST_READS, Reads};
 use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
 use crate::boundary::Boundary;
 use crate::context::Context;
-use crate::posted::{KeyTable, Pieces};
+use crate::posted::Pieces;
+use crate::request_keys::KeyTable;
 use crate::{
     Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Proposal, Read, Stop,
 };

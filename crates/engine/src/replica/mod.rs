@@ -10,42 +10,19 @@ mod route;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_api::Application;
-
 use crate::cadence::Cadence;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
+use crate::gateway::Gateway;
 use crate::groups::Groups;
 use crate::home::Home;
 use crate::lane::{Lane, Pace};
-use crate::posted::Gateway;
 use crate::rows::Rows;
 use crate::saving::Saving;
 use crate::shard::Shard;
 use crate::{
-    Checkpoint, Epoch, Input, LaneId, Layout, Message, NodeId, Output, Progress, RestoredKeys,
-    Settings, Spill, Stop, Trace,
+    Checkpoint, Epoch, Input, LaneId, Message, Output, Progress, RestoredKeys, Setup, Stop, Trace,
 };
-
-/// What a replica is told once, at its start.
-#[derive(Clone)]
-pub struct Setup {
-    /// The application.
-    pub application: Arc<Application>,
-    /// The ledger's id, which every batch carries.
-    pub ledger: u64,
-    /// The number of the era, whose application and layout these are. A replica must hear only
-    /// from peers of its own era.
-    pub era: u32,
-    /// The ledger's shape.
-    pub layout: Layout,
-    /// This node.
-    pub node: NodeId,
-    /// Pacing and bounds.
-    pub settings: Settings,
-    /// Where the rows and results of oversized epochs wait for a checkpoint.
-    pub spill: Spill,
-}
 
 /// One replica of one shard. Times are measured from any fixed moment, and never step back.
 ///

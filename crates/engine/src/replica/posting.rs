@@ -1,9 +1,9 @@
 //! Carrying posted requests and their replies between the gateway, the lanes and other nodes.
 
 use super::Replica;
+use crate::gateway::Sending;
 use crate::lane::Lane;
-use crate::posted::Sending;
-use crate::publisher::Published;
+use crate::mark::Published;
 use crate::{Inquiry, Message, Post, PostReply, Request};
 
 /// A message of replies is closed once it has about this much.

@@ -7,8 +7,7 @@ use ledgerline_api::erased::table_of;
 use super::Replica;
 use crate::codec::is_stored_key;
 use crate::groups;
-use crate::home::Declared;
-use crate::job::Product;
+use crate::jobs::{Declared, Product};
 use crate::lane::Lane;
 use crate::shard::Shard;
 use crate::{

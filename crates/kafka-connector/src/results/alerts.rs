@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ledgerline_engine::Partition;
-use ledgerline_engine::publisher::{Hold, Mark};
+use ledgerline_publisher::{Hold, Mark};
 use ledgerline_support::{Alert, HeldResults};
 
 /// Foreign records stay for as long as retention says, so their alert ends once no more come.

@@ -5,13 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_engine::publisher::{
-    Batch, Broker, End, Found, Input, Look, Outcome, Request, Sequence,
-};
 use ledgerline_kafka::{
     Acks, Appended, BatchWriter, Compression, Connection, Ends, ErrorCode, FetchLimits,
     FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
 };
+use ledgerline_publisher::{Batch, Broker, End, Found, Input, Look, Outcome, Request, Sequence};
 use tokio::time::Instant;
 
 use super::seal::{SEAL_HEADER, damaged};

@@ -17,11 +17,9 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use ledgerline_checkpoints::Archive;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::publisher::{
-    Broker, Input, Mark, Output, Published, Publisher, Request, Settings,
-};
 use ledgerline_engine::{Checkpoint, Epoch, Partition, Results, ShardId};
 use ledgerline_kafka::Client;
+use ledgerline_publisher::{Broker, Input, Mark, Output, Published, Publisher, Request, Settings};
 use ledgerline_support::{Alert, HeldResults, Inputs};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;

@@ -8,8 +8,8 @@
 use std::ops::ControlFlow;
 
 use ledgerline_engine::Partition;
-use ledgerline_engine::publisher::{Author, Place, Sequence, Stored};
 use ledgerline_kafka::{Batch, Batches, Scratch};
+use ledgerline_publisher::{Author, Place, Sequence, Stored};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The name of the header.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::publisher::{Broker, Leader};
 use ledgerline_engine::{LaneId, Layout, Partition, ShardId};
 use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
+use ledgerline_publisher::{Broker, Leader};
 
 use super::seal::Signer;
 

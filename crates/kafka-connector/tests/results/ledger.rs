@@ -9,7 +9,6 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::{Archive, Delta, SortedPart, StartingTables};
 use ledgerline_config::StoreConfig;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
-use ledgerline_engine::publisher::Hold;
 use ledgerline_engine::{
     Checkpoint, Epoch, Input, Layout, Partition, Results, ShardId, SourceState,
 };
@@ -19,6 +18,7 @@ use ledgerline_kafka::{
 };
 use ledgerline_kafka_connector::results::{Destinations, Publishing};
 use ledgerline_local::TestCluster;
+use ledgerline_publisher::Hold;
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use ledger::{Ledger, PARTITIONS, PER_EPOCH, Replica, TOPIC};
 use ledgerline_engine::Epoch;
-use ledgerline_engine::publisher::Doubt;
 use ledgerline_kafka::TopicPartition;
 use ledgerline_local::TestCluster;
+use ledgerline_publisher::Doubt;
 
 /// Stops a load even if the faults beside it panic.
 struct SetOnDrop<'a>(&'a AtomicBool);

@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledgerline_engine::Epoch;
-use ledgerline_engine::publisher::{Doubt, Mark};
 use ledgerline_kafka::{Acks, BatchWriter, Compression, OffsetOf};
 use ledgerline_local::TestCluster;
+use ledgerline_publisher::{Doubt, Mark};
 use rdkafka::ClientConfig;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 

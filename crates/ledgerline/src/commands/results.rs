@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_config::Config;
 use ledgerline_engine::Decision;
-use ledgerline_engine::publisher::{Hold, Mark};
+use ledgerline_publisher::{Hold, Mark};
 use ledgerline_runtime::status::{Status, Surveyor};
 use ledgerline_support::HeldResults;
 

@@ -11,7 +11,8 @@ use ledgerline_api::erased::LedgerTime;
 use ledgerline_engine::{
     Checkpoint, Epoch, Input, KeyRecords, LaneState, Layout, Part, Partition, Results,
 };
-use ledgerline_engine::{RestoredKeys, ShardId, publisher};
+use ledgerline_engine::{RestoredKeys, ShardId};
+use ledgerline_publisher as publisher;
 
 use super::World;
 use super::machine::MachineId;

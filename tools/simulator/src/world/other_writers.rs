@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ledgerline_engine::publisher::{Author, Hold, Mark, Sequence};
 use ledgerline_engine::{Decision, Input, Partition, Proposal};
+use ledgerline_publisher::{Author, Hold, Mark, Sequence};
 
 use super::World;
 use super::clients::Purpose;

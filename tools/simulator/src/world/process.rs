@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_engine::publisher::{self, Publisher};
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Fetch, Input, LogCommand, NodeId, Output};
 use ledgerline_engine::{Partition, Replica, Setup, Spill, Stop};
+use ledgerline_publisher::{self as publisher, Publisher};
 
 use super::World;
 use super::agenda::Action;

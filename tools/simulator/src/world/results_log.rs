@@ -6,9 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_engine::publisher::{
-    Author, Broker, End, Found, Leader, Look, Place, Sequence, Stored,
-};
+use ledgerline_publisher::{Author, Broker, End, Found, Leader, Look, Place, Sequence, Stored};
 
 use super::{FLUSH_TIME, PRODUCER_EXPIRY};
 use crate::dice::Dice;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_engine::publisher::{
+use ledgerline_engine::{self as engine, Partition};
+use ledgerline_publisher::{
     Author, Batch, Broker, Input, Leader, Marks, Outcome, Output, Published, Request, Stored,
 };
-use ledgerline_engine::{self as engine, Partition};
 
 use super::process::ProcessId;
 use super::results_log::{Admission, Log};

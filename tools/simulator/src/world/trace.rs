@@ -5,7 +5,8 @@ use std::hash::{Hash, Hasher};
 use std::mem::discriminant;
 use std::time::Duration;
 
-use ledgerline_engine::{Input, LogCommand, MeshCommand, Message, Output, publisher};
+use ledgerline_engine::{Input, LogCommand, MeshCommand, Message, Output};
+use ledgerline_publisher as publisher;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::machine::MachineId;

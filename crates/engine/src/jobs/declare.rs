@@ -1,0 +1,205 @@
+//! Turning a batch's records into transactions with declared keys.
+
+use bytes::Bytes;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{Declaration, LedgerTime, Payload};
+
+use crate::batch::Batch;
+use crate::boundary::Boundary;
+use crate::codec::{Malformed, Put, Reader};
+use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
+use crate::limits::KEY_OVERHEAD_BYTES;
+use crate::source::Record;
+use crate::transaction::{Key, Transaction};
+use crate::{Data, Epoch, LaneId, Layout, Name, Partition, Setup, Step, Ticket};
+
+/// A batch, made ready to be planned and run.
+///
+/// Its transactions are its events, less those rejected while being declared, and then its reads.
+pub(crate) struct Declared {
+    /// What ends with the epoch, if this lane is the one that says so.
+    pub boundary: Boundary,
+    /// Likewise, the ledger's time.
+    pub time: LedgerTime,
+    /// How many transactions there are.
+    pub count: usize,
+    /// For each transaction, a count and that many [`Key`]s.
+    pub keys: Bytes,
+    /// Each [`Transaction`].
+    pub transactions: Bytes,
+    /// How many keys the events declare in all.
+    pub event_keys: usize,
+    /// What those keys take in memory, with what the events grew by in being packed.
+    pub event_bytes: usize,
+    /// Whether that was too much, so that the later events are [`Transaction::Undeclared`].
+    is_incomplete: bool,
+    /// Whether the limits on a transaction's bytes apply.
+    pub is_limited: bool,
+    pub(super) runs: Vec<(Partition, u32)>,
+    /// An [`Envelope`] for each event.
+    pub(super) envelopes: Vec<u8>,
+    pub(super) reads: Vec<Ticket>,
+    /// The records of each run of posted events.
+    pub(super) posted: Vec<Bytes>,
+    /// How many of them each piece has.
+    pub(super) pieces: Vec<u16>,
+}
+
+impl Declared {
+    /// What the planner needs of it.
+    pub fn for_planner(&self, epoch: Epoch, lane: LaneId, layout: &Layout) -> Data {
+        let mut body = vec![self.boundary as u8];
+        body.put_number(self.time.0);
+        body.push(self.is_incomplete.into());
+        body.extend_from_slice(&self.keys);
+        let to = layout.planner_of(epoch).0;
+        Data::new(Name { epoch, slice: 0, step: Step::Declare, from: lane.0, to }, body)
+    }
+
+    pub fn events(&self) -> usize {
+        self.runs.iter().map(|(_, count)| *count as usize).sum()
+    }
+}
+
+/// What stays at home while an event runs, to be put around its outcome.
+pub(super) struct Envelope<'a> {
+    pub offset: i64,
+    pub id: Option<&'a [u8]>,
+    /// The outcome, if the event never became a transaction.
+    pub rejection: Option<&'a [u8]>,
+}
+
+impl<'a> Envelope<'a> {
+    #[inline]
+    fn write(&self, out: &mut Vec<u8>) {
+        out.put_number(self.offset as u64);
+        out.put_optional(self.id);
+        out.put_optional(self.rejection);
+    }
+
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Envelope<'a>, Malformed> {
+        Ok(Envelope {
+            offset: reader.number()?,
+            id: reader.optional()?,
+            rejection: reader.optional()?,
+        })
+    }
+}
+
+pub(crate) fn declare(
+    Setup { application, layout, .. }: &Setup,
+    batch: &Batch,
+    guard: &dyn Guard,
+) -> Result<Declared, Unfinished> {
+    let record_bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
+    let mut out = Buffers {
+        keys: Vec::with_capacity(record_bytes / 2),
+        transactions: Vec::with_capacity(record_bytes / 2),
+        envelopes: Vec::with_capacity(record_bytes / 3),
+        most_bytes: layout.declared_bytes(),
+        ..Buffers::default()
+    };
+    for run in &batch.runs {
+        if usize::from(run.partition.stream.0) >= application.streams().len() {
+            return Err(Malformed("a batch holds events of an unknown stream").into());
+        }
+        let mut reader = Reader(&run.records);
+        for _ in 0..run.count {
+            out.add_event(application, guard, batch, run.partition, Record::read(&mut reader)?)?;
+        }
+    }
+    for read in &batch.reads {
+        out.count += 1;
+        out.keys.put_count(read.keys.len());
+        read.keys.iter().for_each(|bytes| Key { bytes, writes: false }.write(&mut out.keys));
+        Transaction::Read.write(&mut out.transactions);
+    }
+    let posted = batch.runs.iter().filter(|run| run.partition.is_posted());
+    Ok(Declared {
+        boundary: batch.header.boundary,
+        time: if batch.header.lane == LaneId(0) { batch.header.time } else { LedgerTime::START },
+        count: out.count,
+        keys: out.keys.into(),
+        transactions: out.transactions.into(),
+        event_keys: out.event_keys,
+        event_bytes: out.event_bytes,
+        is_incomplete: out.event_bytes > out.most_bytes,
+        is_limited: batch.header.is_limited,
+        runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
+        envelopes: out.envelopes,
+        reads: batch.reads.iter().map(|read| read.ticket).collect(),
+        posted: posted.map(|run| run.records.clone()).collect(),
+        pieces: batch.posted.pieces.iter().map(|piece| piece.count).collect(),
+    })
+}
+
+#[derive(Default)]
+struct Buffers {
+    count: usize,
+    event_keys: usize,
+    event_bytes: usize,
+    most_bytes: usize,
+    keys: Vec<u8>,
+    transactions: Vec<u8>,
+    envelopes: Vec<u8>,
+    declaration: Declaration,
+    events: u32,
+    /// An event's [`Origin`] and packed form.
+    parcel: Vec<u8>,
+}
+
+impl Buffers {
+    #[inline]
+    fn add_event(
+        &mut self,
+        application: &Application,
+        guard: &dyn Guard,
+        batch: &Batch,
+        partition: Partition,
+        record: Record,
+    ) -> Result<(), Unfinished> {
+        let origin = Origin { place: self.events, partition, offset: record.offset };
+        self.events += 1;
+        let kind = CallKind::Declare { batch: batch.digest };
+        let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
+        let event = if let Payload::Value(value) = record.payload { value } else { &[] };
+        let call = Call { id, partition, offset: record.offset, event, keys: 0, row: &|_| None };
+        let declaration = &mut self.declaration;
+        let (id, rejection) = match guard.enter(&call) {
+            Ruling::Run => {
+                application.declare(partition.stream, record.payload, declaration);
+                guard.leave();
+                (declaration.id().map(str::as_bytes), declaration.rejection())
+            }
+            Ruling::Reject => (None, Some(POISON)),
+            Ruling::Hold => return Err(Unfinished::Held),
+        };
+        Envelope { offset: record.offset, id, rejection }.write(&mut self.envelopes);
+        if rejection.is_none() {
+            self.count += 1;
+            self.event_keys += declaration.keys().len();
+            let start = self.keys.len();
+            self.keys.put_count(declaration.keys().len());
+            for (bytes, writes) in declaration.keys() {
+                Key { bytes, writes }.write(&mut self.keys);
+            }
+            self.event_bytes += self.keys.len() - start
+                + declaration.keys().len() * KEY_OVERHEAD_BYTES
+                + declaration.packed().len().saturating_sub(event.len());
+            self.parcel.clear();
+            origin.write(&mut self.parcel);
+            if self.event_bytes <= self.most_bytes {
+                self.parcel.extend_from_slice(declaration.packed());
+                Transaction::Event(partition.stream, &self.parcel).write(&mut self.transactions);
+            } else {
+                self.keys.truncate(start);
+                self.keys.put_count(0);
+                self.parcel.extend_from_slice(event);
+                Transaction::Undeclared(partition.stream, &self.parcel)
+                    .write(&mut self.transactions);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,313 @@
+//! Running an executor's groups: one transaction after another, in memory, on borrowed rows.
+//!
+//! It stops early at a transaction whose rows were withheld, or once it has produced a slice's
+//! worth of rows and outcomes. [`slices`](super::slices) then goes on from there.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{Effects, StreamId};
+
+use super::lending::{Lent, LoanReader};
+use super::plan::{RowRef, Use};
+use crate::codec::{Malformed, Put, Reader};
+use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
+use crate::limits::KEY_OVERHEAD_BYTES;
+use crate::transaction::{Transaction, put_read_outcome};
+use crate::{Epoch, LaneId, Limits, Setup, ShardId};
+
+const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
+
+/// The outcome of an event that writes a key which it did not declare as written at its home.
+const DECLARED_DIFFERENTLY: &[u8] = br#""status":"rejected","reason":"undeclared_access","detail":"the event declares other keys once it has been packed and unpacked""#;
+
+/// The outcome of an event whose rows are over [`Limits::transaction_bytes`].
+pub(crate) const ROWS_TOO_LARGE: &[u8] = br#""status":"rejected","reason":"too_large","detail":"the rows that the event declares have more than 64 MiB in all""#;
+
+/// Some consecutive transactions of one lane.
+#[derive(Clone)]
+pub(crate) struct Stretch {
+    pub lane: LaneId,
+    /// Whether their batch is subject to the limits on a transaction's bytes.
+    pub is_limited: bool,
+    pub count: u32,
+    pub transactions: Bytes,
+}
+
+/// The rows that have come for a slice.
+#[derive(Default)]
+pub(crate) struct Borrowing {
+    /// A body from each lender.
+    pub loans: Vec<(ShardId, Bytes)>,
+    /// What executors of the epoch before have forwarded.
+    pub forwards: BTreeMap<ShardId, Bytes>,
+}
+
+/// What one stretch came to.
+#[derive(Default)]
+pub(crate) struct Ran {
+    /// How many of its transactions have run.
+    pub count: u32,
+    pub outcomes: Vec<u8>,
+    /// The bytes of the rows and outcomes of its events.
+    pub weight: usize,
+}
+
+/// An executor's rows.
+#[derive(Default)]
+pub(crate) struct Worked {
+    /// In order of first use.
+    rows: Vec<Borrowed>,
+    /// The bytes of all rows.
+    values: Vec<u8>,
+    /// For each lender, the numbers of its rows. Empty if all rows have gone back to their owners.
+    loans: Vec<(ShardId, Vec<u32>)>,
+}
+
+struct Borrowed {
+    /// Where its value is; `None` if it is absent or withheld.
+    value: Option<Range<usize>>,
+    changed: bool,
+    withheld: bool,
+}
+
+pub(crate) struct Executor<'a> {
+    application: &'a Application,
+    guard: &'a dyn Guard,
+    limits: Limits,
+    epoch: Epoch,
+    uses: Reader<'a>,
+    lenders: Vec<LoanReader<'a>>,
+    pub worked: Worked,
+    /// For each key of the running transaction, its row's number and whether it may be written.
+    declared: Vec<(usize, bool)>,
+    effects: Effects,
+    /// The slice is over once its rows and outcomes take more than this.
+    most_bytes: usize,
+    outcome_bytes: usize,
+    has_withheld_rows: bool,
+    /// What the reads that were answered have taken so far, in all slices of the epoch.
+    pub read_bytes: usize,
+}
+
+impl<'a> Executor<'a> {
+    pub fn new(
+        (setup, guard): (&'a Setup, &'a dyn Guard),
+        epoch: Epoch,
+        uses: &'a [u8],
+        Borrowing { loans, forwards }: &'a Borrowing,
+    ) -> Result<Executor<'a>, Malformed> {
+        let lenders = loans.iter().map(|(owner, loan)| LoanReader::new(*owner, loan, forwards));
+        let bodies = loans.iter().map(|(_, loan)| loan).chain(forwards.values());
+        let lent_bytes: usize = bodies.map(Bytes::len).sum();
+        let most_bytes = lent_bytes + setup.layout.limits.slice_bytes;
+        let rows_each = uses.len() / loans.len().max(1);
+        Ok(Executor {
+            application: &setup.application,
+            guard,
+            limits: setup.layout.limits,
+            epoch,
+            uses: Reader(uses),
+            lenders: lenders.collect::<Result<_, _>>()?,
+            worked: Worked {
+                rows: Vec::with_capacity(uses.len()),
+                values: Vec::with_capacity(most_bytes.min(4 * lent_bytes)),
+                loans: loans.iter().map(|it| (it.0, Vec::with_capacity(rows_each))).collect(),
+            },
+            declared: Vec::new(),
+            effects: Effects::default(),
+            most_bytes,
+            outcome_bytes: 0,
+            has_withheld_rows: false,
+            read_bytes: 0,
+        })
+    }
+
+    /// Runs as many of the transactions as it can. If that is not all, the slice is over.
+    pub fn run(&mut self, stretch: &Stretch) -> Result<Ran, Unfinished> {
+        let mut transactions = Reader(&stretch.transactions);
+        let mut ran = Ran { outcomes: Vec::with_capacity(transactions.0.len()), ..Ran::default() };
+        self.effects.limit_writes(stretch.is_limited);
+        while ran.count < stretch.count && self.has_room(&ran) {
+            let before = self.bytes(&ran);
+            let has_rows = self.find_rows()?;
+            match Transaction::read(&mut transactions)? {
+                Transaction::Read if self.read(has_rows, &mut ran.outcomes) => {}
+                Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
+                Transaction::Event(stream, parcel) if has_rows => {
+                    self.apply(stretch, stream, parcel, &mut ran.outcomes)?;
+                    ran.weight += self.bytes(&ran) - before;
+                }
+                Transaction::Read | Transaction::Event(..) => break,
+                Transaction::Undeclared(..) => {
+                    return Err(Malformed("an undeclared event was planned").into());
+                }
+            }
+            ran.count += 1;
+        }
+        self.outcome_bytes += ran.outcomes.len();
+        Ok(ran)
+    }
+
+    #[inline]
+    fn bytes(&self, ran: &Ran) -> usize {
+        self.worked.values.len() + self.outcome_bytes + ran.outcomes.len()
+    }
+
+    #[inline]
+    fn has_room(&self, ran: &Ran) -> bool {
+        self.bytes(ran) <= self.most_bytes && ran.outcomes.len() <= self.limits.slice_bytes
+    }
+
+    /// The size of the running transaction's rows.
+    fn declared_bytes(&self) -> usize {
+        let values = self.declared.iter().filter_map(|&(row, _)| self.worked.value_of(row));
+        values.map(<[u8]>::len).sum()
+    }
+
+    /// Answers or defers a read, and says whether it could.
+    fn read(&mut self, has_rows: bool, outcomes: &mut Vec<u8>) -> bool {
+        let is_small = has_rows && self.declared_bytes() <= self.limits.small_read_bytes();
+        if self.read_bytes >= self.limits.read_bytes && !is_small {
+            outcomes.put_bytes(&[]);
+            return true;
+        }
+        if has_rows {
+            let start = outcomes.len();
+            let rows = self.declared.iter().map(|&(row, _)| (row, self.worked.value_of(row)));
+            put_read_outcome(outcomes, rows);
+            self.read_bytes += outcomes.len() - start + self.declared.len() * KEY_OVERHEAD_BYTES;
+        }
+        has_rows
+    }
+
+    #[inline]
+    fn apply(
+        &mut self,
+        stretch: &Stretch,
+        stream: StreamId,
+        parcel: &[u8],
+        outcomes: &mut Vec<u8>,
+    ) -> Result<(), Unfinished> {
+        let most_bytes = self.limits.transaction_bytes;
+        // The first test spares nearly every event the sum.
+        if self.worked.values.len() > most_bytes
+            && stretch.is_limited
+            && self.declared_bytes() > most_bytes
+        {
+            outcomes.put_bytes(ROWS_TOO_LARGE);
+            return Ok(());
+        }
+        let Executor { application, guard, declared, effects, .. } = self;
+        let Worked { rows, values, .. } = &mut self.worked;
+        if usize::from(stream.0) >= application.streams().len() {
+            return Err(Malformed("an event is of an unknown stream").into());
+        }
+        let row = |key: usize| rows[declared[key].0].value.clone().map(|place| &values[place]);
+        let mut parcel = Reader(parcel);
+        let origin @ Origin { partition, offset, .. } = Origin::read(stream, &mut parcel)?;
+        let id = origin.call_id((self.epoch, stretch.lane), CallKind::Apply);
+        let (event, keys) = (parcel.0, declared.len());
+        match guard.enter(&Call { id, partition, offset, event, keys, row: &row }) {
+            Ruling::Run => application.apply(stream, event, keys, &row, effects),
+            Ruling::Reject => {
+                outcomes.put_bytes(POISON);
+                return Ok(());
+            }
+            Ruling::Hold => return Err(Unfinished::Held),
+        }
+        guard.leave();
+        if effects.writes().any(|(key, _)| !declared[key].1) {
+            outcomes.put_bytes(DECLARED_DIFFERENTLY);
+            return Ok(());
+        }
+        for (key, value) in effects.writes() {
+            let row = &mut rows[declared[key].0];
+            row.changed = true;
+            row.value = value.map(|value| store(values, row.value.take(), value));
+        }
+        outcomes.put_bytes(effects.outcome());
+        Ok(())
+    }
+
+    /// Works out which rows the next transaction declared, and says whether they are all here.
+    #[inline]
+    fn find_rows(&mut self) -> Result<bool, Malformed> {
+        let Worked { rows, values, loans } = &mut self.worked;
+        self.declared.clear();
+        for _ in 0..self.uses.count()? {
+            let Use { row, writes } = Use::read(&mut self.uses)?;
+            let number = match row {
+                RowRef::Again(number) if number < rows.len() => number,
+                RowRef::Again(_) => return Err(NOT_LENT),
+                RowRef::NextFrom(lender) => {
+                    let reader = self.lenders.get_mut(lender).ok_or(NOT_LENT)?;
+                    let (value, withheld) = match reader.next_row()? {
+                        Lent::Row(row) => (row.map(|row| store(values, None, row)), false),
+                        Lent::Withheld => (None, true),
+                    };
+                    self.has_withheld_rows |= withheld;
+                    loans[lender].1.push(rows.len() as u32);
+                    rows.push(Borrowed { value, changed: false, withheld });
+                    rows.len() - 1
+                }
+            };
+            self.declared.push((number, writes));
+        }
+        Ok(!self.has_withheld_rows || self.declared.iter().all(|&(row, _)| !rows[row].withheld))
+    }
+}
+
+impl Worked {
+    /// Looks an owner's rows up by their place in its loan.
+    pub(crate) fn loan_of<'a>(
+        &'a self,
+        owner: ShardId,
+    ) -> impl Fn(usize) -> Result<Lent<'a>, Malformed> {
+        let loan = self.loans.iter().find(|(lender, _)| *lender == owner);
+        move |place| {
+            if self.loans.is_empty() {
+                return Ok(Lent::Withheld);
+            }
+            let number = loan.and_then(|(_, numbers)| numbers.get(place)).ok_or(NOT_LENT)?;
+            Ok(match self.rows[*number as usize].withheld {
+                true => Lent::Withheld,
+                false => Lent::Row(self.value_of(*number as usize)),
+            })
+        }
+    }
+
+    /// Appends a lender's changed rows: how many lent rows to skip, and then the new value.
+    pub(crate) fn put_changes(&self, lender: usize, body: &mut Vec<u8>) {
+        let Some((_, loan)) = self.loans.get(lender) else { return };
+        body.reserve(3 * self.values.len() / (2 * self.loans.len()));
+        let mut skipped = 0;
+        for number in loan.iter().map(|&number| number as usize) {
+            if self.rows[number].changed {
+                body.put_count(std::mem::take(&mut skipped));
+                body.put_optional(self.value_of(number));
+            } else {
+                skipped += 1;
+            }
+        }
+    }
+
+    #[inline]
+    fn value_of(&self, number: usize) -> Option<&[u8]> {
+        self.rows[number].value.clone().map(|place| &self.values[place])
+    }
+}
+
+/// Puts a value where the old one was if it fits, and otherwise at the end.
+#[inline]
+fn store(values: &mut Vec<u8>, old: Option<Range<usize>>, value: &[u8]) -> Range<usize> {
+    if let Some(old) = old.filter(|old| value.len() <= old.len()) {
+        let place = old.start..old.start + value.len();
+        values[place.clone()].copy_from_slice(value);
+        return place;
+    }
+    values.extend_from_slice(value);
+    values.len() - value.len()..values.len()
+}

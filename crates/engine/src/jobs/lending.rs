@@ -1,0 +1,107 @@
+//! What executors and owners say to each other about rows: the request for a slice's rows, and the
+//! rows that are lent.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::ShardId;
+use crate::codec::{Malformed, Put, Reader};
+
+/// What an executor wants of the rows that it names.
+#[derive(Clone, Copy)]
+pub(crate) enum Ask {
+    /// The rows, until they have this many bytes. The last may go over.
+    Rows(usize),
+    /// Only their size in all.
+    Size,
+}
+
+/// What an executor asks of a lender for its next slice. It precedes the rows of a return.
+pub(crate) struct Request {
+    pub ask: Ask,
+    /// As byte strings: each row's key or, if the epoch has a plan, its place in the plan's loan.
+    pub addresses: Bytes,
+}
+
+impl Request {
+    pub fn write(request: Option<&Request>, out: &mut Vec<u8>) {
+        out.put_optional(request.map(|request| &request.addresses[..]));
+        match request.map(|request| request.ask) {
+            Some(Ask::Rows(most_bytes)) => out.put_count(most_bytes.max(1)),
+            Some(Ask::Size) => out.put_count(0),
+            None => {}
+        }
+    }
+
+    pub fn read(body: &Bytes, reader: &mut Reader) -> Result<Option<Request>, Malformed> {
+        let Some(addresses) = reader.optional()? else { return Ok(None) };
+        let ask = Some(reader.number()?).filter(|&bytes| bytes > 0).map_or(Ask::Size, Ask::Rows);
+        Ok(Some(Request { ask, addresses: body.slice_ref(addresses) }))
+    }
+}
+
+/// What an executor gets for a row, from its owner or from a holder.
+#[derive(Clone, Copy)]
+pub(crate) enum Lent<'a> {
+    Row(Option<&'a [u8]>),
+    /// There was no room for it. Its owner lends it with a later slice.
+    Withheld,
+}
+
+impl<'a> Lent<'a> {
+    #[inline]
+    pub fn write(self, body: &mut Vec<u8>) {
+        let Lent::Row(row) = self else { return body.put_count(1) };
+        body.put_count(row.map_or(0, |row| row.len() + 1) << 1);
+        body.extend_from_slice(row.unwrap_or_default());
+    }
+
+    /// Reads one, or else the index of the holder that has it.
+    #[inline]
+    fn read(reader: &mut Reader<'a>) -> Result<Result<Lent<'a>, usize>, Malformed> {
+        Ok(match reader.number::<usize>()? {
+            0 => Ok(Lent::Row(None)),
+            1 => Ok(Lent::Withheld),
+            bits if bits & 1 == 0 => Ok(Lent::Row(Some(reader.take((bits >> 1) - 1)?))),
+            bits => Err((bits >> 1) - 1),
+        })
+    }
+}
+
+/// Reads one loan's rows in order, wherever they came from.
+pub(crate) struct LoanReader<'a> {
+    lent: Reader<'a>,
+    forwarded: Vec<Reader<'a>>,
+}
+
+impl<'a> LoanReader<'a> {
+    pub fn new(
+        owner: ShardId,
+        loan: &'a [u8],
+        forwards: &'a BTreeMap<ShardId, Bytes>,
+    ) -> Result<LoanReader<'a>, Malformed> {
+        let mut lent = Reader(loan);
+        let forwarded = lent.list(|item| {
+            let body = forwards.get(&ShardId(item.number()?)).ok_or(NOT_FORWARDED)?;
+            let mut sections = Reader(body);
+            loop {
+                let (from, rows) = (ShardId(sections.number()?), sections.bytes()?);
+                if from == owner {
+                    return Ok(Reader(rows));
+                }
+            }
+        })?;
+        Ok(LoanReader { lent, forwarded })
+    }
+
+    #[inline]
+    pub fn next_row(&mut self) -> Result<Lent<'a>, Malformed> {
+        Lent::read(&mut self.lent)?.or_else(|holder| {
+            let forwarded = self.forwarded.get_mut(holder).ok_or(NOT_FORWARDED)?;
+            Lent::read(forwarded)?.map_err(|_| NOT_FORWARDED)
+        })
+    }
+}
+
+const NOT_FORWARDED: Malformed = Malformed("a row was redirected and not forwarded");

@@ -1,0 +1,72 @@
+//! Work that needs none of a replica's state, and so can run beside it.
+//!
+//! In the order of an epoch: `declare` has the application name each event's keys, `planner` forms
+//! the conflict groups, `executor` runs them, and `answer` turns their outcomes into results.
+
+pub(crate) mod answer;
+mod conflicts;
+pub(crate) mod declare;
+pub(crate) mod executor;
+pub(crate) mod lending;
+mod lines;
+pub(crate) mod plan;
+pub(crate) mod planner;
+mod remainder;
+pub(crate) mod shortcut;
+pub(crate) mod slices;
+
+pub(crate) use self::answer::{Answers, Outcomes};
+pub(crate) use self::declare::Declared;
+pub(crate) use self::lines::Passage;
+pub(crate) use self::planner::Planned;
+pub(crate) use self::slices::Executed;
+use crate::guard::{Guard, Unfinished, Unguarded};
+use crate::{Epoch, LaneId, Malformed};
+
+/// A pure computation: declaring a batch, planning, executing, or writing results.
+pub struct Job {
+    pub(crate) epoch: Epoch,
+    pub(crate) urgent: bool,
+    pub(crate) work: Work,
+}
+
+type Work = Box<dyn FnOnce(&dyn Guard) -> Result<Product, Unfinished> + Send>;
+
+/// What a [`Job`] computed.
+pub struct Finished {
+    pub(crate) epoch: Epoch,
+    pub(crate) product: Result<Product, Malformed>,
+}
+
+pub(crate) enum Product {
+    Declared(LaneId, Declared),
+    /// The batch with this digest, which may never count.
+    DeclaredEarly(LaneId, u64, Declared),
+    Planned(Planned),
+    /// From guesses at the declarations.
+    PlannedEarly(Planned),
+    Executed(Executed),
+    Answers(LaneId, Answers),
+}
+
+impl Job {
+    /// Whether the next epoch waits for it, so that it should not queue behind other jobs.
+    pub fn is_urgent(&self) -> bool {
+        self.urgent
+    }
+
+    /// Does the work.
+    pub fn run(self) -> Finished {
+        self.run_guarded(&Unguarded).expect("only a guard holds a job")
+    }
+
+    /// Does the work under a guard. `None` if that holds it, and then its epoch never ends here.
+    pub fn run_guarded(self, guard: &dyn Guard) -> Option<Finished> {
+        let product = match (self.work)(guard) {
+            Ok(product) => Ok(product),
+            Err(Unfinished::Malformed(error)) => Err(error),
+            Err(Unfinished::Held) => return None,
+        };
+        Some(Finished { epoch: self.epoch, product })
+    }
+}

@@ -1,0 +1,167 @@
+//! One shard's part of an epoch's plan, as the planner writes it and the shard reads it.
+
+use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
+
+use crate::boundary::Boundary;
+use crate::codec::{Malformed, Put, Reader};
+use crate::limits::KEY_OVERHEAD_BYTES;
+use crate::{LaneId, Layout, ShardId};
+
+#[derive(Default)]
+pub(crate) struct Plan {
+    pub boundary: Boundary,
+    pub time: LedgerTime,
+    /// Whether the next epoch takes the [short cut](super::shortcut) from this one.
+    pub shortcut: bool,
+    /// How many transactions the whole epoch has, and its largest group.
+    pub transactions: u32,
+    pub largest_group: u32,
+    /// As an owner: the rows to lend.
+    pub loans: Vec<Loan>,
+    /// As a home: where each lane's transactions run.
+    pub routes: Vec<Route>,
+    /// As an executor: what to run. It has no lanes if the shard runs nothing.
+    pub work: Work,
+}
+
+/// The rows that one owner lends to one executor.
+pub(crate) struct Loan {
+    pub executor: ShardId,
+    /// Whether any of them may be written.
+    pub writes: bool,
+    /// How many there are.
+    pub rows: usize,
+    /// Once those lent have this many bytes, the rest are withheld for a later slice.
+    pub most_bytes: usize,
+    /// The keys as byte strings, in the order in which the executor first uses them.
+    pub keys: Bytes,
+}
+
+impl Loan {
+    /// How much to prefetch for each row. One that takes no more than its cell is always worth it.
+    pub fn row_bytes(&self) -> usize {
+        self.most_bytes.div_ceil(self.rows.max(1)).max(KEY_OVERHEAD_BYTES)
+    }
+}
+
+pub(crate) struct Route {
+    pub lane: LaneId,
+    /// The shards that run any of the lane's transactions.
+    pub executors: Vec<ShardId>,
+    /// For each transaction, a number: its index into `executors`.
+    pub executor_of: Bytes,
+}
+
+#[derive(Default)]
+pub(crate) struct Work {
+    /// False, on every shard, if the epoch declares too much to be planned. One executor then runs
+    /// all of it, every shard lends to it, and there are no uses.
+    pub is_planned: bool,
+    /// The lanes that send transactions, in order, and how many each sends.
+    pub lanes: Vec<(LaneId, u32)>,
+    /// The owners that lend rows, and whether any of each one's may be written.
+    pub lenders: Vec<(ShardId, bool)>,
+    /// For each transaction, a count and that many [`Use`]s, one for each declared key.
+    pub uses: Bytes,
+}
+
+/// Tells an executor which row a declared key stands for, so that it needs no keys.
+#[derive(Clone, Copy)]
+pub(crate) struct Use {
+    pub row: RowRef,
+    pub writes: bool,
+}
+
+/// How an executor finds a row.
+#[derive(Clone, Copy)]
+pub(crate) enum RowRef {
+    /// The next row from the lender with this index. Rows are numbered in order of first use.
+    NextFrom(usize),
+    /// The row with this number.
+    Again(usize),
+}
+
+impl Use {
+    #[inline]
+    pub fn write(self, out: &mut Vec<u8>) {
+        let row = match self.row {
+            RowRef::NextFrom(lender) => lender << 1,
+            RowRef::Again(number) => number << 1 | 1,
+        };
+        out.put_count(row << 1 | usize::from(self.writes));
+    }
+
+    #[inline]
+    pub fn read(reader: &mut Reader) -> Result<Use, Malformed> {
+        let bits: usize = reader.number()?;
+        let row =
+            if bits & 2 == 0 { RowRef::NextFrom(bits >> 2) } else { RowRef::Again(bits >> 2) };
+        Ok(Use { row, writes: bits & 1 == 1 })
+    }
+}
+
+impl Plan {
+    pub fn encode(&self) -> Vec<u8> {
+        let key_bytes: usize = self.loans.iter().map(|loan| loan.keys.len()).sum();
+        let route_bytes: usize = self.routes.iter().map(|route| route.executor_of.len()).sum();
+        let mut out = Vec::with_capacity(key_bytes + route_bytes + self.work.uses.len() + 256);
+        out.push(self.boundary as u8);
+        out.put_number(self.time.0);
+        out.push(self.shortcut.into());
+        out.put_number(self.transactions.into());
+        out.put_number(self.largest_group.into());
+        out.put_list(&self.loans, |out, loan| {
+            out.put_number(loan.executor.0.into());
+            out.push(loan.writes.into());
+            out.put_count(loan.rows);
+            out.put_count(loan.most_bytes);
+            out.put_bytes(&loan.keys);
+        });
+        out.put_list(&self.routes, |out, route| {
+            out.put_number(route.lane.0.into());
+            out.put_list(&route.executors, |out, shard| out.put_number(shard.0.into()));
+            out.put_bytes(&route.executor_of);
+        });
+        out.push(self.work.is_planned.into());
+        out.put_list(&self.work.lanes, |out, (lane, count)| {
+            out.put_number(lane.0.into());
+            out.put_number((*count).into());
+        });
+        out.put_list(&self.work.lenders, |out, (shard, writes)| {
+            out.put_number(shard.0.into());
+            out.push((*writes).into());
+        });
+        out.put_bytes(&self.work.uses);
+        out
+    }
+
+    pub fn decode(body: &Bytes, layout: &Layout) -> Result<Plan, Malformed> {
+        let reader = &mut Reader(body);
+        let shard = |reader: &mut Reader| reader.below(layout.shards).map(ShardId);
+        let lane = |reader: &mut Reader| reader.below(layout.lanes).map(LaneId);
+        let bytes = |reader: &mut Reader| reader.bytes().map(|bytes| body.slice_ref(bytes));
+        Ok(Plan {
+            boundary: Boundary::read(reader)?,
+            time: LedgerTime(reader.number()?),
+            shortcut: reader.flag()?,
+            transactions: reader.number()?,
+            largest_group: reader.number()?,
+            loans: reader.list(|item| {
+                let (executor, writes, rows) = (shard(item)?, item.flag()?, item.number()?);
+                let most_bytes = item.number::<u32>()? as usize;
+                Ok(Loan { executor, writes, rows, most_bytes, keys: bytes(item)? })
+            })?,
+            routes: reader.list(|item| {
+                let lane = lane(item)?;
+                Ok(Route { lane, executors: item.list(shard)?, executor_of: bytes(item)? })
+            })?,
+            work: Work {
+                is_planned: reader.flag()?,
+                lanes: reader.list(|item| Ok((lane(item)?, item.number()?)))?,
+                lenders: reader.list(|item| Ok((shard(item)?, item.flag()?)))?,
+                uses: bytes(reader)?,
+            },
+        })
+    }
+}

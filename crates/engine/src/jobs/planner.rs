@@ -1,0 +1,191 @@
+//! Planning an epoch: from every lane's declared keys to every shard's part. It reads no table.
+
+use bytes::Bytes;
+
+use super::conflicts::{Conflicts, Packing};
+use super::plan::{Loan, Plan, Route, RowRef, Use, Work};
+use super::shortcut;
+use crate::codec::{Malformed, Put};
+use crate::{Data, Epoch, LaneId, Layout, Name, Setup, ShardId, Step};
+
+pub(crate) struct Planned {
+    /// One for each shard.
+    pub(crate) parts: Vec<Data>,
+    /// The written keys of a few transactions.
+    pub(crate) sample: Vec<Vec<Vec<u8>>>,
+}
+
+pub(crate) fn plan(
+    setup: &Setup,
+    epoch: Epoch,
+    declarations: &[Bytes],
+) -> Result<Planned, Malformed> {
+    let layout = &setup.layout;
+    let conflicts = Conflicts::read(declarations, setup.ledger)?;
+    let is_planned = !conflicts.is_incomplete;
+    let shards = if is_planned { layout.shards.into() } else { 1 };
+    let packing = conflicts.pack(shards, layout.events_per_executor as usize);
+    let shortcut = is_planned
+        && !conflicts.boundary.is_checkpoint()
+        && shortcut::is_worthwhile(setup, conflicts.transactions());
+    let blank = |_| Plan {
+        shortcut,
+        boundary: conflicts.boundary,
+        time: conflicts.time,
+        transactions: conflicts.transactions() as u32,
+        largest_group: packing.largest_group,
+        work: Work { is_planned, ..Work::default() },
+        ..Plan::default()
+    };
+    let mut planner = Planner {
+        layout,
+        shards: executor_shards(layout, epoch, packing.executors),
+        plans: layout.all_shards().map(blank).collect(),
+        numbers: vec![(u16::MAX, 0); conflicts.rows.len()],
+        conflicts: &conflicts,
+        packing: &packing,
+    };
+    layout.all_lanes().for_each(|lane| planner.route(lane));
+    (0..packing.executors).for_each(|executor| planner.assign(executor as u16));
+
+    let from = setup.node.shard.0;
+    let name = |to| Name { epoch, slice: 0, step: Step::Plan, from, to };
+    let parts = (0..).zip(&planner.plans).map(|(to, plan)| Data::new(name(to), plan.encode()));
+    Ok(Planned { parts: parts.collect(), sample: conflicts.sample(epoch) })
+}
+
+/// Executors are evenly spaced, and move on by one shard each epoch, as the planner does.
+fn executor_shards(layout: &Layout, epoch: Epoch, executors: usize) -> Vec<ShardId> {
+    let shards = usize::from(layout.shards);
+    let first = usize::from(layout.planner_of(epoch).0) + shards - 1;
+    let shard = |executor| ShardId(((first + executor * shards / executors) % shards) as u16);
+    (0..executors).map(shard).collect()
+}
+
+struct Planner<'a> {
+    layout: &'a Layout,
+    conflicts: &'a Conflicts<'a>,
+    packing: &'a Packing,
+    /// Each executor's shard.
+    shards: Vec<ShardId>,
+    /// Each shard's part.
+    plans: Vec<Plan>,
+    /// For each row, the last executor that it was lent to, and its number there.
+    numbers: Vec<(u16, u32)>,
+}
+
+impl Planner<'_> {
+    /// Tells a lane's home where its transactions go.
+    fn route(&mut self, lane: LaneId) {
+        let transactions = self.conflicts.lanes[usize::from(lane.0)].clone();
+        let mut executors = FirstSeen::new(self.packing.executors);
+        let mut executor_of = Vec::with_capacity(transactions.len());
+        for &executor in &self.packing.executor_of[transactions] {
+            executor_of.put_count(executors.index_of(executor));
+        }
+        let executors = executors.seen.iter().map(|&seen| self.shards[usize::from(seen)]).collect();
+        let route = Route { lane, executors, executor_of: executor_of.into() };
+        self.plans[usize::from(self.layout.home_of(lane).0)].routes.push(route);
+    }
+
+    /// Tells an executor what to run, and the owners what to lend to it.
+    fn assign(&mut self, executor: u16) {
+        let mut assignment = Assignment::new(executor, self.layout);
+        let (mut lanes, is_planned) = (Vec::new(), !self.conflicts.is_incomplete);
+        for (lane, transactions) in self.layout.all_lanes().zip(&self.conflicts.lanes) {
+            let mut count = 0;
+            for transaction in transactions.clone() {
+                if self.packing.executor_of[transaction] == executor {
+                    count += 1;
+                    if is_planned {
+                        self.borrow_rows(transaction, &mut assignment);
+                    }
+                }
+            }
+            lanes.extend((count > 0).then_some((lane, count)));
+        }
+        let executor = self.shards[usize::from(executor)];
+        if !is_planned {
+            self.layout.all_shards().for_each(|owner| _ = assignment.loan_from(owner));
+        }
+        let (mut lenders, count) = (Vec::new(), assignment.loans.len());
+        for (&owner, (keys, rows, writes)) in assignment.lenders.seen.iter().zip(assignment.loans) {
+            lenders.push((ShardId(owner), writes));
+            let most_bytes = self.layout.limits.loan_bytes(rows, assignment.rows as usize, count);
+            let loan = Loan { executor, writes, rows, most_bytes, keys: keys.into() };
+            self.plans[usize::from(owner)].loans.push(loan);
+        }
+        let work = Work { is_planned, lanes, lenders, uses: assignment.uses.into() };
+        self.plans[usize::from(executor.0)].work = work;
+    }
+
+    #[inline]
+    fn borrow_rows(&mut self, transaction: usize, assignment: &mut Assignment) {
+        let keys = self.conflicts.keys_of(transaction);
+        assignment.uses.put_count(keys.len());
+        for &(row, writes) in keys {
+            let (lent_to, number) = &mut self.numbers[row as usize];
+            if *lent_to == assignment.executor {
+                Use { row: RowRef::Again(*number as usize), writes }.write(&mut assignment.uses);
+                continue;
+            }
+            (*lent_to, *number) = (assignment.executor, assignment.rows);
+            assignment.rows += 1;
+            let row = &self.conflicts.rows[row as usize];
+            let lender = assignment.loan_from(self.layout.owner_of(row.key));
+            let (loan_keys, loan_rows, loan_writes) = &mut assignment.loans[lender];
+            loan_keys.put_bytes(row.key);
+            *loan_rows += 1;
+            *loan_writes |= row.written;
+            Use { row: RowRef::NextFrom(lender), writes }.write(&mut assignment.uses);
+        }
+    }
+}
+
+/// What one executor borrows, while that is being worked out.
+struct Assignment {
+    executor: u16,
+    rows: u32,
+    lenders: FirstSeen,
+    /// For each lender, the keys, their number, and whether any is written.
+    loans: Vec<(Vec<u8>, usize, bool)>,
+    uses: Vec<u8>,
+}
+
+impl Assignment {
+    fn new(executor: u16, layout: &Layout) -> Assignment {
+        let lenders = FirstSeen::new(layout.shards.into());
+        Assignment { executor, rows: 0, lenders, loans: Vec::new(), uses: Vec::new() }
+    }
+
+    /// The index of an owner's loan, which is begun if there is none.
+    #[inline]
+    fn loan_from(&mut self, owner: ShardId) -> usize {
+        let lender = self.lenders.index_of(owner.0);
+        if lender == self.loans.len() {
+            self.loans.push(Default::default());
+        }
+        lender
+    }
+}
+
+/// Numbers small values in the order in which they are first seen.
+struct FirstSeen {
+    seen: Vec<u16>,
+    indexes: Vec<Option<u16>>,
+}
+
+impl FirstSeen {
+    fn new(values: usize) -> FirstSeen {
+        FirstSeen { seen: Vec::new(), indexes: vec![None; values] }
+    }
+
+    #[inline]
+    fn index_of(&mut self, value: u16) -> usize {
+        let index = self.indexes[usize::from(value)].get_or_insert_with(|| {
+            self.seen.push(value);
+            (self.seen.len() - 1) as u16
+        });
+        usize::from(*index)
+    }
+}

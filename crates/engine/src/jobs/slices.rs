@@ -1,0 +1,207 @@
+//! An executor's epoch, in as many slices as its bytes need. Nearly always that is one.
+//!
+//! ```text
+//! owner --Lend 0--> executor --Return 0, with a request--> owner --Lend 1--> executor --Return 1--> ...
+//! ```
+//!
+//! Only owners know how large rows are, and only running shows what transactions write. So nobody
+//! plans the slices. An owner withholds the rows that are over its share, and the executor runs until
+//! it lacks a row or is full. It then returns every changed row, sends the outcomes so far, forgets
+//! all rows, and asks for those of the next few transactions. No other executor needs to know, as
+//! they share no written row, and the next epoch waits for the last return as it would for the only
+//! one. Each step follows from the data before it, so all replicas cut the same slices.
+
+use bytes::Bytes;
+
+use super::executor::{Borrowing, Executor, ROWS_TOO_LARGE, Ran, Stretch, Worked};
+use super::lending::{Ask, Request};
+use super::plan::Work;
+use super::remainder::{Remainder, Slice};
+use crate::codec::{Malformed, Put, Reader};
+use crate::guard::{Guard, Unfinished};
+use crate::{Data, Epoch, LaneId, Name, Setup, ShardId, Step};
+
+/// An executor's work in one epoch, between two slices.
+pub(crate) struct Slices {
+    epoch: Epoch,
+    pub(crate) lenders: Vec<ShardId>,
+    /// The number of the slice that runs next.
+    pub(crate) number: u32,
+    next: Slice,
+    stage: Stage,
+    remainder: Remainder,
+    /// The last lane that was sent outcomes, and how many times.
+    outcomes_sent: Option<(LaneId, u32)>,
+    read_bytes: usize,
+}
+
+/// What the owners have been asked for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Their shares of a slice.
+    Shares,
+    /// The size of one event's rows, which did not fit into those shares.
+    Sizes,
+    /// All the rows of one transaction.
+    Whole,
+}
+
+/// What a slice gave.
+pub(crate) struct Executed {
+    /// Returns, and then outcomes.
+    pub data: Vec<Data>,
+    /// The rows to forward to the next epoch's executors.
+    pub worked: Worked,
+    pub rest: Option<Box<Slices>>,
+}
+
+/// What ends a body of outcomes.
+#[derive(Clone, Copy)]
+pub(crate) struct Trailer {
+    /// The bytes of the events' rows and outcomes, by which the sequencer sizes later batches.
+    pub weight: u64,
+    /// Whether the same executor sends more outcomes to this lane.
+    pub has_more: bool,
+}
+
+impl Trailer {
+    /// Cuts it off the end of a body.
+    pub fn take(body: &mut Bytes) -> Result<Trailer, Malformed> {
+        let at = body.len().checked_sub(8).ok_or(Malformed("outcomes are cut short"))?;
+        let bits = Reader(&body.split_off(at)).fixed()?;
+        Ok(Trailer { weight: bits >> 1, has_more: bits & 1 == 1 })
+    }
+}
+
+impl Slices {
+    /// `events` has a body for each of the work's lanes.
+    pub(crate) fn new(epoch: Epoch, work: Work, events: &[Bytes]) -> Result<Slices, Malformed> {
+        let stretch = |(&(lane, count), body): (&(LaneId, u32), &Bytes)| {
+            let is_limited = Reader(body).flag()?;
+            Ok(Stretch { lane, is_limited, count, transactions: body.slice(1..) })
+        };
+        let stretches: Vec<_> =
+            work.lanes.iter().zip(events).map(stretch).collect::<Result<_, _>>()?;
+        let next = match work.is_planned {
+            true => Slice { stretches: stretches.clone(), uses: work.uses.clone() },
+            false => Slice::default(),
+        };
+        Ok(Slices {
+            epoch,
+            remainder: Remainder::new(stretches, work.is_planned.then_some(work.uses)),
+            lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
+            number: 0,
+            next,
+            stage: Stage::Shares,
+            outcomes_sent: None,
+            read_bytes: 0,
+        })
+    }
+
+    /// Runs the next slice on what its lenders have sent.
+    pub(crate) fn run(
+        mut self: Box<Self>,
+        (setup, guard): (&Setup, &dyn Guard),
+        borrowing: &Borrowing,
+    ) -> Result<Executed, Unfinished> {
+        let (slice, mut worked) = (std::mem::take(&mut self.next), Worked::default());
+        let mut all_ran = Vec::new();
+        if self.stage == Stage::Sizes {
+            all_ran.extend(verdict_on_sizes(setup, borrowing)?);
+        } else {
+            let mut executor = Executor::new((setup, guard), self.epoch, &slice.uses, borrowing)?;
+            executor.read_bytes = self.read_bytes;
+            for stretch in &slice.stretches {
+                all_ran.push(executor.run(stretch)?);
+                if all_ran.last().is_some_and(|ran| ran.count < stretch.count) {
+                    break;
+                }
+            }
+            (worked, self.read_bytes) = (executor.worked, executor.read_bytes);
+        }
+        let count: usize = all_ran.iter().map(|ran| ran.count as usize).sum();
+        let outcomes = self.outcomes(setup, &slice, all_ran);
+        let requests = match self.remainder.is_left_after(count) {
+            true => self.prepare_next(setup, count)?,
+            false => Vec::new(),
+        };
+
+        // Rows go first, since later epochs wait for them.
+        let mut data = Vec::new();
+        for (index, owner) in self.lenders.iter().enumerate() {
+            let mut body = Vec::new();
+            Request::write(requests.get(index), &mut body);
+            worked.put_changes(index, &mut body);
+            data.push(Data::new(self.name(setup, Step::Return, owner.0, self.number), body));
+        }
+        data.extend(outcomes);
+        let is_over = self.next.stretches.is_empty();
+        if !is_over || self.number > 0 {
+            worked = Worked::default();
+        }
+        self.number += 1;
+        Ok(Executed { data, worked, rest: (!is_over).then_some(self) })
+    }
+
+    fn outcomes(&mut self, setup: &Setup, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Data> {
+        let mut all = Vec::new();
+        for (stretch, Ran { count, mut outcomes, weight }) in slice.stretches.iter().zip(all_ran) {
+            if count == 0 {
+                continue;
+            }
+            let has_more = count < self.remainder.count_of(stretch.lane);
+            outcomes.put_fixed((weight as u64) << 1 | u64::from(has_more));
+            let sent = self.outcomes_sent.filter(|(lane, _)| *lane == stretch.lane);
+            let sent = sent.map_or(0, |(_, times)| times);
+            self.outcomes_sent = Some((stretch.lane, sent + 1));
+            all.push(Data::new(self.name(setup, Step::Outcomes, stretch.lane.0, sent), outcomes));
+        }
+        all
+    }
+
+    /// Moves on by `count` transactions, and says what to ask of each lender for the next slice.
+    fn prepare_next(&mut self, setup: &Setup, count: usize) -> Result<Vec<Request>, Malformed> {
+        self.remainder.skip(count)?;
+        self.stage = match self.stage {
+            _ if count > 0 || self.number == 0 => Stage::Shares,
+            Stage::Shares if self.remainder.next_may_be_too_large()? => Stage::Sizes,
+            Stage::Shares | Stage::Sizes => Stage::Whole,
+            Stage::Whole => return Err(Malformed("rows are withheld that were all asked for")),
+        };
+        // Naming rows that are then withheld is wasted, so the last slice sizes the next.
+        let most = match self.stage {
+            Stage::Shares if self.number == 0 => usize::MAX,
+            Stage::Shares => 2 * count,
+            Stage::Sizes | Stage::Whole => 1,
+        };
+        let defers_reads = self.read_bytes >= setup.layout.limits.read_bytes;
+        let (slice, wanted) = self.remainder.cut(setup, self.lenders.len(), most, defers_reads)?;
+        self.next = slice;
+        let (all_rows, lenders) = (wanted.iter().map(|it| it.0).sum(), wanted.len());
+        let request = |(rows, addresses): (usize, Vec<u8>)| {
+            let ask = match self.stage {
+                Stage::Shares => Ask::Rows(setup.layout.limits.loan_bytes(rows, all_rows, lenders)),
+                Stage::Sizes => Ask::Size,
+                Stage::Whole => Ask::Rows(usize::MAX),
+            };
+            Request { ask, addresses: addresses.into() }
+        };
+        Ok(wanted.into_iter().map(request).collect())
+    }
+
+    fn name(&self, setup: &Setup, step: Step, to: u16, slice: u32) -> Name {
+        Name { epoch: self.epoch, slice, step, from: setup.node.shard.0, to }
+    }
+}
+
+/// Rejects the event whose rows the owners have measured, if those are over the limit.
+fn verdict_on_sizes(setup: &Setup, borrowing: &Borrowing) -> Result<Option<Ran>, Malformed> {
+    let mut bytes = 0usize;
+    for (_, size) in &borrowing.loans {
+        bytes = bytes.saturating_add(Reader(size).number()?);
+    }
+    let mut outcomes = Vec::new();
+    outcomes.put_bytes(ROWS_TOO_LARGE);
+    let ran = Ran { count: 1, weight: outcomes.len(), outcomes };
+    Ok((bytes > setup.layout.limits.transaction_bytes).then_some(ran))
+}

@@ -1,0 +1,11 @@
+//! How far a replica has read a lane, which is where its next batch must attach.
+
+use crate::{Epoch, LaneState};
+
+/// The lane after the last batch that counted.
+pub(crate) struct Head {
+    pub epoch: Epoch,
+    pub state: LaneState,
+    /// Whether this is the lane's last batch, as far as this replica can know.
+    pub at_end: bool,
+}

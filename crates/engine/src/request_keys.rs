@@ -1,0 +1,289 @@
+//! The keys that a lane remembers: an index in memory, and the records that checkpoints keep of it.
+//!
+//! The index holds no results, only their numbers. A key counts for as long as its cohort is in the
+//! lane's [`KeyWindow`], so forgetting many keys is one step, and their memory is freed later.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use ledgerline_api::erased::{LedgerTime, StreamId};
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::posted::{KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, read_lines};
+use crate::{Checkpoint, Epoch, LaneId, LaneState, Layout, ShardId};
+
+/// The pieces that one lane ordered in one epoch, as a checkpoint keeps them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyRecords {
+    /// The lane.
+    pub lane: LaneId,
+    /// The epoch.
+    pub epoch: Epoch,
+    records: Bytes,
+}
+
+/// The keys of one shard's lanes, on their way from a checkpoint into a new replica.
+pub struct RestoredKeys {
+    epoch: Epoch,
+    /// With each lane's index, its window and how many pieces each cohort has been given.
+    lanes: BTreeMap<LaneId, (KeyTable, KeyWindow, Vec<u64>)>,
+}
+
+/// A piece, and where its results are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Placed {
+    pub key: RequestKey,
+    pub stream: StreamId,
+    pub first_line: u16,
+    pub count: u16,
+    /// How many results the lane had made for the stream's posted events before these.
+    pub first: u64,
+}
+
+/// Keys by slot. Each slot's table is small, so growing or sweeping it holds up no epoch.
+#[derive(Default)]
+pub(crate) struct KeyTable {
+    slots: BTreeMap<u16, Slot>,
+    /// The next slot to sweep is this one, or the first after it.
+    sweep_from: u16,
+}
+
+#[derive(Default)]
+struct Slot {
+    entries: HashTable<Entry>,
+    /// The pieces after the first, of the few requests that have any.
+    later: BTreeMap<RequestKey, Vec<Placed>>,
+}
+
+/// A key and its first piece, in 40 bytes.
+struct Entry {
+    key: RequestKey,
+    fingerprint: u64,
+    first: u64,
+    cohort: u32,
+    count: u16,
+    stream: StreamId,
+}
+
+/// What a lane knows of a request that it does not refuse.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Known<'a> {
+    first: Option<Placed>,
+    later: &'a [Placed],
+}
+
+impl Known<'_> {
+    /// How many of its lines are in the order log.
+    pub fn lines(&self) -> u16 {
+        self.later.last().copied().or(self.first).map_or(0, |last| last.first_line + last.count)
+    }
+
+    pub fn includes(&self, piece: Placed) -> bool {
+        let later = self.later.binary_search_by_key(&piece.first_line, |it| it.first_line);
+        later.map_or(self.first, |index| Some(self.later[index])) == Some(piece)
+    }
+
+    pub fn pieces(&self) -> impl Iterator<Item = Placed> {
+        self.first.into_iter().chain(self.later.iter().copied())
+    }
+}
+
+impl KeyTable {
+    /// What is known of a request after the batch of epoch `logged`, or else why it must not run.
+    /// A refusal without an outcome means that this replica is too far behind to speak for the lane.
+    pub fn look_up(
+        &self,
+        request: &Request,
+        window: &KeyWindow,
+        logged: Epoch,
+    ) -> Result<Known<'_>, Option<PostOutcome>> {
+        if window.is_too_late_for(request) {
+            return Err(Some(PostOutcome::Expired));
+        }
+        let Some((entry, known)) = self.find(request.key, window) else {
+            let is_safe = !window.may_have_forgotten(request);
+            return if is_safe { Ok(Known::default()) } else { Err(Some(PostOutcome::Expired)) };
+        };
+        // A copy from after the window may run anew where the key is already forgotten. So it must
+        // not get the first answer here, nor be told that it has no effect.
+        let ended = window.index_of(entry.cohort).and_then(|index| window.cohorts()[index].ended);
+        if logged < request.after {
+            Err(None)
+        } else if ended.is_some_and(|end| end <= request.after) {
+            Err(Some(PostOutcome::Expired))
+        } else if entry.fingerprint != request.fingerprint {
+            Err(Some(PostOutcome::KeyReused))
+        } else {
+            Ok(known)
+        }
+    }
+
+    fn find(&self, key: RequestKey, window: &KeyWindow) -> Option<(&Entry, Known<'_>)> {
+        let slot = self.slots.get(&key.slot())?;
+        let entry = slot.entries.find(hash(key), |entry| entry.key == key)?;
+        window.index_of(entry.cohort)?;
+        let Entry { stream, count, first, .. } = *entry;
+        let first = Some(Placed { key, stream, first_line: 0, count, first });
+        Some((entry, Known { first, later: slot.later.get(&key).map_or(&[], Vec::as_slice) }))
+    }
+
+    /// Takes in a batch's pieces, and numbers their results. Returns them with their places, and
+    /// what a checkpoint must keep.
+    pub fn record(
+        &mut self,
+        Pieces { retention, pieces }: &Pieces,
+        (epoch, time): (Epoch, LedgerTime),
+        state: &mut LaneState,
+    ) -> (Vec<Placed>, KeyRecords) {
+        let mut records = Vec::with_capacity(pieces.len() * Piece::BYTES);
+        let place = |piece @ &Piece { key, fingerprint, stream, first_line, count, .. }| {
+            let results = state.posted.entry(stream).or_default();
+            let placed = Placed { key, stream, first_line, count, first: *results };
+            *results += u64::from(count);
+            let cohort = match first_line {
+                0 => Some(state.keys.cohort_for(piece, *retention, (epoch, time))),
+                // The key may have been forgotten while this piece was on its way into the log.
+                _ => self.find(key, &state.keys).map(|(entry, _)| entry.cohort),
+            };
+            if let Some(cohort) = cohort {
+                state.keys.count(cohort, piece);
+                self.add(placed, fingerprint, cohort, &state.keys);
+                write_record(&mut records, placed, fingerprint, cohort);
+            }
+            placed
+        };
+        let placed = pieces.iter().map(place).collect();
+        (placed, KeyRecords { lane: state.lane, epoch, records: records.into() })
+    }
+
+    fn add(&mut self, placed: Placed, fingerprint: u64, cohort: u32, window: &KeyWindow) {
+        let Placed { key, stream, count, first, first_line } = placed;
+        let slot = self.slots.entry(key.slot()).or_default();
+        if first_line > 0 {
+            return slot.later.entry(key).or_default().push(placed);
+        }
+        if slot.entries.len() == slot.entries.capacity() {
+            slot.sweep(window);
+        }
+        slot.later.remove(&key);
+        let entry = slot.entries.entry(hash(key), |entry| entry.key == key, |it| hash(it.key));
+        entry.insert(Entry { key, fingerprint, first, cohort, count, stream });
+    }
+
+    /// Frees the forgotten keys of one slot, so that memory comes back when the rate falls.
+    pub fn sweep(&mut self, window: &KeyWindow) {
+        let Some((&number, slot)) = self.slots.range_mut(self.sweep_from..).next() else {
+            return self.sweep_from = 0;
+        };
+        self.sweep_from = number + 1;
+        // Keys lie in random order, so a few tell whether it is worth going through them all.
+        if slot.entries.iter().take(2).all(|entry| window.index_of(entry.cohort).is_none()) {
+            slot.sweep(window);
+        }
+        if slot.entries.is_empty() {
+            self.slots.remove(&number);
+        }
+    }
+}
+
+impl Slot {
+    /// Builds a new table, since deleted entries would keep taking up room in the old one.
+    fn sweep(&mut self, window: &KeyWindow) {
+        let is_kept = |entry: &Entry| window.index_of(entry.cohort).is_some();
+        let kept: Vec<Entry> = self.entries.drain().filter(is_kept).collect();
+        self.entries = HashTable::with_capacity(kept.len() + kept.len() / 4 + 1);
+        for entry in kept {
+            self.entries.insert_unique(hash(entry.key), entry, |entry| hash(entry.key));
+        }
+        self.later.retain(|&key, _| self.entries.find(hash(key), |it| it.key == key).is_some());
+    }
+}
+
+/// A key is a hash already, and its first half chooses the slot.
+fn hash(key: RequestKey) -> u64 {
+    key.0[1]
+}
+
+fn write_record(out: &mut Vec<u8>, placed: Placed, fingerprint: u64, cohort: u32) {
+    placed.key.write(out);
+    out.put_fixed(fingerprint);
+    out.put_number(cohort.into());
+    out.put_number(placed.stream.0.into());
+    out.put_number(placed.first_line.into());
+    out.put_number(placed.count.into());
+    out.put_number(placed.first);
+}
+
+fn read_record(reader: &mut Reader) -> Result<(Placed, u64, u32), Malformed> {
+    let (key, fingerprint, cohort) = (RequestKey::read(reader)?, reader.fixed()?, reader.number()?);
+    let (stream, (first_line, count)) = (StreamId(reader.number()?), read_lines(reader)?);
+    Ok((Placed { key, stream, first_line, count, first: reader.number()? }, fingerprint, cohort))
+}
+
+impl KeyRecords {
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Appends the form that [`KeyRecords::decode_all`] reads. The caller adds a checksum.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.put_number(self.lane.0.into());
+        out.put_number(self.epoch.0);
+        out.put_bytes(&self.records);
+    }
+
+    /// Reads back any number of encoded records.
+    pub fn decode_all(bytes: &Bytes) -> Result<Vec<KeyRecords>, Malformed> {
+        let (mut reader, mut all) = (Reader(bytes), Vec::new());
+        while !reader.is_empty() {
+            let (lane, epoch) = (LaneId(reader.number()?), Epoch(reader.number()?));
+            all.push(KeyRecords { lane, epoch, records: bytes.slice_ref(reader.bytes()?) });
+        }
+        Ok(all)
+    }
+}
+
+impl RestoredKeys {
+    /// No keys yet, for a replica of `shard` that resumes after `checkpoint`.
+    pub fn new(checkpoint: &Checkpoint, layout: &Layout, shard: ShardId) -> RestoredKeys {
+        let ours = checkpoint.lanes.iter().filter(|state| layout.home_of(state.lane) == shard);
+        let lanes = ours.map(|LaneState { lane, keys, .. }| {
+            (*lane, (KeyTable::default(), keys.clone(), vec![0; keys.cohorts().len()]))
+        });
+        RestoredKeys { epoch: checkpoint.epoch, lanes: lanes.collect() }
+    }
+
+    /// The first epoch whose records a lane needs, if it needs any.
+    pub fn needed_from(&self, lane: LaneId) -> Option<Epoch> {
+        self.lanes.get(&lane)?.1.oldest_epoch()
+    }
+
+    /// Takes in records, which must come in the order of their epochs. Those of other lanes, of
+    /// later epochs and of forgotten keys are ignored.
+    pub fn add(&mut self, records: &KeyRecords) -> Result<(), Malformed> {
+        let lane = self.lanes.get_mut(&records.lane).filter(|_| records.epoch <= self.epoch);
+        let Some((table, window, counts)) = lane else { return Ok(()) };
+        let mut reader = Reader(&records.records);
+        while !reader.is_empty() {
+            let (placed, fingerprint, cohort) = read_record(&mut reader)?;
+            if let Some(index) = window.index_of(cohort) {
+                counts[index] += 1;
+                table.add(placed, fingerprint, cohort, window);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it holds every piece that the checkpoint counts. A replica starts from nothing less.
+    pub fn is_complete(&self) -> bool {
+        self.lanes.values().all(|(_, window, counts)| {
+            window.cohorts().iter().map(|cohort| &cohort.pieces).eq(counts)
+        })
+    }
+
+    pub(crate) fn take(&mut self, lane: LaneId) -> KeyTable {
+        self.lanes.remove(&lane).expect("the keys were restored for this shard").0
+    }
+}

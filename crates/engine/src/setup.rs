@@ -1,0 +1,27 @@
+//! What never changes while a replica runs. Jobs share it with the replica.
+
+use std::sync::Arc;
+
+use ledgerline_api::Application;
+
+use crate::{Layout, NodeId, Settings, Spill};
+
+/// What a replica is told once, at its start.
+#[derive(Clone)]
+pub struct Setup {
+    /// The application.
+    pub application: Arc<Application>,
+    /// The ledger's id, which every batch carries.
+    pub ledger: u64,
+    /// The number of the era, whose application and layout these are. A replica must hear only
+    /// from peers of its own era.
+    pub era: u32,
+    /// The ledger's shape.
+    pub layout: Layout,
+    /// This node.
+    pub node: NodeId,
+    /// Pacing and bounds.
+    pub settings: Settings,
+    /// Where the rows and results of oversized epochs wait for a checkpoint.
+    pub spill: Spill,
+}

@@ -1,0 +1,201 @@
+//! A record of the order log: one lane's share of one epoch.
+//!
+//! ```text
+//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary time | runs | reads | decisions | pieces
+//! ```
+
+use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::boundary::Boundary;
+use crate::codec::{Malformed, Put, Reader};
+use crate::posted::{Piece, Pieces};
+use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read};
+
+const MAGIC: &[u8] = b"LLB";
+const VERSION: u8 = 1;
+/// Shares a byte with the boundary.
+const LIMITED: u8 = 0x80;
+const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
+const CONTENT_AT: usize = DIGEST_AT + 8;
+
+/// A result's position is its lane times this, plus its place in the batch.
+pub const POSITIONS_PER_LANE: usize = 1_000_000;
+
+/// What a batch says about itself.
+#[derive(Clone, Copy)]
+pub struct Header {
+    /// The era of the replica that appended it. It may be run in a later one.
+    pub era: u32,
+    /// The lane that it is for.
+    pub lane: LaneId,
+    /// The epoch that it is for.
+    pub epoch: Epoch,
+    /// The digest of the batch before it. This covers more than naming where that one ended.
+    pub follows: u64,
+    /// The replica that appended it.
+    pub author: u8,
+    /// What ends with the epoch. Only lane 0 says so.
+    pub boundary: Boundary,
+    /// Whether the limits on a transaction's bytes apply. The first release had none, and its
+    /// batches must keep their results.
+    pub is_limited: bool,
+    /// The lane's time, by which it forgets keys. Lane 0's is also the ledger's time in the epoch.
+    pub time: LedgerTime,
+}
+
+/// A batch's events come first, run by run, and then its reads.
+pub struct Batch {
+    /// Its place in the lane, and who appended it.
+    pub header: Header,
+    /// Its checksum, which the next batch must name.
+    pub digest: u64,
+    /// Its events, partition by partition.
+    pub runs: Vec<Run>,
+    /// The reads that it orders.
+    pub reads: Vec<Read>,
+    /// The operators' decisions that it records.
+    pub proposals: Vec<Proposal>,
+    /// Which requests its posted events belong to.
+    pub posted: Pieces,
+}
+
+/// A batch's records from one partition; possibly none, if only the position moved.
+pub struct Run {
+    /// The partition that the events come from.
+    pub partition: Partition,
+    /// The position after the last of them.
+    pub to: Position,
+    /// How many events there are.
+    pub count: u32,
+    /// The events, each as a [`Record`](crate::source::Record).
+    pub records: Bytes,
+}
+
+impl Batch {
+    /// Returns the record and its digest. Each run is some consecutive chunks of one partition.
+    pub fn encode(
+        ledger: u64,
+        header: Header,
+        runs: &[Vec<Chunk>],
+        reads: &[Read],
+        proposals: &[Proposal],
+        posted: &Pieces,
+    ) -> (Bytes, u64) {
+        let record_bytes: usize = runs.iter().flatten().map(Chunk::bytes).sum();
+        let mut out = Vec::with_capacity(
+            record_bytes + 64 + 40 * runs.len() + Piece::BYTES * posted.pieces.len(),
+        );
+        out.extend_from_slice(MAGIC);
+        out.push(VERSION);
+        out.put_fixed(ledger);
+        out.put_fixed(0);
+        out.put_number(header.era.into());
+        out.put_number(header.lane.0.into());
+        out.put_number(header.epoch.0);
+        out.put_fixed(header.follows);
+        out.extend([
+            header.author,
+            header.boundary as u8 | (LIMITED * u8::from(header.is_limited)),
+        ]);
+        out.put_number(header.time.0);
+        out.put_count(runs.len());
+        for chunks in runs {
+            let last = chunks.last().expect("a run has a chunk");
+            out.put_partition(last.partition);
+            out.put_number(last.to.leader_epoch.cast_unsigned().into());
+            out.put_number(last.to.offset.cast_unsigned());
+            out.put_count(chunks.iter().map(|chunk| chunk.count).sum());
+            out.put_count(chunks.iter().map(Chunk::bytes).sum());
+            chunks.iter().for_each(|chunk| out.extend_from_slice(&chunk.records));
+        }
+        out.put_count(reads.len());
+        reads.iter().for_each(|read| read.write(&mut out));
+        if !proposals.is_empty() || !posted.pieces.is_empty() {
+            out.put_list(proposals, |out, proposal| proposal.write(out));
+        }
+        if !posted.pieces.is_empty() {
+            posted.write(&mut out);
+        }
+        let digest = xxh3_64(&out[CONTENT_AT..]);
+        out[DIGEST_AT..CONTENT_AT].copy_from_slice(&digest.to_le_bytes());
+        (out.into(), digest)
+    }
+
+    /// Reads a record. One that this ledger did not write is `None`, the same on every replica.
+    pub fn decode(ledger: u64, bytes: &Bytes) -> Result<Option<Batch>, Malformed> {
+        if bytes.len() < CONTENT_AT || !bytes.starts_with(MAGIC) {
+            return Ok(None);
+        }
+        let reader = &mut Reader(&bytes[MAGIC.len()..]);
+        let version = reader.byte()?;
+        if reader.fixed()? != ledger {
+            return Ok(None);
+        }
+        if version != VERSION {
+            return Err(Malformed("it was written by another version of Ledgerline"));
+        }
+        let digest = reader.fixed()?;
+        if digest != xxh3_64(reader.0) {
+            return Err(Malformed("its digest is wrong"));
+        }
+        let (era, lane, epoch) = (reader.number()?, reader.number()?, reader.number()?);
+        let (follows, author, marks) = (reader.fixed()?, reader.byte()?, reader.byte()?);
+        let header = Header {
+            era,
+            lane: LaneId(lane),
+            epoch: Epoch(epoch),
+            follows,
+            author,
+            boundary: Boundary::read(&mut Reader(&[marks & !LIMITED]))?,
+            is_limited: marks & LIMITED != 0,
+            time: LedgerTime(reader.number()?),
+        };
+        let runs = reader.list(|reader| {
+            let partition = reader.partition()?;
+            let leader_epoch = reader.number::<u32>()?.cast_signed();
+            let to = Position { leader_epoch, offset: reader.number()? };
+            let count = reader.number()?;
+            Ok(Run { partition, to, count, records: bytes.slice_ref(reader.bytes()?) })
+        })?;
+        let reads = reader.list(Read::decode)?;
+        let proposals = if reader.is_empty() { Vec::new() } else { reader.list(Proposal::read)? };
+        let posted = if reader.is_empty() { Pieces::default() } else { Pieces::read(reader)? };
+        let batch = Batch { header, digest, runs, reads, proposals, posted };
+        if !batch.pieces_match_runs() {
+            return Err(Malformed("its posted events and their requests do not match"));
+        }
+        if batch.events() + batch.reads.len() > POSITIONS_PER_LANE {
+            return Err(Malformed("it holds too many events"));
+        }
+        Ok(Some(batch))
+    }
+
+    fn pieces_match_runs(&self) -> bool {
+        let runs = self.runs.iter().filter(|run| run.partition.is_posted());
+        let by_stream = self.posted.pieces.chunk_by(|a, b| a.stream == b.stream).map(|pieces| {
+            let count: u64 = pieces.iter().map(|piece| u64::from(piece.count)).sum();
+            (Partition::posted(pieces[0].stream, self.header.lane), count)
+        });
+        self.posted.pieces.is_sorted_by_key(|piece| piece.stream)
+            && runs.map(|run| (run.partition, run.count.into())).eq(by_stream)
+    }
+
+    /// A record of this ledger in a version that no release has.
+    pub fn of_no_version(ledger: u64) -> Bytes {
+        [MAGIC, &[u8::MAX], &ledger.to_le_bytes(), &[0; 8]].concat().into()
+    }
+
+    /// Whether it is next in this lane, after the batch of this epoch and digest.
+    pub fn follows(&self, lane: LaneId, epoch: Epoch, digest: u64) -> bool {
+        self.header.lane == lane
+            && self.header.epoch == epoch.next()
+            && self.header.follows == digest
+    }
+
+    /// How many events it holds.
+    pub fn events(&self) -> usize {
+        self.runs.iter().map(|run| run.count as usize).sum()
+    }
+}

@@ -1,0 +1,110 @@
+//! What a replica starts from: where every lane stands as of one epoch.
+
+use std::collections::BTreeMap;
+
+use ledgerline_api::erased::{LedgerTime, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position};
+
+/// All that is needed to resume after an epoch, apart from the tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The last epoch that the tables include.
+    pub epoch: Epoch,
+    /// Every lane, in order.
+    pub lanes: Vec<LaneState>,
+}
+
+impl Checkpoint {
+    /// Epoch 0. Partitions that `starts` leaves out begin at [`Position::START`].
+    pub fn genesis(
+        layout: &Layout,
+        starts: impl IntoIterator<Item = (Partition, Position)>,
+    ) -> Checkpoint {
+        let lanes = layout.all_lanes().map(LaneState::empty).collect();
+        let mut genesis = Checkpoint { epoch: Epoch(0), lanes };
+        genesis.add_sources(layout, starts);
+        genesis
+    }
+
+    /// The ledger's time in its last epoch. Rows that have expired by then are absent for good.
+    pub fn time(&self) -> LedgerTime {
+        self.lanes.first().map_or(LedgerTime::START, |lane| lane.time)
+    }
+
+    /// Says where the partitions of streams that are new at this checkpoint begin.
+    pub fn add_sources(
+        &mut self,
+        layout: &Layout,
+        starts: impl IntoIterator<Item = (Partition, Position)>,
+    ) {
+        for (partition, position) in starts {
+            let lane = &mut self.lanes[usize::from(layout.lane_of(partition).0)];
+            lane.source_mut(partition).position = position;
+        }
+    }
+}
+
+/// Where a lane stands after one of its batches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneState {
+    /// The lane.
+    pub lane: LaneId,
+    /// The order log's offset just past that batch. Replay needs nothing before it.
+    pub log_offset: i64,
+    /// That batch's digest, which the next batch must name.
+    pub digest: u64,
+    /// That batch's time. Lane 0's is the ledger's.
+    #[serde(default)]
+    pub time: LedgerTime,
+    /// The lane's partitions, sorted. One that is missing is at its start, with no results.
+    pub sources: Vec<SourceState>,
+    /// What operators have decided about those partitions, oldest first and without repeats.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub decisions: Vec<Decision>,
+    /// How many events have been posted to each stream through this lane.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub posted: BTreeMap<StreamId, u64>,
+    /// Which of their requests' keys it remembers.
+    #[serde(default, skip_serializing_if = "KeyWindow::is_unused")]
+    pub keys: KeyWindow,
+}
+
+/// How far one source partition has been ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceState {
+    /// The partition.
+    pub partition: Partition,
+    /// Every record before this is in the order log.
+    pub position: Position,
+    /// How many records that is, and so how many results.
+    pub results: u64,
+}
+
+impl LaneState {
+    /// A lane before its first batch.
+    pub fn empty(lane: LaneId) -> LaneState {
+        let (time, sources, decisions) = (LedgerTime::START, Vec::new(), Vec::new());
+        let (posted, keys) = Default::default();
+        LaneState { lane, log_offset: 0, digest: 0, time, sources, decisions, posted, keys }
+    }
+
+    /// How many results each of the lane's partitions has, those of posted events included.
+    pub fn result_counts(&self) -> impl Iterator<Item = (Partition, u64)> + Clone {
+        let sources = self.sources.iter().map(|source| (source.partition, source.results));
+        let posted = self.posted.iter();
+        sources.chain(posted.map(|(&stream, &count)| (Partition::posted(stream, self.lane), count)))
+    }
+
+    /// A partition's state, which is added if it is missing.
+    pub fn source_mut(&mut self, partition: Partition) -> &mut SourceState {
+        let found = self.sources.binary_search_by_key(&partition, |source| source.partition);
+        let index = found.unwrap_or_else(|index| {
+            let source = SourceState { partition, position: Position::START, results: 0 };
+            self.sources.insert(index, source);
+            index
+        });
+        &mut self.sources[index]
+    }
+}

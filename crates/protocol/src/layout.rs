@@ -1,0 +1,150 @@
+//! Who owns which rows and lanes. Every node computes the same answers from the same few numbers.
+
+use std::ops::Range;
+
+use ledgerline_api::Application;
+use ledgerline_api::erased::{SLOTS, slot_of};
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, LaneId, Limits, NodeId, Partition, RequestKey, ShardId};
+
+/// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// How many ranges the slots are split into: 1 to [`SLOTS`].
+    pub shards: u16,
+    /// How many nodes hold each shard; at least 1.
+    pub replicas: u8,
+    /// How many partitions the order log has; at least 1.
+    pub lanes: u16,
+    /// For each stream, the lane of its partition 0. Later partitions take the lanes in turn.
+    pub first_lanes: Vec<u16>,
+    /// An epoch gets one executor for about this many events.
+    pub events_per_executor: u32,
+    /// With more shards than this, data for or from most of them goes through relays.
+    pub relay_above_shards: u16,
+    /// The bounds on an epoch's bytes. They belong to the protocol, and are not stored.
+    #[serde(skip)]
+    pub limits: Limits,
+}
+
+impl Default for Layout {
+    /// One node and one lane, for one stream.
+    fn default() -> Layout {
+        Layout {
+            shards: 1,
+            replicas: 1,
+            lanes: 1,
+            first_lanes: vec![0],
+            events_per_executor: 1500,
+            relay_above_shards: 48,
+            limits: Limits::default(),
+        }
+    }
+}
+
+impl Layout {
+    /// Deals the application's partitions evenly over the lanes.
+    pub fn new(application: &Application, shards: u16, replicas: u8, lanes: u16) -> Layout {
+        assert!((1..=SLOTS).contains(&shards) && replicas > 0 && lanes > 0);
+        let mut dealt = 0;
+        let first_lanes = application.streams().iter().map(|stream| {
+            let first = dealt % u64::from(lanes);
+            dealt += u64::from(stream.partitions);
+            first as u16
+        });
+        Layout { shards, replicas, lanes, first_lanes: first_lanes.collect(), ..Layout::default() }
+    }
+
+    /// Every shard, in order.
+    pub fn all_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards).map(ShardId)
+    }
+
+    /// Every lane, in order.
+    pub fn all_lanes(&self) -> impl Iterator<Item = LaneId> + use<> {
+        (0..self.lanes).map(LaneId)
+    }
+
+    /// Every node, by shard and then by replica.
+    pub fn all_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.all_shards().flat_map(|shard| self.nodes_of(shard))
+    }
+
+    /// The replicas of a shard.
+    pub fn nodes_of(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.replicas).map(move |replica| NodeId { shard, replica })
+    }
+
+    /// Whether the layout has such a node.
+    pub fn contains(&self, node: NodeId) -> bool {
+        node.shard.0 < self.shards && node.replica < self.replicas
+    }
+
+    /// Whether the layout has a lane for such a partition.
+    pub fn knows(&self, partition: Partition) -> bool {
+        usize::from(partition.stream.0) < self.first_lanes.len()
+    }
+
+    /// Whether its numbers are in range. A layout that was read must be, before it is used.
+    pub fn is_sound(&self) -> bool {
+        (1..=SLOTS).contains(&self.shards)
+            && self.replicas > 0
+            && self.lanes > 0
+            && self.events_per_executor > 0
+    }
+
+    /// The slots that a shard owns.
+    pub fn slots_of(&self, shard: ShardId) -> Range<u16> {
+        let start = |shard: u16| {
+            (u32::from(shard) * u32::from(SLOTS)).div_ceil(u32::from(self.shards)) as u16
+        };
+        start(shard.0)..start(shard.0 + 1)
+    }
+
+    /// The shard that owns a slot.
+    #[inline]
+    pub fn owner_of_slot(&self, slot: u16) -> ShardId {
+        ShardId((u32::from(slot) * u32::from(self.shards) / u32::from(SLOTS)) as u16)
+    }
+
+    /// The shard that owns a stored key.
+    #[inline]
+    pub fn owner_of(&self, key: &[u8]) -> ShardId {
+        self.owner_of_slot(slot_of(key))
+    }
+
+    /// The lane that orders a partition. Adding partitions moves none of the others.
+    pub fn lane_of(&self, partition: Partition) -> LaneId {
+        let first = match partition.is_posted() {
+            true => 0,
+            false => self.first_lanes[usize::from(partition.stream.0)],
+        };
+        LaneId(((u64::from(first) + u64::from(partition.number())) % u64::from(self.lanes)) as u16)
+    }
+
+    /// The lane that orders the requests with this key. Each lane has a range of slots.
+    pub fn lane_of_key(&self, key: RequestKey) -> LaneId {
+        LaneId((u32::from(key.slot()) * u32::from(self.lanes) / u32::from(SLOTS)) as u16)
+    }
+
+    /// The shard that fills a lane and publishes its results.
+    pub fn home_of(&self, lane: LaneId) -> ShardId {
+        ShardId((u32::from(lane.0) * u32::from(self.shards) / u32::from(self.lanes)) as u16)
+    }
+
+    /// The lanes whose home is `shard`; possibly none.
+    pub fn lanes_of(&self, shard: ShardId) -> impl Iterator<Item = LaneId> + '_ {
+        self.all_lanes().filter(move |&lane| self.home_of(lane) == shard)
+    }
+
+    /// What one batch's declared keys may take if its epoch is to be planned.
+    pub fn declared_bytes(&self) -> usize {
+        self.limits.declared_bytes / usize::from(self.lanes)
+    }
+
+    /// The shard that plans an epoch.
+    pub fn planner_of(&self, epoch: Epoch) -> ShardId {
+        ShardId((epoch.0 % u64::from(self.shards)) as u16)
+    }
+}

@@ -1,0 +1,38 @@
+//! What nodes must agree on: identifiers, the layout, and the formats of everything that the engine
+//! logs, sends or saves.
+//!
+//! A [`batch`] is a record of the order log, a [`message`] goes from node to node, and [`results`]
+//! go to Kafka and into each [`checkpoint`]. All are built from the [`codec`]'s integers and byte
+//! strings, and are checked as they are read.
+
+pub mod batch;
+pub mod boundary;
+pub mod chain;
+pub mod checkpoint;
+pub mod codec;
+pub mod decision;
+pub mod ids;
+pub mod layout;
+pub mod limits;
+pub mod mark;
+pub mod message;
+pub mod posted;
+pub mod results;
+pub mod settings;
+pub mod source;
+
+pub use chain::Chain;
+pub use checkpoint::{Checkpoint, LaneState, SourceState};
+pub use codec::Malformed;
+pub use decision::{Decision, Proposal};
+pub use ids::{Epoch, LaneId, NodeId, Partition, ShardId, Ticket};
+pub use layout::Layout;
+pub use limits::Limits;
+pub use mark::{Mark, Marks, Place, Published, Sequence};
+pub use message::{Bundle, Data, Hop, Message, Name, Progress, Read, ReadAnswer, Reply, Step};
+pub use posted::{
+    Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
+};
+pub use results::Results;
+pub use settings::Settings;
+pub use source::{Chunk, ChunkBuilder, Position};

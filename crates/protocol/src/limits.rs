@@ -1,0 +1,75 @@
+//! The bounds on an epoch's bytes. `docs/limits.md` explains them to users.
+
+use ledgerline_api::erased::MAX_TRANSACTION_BYTES;
+
+/// About what a declared key takes beside its bytes, in the planner and then at its owner.
+pub const KEY_OVERHEAD_BYTES: usize = 48;
+
+/// Outcomes and results of up to this size each are allowed for in the number of a batch's events.
+/// Larger ones are spilled to disk.
+pub const USUAL_OUTCOME_BYTES: usize = 512;
+
+/// How much of an epoch is in memory or in a message at once.
+///
+/// The data that shards exchange depends on these, so all nodes must agree on them. They are
+/// constants of the mesh protocol, which only the simulation changes. No result depends on any but
+/// `transaction_bytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// An event whose declared rows are larger than this in all is rejected.
+    pub transaction_bytes: usize,
+    /// An executor borrows about this much at a time, and produces about as much before it hands
+    /// that on. An epoch that needs more runs in several slices.
+    pub slice_bytes: usize,
+    /// An epoch of very many rows may borrow this much for each, though that is more than a slice.
+    pub small_row_bytes: usize,
+    /// What an epoch's declared keys may take, shared evenly among the lanes. An epoch in which a
+    /// lane has more is not planned: one executor declares and runs it, slice by slice.
+    pub declared_bytes: usize,
+    /// An executor lets further large reads wait for a later epoch once it has answered this much.
+    pub read_bytes: usize,
+    /// Replies to one node are split into messages of about this size.
+    pub replies_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            transaction_bytes: MAX_TRANSACTION_BYTES,
+            slice_bytes: 8 << 20,
+            small_row_bytes: 64,
+            declared_bytes: 48 << 20,
+            read_bytes: 8 << 20,
+            replies_bytes: 1 << 20,
+        }
+    }
+}
+
+impl Limits {
+    /// A read whose answer is this small never waits for larger ones.
+    pub fn small_read_bytes(&self) -> usize {
+        self.read_bytes / 4096
+    }
+
+    /// The share of a slice for a loan of `rows`, out of all of its executor's rows and lenders.
+    /// The part that goes by lenders keeps a few large rows among many small ones from being withheld.
+    pub fn loan_bytes(&self, rows: usize, all_rows: usize, lenders: usize) -> usize {
+        let by_rows = self.slice_bytes * rows / all_rows.max(1);
+        by_rows.max(rows * self.small_row_bytes) + self.slice_bytes / 4 / lenders
+    }
+
+    /// The most that one executor forwards to another. Further rows go through their owners.
+    pub fn forward_bytes(&self) -> usize {
+        self.slice_bytes / 4
+    }
+
+    /// Larger data goes straight to its receiver, so that no bundle of a relay grows large.
+    pub fn bundled_bytes(&self) -> usize {
+        self.slice_bytes / 64
+    }
+
+    /// One partition's results of one epoch are cut into pieces of about this size.
+    pub fn results_bytes(&self) -> usize {
+        self.slice_bytes / 2
+    }
+}

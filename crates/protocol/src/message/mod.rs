@@ -1,0 +1,248 @@
+//! What nodes say to each other. Any message may be lost, late or doubled.
+//!
+//! Only [`Message::Data`] decides anything, and it is the same from every replica of its sender.
+//! The rest are hints that keep the ledger moving.
+
+mod wire;
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::codec::{Malformed, Put, Reader};
+use crate::mark::Published;
+use crate::{Epoch, Inquiry, LaneId, Layout, Post, PostReply, Proposal, ShardId, Ticket};
+
+/// One of the hops of an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Step {
+    /// Lane to planner: the batch's declared keys.
+    Declare,
+    /// Planner to shard: its part in the epoch.
+    Plan,
+    /// Lane to executor: the events that it runs.
+    Events,
+    /// Owner to executor: the rows that they need.
+    Lend,
+    /// Owner to an executor of the epoch before: which of its rows to forward, and where.
+    Redirect,
+    /// That executor to one of this epoch: those rows.
+    Forward,
+    /// Executor to owner: the rows that changed, and any that it needs next.
+    Return,
+    /// Executor to lane: the events' outcomes.
+    Outcomes,
+}
+
+/// Names the data that one shard owes another. Names sort by epoch first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// Counts the loans, returns or outcomes between the same two, if an executor needs several
+    /// slices. It is 0 for all other data.
+    pub slice: u32,
+    /// The hop.
+    pub step: Step,
+    /// The sending shard, or lane if the step starts at one.
+    pub from: u16,
+    /// The receiving shard, or lane if the step ends at one.
+    pub to: u16,
+}
+
+impl Name {
+    /// The shard whose replicas send it.
+    pub fn sender(&self, layout: &Layout) -> ShardId {
+        match self.step {
+            Step::Declare | Step::Events => layout.home_of(LaneId(self.from)),
+            _ => ShardId(self.from),
+        }
+    }
+
+    /// The shard whose replicas need it.
+    pub fn receiver(&self, layout: &Layout) -> ShardId {
+        match self.step {
+            Step::Outcomes => layout.home_of(LaneId(self.to)),
+            _ => ShardId(self.to),
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?} {}->{} of epoch {}", self.step, self.from, self.to, self.epoch)?;
+        if self.slice == 0 { Ok(()) } else { write!(f, ", slice {}", self.slice) }
+    }
+}
+
+/// Named data. Cloning is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Data {
+    /// What it is.
+    pub name: Name,
+    /// The hash of `body`, by which copies are compared.
+    pub digest: u64,
+    /// The content.
+    pub body: Bytes,
+}
+
+impl Data {
+    /// Names a body and computes its digest.
+    pub fn new(name: Name, body: impl Into<Bytes>) -> Data {
+        let body = body.into();
+        Data { name, digest: xxh3_64(&body), body }
+    }
+}
+
+/// Several pieces of one epoch's data, on their way through a relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bundle {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// What its receiver is to do with it.
+    pub hop: Hop,
+    /// The data.
+    pub data: Vec<Data>,
+}
+
+/// A leg of a bundle's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hop {
+    /// To a relay: deliver these to the shards of your row.
+    Spread,
+    /// To a relay: these are all my loans. Deliver them once your whole row has lent.
+    Collect,
+    /// From a relay: these are yours.
+    Deliver,
+}
+
+/// Where a node stands, as it tells its peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// It has done all its duties up to this epoch.
+    pub done: Epoch,
+    /// The newest epoch that it knows to have begun.
+    pub begun: Epoch,
+    /// The newest checkpoint that it knows to be complete.
+    pub complete: Epoch,
+    /// What it must keep until another checkpoint is complete.
+    pub unsaved_bytes: u64,
+}
+
+/// The answer to a ticket.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    /// The ticket's number.
+    pub number: u64,
+    /// What [`crate::ReadAnswer::decode`] reads, or nothing for a proposal.
+    pub body: Bytes,
+}
+
+/// Several rows to be read at one point of the serial order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Read {
+    /// Where the answer goes.
+    pub ticket: Ticket,
+    /// Stored keys, at most [`Read::MAX_KEYS`]. They may repeat, and there may be none.
+    pub keys: Vec<Vec<u8>>,
+}
+
+impl Read {
+    /// The most keys in one read.
+    pub const MAX_KEYS: usize = 1000;
+
+    /// Appends its encoding to `out`.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.ticket.to_bytes());
+        out.put_list(&self.keys, |out, key| out.put_bytes(key));
+    }
+
+    /// Decodes one from the front of `reader`.
+    pub fn decode(reader: &mut Reader) -> Result<Read, Malformed> {
+        let ticket = reader.ticket()?;
+        Ok(Read { ticket, keys: reader.list(|reader| Ok(reader.bytes()?.to_vec()))? })
+    }
+}
+
+/// What a [`Read`] found.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadAnswer {
+    /// The read ran in this epoch,
+    pub epoch: Epoch,
+    /// after every event with a lower position and before the others.
+    pub position: u64,
+    /// One stored row for each key asked for; `None` where there is none.
+    pub rows: Vec<Option<Bytes>>,
+}
+
+impl ReadAnswer {
+    /// Whether this body of a read's [`Reply`] says that its epoch had no room for the answer. Then
+    /// ask again, with a new ticket.
+    pub fn is_deferred(body: &[u8]) -> bool {
+        body.is_empty()
+    }
+
+    /// Reads the body of a read's [`Reply`].
+    pub fn decode(body: &Bytes) -> Result<ReadAnswer, Malformed> {
+        let mut reader = Reader(body);
+        let (epoch, position) = (Epoch(reader.number()?), reader.number()?);
+        let mut rows: Vec<Option<Bytes>> = Vec::new();
+        for _ in 0..reader.count()? {
+            let row = match reader.number::<usize>()?.checked_sub(1) {
+                None => reader.optional()?.map(|row| body.slice_ref(row)),
+                Some(back) => {
+                    rows.iter().nth_back(back).ok_or(Malformed("a row repeats none"))?.clone()
+                }
+            };
+            rows.push(row);
+        }
+        Ok(ReadAnswer { epoch, position, rows })
+    }
+}
+
+/// Everything that crosses the mesh.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// A copy of named data. The first to arrive is used.
+    Data(Data),
+    /// A guess at named data, from batches that are not yet in the order log.
+    Guess(Data),
+    /// Copies of named data, to or from a relay.
+    Bundle(Bundle),
+    /// Digests of data that the receiver has, or makes itself, so that it can compare.
+    Digests(Vec<(Name, u64)>),
+    /// The sender has this data, with this digest and size, but expects a sibling to send it.
+    Offer(Name, u64, u32),
+    /// The receiver's sibling is gone: for a while, send data in place of offers.
+    Cover,
+    /// Asks for data again.
+    Want(Vec<Name>),
+    /// The sender's progress.
+    Progress(Progress),
+    /// The sender began an epoch, so every lane owes a batch.
+    Begun(Epoch),
+    /// To a sibling: the sender is appending this batch.
+    Appending(LaneId, Epoch),
+    /// To a sibling: these partitions hold this many results under their high watermarks.
+    Published(Vec<Published>),
+    /// To a home: order this read.
+    Read(Read),
+    /// To a sequencer: order these events, unless their key has been ordered.
+    Post(Post),
+    /// To a sequencer: what has become of these requests?
+    Inquiries(Vec<Inquiry>),
+    /// To a gateway: this is what has become of its requests.
+    PostReplies(Vec<PostReply>),
+    /// To a home: order this decision.
+    Propose(Proposal),
+    /// To lane 0's home: a checkpoint at or after this epoch is wanted.
+    WantCheckpoint(Epoch),
+    /// To lane 0's home: the next era is approved.
+    EndEra,
+    /// Answers to the receiver's tickets.
+    Replies(Vec<Reply>),
+    /// Replicas disagreed, for this reason: stop.
+    Diverged(String),
+}

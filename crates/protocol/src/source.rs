@@ -1,0 +1,182 @@
+//! Input records on their way from a source partition into a batch.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use ledgerline_api::erased::{MAX_EVENT_BYTES, Payload};
+use serde::{Deserialize, Serialize};
+
+use crate::Partition;
+use crate::codec::{Malformed, Put, Reader};
+
+/// A point between two records of a source partition.
+///
+/// A partition that loses its tail reuses offsets, but only under a higher leader epoch. So
+/// positions compare by leader epoch first, and then never step back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The leader epoch of the record before this point, or -1 if there is none.
+    pub leader_epoch: i32,
+    /// The offset of the record before this point, plus one.
+    pub offset: i64,
+}
+
+impl Position {
+    /// Before the first record that a partition ever held.
+    pub const START: Position = Position { leader_epoch: -1, offset: 0 };
+}
+
+impl Default for Position {
+    fn default() -> Position {
+        Position::START
+    }
+}
+
+/// Every committed record of a partition between two positions; possibly none.
+///
+/// All of its records were written under `to.leader_epoch`.
+#[derive(Clone, Debug)]
+pub struct Chunk {
+    /// The partition that it was read from.
+    pub partition: Partition,
+    /// Where the read began.
+    pub from: Position,
+    /// Where the next read begins.
+    pub to: Position,
+    /// How many records it has.
+    pub count: usize,
+    /// The records, as [`Record::read`] reads them.
+    pub records: Bytes,
+}
+
+/// Collects a [`Chunk`], already in the form that the order log holds.
+#[derive(Debug, Default)]
+pub struct ChunkBuilder {
+    count: usize,
+    records: Vec<u8>,
+}
+
+const VALUE: u8 = 0;
+const NULL: u8 = 1;
+const OVERSIZED: u8 = 2;
+const UNREADABLE: u8 = 3;
+/// Batches of the first version may hold a ticket after a record. It is skipped.
+const HAS_TICKET: u8 = 4;
+
+impl ChunkBuilder {
+    /// A builder with room for about this many bytes of records.
+    pub fn with_capacity(bytes: usize) -> ChunkBuilder {
+        ChunkBuilder { count: 0, records: Vec::with_capacity(bytes) }
+    }
+
+    /// Adds a record; offsets must rise. Of an oversized value only the length is kept.
+    #[inline]
+    pub fn push(&mut self, offset: i64, value: Option<&[u8]>) {
+        let payload = match value {
+            None => Payload::Null,
+            Some(value) if value.len() > MAX_EVENT_BYTES => {
+                Payload::Oversized { bytes: value.len() as u64 }
+            }
+            Some(value) => Payload::Value(value),
+        };
+        self.push_payload(offset, payload);
+    }
+
+    /// Adds a record that cannot be decoded, so that it is rejected as malformed.
+    pub fn push_unreadable(&mut self, offset: i64) {
+        self.push_payload(offset, Payload::Unreadable);
+    }
+
+    /// Adds a record whose value was too large to be read at all.
+    pub fn push_oversized(&mut self, offset: i64, bytes: u64) {
+        self.push_payload(offset, Payload::Oversized { bytes });
+    }
+
+    #[inline]
+    fn push_payload(&mut self, offset: i64, payload: Payload<'_>) {
+        self.count += 1;
+        self.records.put_number(offset as u64);
+        match payload {
+            Payload::Null => self.records.push(NULL),
+            Payload::Unreadable => self.records.push(UNREADABLE),
+            Payload::Oversized { bytes } => {
+                self.records.push(OVERSIZED);
+                self.records.put_number(bytes);
+            }
+            Payload::Value(value) => {
+                self.records.push(VALUE);
+                self.records.put_bytes(value);
+            }
+        }
+    }
+
+    /// The bytes collected so far.
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    /// How many records were pushed, and their encoding.
+    pub fn into_records(self) -> (usize, Bytes) {
+        (self.count, self.records.into())
+    }
+
+    /// Finishes the chunk. `from` is where the reader's last chunk ended, or where it was told to
+    /// follow from. `to` is past the last record, and may also be past aborted records and markers.
+    pub fn finish(self, partition: Partition, from: Position, to: Position) -> Chunk {
+        Chunk { partition, from, to, count: self.count, records: self.records.into() }
+    }
+}
+
+impl Chunk {
+    /// The partition that the records come from.
+    pub fn partition(&self) -> Partition {
+        self.partition
+    }
+
+    /// The two positions.
+    pub fn span(&self) -> Range<Position> {
+        self.from..self.to
+    }
+
+    /// Each record's offset and value.
+    pub fn records(&self) -> impl Iterator<Item = (i64, Payload<'_>)> {
+        let mut reader = Reader(&self.records);
+        (0..self.count).map(move |_| {
+            let record = Record::read(&mut reader).expect("a chunk holds what was pushed");
+            (record.offset, record.payload)
+        })
+    }
+
+    /// The size of the records.
+    pub fn bytes(&self) -> usize {
+        self.records.len()
+    }
+}
+
+/// One input record, as read back from a chunk or a batch.
+pub struct Record<'a> {
+    /// Its offset in its partition.
+    pub offset: i64,
+    /// Its value, or why that is absent.
+    pub payload: Payload<'a>,
+}
+
+impl<'a> Record<'a> {
+    /// Decodes one from the front of `reader`.
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Record<'a>, Malformed> {
+        let offset = reader.number()?;
+        let tag = reader.byte()?;
+        let payload = match tag & !HAS_TICKET {
+            VALUE => Payload::Value(reader.bytes()?),
+            NULL => Payload::Null,
+            UNREADABLE => Payload::Unreadable,
+            OVERSIZED => Payload::Oversized { bytes: reader.number()? },
+            _ => return Err(Malformed("a record is of an unknown kind")),
+        };
+        if tag & HAS_TICKET != 0 {
+            reader.ticket()?;
+        }
+        Ok(Record { offset, payload })
+    }
+}

@@ -1,0 +1,306 @@
+//! Writes each result to its results partition exactly once, and in order.
+//!
+//! A lane's replicas share one producer id, and each batch continues that producer's sequence. So
+//! the broker appends a batch only if no other has come since its sender counted the results there.
+//! Racing is then safe, and merely wasteful: the leading replica publishes at once, and the others
+//! hedge when it is late.
+//!
+//! Offsets say nothing about that count, as anybody may write to the partition. It comes from
+//! the broker's acknowledgements, or from reading on from a [`Mark`]. Where neither proves it, the
+//! partition is [held](Hold), and its results wait in the checkpoints.
+//!
+//! A broker that has forgotten the producer accepts *any* sequence, and one that lost power may
+//! have lost acknowledged results. So a batch goes out only if the partition's end
+//!
+//! - was learnt from the same leader, on the same connection, with no error since;
+//! - was learnt recently, counting from when it was asked for, which rules out a pause between;
+//! - has been counted up to, so that no sibling's batch that was under way is overlooked.
+//!
+//! Ends are also read while idle. A result stays in memory until it is both published and in a
+//! complete checkpoint; after that a lost tail is recalled from the checkpoints.
+//!
+//! Each broker has at most one request under way, which carries all of its ready partitions.
+
+mod io;
+mod outlet;
+mod survey;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledgerline_protocol::{Checkpoint, Decision, Epoch, LaneState, Layout, Partition, ShardId};
+
+pub use io::{
+    Author, Batch, Broker, Doubt, End, Found, Hold, Input, Leader, Look, Outcome, Output, Request,
+    Settings, Stored,
+};
+pub use ledgerline_protocol::{Mark, Marks, Place, Published, Sequence};
+use outlet::{Need, Outlet};
+
+/// The publishing side of one node. Times are spans since any fixed moment.
+pub struct Publisher {
+    settings: Settings,
+    outlets: BTreeMap<Partition, Outlet>,
+    links: BTreeMap<Broker, Link>,
+    outputs: VecDeque<Output>,
+    archived: Epoch,
+    backlogged: bool,
+    /// Whether a request has failed since leaders were last asked for.
+    leaders_in_doubt: bool,
+    find_leaders_not_before: Duration,
+}
+
+#[derive(Default)]
+struct Link {
+    under_way: Option<Sent>,
+    /// Reads and writes take turns when both are due, so that neither starves.
+    wrote_last: bool,
+}
+
+struct Sent {
+    at: Duration,
+    /// Each partition with the leader that it had then, and the counts and the sequence of the
+    /// batch that was written to it.
+    partitions: Vec<(Partition, Leader, std::ops::Range<u64>, Sequence)>,
+}
+
+impl Publisher {
+    /// A publisher for a replica of `shard` that resumes after `checkpoint`.
+    pub fn new(
+        settings: Settings,
+        layout: &Layout,
+        shard: ShardId,
+        checkpoint: &Checkpoint,
+    ) -> Publisher {
+        let lanes = checkpoint.lanes.iter().filter(|lane| layout.home_of(lane.lane) == shard);
+        let counts = lanes.clone().flat_map(LaneState::result_counts);
+        let mut publisher = Publisher {
+            outlets: counts
+                .map(|(partition, count)| (partition, Outlet::new(count, &settings)))
+                .collect(),
+            settings,
+            links: BTreeMap::new(),
+            outputs: VecDeque::new(),
+            archived: checkpoint.epoch,
+            backlogged: false,
+            leaders_in_doubt: true,
+            find_leaders_not_before: Duration::ZERO,
+        };
+        for decision in lanes.flat_map(|lane| &lane.decisions) {
+            if let &Decision::ReleaseResults { partition, mark } = decision {
+                publisher.outlet(partition).release(mark);
+            }
+        }
+        publisher
+    }
+
+    /// What the checkpoint store should keep about a partition. It changes along with
+    /// [`Output::Published`] and [`Output::Flushed`].
+    pub fn marks(&self, partition: Partition) -> Option<Marks> {
+        self.outlets.get(&partition)?.marks()
+    }
+
+    /// Takes in something that happened. Call [`Publisher::poll`] afterwards.
+    pub fn handle(&mut self, input: Input, now: Duration) {
+        match input {
+            Input::Publish { results, leading } => {
+                for results in results {
+                    self.outlet(results.partition).keep(results, leading, now);
+                }
+            }
+            Input::PublishedElsewhere(all) => {
+                for published in all {
+                    self.outlets.entry(published.partition).and_modify(|it| it.hint(published));
+                }
+            }
+            Input::Remembered(all) => all
+                .into_iter()
+                .for_each(|(partition, marks)| self.outlet(partition).remember(marks)),
+            Input::Released(partition, mark) => self.outlet(partition).release(mark),
+            Input::Collected(partition, count) => self.outlet(partition).collected(count),
+            Input::Archived(epoch) => self.archived = self.archived.max(epoch),
+            Input::Leaders(leaders) => {
+                for (partition, leader) in leaders {
+                    self.links.entry(leader.broker).or_default();
+                    self.outlet(partition).follow(leader);
+                }
+            }
+            Input::Ends(broker, ends) => self.handle_ends(broker, &ends, now),
+            Input::Produced(broker, outcomes) => self.handle_produced(broker, &outcomes, now),
+            Input::Disconnected(broker) => {
+                self.take_sent(broker);
+                self.leaders_in_doubt = true;
+                for outlet in self.outlets.values_mut().filter(|outlet| outlet.is_on(broker)) {
+                    outlet.failed(now, &self.settings);
+                }
+            }
+            Input::Recalled(partition, results) => {
+                if let Some(outlet) = self.outlets.get_mut(&partition) {
+                    outlet.recalled(results, now, &self.settings);
+                }
+            }
+        }
+    }
+
+    /// The next thing for the shell to do. Call it until it gives `None`.
+    pub fn poll(&mut self, now: Duration) -> Option<Output> {
+        if self.outputs.is_empty() {
+            self.send_requests(now);
+            self.recall(now);
+            self.report();
+            if self.find_leaders_at() <= now {
+                self.leaders_in_doubt = false;
+                self.find_leaders_not_before = now + self.settings.find_leaders_interval;
+                self.outputs.push_back(Output::FindLeaders);
+            }
+        }
+        self.outputs.pop_front()
+    }
+
+    /// When to poll again if no input comes first; [`Duration::MAX`] if there is no need.
+    /// Ask once [`Publisher::poll`] has given `None`.
+    pub fn deadline(&self) -> Duration {
+        let is_free = |leader: Leader| self.links[&leader.broker].under_way.is_none();
+        let free = self.outlets.values().filter(|outlet| outlet.leader().is_some_and(is_free));
+        free.map(|outlet| outlet.read_at(&self.settings))
+            .fold(self.find_leaders_at(), Duration::min)
+    }
+
+    fn outlet(&mut self, partition: Partition) -> &mut Outlet {
+        self.outlets.entry(partition).or_insert_with(|| Outlet::new(0, &self.settings))
+    }
+
+    fn take_sent(&mut self, broker: Broker) -> Option<Sent> {
+        self.links.get_mut(&broker)?.under_way.take()
+    }
+
+    fn handle_ends(&mut self, broker: Broker, ends: &BTreeMap<Partition, End>, now: Duration) {
+        let Some(sent) = self.take_sent(broker) else { return };
+        for (partition, leader, ..) in sent.partitions {
+            let Some(outlet) = led_by(&mut self.outlets, partition, leader) else { continue };
+            match ends.get(&partition) {
+                Some(end) => outlet.read(end, sent.at, now, &self.settings),
+                None => {
+                    outlet.failed(now, &self.settings);
+                    self.leaders_in_doubt = true;
+                }
+            }
+        }
+    }
+
+    fn handle_produced(
+        &mut self,
+        broker: Broker,
+        outcomes: &BTreeMap<Partition, Outcome>,
+        now: Duration,
+    ) {
+        let Some(sent) = self.take_sent(broker) else { return };
+        for (partition, leader, counts, sequence) in sent.partitions {
+            let Some(outlet) = led_by(&mut self.outlets, partition, leader) else { continue };
+            match outcomes.get(&partition) {
+                Some(Outcome::Committed { offset }) => {
+                    let records = counts.end - counts.start;
+                    let place =
+                        Place { offset: offset + records, leader_epoch: Some(leader.epoch) };
+                    let mark = Mark { count: counts.end, place, next: sequence.after(records) };
+                    outlet.wrote(mark, sent.at, now, &self.settings)
+                }
+                Some(Outcome::Unconfirmed) => outlet.unconfirmed(counts.end, now),
+                Some(Outcome::OutOfSequence) => outlet.refused(counts.start, now, &self.settings),
+                None => {
+                    outlet.failed(now, &self.settings);
+                    self.leaders_in_doubt = true;
+                }
+            }
+        }
+    }
+
+    fn send_requests(&mut self, now: Duration) {
+        let settings = &self.settings;
+        for (&broker, link) in self.links.iter_mut().filter(|(_, link)| link.under_way.is_none()) {
+            let led = || {
+                self.outlets.iter().filter_map(|(&partition, outlet)| {
+                    let leader = outlet.leader().filter(|leader| leader.broker == broker)?;
+                    Some((partition, leader, outlet))
+                })
+            };
+            let ready = || led().filter(|(.., outlet)| outlet.need(now, settings) == Need::Write);
+            let read_is_due = led().any(|(.., outlet)| outlet.read_at(settings) <= now);
+            let ready_count = ready().count();
+            let mut partitions = Vec::new();
+            let request = if ready_count > 0 && !(read_is_due && link.wrote_last) {
+                let limit_bytes = settings.batch_bytes.min(settings.request_bytes / ready_count);
+                let (mut batches, mut expires) = (Vec::new(), Duration::MAX);
+                for (partition, leader, outlet) in ready() {
+                    let batch = outlet.batch(partition, limit_bytes);
+                    partitions.push((partition, leader, batch.first..batch.end(), batch.sequence));
+                    expires = expires.min(outlet.fresh_until(settings));
+                    batches.push(batch);
+                }
+                Request::Produce { batches, expires }
+            } else if read_is_due {
+                let looks = self.outlets.iter_mut().filter_map(|(&partition, outlet)| {
+                    let leader = outlet.leader().filter(|leader| leader.broker == broker)?;
+                    partitions.push((partition, leader, 0..0, Sequence::default()));
+                    Some(outlet.look(partition, leader))
+                });
+                Request::ReadEnds(looks.collect())
+            } else {
+                continue;
+            };
+            link.wrote_last = matches!(request, Request::Produce { .. });
+            link.under_way = Some(Sent { at: now, partitions });
+            self.outputs.push_back(Output::Send(broker, request));
+        }
+    }
+
+    fn recall(&mut self, now: Duration) {
+        for (&partition, outlet) in &mut self.outlets {
+            if let Need::Recall { first } = outlet.need(now, &self.settings) {
+                outlet.recalling();
+                self.outputs.push_back(Output::Recall { partition, first });
+            }
+        }
+    }
+
+    /// Frees what is safe elsewhere, and says what has changed.
+    fn report(&mut self) {
+        let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
+        for (&partition, outlet) in &mut self.outlets {
+            outlet.free(self.archived, partition.is_posted());
+            self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
+            self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
+            published.extend(outlet.newly_published(partition));
+            flushed.extend(outlet.newly_flushed().map(|count| (partition, count)));
+            waiting_bytes += outlet.unpublished_bytes();
+        }
+        self.outputs.extend((!published.is_empty()).then_some(Output::Published(published)));
+        self.outputs.extend((!flushed.is_empty()).then_some(Output::Flushed(flushed)));
+        let bound_bytes = self.settings.backlog_bytes / if self.backlogged { 2 } else { 1 };
+        if self.backlogged != (waiting_bytes > bound_bytes) {
+            self.backlogged = !self.backlogged;
+            self.outputs.push_back(Output::Backlog(self.backlogged));
+        }
+    }
+
+    /// A paused broker gives no error, so a slow answer also casts doubt on the leaders.
+    fn find_leaders_at(&self) -> Duration {
+        let is_lost = |outlet: &Outlet| outlet.leader().is_none();
+        if self.leaders_in_doubt || self.outlets.values().any(is_lost) {
+            return self.find_leaders_not_before;
+        }
+        let oldest = self.links.values().filter_map(|link| Some(link.under_way.as_ref()?.at)).min();
+        oldest.map_or(Duration::MAX, |sent_at| {
+            (sent_at + self.settings.find_leaders_interval).max(self.find_leaders_not_before)
+        })
+    }
+}
+
+/// The partition's outlet, unless its leader has changed, which voids whatever the old one says.
+fn led_by(
+    outlets: &mut BTreeMap<Partition, Outlet>,
+    partition: Partition,
+    leader: Leader,
+) -> Option<&mut Outlet> {
+    outlets.get_mut(&partition).filter(|outlet| outlet.leader() == Some(leader))
+}

@@ -1,0 +1,412 @@
+//! One results partition: the results in hand, and what is known about its end.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledgerline_protocol::{Epoch, Partition, Results};
+
+use crate::io::{Batch, Broker, Doubt, End, Hold, Leader, Look, Settings};
+use crate::survey::{Finding, Survey};
+use crate::{Mark, Marks, Published};
+
+/// The most that Kafka's framing adds to a record of a batch.
+const RECORD_OVERHEAD_BYTES: usize = 16;
+/// Losing a race moves the end, so even a second refusal at one end under one leader is wrong.
+const REFUSALS_TO_HOLD: u32 = 3;
+
+/// What an outlet could do now, apart from reading its end.
+#[derive(PartialEq, Eq)]
+pub(crate) enum Need {
+    Nothing,
+    Write,
+    Recall { first: u64 },
+}
+
+struct Kept {
+    results: Results,
+    arrived_at: Duration,
+    /// The bytes of all results that this outlet was given before these.
+    bytes_before: u64,
+}
+
+/// `mark` counts every batch that the partition's leader had appended by `since`.
+#[derive(Clone, Copy)]
+struct Sighting {
+    mark: Mark,
+    since: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Outlet {
+    /// How many results the engine has made.
+    made: u64,
+    made_bytes: u64,
+    /// The newest of them, without gaps.
+    kept: VecDeque<Kept>,
+    /// Older ones, back from a checkpoint.
+    recalled: Vec<Results>,
+    recalling: bool,
+    /// The count of a result that could not be recalled, and never can be.
+    collected: Option<u64>,
+    /// Whether unpublished results wait in checkpoints, and not in memory. That keeps one
+    /// partition's trouble from holding back the events of all others.
+    spilling: bool,
+
+    leading: bool,
+    /// Whether our hedge was needed, and no sibling has caught up since.
+    covering: bool,
+    /// The results under the high watermark, as last seen. It falls if Kafka loses a tail.
+    committed: u64,
+    /// The same according to siblings. It saves work, and is never written upon.
+    hinted: u64,
+
+    leader: Option<Leader>,
+    survey: Survey,
+    /// The end. Any error, and any new leader or connection, voids it.
+    end: Option<Sighting>,
+    /// An end of the leader's own log, and when that was asked for. Another writer can keep the
+    /// high watermark behind the log's end for ever, but not behind an earlier end.
+    awaited: Option<(u64, Duration)>,
+    /// When to read the end even if there is nothing to write.
+    check_at: Duration,
+    /// The earliest time to read the end for the sake of writing.
+    retry_at: Duration,
+    /// The end at which batches were last refused, and how many.
+    refusals: (u64, u32),
+
+    hold: Option<Hold>,
+
+    reported: Option<Published>,
+    reported_hold: Option<Hold>,
+    reported_foreign: u64,
+    /// A high watermark that counts as flushed once it has stood long enough under one leader.
+    aging: Option<Sighting>,
+    flushed: Option<u64>,
+    settled: Option<Mark>,
+}
+
+impl Outlet {
+    pub fn new(made: u64, settings: &Settings) -> Outlet {
+        let mut outlet = Outlet { made, ..Outlet::default() };
+        if !settings.may_find_unsealed {
+            outlet.survey.expect_seals();
+        }
+        outlet
+    }
+
+    pub fn leader(&self) -> Option<Leader> {
+        self.leader
+    }
+
+    pub fn is_on(&self, broker: Broker) -> bool {
+        self.leader.is_some_and(|leader| leader.broker == broker)
+    }
+
+    pub fn keep(&mut self, results: Results, leading: bool, now: Duration) {
+        if results.partition.is_posted() && results.first > self.made {
+            self.kept.clear();
+            self.made = results.first;
+        }
+        assert_eq!(results.first, self.made, "results of {:?} have a gap", results.partition);
+        let bytes_before = self.made_bytes;
+        self.made = results.end();
+        self.made_bytes += results.bytes() as u64;
+        self.leading = leading;
+        self.kept.push_back(Kept { results, arrived_at: now, bytes_before });
+    }
+
+    pub fn hint(&mut self, Published { count, mark, .. }: Published) {
+        self.hinted = self.hinted.max(count);
+        self.covering &= count < self.committed;
+        self.survey.offer(mark);
+    }
+
+    pub fn remember(&mut self, Marks { newest, settled }: Marks) {
+        self.reported_foreign = self.reported_foreign.max(newest.foreign_records());
+        self.survey.offer(newest);
+        self.settle(settled);
+    }
+
+    /// Takes an operator's word for the count.
+    pub fn release(&mut self, mark: Mark) {
+        self.survey.release(mark, self.hold.is_some());
+        (self.refusals, self.check_at) = ((0, 0), Duration::ZERO);
+    }
+
+    fn settle(&mut self, mark: Mark) {
+        self.settled = Some(mark);
+        self.survey.settle(mark);
+    }
+
+    pub fn follow(&mut self, leader: Leader) {
+        if self.leader.is_none_or(|known| leader.epoch > known.epoch) {
+            self.leader = Some(leader);
+            (self.end, self.awaited, self.aging, self.refusals) = (None, None, None, (0, 0));
+            (self.check_at, self.retry_at) = (Duration::ZERO, Duration::ZERO);
+        }
+    }
+
+    pub fn look(&mut self, partition: Partition, leader: Leader) -> Look {
+        Look {
+            partition,
+            leader,
+            from: self.survey.begin_read(),
+            wants_producer: self.hold.is_some(),
+        }
+    }
+
+    pub fn read(&mut self, end: &End, asked_at: Duration, now: Duration, settings: &Settings) {
+        self.check_at = now + settings.check_interval;
+        let doubt = match self.survey.read(end) {
+            Finding::Unfinished => {
+                (self.end, self.spilling, self.check_at) = (None, true, now);
+                return;
+            }
+            Finding::Unproven(doubt) => Some(doubt),
+            Finding::Counted(mark) if self.collected == Some(mark.count) => Some(Doubt::Collected),
+            Finding::Counted(mark) if self.refusals == (mark.count, REFUSALS_TO_HOLD) => {
+                Some(Doubt::Refused)
+            }
+            Finding::Counted(mark) => {
+                self.counted(mark, (end.appended, asked_at), now, settings);
+                None
+            }
+        };
+        let Some(doubt) = doubt else { return self.hold = None };
+        // A release needs the broker's sequence, which only the reads of a held partition ask for.
+        if self.hold.is_none() {
+            self.check_at = now;
+        }
+        self.hold_for(doubt, end);
+    }
+
+    fn counted(
+        &mut self,
+        mark: Mark,
+        log_end: (u64, Duration),
+        now: Duration,
+        settings: &Settings,
+    ) {
+        self.committed = mark.count;
+        let is_passed = |&(offset, _): &(u64, Duration)| offset <= mark.place.offset;
+        if let Some((_, since)) = Some(log_end).filter(is_passed).or(self.awaited.filter(is_passed))
+        {
+            (self.hinted, self.awaited) = (self.hinted.min(mark.count), Some(log_end));
+            self.survey.expect_seals();
+            self.sighted(Sighting { mark, since }, now, settings);
+        }
+        self.awaited.get_or_insert(log_end);
+        self.end.take_if(|end| (end.mark.count, end.mark.next) != (mark.count, mark.next));
+        self.retry_at = now + settings.retry_after * u32::from(!is_passed(&log_end));
+    }
+
+    fn hold_for(&mut self, doubt: Doubt, end: &End) {
+        let reached = self.survey.reached();
+        // Deleting records also hides whether an earlier leader lost some that were counted.
+        let counted_under = self.survey.proven().and_then(|mark| mark.place.leader_epoch);
+        let has_same_leader = counted_under == self.leader.map(|leader| leader.epoch);
+        let (least, most) = match doubt {
+            Doubt::Collected => (reached.count, self.made),
+            Doubt::Deleted if !has_same_leader => (0, reached.place.offset),
+            _ => (reached.count, reached.count + self.survey.unproven_records()),
+        };
+        let likely = match doubt {
+            Doubt::Deleted => end.producer.and_then(|next| self.survey.count_if_all_own(next)),
+            Doubt::Impersonated | Doubt::Refused => Some(reached.count),
+            Doubt::Damaged | Doubt::Collected => None,
+        };
+        let resume = Mark { next: end.producer.unwrap_or(reached.next), ..reached };
+        let most = most.min(self.made).max(least);
+        self.hold =
+            Some(Hold { doubt, resume, least, most, likely: likely.filter(|&it| it <= most) });
+        (self.end, self.spilling) = (None, true);
+    }
+
+    pub fn wrote(&mut self, mark: Mark, sent_at: Duration, now: Duration, settings: &Settings) {
+        self.covering = !self.leading && self.hinted < mark.count;
+        (self.committed, self.check_at) = (mark.count, now + settings.check_interval);
+        self.survey.resume_from(mark);
+        self.sighted(Sighting { mark, since: sent_at }, now, settings);
+    }
+
+    fn sighted(&mut self, end: Sighting, now: Duration, settings: &Settings) {
+        self.end = Some(end);
+        if self.settled.is_none() {
+            self.settle(end.mark);
+        }
+        let fresh = Sighting { since: now, ..end };
+        match self.aging.filter(|aging| aging.mark.count <= end.mark.count) {
+            Some(aging) if end.since < aging.since + settings.flushed_after => {}
+            Some(aging) => {
+                // Results that this replica has not made yet are no use to the checkpoints' collector.
+                (self.flushed, self.aging) = (Some(aging.mark.count.min(self.made)), Some(fresh));
+                self.settle(aging.mark);
+            }
+            None => self.aging = Some(fresh),
+        }
+    }
+
+    /// The broker has a batch with the sequence that was sent, and a read must say whose it is.
+    pub fn unconfirmed(&mut self, count: u64, now: Duration) {
+        self.covering = !self.leading && self.hinted < count;
+        (self.end, self.awaited, self.check_at) = (None, None, now);
+    }
+
+    /// Another batch under the ledger's producer id got there first, usually a sibling's.
+    pub fn refused(&mut self, count: u64, now: Duration, settings: &Settings) {
+        (self.end, self.awaited, self.covering) = (None, None, false);
+        self.retry_at = if self.leading { now } else { now + settings.hedge_after };
+        let earlier = if self.refusals.0 == count { self.refusals.1 } else { 0 };
+        self.refusals = (count, REFUSALS_TO_HOLD.min(earlier + 1));
+    }
+
+    pub fn failed(&mut self, now: Duration, settings: &Settings) {
+        (self.end, self.awaited, self.refusals) = (None, None, (0, 0));
+        self.retry_at = now + settings.retry_after;
+        self.check_at = now + settings.check_interval;
+    }
+
+    pub fn collected(&mut self, count: u64) {
+        (self.recalling, self.collected) = (false, Some(count));
+        (self.end, self.check_at) = (None, Duration::ZERO);
+    }
+
+    pub fn recalling(&mut self) {
+        self.recalling = true;
+    }
+
+    pub fn recalled(&mut self, results: Vec<Results>, now: Duration, settings: &Settings) {
+        self.recalling = false;
+        self.recalled = results;
+        if self.end.is_some_and(|end| self.in_hand_from(end.mark.count).next().is_none()) {
+            self.end = None;
+            self.retry_at = now + settings.find_leaders_interval;
+        }
+    }
+
+    /// How many results are published, as far as anybody has said.
+    fn published(&self) -> u64 {
+        self.committed.max(self.hinted)
+    }
+
+    /// The kept results from the one that contains `count`; none if that one is not kept.
+    fn kept_from(&self, count: u64) -> impl Iterator<Item = &Kept> {
+        let index = self.kept.partition_point(|kept| kept.results.end() <= count);
+        let contains = self.kept.get(index).is_some_and(|kept| kept.results.first <= count);
+        self.kept.range(if contains { index } else { self.kept.len() }..)
+    }
+
+    /// The same for recalled results, or else for kept ones.
+    fn in_hand_from(&self, count: u64) -> impl Iterator<Item = &Results> {
+        let later = &self.recalled[self.recalled.partition_point(|old| old.end() <= count)..];
+        let recalled =
+            if later.first().is_some_and(|old| old.first <= count) { later } else { &[] };
+        let kept = self.kept_from(count).filter(move |_| recalled.is_empty());
+        recalled.iter().chain(kept.map(|kept| &kept.results))
+    }
+
+    /// When the first unpublished result falls to this replica, if there is one.
+    fn due_at(&self, settings: &Settings) -> Option<Duration> {
+        let oldest = self.kept_from(self.published()).next();
+        let hedged = oldest.filter(|_| !self.leading && !self.covering);
+        let due_at = hedged.map_or(Duration::ZERO, |kept| kept.arrived_at + settings.hedge_after);
+        (self.published() < self.made && self.hold.is_none()).then_some(due_at)
+    }
+
+    /// The end, if it can be written upon until it goes stale. A hedge needs one that was asked
+    /// for after the sibling's time ran out, as the sibling has most often written by then.
+    fn usable_end(&self, settings: &Settings) -> Option<Sighting> {
+        let due_at = self.due_at(settings)?;
+        self.end.filter(|end| end.since >= due_at && end.mark.count >= self.hinted)
+    }
+
+    pub fn fresh_until(&self, settings: &Settings) -> Duration {
+        self.usable_end(settings).map_or(Duration::ZERO, |end| end.since + settings.fresh_for)
+    }
+
+    pub fn need(&self, now: Duration, settings: &Settings) -> Need {
+        match self.usable_end(settings).filter(|_| now < self.fresh_until(settings)) {
+            Some(end) if self.in_hand_from(end.mark.count).next().is_some() => Need::Write,
+            Some(end) if !self.recalling => Need::Recall { first: end.mark.count },
+            _ => Need::Nothing,
+        }
+    }
+
+    /// When the end should be read next.
+    pub fn read_at(&self, settings: &Settings) -> Duration {
+        let Some(due_at) = self.due_at(settings) else { return self.check_at };
+        self.check_at.min(due_at.max(self.retry_at).max(self.fresh_until(settings)))
+    }
+
+    /// The next results after the end. Call it only when the need is to write.
+    pub fn batch(&self, partition: Partition, limit_bytes: usize) -> Batch {
+        let Mark { count: first, next, .. } = self.end.expect("a write needs a known end").mark;
+        let mut batch = Batch { partition, first, count: 0, sequence: next, parts: Vec::new() };
+        let mut bytes = 0;
+        for results in self.in_hand_from(first) {
+            batch.parts.push(results.clone());
+            let whole_bytes = results.bytes() + results.count as usize * RECORD_OVERHEAD_BYTES;
+            if results.first >= first && bytes + whole_bytes <= limit_bytes {
+                batch.count += results.count as usize;
+                bytes += whole_bytes;
+                continue;
+            }
+            for (key, value) in results.iter().skip(first.saturating_sub(results.first) as usize) {
+                bytes += key.map_or(0, <[u8]>::len) + value.len() + RECORD_OVERHEAD_BYTES;
+                if bytes > limit_bytes && batch.count > 0 {
+                    return batch;
+                }
+                batch.count += 1;
+            }
+        }
+        batch
+    }
+
+    /// Lets go of results that could be recalled, if they are published or must wait for long.
+    /// Those of posted events never wait in memory for Kafka, as their clients do not wait either.
+    pub fn free(&mut self, archived: Epoch, is_posted: bool) {
+        let published = self.published();
+        let oldest = self.kept.front().map_or(self.made, |kept| kept.results.first);
+        self.spilling &= self.end.is_none() || published < oldest;
+        self.spilling |= is_posted;
+        let limit = if self.spilling { u64::MAX } else { published };
+        let is_safe =
+            |kept: &mut Kept| kept.results.epoch <= archived && kept.results.end() <= limit;
+        while self.kept.pop_front_if(is_safe).is_some() {}
+        if self.recalled.last().is_some_and(|last| last.end() <= published) {
+            self.recalled = Vec::new();
+        }
+    }
+
+    /// The bytes that only publishing can free. The engine bounds those that a checkpoint frees.
+    pub fn unpublished_bytes(&self) -> u64 {
+        let index = self.kept.partition_point(|kept| kept.results.end() <= self.published());
+        let oldest = self.kept.get(index).filter(|_| !self.spilling);
+        oldest.map_or(0, |kept| self.made_bytes - kept.bytes_before)
+    }
+
+    pub fn marks(&self) -> Option<Marks> {
+        let newest = self.survey.proven()?;
+        Some(Marks { newest, settled: self.settled.unwrap_or(newest) })
+    }
+
+    pub fn newly_published(&mut self, partition: Partition) -> Option<Published> {
+        let (count, mark) = (self.committed.min(self.made), self.survey.proven()?);
+        let published = Published { partition, count: count.min(mark.count), mark };
+        (self.reported.replace(published) != Some(published)).then_some(published)
+    }
+
+    pub fn newly_foreign(&mut self) -> Option<Mark> {
+        let mark = self.survey.proven()?;
+        let before = std::mem::replace(&mut self.reported_foreign, mark.foreign_records());
+        (self.reported_foreign > before).then_some(mark)
+    }
+
+    pub fn newly_held(&mut self) -> Option<Option<Hold>> {
+        (std::mem::replace(&mut self.reported_hold, self.hold) != self.hold).then_some(self.hold)
+    }
+
+    pub fn newly_flushed(&mut self) -> Option<u64> {
+        self.flushed.take()
+    }
+}

@@ -51,12 +51,12 @@ def leave_unfinished_uploads(cluster, _clients):
     """S3Proxy lists what it was killed in the middle of as NAME-UUID. All nodes later restore past such names."""
     store = cluster.every("s3")
     cluster.strike(store)
-    archive, epoch = Path(store[0]["dir"], "data/ledgerline/ledger"), newest_checkpoint(cluster)
+    checkpoint_store, epoch = Path(store[0]["dir"], "data/ledgerline/ledger"), newest_checkpoint(cluster)
     # Bases at the newest checkpoint would stand in for every layer that is needed.
     bases = {name[20:] for name in objects(cluster, "layers/*_base_*.json")}
     for name in [f"manifests/{epoch + 1:020}.json", *(f"layers/{epoch:020}{base}" for base in sorted(bases))]:
         content = cluster.random.choice((b"", b'{"version":1,"checksum":1'))
-        (archive / f"{name}-{uuid.UUID(bytes=cluster.random.randbytes(16), version=4)}").write_bytes(content)
+        (checkpoint_store / f"{name}-{uuid.UUID(bytes=cluster.random.randbytes(16), version=4)}").write_bytes(content)
     for count in (0, 4):
         await_checkpoints(cluster, count)
         if stopped := cluster.died_unasked():

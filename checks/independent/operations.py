@@ -33,7 +33,7 @@ def resize(cluster, _clients):
 
 
 def interrupt_resize(cluster, _clients):
-    """Kills the command and every old node, at some point of the change. `local up` must finish it."""
+    """Kills the command and every old node, at some point of the reconfiguration. `local up` must finish it."""
     shards, replicas = another_layout(cluster)
     flags = ["--dir", cluster.folder, "--shards", str(shards), "--replicas", str(replicas)]
     with subprocess.Popen([cluster.binary, "local", "resize", *flags], stdout=subprocess.DEVNULL) as command:
@@ -70,11 +70,11 @@ def forge_result(cluster, clients):
 
 
 def copy_ledger(cluster, clients):
-    """A ledger made from this one's store must start as the serial run at the epoch that `init` names."""
+    """A ledger made from this one's checkpoint store must start as the serial run at the epoch that `init` names."""
     name = f"copy{cluster.random.randrange(10**9)}"
     config = cluster.folder.parent / f"{name}.toml"
     config.write_text(
-        f"[store]\nurl = '{name}'\n[kafka]\nbrokers = {cluster.brokers.split(',')}\ntopic_prefix = '{name}.'\n"
+        f"[checkpoints]\nurl = '{name}'\n[kafka]\nbrokers = {cluster.brokers.split(',')}\ntopic_prefix = '{name}.'\n"
         f"[[nodes]]\nname = 'only'\nshard = 0\ndir = '{name}-node'\nmesh = 'localhost:1'\nhttp = 'localhost:2'\n"
     )
     listed = cluster.command("checkpoints", "--store", cluster.config, "--json")
@@ -88,7 +88,7 @@ def copy_ledger(cluster, clients):
 
 
 def write_bases(cluster, _clients):
-    """Every shard writes new bases while the archive is tidied. Then all nodes have to restore from what is left."""
+    """Every shard writes new bases while garbage is collected. Then all nodes have to restore from what is left."""
     for node in one_of_each_shard(cluster):
         status, body = request(node["http"], "POST", "/v1/bases")
         if status not in range(200, 300):

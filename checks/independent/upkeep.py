@@ -1,4 +1,4 @@
-"""What a healthy ledger does to its archive and its order log, and what `local down` leaves."""
+"""What a healthy ledger does to its checkpoint store and its order log, and what `local down` leaves."""
 
 import json
 import re
@@ -19,8 +19,8 @@ ENTRIES_BASE = re.compile(r"(\d+)_base_(\d+-\d+)_4_\w+\.json")
 
 
 def objects(cluster, pattern):
-    archive = Path(cluster.every("s3")[0]["dir"], "data/ledgerline/ledger")
-    return {path.name for path in archive.glob(pattern)}
+    checkpoint_store = Path(cluster.every("s3")[0]["dir"], "data/ledgerline/ledger")
+    return {path.name for path in checkpoint_store.glob(pattern)}
 
 
 def newest_checkpoint(cluster):
@@ -33,7 +33,7 @@ def lane_offsets(cluster, which):
     return {place.partition: answer.result().offset for place, answer in answers.items()}
 
 
-def expect_tidying(cluster, _clients):
+def expect_garbage_collection(cluster, _clients):
     """The manifests, the rows of deltas and the order log that exist now must all go, as checkpoints follow."""
 
     def passing():
@@ -83,4 +83,4 @@ def down_twice(cluster, _clients):
             raise RuntimeError(f"after `local down`, {len(listed)} processes are listed, and {left} run or have a pid")
 
 
-UPKEEP = {"tidying": expect_tidying, "bases-at-once": expect_bases, "down-twice": down_twice}
+UPKEEP = {"garbage-collection": expect_garbage_collection, "bases-at-once": expect_bases, "down-twice": down_twice}

@@ -117,13 +117,13 @@ tests:
 
   - interval: 1m
     input_series:
-      - series: ledgerline_holding{job="ledgerline",instance="a"}
+      - series: ledgerline_backpressure{job="ledgerline",instance="a"}
         values: 0+0x5 1x30
     promql_expr_test:
       - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
-        exp_samples: [{ labels: '{alertname="LedgerlineHoldingEvents"}', value: 1 }]
+        exp_samples: [{ labels: '{alertname="LedgerlineBackpressure"}', value: 1 }]
 
   - interval: 1m
     input_series:

@@ -90,8 +90,8 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has seen no checkpoint complete for 5 minutes." }
 
-      - alert: LedgerlineHoldingEvents
-        expr: max by (job) (ledgerline_holding) == 1
+      - alert: LedgerlineBackpressure
+        expr: max by (job) (ledgerline_backpressure) == 1
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "New events are held back." }

@@ -4,7 +4,7 @@
 print_config() {
   local index
   for index in "${!stores[@]}"; do
-    if ((index == 0)); then echo '[store]'; else echo '[[store.more]]'; fi
+    if ((index == 0)); then echo '[checkpoints]'; else echo '[[checkpoints.more]]'; fi
     printf 'url = "s3://ledgerline/ledger"\nendpoint = "http://%s"\n' "${stores[index]}:$s3_port"
     echo 'anonymous = true'
   done

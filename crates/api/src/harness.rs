@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde_json::Value;
 
 use crate::erased::{
-    Cell, Declaration, Effects, LedgerTime, Payload, RowError, Slots, TableSchema, table_of,
+    Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, Slots, TableSchema, table_of,
 };
 use crate::{Application, Record, Table, stored};
 
@@ -43,12 +43,12 @@ impl Harness {
     /// Runs one event and returns its result, which lacks only `offset`, `epoch` and `position`.
     #[track_caller]
     pub fn send(&mut self, stream: &str, event: impl AsRef<[u8]>) -> Value {
-        self.send_payload(stream, Payload::Value(event.as_ref()))
+        self.send_payload(stream, EventPayload::Value(event.as_ref()))
     }
 
     /// Like [`send`](Self::send), for any record that a source may hold.
     #[track_caller]
-    pub fn send_payload(&mut self, stream: &str, event: Payload) -> Value {
+    pub fn send_payload(&mut self, stream: &str, event: EventPayload) -> Value {
         let Self { application, rows, declaration, effects, .. } = self;
         let mut writes = Vec::new();
         let Some(stream) = application.stream_named(stream) else {

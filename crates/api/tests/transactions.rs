@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use ledgerline_api::erased::{
-    Declaration, Effects, MAX_EVENT_BYTES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_KEYS, MAX_RESULT_BYTES,
-    MAX_ROW_BYTES, Payload, StreamId,
+    Declaration, Effects, EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_KEYS,
+    MAX_RESULT_BYTES, MAX_ROW_BYTES, StreamId,
 };
 use ledgerline_api::{Application, Event, Harness, Keys, Rejection, Table, Transaction};
 use proptest::prelude::*;
@@ -175,7 +175,7 @@ fn a_key_declared_twice_is_one_row_in_first_declared_order() {
     let script =
         json!({"read": [[0, "b"], [0, "a"], [0, "b"]], "write": [[0, "a"], [1, "a"]]}).to_string();
     let mut declaration = Declaration::default();
-    application().declare(StreamId(0), Payload::Value(script.as_bytes()), &mut declaration);
+    application().declare(StreamId(0), EventPayload::Value(script.as_bytes()), &mut declaration);
     let keys = declaration.keys().map(|(key, writes)| (key[0], key[key.len() - 1], writes));
     assert_eq!(Vec::from_iter(keys), [(0, b'b', false), (0, b'a', true), (1, b'a', true)]);
 }
@@ -240,9 +240,9 @@ fn anything_oversized_rejects_its_event_and_leaves_nothing() {
 #[test]
 fn a_record_without_a_usable_value_is_rejected() {
     let mut ledger = Harness::new(application());
-    assert_eq!(ledger.send_payload("scripts", Payload::Null)["reason"], "malformed");
+    assert_eq!(ledger.send_payload("scripts", EventPayload::Null)["reason"], "malformed");
     assert_eq!(
-        ledger.send_payload("scripts", Payload::Oversized { bytes: 1 << 30 })["reason"],
+        ledger.send_payload("scripts", EventPayload::Oversized { bytes: 1 << 30 })["reason"],
         "too_large"
     );
     // The error quotes the value, which must not make the result huge.

@@ -1,6 +1,6 @@
 //! What a later version of an application may change, and how it reads the earlier one's rows.
 
-use ledgerline_api::erased::{Declaration, Effects, Payload, StreamId};
+use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId};
 use ledgerline_api::{Application, ApplicationBuilder, Event, Keys, Record, Rejection};
 use ledgerline_api::{Table, Transaction};
 use serde::{Deserialize, Serialize};
@@ -62,7 +62,7 @@ fn an_older_row_gets_the_defaults_of_added_columns_in_transactions_and_exports()
     assert_eq!(String::from_utf8(json).unwrap(), format!(r#"{{"id":5,{columns}}}"#));
 
     let (mut declaration, mut effects) = (Declaration::default(), Effects::default());
-    second.declare(StreamId(0), Payload::Value(b"5"), &mut declaration);
+    second.declare(StreamId(0), EventPayload::Value(b"5"), &mut declaration);
     second.apply(StreamId(0), declaration.packed(), 1, &|_| Some(&row), &mut effects);
     assert_eq!(effects.outcome(), format!(r#""status":"applied",{columns}"#).as_bytes());
 

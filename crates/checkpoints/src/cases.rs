@@ -11,7 +11,7 @@ use ledgerline_engine::{CallId, Epoch};
 use serde::{Deserialize, Serialize};
 
 use super::layer::LayerName;
-use super::{Archive, ArchiveError, BUILDS, PARTS, POISON, Result, document};
+use super::{BUILDS, CheckpointStore, CheckpointStoreError, PARTS, POISON, Result, document};
 
 /// One attempt to reject an event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +55,7 @@ fn build_path(node: &str) -> String {
     format!("{BUILDS}/{node}.json")
 }
 
-impl Archive {
+impl CheckpointStore {
     /// Every case, oldest first. Those of `known` that have ended are not read again.
     pub async fn cases(&self, known: &[Case]) -> Result<Vec<Case>> {
         let mut cases: Vec<_> = known.iter().copied().filter(|it| it.finding.is_some()).collect();
@@ -79,7 +79,7 @@ impl Archive {
         let (path, case) = (case_path(cases.len(), "case"), document::encode(&call));
         if self.objects.create(&path, case.clone()).await? != case {
             let problem = "another event is being judged at this moment; try again afterwards";
-            return Err(ArchiveError::Refused(problem.into()));
+            return Err(CheckpointStoreError::Refused(problem.into()));
         }
         Ok(cases.len())
     }

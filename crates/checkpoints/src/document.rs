@@ -1,4 +1,5 @@
-//! Everything in the archive but rows and results is JSON, wrapped with a version and a checksum.
+//! Everything in the checkpoint store but rows and results is JSON, wrapped with a version and a
+//! checksum.
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -7,7 +8,7 @@ use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Objects;
-use super::{ArchiveError, Result};
+use super::{CheckpointStoreError, Result};
 
 const VERSION: u32 = 1;
 
@@ -31,7 +32,7 @@ impl Objects {
         let Envelope { version, checksum, content } =
             serde_json::from_slice(bytes).map_err(|error| self.corrupt(path, error))?;
         if version != VERSION {
-            return Err(ArchiveError::Refused(format!(
+            return Err(CheckpointStoreError::Refused(format!(
                 "{} is in format {version}, but this binary reads format {VERSION}; \
                  run the binary that wrote it",
                 self.locate(path)

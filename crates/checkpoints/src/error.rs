@@ -1,32 +1,34 @@
-//! What can go wrong in the archive, grouped by what the caller should do about it.
+//! What can go wrong in the checkpoint store, grouped by what the caller should do about it.
 
 use ledgerline_engine::{Epoch, ShardId};
 
-/// The result of an archive operation.
-pub type Result<T, E = ArchiveError> = std::result::Result<T, E>;
+/// The result of a checkpoint store operation.
+pub type Result<T, E = CheckpointStoreError> = std::result::Result<T, E>;
 
-/// A failed archive operation. Every operation is safe to repeat.
+/// A failed checkpoint store operation. Every operation is safe to repeat.
 #[derive(Debug, thiserror::Error)]
-pub enum ArchiveError {
-    /// The store is down, slow, full or refuses us. Wait, and try again.
-    #[error("cannot {action} {object}: {reason}; check that the archive is reachable and has room")]
+pub enum CheckpointStoreError {
+    /// The checkpoint store is down, slow, full or refuses us. Wait, and try again.
+    #[error(
+        "cannot {action} {object}: {reason}; check that the checkpoint store is reachable and has room"
+    )]
     Unavailable {
         /// What was being done.
         action: &'static str,
         /// The object or folder.
         object: String,
-        /// What the store said.
+        /// What the checkpoint store said.
         reason: String,
     },
     /// Something is not there, most likely because it was collected. Start again from the newest
-    /// checkpoint; if that is the one that fails, the store has lost data.
+    /// checkpoint; if that is the one that fails, the checkpoint store has lost data.
     #[error("{what} is missing; unless it was just collected, restore it from a backup")]
     Missing {
         /// The object, or the rows that no object holds.
         what: String,
     },
     /// An object is not what was written. Trying again does not help.
-    #[error("{object} is corrupt: {problem}; restore it from a backup of the archive")]
+    #[error("{object} is corrupt: {problem}; restore it from a backup of the checkpoint store")]
     Corrupt {
         /// The object.
         object: String,
@@ -48,12 +50,12 @@ pub enum ArchiveError {
         /// What differs.
         what: &'static str,
     },
-    /// The store cannot be used as asked until an operator acts.
+    /// The checkpoint store cannot be used as asked until an operator acts.
     #[error("{0}")]
     Refused(String),
 }
 
-impl ArchiveError {
+impl CheckpointStoreError {
     /// Whether the same call may succeed after a wait.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable { .. })

@@ -7,8 +7,8 @@
 //! - Files with no index go only once their writer cannot make them count: a better layer exists,
 //!   or the collector has itself created their index, empty.
 //!
-//! Time decides only when to stop waiting for a reader or a writer. It is the store's own, as of
-//! the newest manifest.
+//! Time decides only when to stop waiting for a reader or a writer. It is the checkpoint store's
+//! own, as of the newest manifest.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -22,9 +22,9 @@ use super::layer::{Catalog, LayerName, ROWS, parse_slots};
 use super::manifest::manifest_path;
 use super::objects::Listed;
 use super::pin::Pin;
-use super::{Archive, DATA, LAYERS, MANIFESTS, Manifest, PARTS, PINS, Result};
+use super::{CheckpointStore, DATA, LAYERS, MANIFESTS, Manifest, PARTS, PINS, Result};
 
-/// How much the archive keeps.
+/// How much the checkpoint store keeps.
 #[derive(Clone, Copy, Debug)]
 pub struct Retention {
     /// How many of the newest checkpoints can be restored; at least one is.
@@ -39,7 +39,7 @@ impl Default for Retention {
     }
 }
 
-/// What a call to [`Archive::collect_garbage`] did.
+/// What a call to [`CheckpointStore::collect_garbage`] did.
 #[derive(Clone, Debug)]
 pub struct Collected {
     /// The oldest checkpoint that is kept. Nothing needs the order log before it.
@@ -50,7 +50,7 @@ pub struct Collected {
     pub bytes: u64,
 }
 
-/// One collection's view of the store.
+/// One collection's view of the checkpoint store.
 struct Survey {
     oldest: Manifest,
     /// No checkpoint before this one is needed.
@@ -59,11 +59,12 @@ struct Survey {
     stale_before: SystemTime,
 }
 
-impl Archive {
+impl CheckpointStore {
     /// Collects a shard's share of the garbage. Any replica may call it at any time.
     pub async fn collect_garbage(&self, shard: ShardId, retention: Retention) -> Result<Collected> {
         let survey = self.retire_checkpoints(retention).await?;
-        // Just after a change, the slots are still shared out as in the era before.
+        // Just after a reconfiguration, the slots are still shared out as in the configuration
+        // before.
         let layout = &survey.oldest.layout;
         let slots = if shard.0 < layout.shards { layout.slots_of(shard) } else { 0..0 };
         let folders = self.data_folders(&slots).await?;
@@ -77,7 +78,7 @@ impl Archive {
             }
         }
         let mut catalog = self.objects.catalog(&(slots.start..u16::MAX)).await?;
-        if survey.oldest.era > 0 {
+        if survey.oldest.configuration > 0 {
             let mut parts = catalog.layers.iter().filter(|name| name.table.is_none());
             let has_inherited =
                 parts.any(|it| slots.contains(&it.slots.start) && it.slots != slots);

@@ -16,10 +16,12 @@ use super::manifest::manifest_path;
 use super::objects::REQUESTS_AT_ONCE;
 use super::row_file::RowFile;
 use super::{
-    Archive, ArchiveError, GENESIS, IDENTITY, Manifest, PARTS, Result, StagedTable, document,
+    CheckpointStore, CheckpointStoreError, GENESIS, IDENTITY, Manifest, PARTS, Result, StagedTable,
+    document,
 };
 
-/// Epoch 0's bases: written to the store, and waiting for [`Archive::create_ledger`].
+/// Epoch 0's bases: written to the checkpoint store, and waiting for
+/// [`CheckpointStore::create_ledger`].
 #[derive(Debug)]
 pub struct StartingTables {
     layout: Layout,
@@ -88,8 +90,9 @@ impl StartingTables {
     }
 }
 
-impl Archive {
-    /// The ledger's identity in its first era, or `None` if the store holds no ledger.
+impl CheckpointStore {
+    /// The ledger's identity in its first configuration, or `None` if the checkpoint store holds no
+    /// ledger.
     pub async fn identity(&self) -> Result<Option<Identity>> {
         let root: Option<Root> = self.objects.find(IDENTITY).await?;
         if root.is_none() && !self.checkpoints().await?.is_empty() {
@@ -101,7 +104,8 @@ impl Archive {
         Ok(root.map(|root| root.identity))
     }
 
-    /// Makes the starting tables epoch 0 of a new ledger. Refuses if the store holds one already.
+    /// Makes the starting tables epoch 0 of a new ledger. Refuses if the checkpoint store holds one
+    /// already.
     pub async fn create_ledger(
         &self,
         identity: &Identity,
@@ -115,7 +119,7 @@ impl Archive {
         let manifest = Manifest {
             lineage: Default::default(),
             checkpoint,
-            era: 0,
+            configuration: 0,
             layout: layout.clone(),
             tables: tables.clone(),
             expiring: expiring.clone(),
@@ -135,13 +139,15 @@ impl Archive {
     }
 
     /// The error for an attempt to create a second ledger here.
-    pub fn already_holds_a_ledger(&self) -> ArchiveError {
+    pub fn already_holds_a_ledger(&self) -> CheckpointStoreError {
         let url = self.url();
-        ArchiveError::Refused(format!("{url} already holds a ledger; name an empty store"))
+        CheckpointStoreError::Refused(format!(
+            "{url} already holds a ledger; name an empty checkpoint store"
+        ))
     }
 
-    pub(super) fn holds_no_ledger(&self) -> ArchiveError {
-        ArchiveError::Refused(format!("{} holds no ledger; run `init` first", self.url()))
+    pub(super) fn holds_no_ledger(&self) -> CheckpointStoreError {
+        CheckpointStoreError::Refused(format!("{} holds no ledger; run `init` first", self.url()))
     }
 
     /// Writes epoch 0's indexes and manifest, which follow from the identity. Anyone may.

@@ -14,7 +14,7 @@ use super::layer::LayerName;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::part::PartRecord;
 use super::uploads::Uploads;
-use super::{Archive, PARTS, Result};
+use super::{CheckpointStore, PARTS, Result};
 
 const FILE_BYTES: usize = 4 << 20;
 const FILES_AT_ONCE: usize = 4;
@@ -28,11 +28,11 @@ pub(super) struct KeysFile {
     checksum: u64,
 }
 
-impl Archive {
+impl CheckpointStore {
     /// Every key that `shard`'s lanes remember at a complete checkpoint.
     ///
-    /// Fails with [`super::ArchiveError::Missing`] if any of them is gone, as it may be once the
-    /// checkpoint is no longer kept.
+    /// Fails with [`super::CheckpointStoreError::Missing`] if any of them is gone, as it may be
+    /// once the checkpoint is no longer kept.
     pub async fn keys_at(
         &self,
         checkpoint: &Checkpoint,
@@ -44,7 +44,7 @@ impl Archive {
         else {
             return Ok(keys);
         };
-        // After a change of the layout, any shard's part may hold some of these lanes' keys.
+        // After a reconfiguration, any shard's part may hold some of these lanes' keys.
         let listed = self.objects.list(PARTS).await?;
         let mut names: Vec<_> =
             listed.iter().filter_map(|it| LayerName::parse(it.stem())).collect();

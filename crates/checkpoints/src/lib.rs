@@ -1,4 +1,5 @@
-//! The archive: everything that a ledger keeps in the object store, a folder or an S3 bucket.
+//! The checkpoint store: everything that a ledger keeps in the object store, a folder or an S3
+//! bucket.
 //!
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
@@ -12,26 +13,26 @@
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
-//! eras/          each proposed change of the layout or version, and its verdict
+//! eras/          each proposed reconfiguration, and its verdict
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
 //! marks/         one per lane: how many results each partition holds, and before which offset
-//! released/      after a change: how many results each home no longer needs
+//! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
 //! builds/        which executable each node runs
 //! ```
 //!
 //! No node is in charge. Objects never change, a small document written last makes files count,
 //! and any node may do any job, even late or twice. A checkpoint's path is
-//! [`Archive::upload_part`], then in time [`Archive::merge_layers`] and
-//! [`Archive::collect_garbage`]. The way back is [`Archive::newest_manifest`], [`Archive::plan`]
-//! and [`Archive::read`].
+//! [`CheckpointStore::upload_part`], then in time [`CheckpointStore::merge_layers`] and
+//! [`CheckpointStore::collect_garbage`]. The way back is [`CheckpointStore::newest_manifest`],
+//! [`CheckpointStore::plan`] and [`CheckpointStore::read`].
 
 mod cases;
 mod columns;
+mod configurations;
 mod delta;
 mod document;
-mod eras;
 mod error;
 mod folder;
 mod garbage;
@@ -60,16 +61,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use ledgerline_config::StoreConfig;
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_engine::{LaneId, Partition};
 use ledgerline_support::Pace;
 use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};
+pub use self::configurations::{Proposal, Verdict};
 pub use self::delta::Delta;
 pub use self::delta::SlotSorter;
-pub use self::eras::{Proposal, Verdict};
-pub use self::error::{ArchiveError, Result};
+pub use self::error::{CheckpointStoreError, Result};
 pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
 use self::layer::LayerName;
@@ -99,7 +100,7 @@ const LAYERS: &str = "layers";
 const DATA: &str = "data";
 const PINS: &str = "pins";
 const STAGED: &str = "staged";
-const ERAS: &str = "eras";
+const CONFIGURATIONS: &str = "eras";
 const RELEASED: &str = "released";
 const POISON: &str = "poison";
 const BUILDS: &str = "builds";
@@ -108,7 +109,7 @@ const GENESIS: &str = "genesis";
 
 /// A ledger's place in an object store. Cloning is cheap, and it works under any async runtime.
 #[derive(Clone)]
-pub struct Archive {
+pub struct CheckpointStore {
     objects: Objects,
     /// How many of each partition's results may be collected.
     released: Arc<Mutex<BTreeMap<Partition, u64>>>,
@@ -124,20 +125,21 @@ pub struct Archive {
     pace: Pace,
 }
 
-impl Archive {
-    /// Opens the store, without making a request. A missing folder is created.
-    pub fn open(config: &StoreConfig) -> Result<Self> {
+impl CheckpointStore {
+    /// Opens the checkpoint store, without making a request. A missing folder is created.
+    pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
         let (released, awaited, marks, bases_asked, late_shard, pace) = Default::default();
         Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, pace })
     }
 
-    /// This archive, slowed so that [`Archive::upload_part`] keeps a pace. A result counts as a row.
+    /// This checkpoint store, slowed so that [`CheckpointStore::upload_part`] keeps a pace. A
+    /// result counts as a row.
     pub fn paced(&self, pace: Pace) -> Self {
         Self { pace, ..self.clone() }
     }
 
-    /// Where the store is, for messages.
+    /// Where it is, for messages.
     pub fn url(&self) -> &str {
         self.objects.url()
     }
@@ -155,10 +157,10 @@ impl Archive {
         self.check_not_halted().await
     }
 
-    /// Fails with [`ArchiveError::Refused`] if the ledger is halted.
+    /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
     pub async fn check_not_halted(&self) -> Result<()> {
         let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
-        Err(ArchiveError::Refused(format!(
+        Err(CheckpointStoreError::Refused(format!(
             "the ledger is halted: {}\nOnce the cause is fixed, delete {} and start the nodes",
             String::from_utf8_lossy(&reason).trim_end(),
             self.objects.locate(HALTED),
@@ -171,7 +173,7 @@ pub async fn patiently<T, F: Future<Output = Result<T>>>(ask: impl Fn() -> F) ->
     loop {
         match ask().await {
             Err(error) if error.is_retryable() => {
-                tracing::warn!("waiting for the archive: {error}")
+                tracing::warn!("waiting for the checkpoint store: {error}")
             }
             answer => return Ok(answer?),
         }

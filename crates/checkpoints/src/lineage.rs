@@ -1,8 +1,8 @@
 //! Tells a checkpoint of this history from one of an abandoned history.
 //!
-//! An archive that is put back from a backup goes on to reuse epochs for other events, so a disk
-//! from before can look merely old. Each checkpoint therefore has a digest that covers its parts
-//! and the digest before it, and a manifest remembers those of its recent ancestors.
+//! A checkpoint store that is put back from a backup goes on to reuse epochs for other events, so a
+//! disk from before can look merely old. Each checkpoint therefore has a digest that covers its
+//! parts and the digest before it, and a manifest remembers those of its recent ancestors.
 
 use ledgerline_engine::Epoch;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,5 @@
-//! A store may have several *locations*, each a folder or a prefix in a bucket, to share the load.
+//! A checkpoint store may have several *locations*, each a folder or a prefix in a bucket, to share
+//! the load.
 //!
 //! A row or results file lies in the location that a hash of its path picks. Every document lies in
 //! the first, so conditional writes and listings are as they would be with one. The hash depends on
@@ -8,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_config::StoreConfig;
+use ledgerline_config::CheckpointsConfig;
 use object_store::aws::AmazonS3Builder;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
@@ -16,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Objects;
 use super::uploads::SpreadingConnector;
-use super::{ArchiveError, DATA, IDENTITY, Result, folder};
+use super::{CheckpointStoreError, DATA, IDENTITY, Result, folder};
 
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -32,7 +33,7 @@ pub(super) struct Location {
 }
 
 impl Location {
-    pub fn open(config: &StoreConfig) -> Result<Self> {
+    pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let url = config.url.trim_end_matches('/');
         let opened = match url.split_once("://") {
             Some(("s3", location)) => open_s3(config, location).map(|store| (store, None)),
@@ -40,7 +41,9 @@ impl Location {
             None => folder::open(url.as_ref()).map(|store| (store, Some(url.into()))),
         };
         let (store, folder) = opened.map_err(|error| {
-            ArchiveError::Refused(format!("cannot open the store {url}: {error:#}"))
+            CheckpointStoreError::Refused(format!(
+                "cannot open the checkpoint store {url}: {error:#}"
+            ))
         })?;
         Ok(Self { store, url: url.into(), folder, endpoint: config.endpoint.clone() })
     }
@@ -55,8 +58,12 @@ impl Location {
         action: &'static str,
         path: &str,
         why: impl ToString,
-    ) -> ArchiveError {
-        ArchiveError::Unavailable { action, object: self.locate(path), reason: why.to_string() }
+    ) -> CheckpointStoreError {
+        CheckpointStoreError::Unavailable {
+            action,
+            object: self.locate(path),
+            reason: why.to_string(),
+        }
     }
 }
 
@@ -79,7 +86,7 @@ impl Objects {
             if location.get(IDENTITY).await?.is_some()
                 || location.create(MARK, mark.clone().into()).await? != mark
             {
-                return Err(ArchiveError::Refused(format!(
+                return Err(CheckpointStoreError::Refused(format!(
                     "{} is listed twice, or is another ledger's; name an empty location",
                     location.locate("")
                 )));
@@ -91,14 +98,17 @@ impl Objects {
     /// Refuses any other locations than the `count` that were claimed.
     pub async fn check_locations(&self, attempt: u64, count: usize) -> Result<()> {
         let refuse = |problem: String| {
-            Err(ArchiveError::Refused(format!(
-                "{problem}; list the same [[store.more]] in the same order as when the ledger at \
+            Err(CheckpointStoreError::Refused(format!(
+                "{problem}; list the same [[checkpoints.more]] in the same order as when the ledger at \
                  {} was created",
                 self.url()
             )))
         };
         if self.apart().len() != count {
-            return refuse(format!("the store has {count} locations, not {}", self.apart().len()));
+            return refuse(format!(
+                "the checkpoint store has {count} locations, not {}",
+                self.apart().len()
+            ));
         }
         for (index, location) in self.apart().enumerate().skip(1) {
             if location.get(MARK).await?.is_none_or(|mark| mark != self.mark(attempt, index)) {
@@ -113,7 +123,7 @@ impl Objects {
     }
 }
 
-fn open_s3(config: &StoreConfig, location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
+fn open_s3(config: &CheckpointsConfig, location: &str) -> anyhow::Result<Arc<dyn ObjectStore>> {
     use object_store::ClientConfigKey::{ConnectTimeout, NoSystemCertificates, Timeout};
     use object_store::aws::AmazonS3ConfigKey::Client;
 

@@ -4,15 +4,16 @@ use ledgerline_api::erased::TableId;
 use ledgerline_engine::{Checkpoint, Epoch, LaneState, Layout};
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, ArchiveError, Lineage, MANIFESTS, Result};
+use super::{CheckpointStore, CheckpointStoreError, Lineage, MANIFESTS, Result};
 
 /// A complete checkpoint: all that is needed to resume from it, or to find its rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// The epoch, and where every lane stood.
     pub checkpoint: Checkpoint,
-    /// The number of the era that the epochs after it belong to.
-    pub era: u32,
+    /// The number of the configuration that the epochs after it belong to.
+    #[serde(rename = "era")]
+    pub configuration: u32,
     /// The ledger's shape from this checkpoint on.
     pub layout: Layout,
     /// The tables' names, by id.
@@ -36,7 +37,7 @@ pub(super) fn manifest_path(epoch: Epoch) -> String {
     format!("{MANIFESTS}/{:020}.json", epoch.0)
 }
 
-impl Archive {
+impl CheckpointStore {
     /// The complete checkpoints that are kept, oldest first. It takes one request.
     pub async fn checkpoints(&self) -> Result<Vec<Epoch>> {
         let manifests = self.objects.list(MANIFESTS).await?;
@@ -51,7 +52,7 @@ impl Archive {
                 return self.finish_creating().await;
             };
             match self.manifest(newest).await {
-                Err(ArchiveError::Missing { .. }) if collected < Some(newest) => {
+                Err(CheckpointStoreError::Missing { .. }) if collected < Some(newest) => {
                     collected = Some(newest);
                 }
                 found => return found,
@@ -59,7 +60,7 @@ impl Archive {
         }
     }
 
-    /// One checkpoint. It is [`ArchiveError::Missing`] if it is incomplete or collected.
+    /// One checkpoint. It is [`CheckpointStoreError::Missing`] if it is incomplete or collected.
     pub async fn manifest(&self, epoch: Epoch) -> Result<Manifest> {
         let path = manifest_path(epoch);
         let manifest: Manifest = self.objects.read(&path).await?;

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use ledgerline_engine::{LaneId, Partition};
 use ledgerline_publisher::Marks;
 
-use super::{Archive, MARKS, Result, document};
+use super::{CheckpointStore, MARKS, Result, document};
 
 /// One lane's document as this node would write it.
 #[derive(Default)]
@@ -22,7 +22,7 @@ pub(super) struct LaneMarks {
     saved_changes: u64,
 }
 
-impl Archive {
+impl CheckpointStore {
     /// The marks that were last saved for a lane's results partitions.
     pub async fn load_marks(&self, lane: LaneId) -> Result<Vec<(Partition, Marks)>> {
         let saved: Vec<(Partition, Marks)> = match self.objects.find(&path(lane)).await {
@@ -44,7 +44,8 @@ impl Archive {
         Ok(saved)
     }
 
-    /// Notes a partition's marks for the next [`Archive::save_marks`] of this archive or a clone.
+    /// Notes a partition's marks for the next [`CheckpointStore::save_marks`] of this checkpoint
+    /// store or a clone.
     pub fn note_marks(&self, lane: LaneId, partition: Partition, marks: Marks) {
         let mut lanes = self.marks.lock();
         let own = lanes.entry(lane).or_default();

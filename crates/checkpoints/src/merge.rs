@@ -15,7 +15,7 @@ use ledgerline_engine::NodeId;
 use super::layer::{Catalog, LayerName, LayerWriter, overlap};
 use super::objects::block_on;
 use super::plan::{Chain, Layer};
-use super::{Archive, MANIFESTS, Manifest, Result, document};
+use super::{CheckpointStore, MANIFESTS, Manifest, Result, document};
 
 /// How many deltas make a merge due for replica 0.
 const DELTAS_PER_MERGE: usize = 8;
@@ -35,18 +35,18 @@ const SMALL_BYTES: u64 = 1 << 20;
 const RUNNING_WITHIN: Duration = Duration::from_secs(30);
 const PACE_BYTES: u64 = 64 << 10;
 
-/// What a call to [`Archive::merge_layers`] wrote.
+/// What a call to [`CheckpointStore::merge_layers`] wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Merged {
     /// New layers, bases included.
     pub layers: usize,
     /// New bases.
     pub bases: usize,
-    /// Their size in the store.
+    /// Their size in the checkpoint store.
     pub bytes: u64,
 }
 
-impl Archive {
+impl CheckpointStore {
     /// Has the next [`merge_layers`](Self::merge_layers) write a base of every table, due or not.
     pub fn ask_for_bases(&self) {
         self.bases_asked.fetch_add(1, Relaxed);

@@ -1,4 +1,4 @@
-//! The few things that the archive asks of an object store, with its errors sorted.
+//! The few things that the checkpoint store asks of an object store, with its errors sorted.
 //!
 //! Requests run on threads of their own, so that signing and copying large files never delays the
 //! node's runtime, and so that blocking code can make them too.
@@ -14,7 +14,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use ledgerline_config::StoreConfig;
+use ledgerline_config::CheckpointsConfig;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 use tokio::runtime::Runtime;
@@ -23,7 +23,7 @@ use tokio::task::JoinHandle;
 
 use super::location::{self, Location};
 use super::uploads::Spread;
-use super::{ArchiveError, Result, folder};
+use super::{CheckpointStoreError, Result, folder};
 
 /// More would share the network so thinly that each could run into its timeout.
 const UPLOADS_AT_ONCE: usize = 8;
@@ -33,31 +33,31 @@ pub(super) const REQUESTS_AT_ONCE: usize = 16;
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(cores.min(4)).thread_name("archive").enable_all();
+    builder.worker_threads(cores.min(4)).thread_name("checkpoints").enable_all();
     builder.on_thread_start(ledgerline_support::background::lower_priority);
-    builder.build().expect("the archive's threads can be started")
+    builder.build().expect("the checkpoint store's threads can be started")
 });
 
-/// Work on the archive's threads, which is cancelled when this is dropped.
+/// Work on the checkpoint store's threads, which is cancelled when this is dropped.
 pub(super) struct Task<T>(JoinHandle<T>);
 
 pub(super) fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> Task<T> {
     Task(RUNTIME.spawn(work))
 }
 
-/// Runs blocking work on the archive's threads. Once begun, it runs to its end.
+/// Runs blocking work on the checkpoint store's threads. Once begun, it runs to its end.
 pub(super) fn spawn_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Task<T> {
     Task(RUNTIME.spawn_blocking(work))
 }
 
-/// Lets work finish on the archive's threads even if nobody waits for it.
+/// Lets work finish on the checkpoint store's threads even if nobody waits for it.
 pub(super) fn detach(work: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
     RUNTIME.spawn(work)
 }
 
-/// Waits for archive work from a thread that is not running async code.
+/// Waits for checkpoint store work from a thread that is not running async code.
 pub fn block_on<T>(work: impl Future<Output = T>) -> T {
     RUNTIME.block_on(work)
 }
@@ -81,7 +81,7 @@ impl<T> Drop for Task<T> {
 pub(super) struct Listed {
     pub path: String,
     pub bytes: u64,
-    /// By the store's clock, which is never compared with a node's.
+    /// By the checkpoint store's clock, which is never compared with a node's.
     pub written: SystemTime,
 }
 
@@ -93,7 +93,7 @@ impl Listed {
     }
 }
 
-/// All of a store's locations, seen as one.
+/// All of a checkpoint store's locations, seen as one.
 #[derive(Clone)]
 pub(super) struct Objects {
     locations: Arc<[Location]>,
@@ -101,7 +101,7 @@ pub(super) struct Objects {
 }
 
 impl Objects {
-    pub fn open(config: &StoreConfig) -> Result<Self> {
+    pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         // Threads inherit their priority, so these are not left for background work to start.
         LazyLock::force(&RUNTIME);
         let locations = config.locations().map(Location::open).collect::<Result<_>>()?;
@@ -113,7 +113,7 @@ impl Objects {
         &self.locations[0].url
     }
 
-    /// Each location, as a store of its own.
+    /// Each location, as an object store of its own.
     pub fn apart(&self) -> impl ExactSizeIterator<Item = Self> {
         let alone = |location: &Location| Arc::from([location.clone()]);
         self.locations.iter().map(move |it| Self { locations: alone(it), ..self.clone() })
@@ -238,12 +238,12 @@ impl Objects {
         self.in_folder("clean", prefix, move |path| folder::sweep(&path, before)).await
     }
 
-    pub fn corrupt(&self, path: &str, problem: impl ToString) -> ArchiveError {
-        ArchiveError::Corrupt { object: self.locate(path), problem: problem.to_string() }
+    pub fn corrupt(&self, path: &str, problem: impl ToString) -> CheckpointStoreError {
+        CheckpointStoreError::Corrupt { object: self.locate(path), problem: problem.to_string() }
     }
 
-    pub fn missing(&self, path: &str) -> ArchiveError {
-        ArchiveError::Missing { what: self.locate(path) }
+    pub fn missing(&self, path: &str) -> CheckpointStoreError {
+        CheckpointStoreError::Missing { what: self.locate(path) }
     }
 
     /// An object's full address, for people.
@@ -251,7 +251,12 @@ impl Objects {
         location::holding(&self.locations, path).locate(path)
     }
 
-    fn unavailable(&self, action: &'static str, path: &str, why: impl ToString) -> ArchiveError {
+    fn unavailable(
+        &self,
+        action: &'static str,
+        path: &str,
+        why: impl ToString,
+    ) -> CheckpointStoreError {
         location::holding(&self.locations, path).unavailable(action, path, why)
     }
 

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Archive, ORDER_LOG, Result, document};
+use super::{CheckpointStore, ORDER_LOG, Result, document};
 
 /// Where the order log on the log servers begins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct OrderLogOrigin {
     pub base_offsets: Vec<i64>,
 }
 
-impl Archive {
+impl CheckpointStore {
     /// The order log's origin, or `None` if its lanes have yet to be created.
     pub async fn order_log_origin(&self) -> Result<Option<OrderLogOrigin>> {
         self.objects.find(ORDER_LOG).await

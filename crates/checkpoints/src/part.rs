@@ -20,23 +20,23 @@ use super::manifest::manifest_path;
 use super::objects::{REQUESTS_AT_ONCE, block_on, spawn_blocking};
 use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
-use super::{Archive, ArchiveError, Delta, Manifest, PARTS, Result, document};
+use super::{CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, document};
 
 /// Hashing a result takes this share of a row's time, besides the whole that writing it takes.
 const DIGEST_SHARE: f64 = 0.2;
 /// How many parts an uploader must find one by one before it lists them all.
 const PARTS_TRIED: usize = 5;
 
-/// One shard's share of a checkpoint, ready for the archive. Cloning is cheap.
+/// One shard's share of a checkpoint, ready for the checkpoint store. Cloning is cheap.
 #[derive(Clone)]
 pub struct SortedPart {
     /// The last epoch that it includes.
     pub epoch: Epoch,
     /// The checkpoint before it.
     pub previous: Epoch,
-    /// Whether it is the last of its era.
-    pub ends_era: bool,
-    /// The lanes that the shard is home to.
+    /// Whether it is the last of its configuration.
+    pub ends_configuration: bool,
+    /// The lanes that the shard is the sequencer of.
     pub lanes: Vec<LaneState>,
     /// Those lanes' results since `previous`, by epoch.
     pub results: Vec<Results>,
@@ -57,7 +57,7 @@ impl SortedPart {
         Self {
             epoch: part.epoch,
             previous: part.previous,
-            ends_era: part.ends_era,
+            ends_configuration: part.ends_configuration,
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             keys: part.keys.clone(),
@@ -103,19 +103,20 @@ impl Summary {
     }
 }
 
-impl Archive {
+impl CheckpointStore {
     /// Uploads a part, unless another replica has, and completes the checkpoint if all its parts
     /// are there. Returns whether the checkpoint is now known to be complete.
     ///
-    /// Fails with [`ArchiveError::Diverged`] if another replica's part differs.
+    /// Fails with [`CheckpointStoreError::Diverged`] if another replica's part differs.
     pub async fn upload_part(&self, shard: ShardId, part: &SortedPart) -> Result<bool> {
         let newest = self.newest_manifest().await?;
         let is_complete = newest.epoch() >= part.epoch;
         if !is_complete && newest.epoch() != part.previous {
             return Err(self.objects.missing(&manifest_path(part.previous)));
         }
-        // A late part may be of an earlier era, and is named by that era's layout.
-        let earlier = match is_complete && newest.era > 0 {
+        // A late part may be of an earlier configuration, and is named by that configuration's
+        // layout.
+        let earlier = match is_complete && newest.configuration > 0 {
             true => match self.manifest(part.previous).await {
                 Err(error) if error.is_missing() => return Ok(true),
                 found => Some(found?),
@@ -144,7 +145,7 @@ impl Archive {
             }
         };
         if let Some(what) = first.summary.difference(&summary) {
-            return Err(ArchiveError::Diverged { shard, epoch: part.epoch, what });
+            return Err(CheckpointStoreError::Diverged { shard, epoch: part.epoch, what });
         }
         Ok(is_complete || self.complete(newest, shard, part).await?)
     }
@@ -178,8 +179,8 @@ impl Archive {
         }
         let checkpoint = Checkpoint { epoch: part.epoch, lanes };
         let mut manifest = Manifest { checkpoint, ..previous };
-        if part.ends_era {
-            manifest = self.open_next_era(manifest).await?;
+        if part.ends_configuration {
+            manifest = self.open_next_configuration(manifest).await?;
         }
         self.objects.create(&manifest_path(part.epoch), document::encode(&manifest)).await?;
         Ok(true)
@@ -210,7 +211,7 @@ fn part_name(manifest: &Manifest, shard: ShardId, part: &SortedPart) -> LayerNam
 
 /// Writes the files and then the document, and returns the document that won.
 fn write(
-    Archive { objects, pace, .. }: &Archive,
+    CheckpointStore { objects, pace, .. }: &CheckpointStore,
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,

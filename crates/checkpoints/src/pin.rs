@@ -38,7 +38,7 @@ impl Pin {
         Self { release_on_drop, keeper }
     }
 
-    /// Like dropping it, but waits for the store.
+    /// Like dropping it, but waits for the checkpoint store.
     pub async fn release(self) {
         drop(self.release_on_drop);
         let _ = self.keeper.await;

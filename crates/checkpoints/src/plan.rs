@@ -13,9 +13,9 @@ use super::layer::{LayerName, overlap};
 use super::objects::REQUESTS_AT_ONCE;
 use super::pin::Pin;
 use super::row_file::RowFile;
-use super::{Archive, ArchiveError, Manifest, Result};
+use super::{CheckpointStore, CheckpointStoreError, Manifest, Result};
 
-/// A piece is this large in the store, unless a single slot is larger.
+/// A piece is this large in the checkpoint store, unless a single slot is larger.
 const PIECE_BYTES: u64 = 48 << 20;
 /// Changes come in smaller pieces, which a reader can hold in memory and share among its threads.
 const CHANGES_PIECE_BYTES: u64 = 8 << 20;
@@ -36,7 +36,7 @@ impl Plan {
     }
 }
 
-/// One table's rows in a range of slots, to be read with [`Archive::read`].
+/// One table's rows in a range of slots, to be read with [`CheckpointStore::read`].
 #[derive(Clone, Debug)]
 pub struct Piece {
     /// The table.
@@ -94,10 +94,12 @@ pub(super) struct Layer {
     pub bytes: u64,
 }
 
-impl Archive {
-    /// Plans how to take `slots` from the checkpoint `from`, or from nothing, to the checkpoint `to`.
+impl CheckpointStore {
+    /// Plans how to take `slots` from the checkpoint `from`, or from nothing, to the checkpoint
+    /// `to`.
     ///
-    /// If this or reading a piece fails with [`ArchiveError::Missing`], plan again for the newest.
+    /// If this or reading a piece fails with [`CheckpointStoreError::Missing`], plan again for the
+    /// newest.
     pub async fn plan(
         &self,
         slots: Range<u16>,
@@ -143,7 +145,7 @@ impl Archive {
                     let (table, url) = (&to.tables[usize::from(table.0)], self.url());
                     let what =
                         format!("a layer of `{table}`, slots {slots:?}, epoch {epoch}, in {url}");
-                    ArchiveError::Missing { what }
+                    CheckpointStoreError::Missing { what }
                 })?;
                 chains.push(Chain { table, time, slots, layers });
             }

@@ -1,8 +1,8 @@
-//! Results are archived with each part, so that a publisher can fill a results partition that is
+//! Results are saved with each part, so that a publisher can fill a results partition that is
 //! behind the checkpoint, or has lost its tail.
 //!
-//! A results file is a series of Zstandard segments, each of one partition. The part's document says
-//! where each lies, which results it holds, and its checksum.
+//! A results file is a series of Zstandard segments, each of one partition. The part's document
+//! says where each lies, which results it holds, and its checksum.
 
 use std::cmp::Reverse;
 use std::io::{self, Write};
@@ -20,7 +20,7 @@ use super::layer::LayerName;
 use super::objects::{REQUESTS_AT_ONCE, spawn_blocking};
 use super::part::PartRecord;
 use super::uploads::Uploads;
-use super::{Archive, ArchiveError, PARTS, RELEASED, Result, document};
+use super::{CheckpointStore, CheckpointStoreError, PARTS, RELEASED, Result, document};
 
 const SEGMENT_BYTES: usize = 4 << 20;
 const FILE_BYTES: usize = 16 << 20;
@@ -36,17 +36,18 @@ pub(super) struct ResultsSegment {
     checksum: u64,
 }
 
-impl Archive {
+impl CheckpointStore {
     /// A few MiB of a partition's results, in order. The first element holds result number `count`,
     /// and may start before it. Empty if the newest complete checkpoint does not reach that far.
     ///
-    /// Fails with [`ArchiveError::Missing`] if the result was released and collected.
+    /// Fails with [`CheckpointStoreError::Missing`] if the result was released and collected.
     pub async fn results_from(&self, partition: Partition, count: u64) -> Result<Vec<Results>> {
         self.results_after(partition, count, None).await
     }
 
-    /// Like [`Archive::results_from`], but it looks first in the checkpoints from `epoch` on, oldest
-    /// first. A publisher that has days to catch up on thus reads few parts for each piece.
+    /// Like [`CheckpointStore::results_from`], but it looks first in the checkpoints from `epoch`
+    /// on, oldest first. A publisher that has days to catch up on thus reads few parts for each
+    /// piece.
     pub async fn results_after(
         &self,
         partition: Partition,
@@ -58,7 +59,8 @@ impl Archive {
         Ok(results)
     }
 
-    /// As [`Archive::results_after`], with the earlier results that were read along with those.
+    /// As [`CheckpointStore::results_after`], with the earlier results that were read along with
+    /// those.
     pub async fn results_around(
         &self,
         partition: Partition,
@@ -70,13 +72,14 @@ impl Archive {
         if !counts.any(|(it, results)| it == partition && results > count) {
             return Ok(Vec::new());
         }
-        let home = newest.layout.slots_of(newest.layout.home_of(newest.layout.lane_of(partition)));
+        let sequencer =
+            newest.layout.slots_of(newest.layout.sequencer_of(newest.layout.lane_of(partition)));
         let listed = self.objects.list(PARTS).await?;
         let mut names: Vec<_> =
             listed.iter().filter_map(|it| LayerName::parse(it.stem())).collect();
         names.sort_by_key(|name| {
             let soon_after = epoch.filter(|&epoch| epoch <= name.to).map(|_| Reverse(name.to));
-            (name.slots != home, Reverse(soon_after), Reverse(name.to))
+            (name.slots != sequencer, Reverse(soon_after), Reverse(name.to))
         });
         let mut parts = stream::iter(names)
             .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await })
@@ -92,17 +95,18 @@ impl Archive {
         let (url, stream, index) = (self.url(), partition.stream.0, partition.number());
         let kind = if partition.is_posted() { "posted result" } else { "result" };
         let what = format!("{kind} {count} of stream {stream}, partition {index}, in {url}");
-        Err(ArchiveError::Missing { what })
+        Err(CheckpointStoreError::Missing { what })
     }
 
-    /// Lets collections through this archive and its clones delete a partition's first `count`
-    /// results. Until then they are kept, however old they are.
+    /// Lets collections through this checkpoint store and its clones delete a partition's first
+    /// `count` results. Until then they are kept, however old they are.
     pub fn release_results(&self, partition: Partition, count: u64) {
         self.released.lock().insert(partition, count);
     }
 
-    /// A part of an earlier layout holds the results of what are now several homes, and only each
-    /// home knows which of its own may go. So all say so, and a collector of such parts `listens`.
+    /// A part of an earlier layout holds the results of what are now several sequencers, and only
+    /// each sequencer knows which of its own may go. So all say so, and a collector of such parts
+    /// `listens`.
     pub(super) async fn share_released(&self, shard: ShardId, listens: bool) -> Result<()> {
         let own = Vec::from_iter(self.released.lock().clone());
         self.objects.put(&format!("{RELEASED}/{shard}.json"), document::encode(&own)).await?;

@@ -13,13 +13,13 @@ use ledgerline_api::erased::{LedgerTime, TableId, slot_of, table_of};
 use super::layer::overlap;
 use super::objects::{Objects, Task, block_on, spawn};
 use super::row_file::{Block, Row, RowFile, leading_bytes, take_row};
-use super::{Archive, Piece, Result};
+use super::{CheckpointStore, Piece, Result};
 
 /// What the layers of one reader ask for at a time, all together.
 const READER_BYTES: u64 = 16 << 20;
 const MAX_REQUEST_BYTES: u64 = 4 << 20;
 
-impl Archive {
+impl CheckpointStore {
     /// Starts reading a piece of a plan. Pieces can be read in parallel, one per thread.
     pub fn read(&self, piece: &Piece) -> Rows {
         let request_bytes = READER_BYTES / piece.layers.len().max(1) as u64;
@@ -54,8 +54,8 @@ pub struct Rows {
 impl Rows {
     /// The next row. An expired one is a deletion, and a piece that replaces its slots yields none.
     ///
-    /// Blocks on the store, so it must not be called from async code. After an error, drop the
-    /// reader.
+    /// Blocks on the checkpoint store, so it must not be called from async code. After an error,
+    /// drop the reader.
     pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
         let Self { cursors, key, .. } = self;
         let heap = match &mut self.heap {
@@ -203,7 +203,7 @@ impl Cursor {
         }
     }
 
-    fn corrupt(&self, problem: &str) -> super::ArchiveError {
+    fn corrupt(&self, problem: &str) -> super::CheckpointStoreError {
         self.objects.corrupt(&self.fetched.path, problem)
     }
 }

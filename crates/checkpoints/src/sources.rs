@@ -10,19 +10,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_engine::{Checkpoint, Partition, Position};
 
-use super::{Archive, Result, document};
+use super::{CheckpointStore, Result, document};
 
 const CREATOR: &str = "creator.json";
 const ORDERED: &str = "ordered";
-/// It is written only to read the store's clock.
+/// It is written only to read the checkpoint store's clock.
 const CLOCK: &str = "ordered/clock.txt";
 /// S3 rounds its times to seconds.
 const CLOCK_STEP: Duration = Duration::from_secs(1);
 
 type Positions = BTreeMap<Partition, Position>;
 
-impl Archive {
-    /// A number that is drawn once for this store, before its ledger creates any topic.
+impl CheckpointStore {
+    /// A number that is drawn once for this checkpoint store, before its ledger creates any topic.
     pub async fn creator_mark(&self) -> Result<u32> {
         let drawn = document::encode(&rand::random::<u32>());
         self.objects.decode(CREATOR, &self.objects.create(CREATOR, drawn).await?)
@@ -44,7 +44,8 @@ impl Archive {
         self.objects.delete(notes.into_iter().map(|note| note.path).collect()).await?;
         let noted: Vec<(Partition, Position)> =
             self.objects.find(&due.path).await?.unwrap_or_default();
-        // A store that has lost its newest manifests can hold notes that are ahead of the ledger.
+        // A checkpoint store that has lost its newest manifests can hold notes that are ahead of
+        // the ledger.
         let behind_checkpoint = |(partition, position): (Partition, Position)| {
             Some((partition, position.min(*current.get(&partition)?)))
         };

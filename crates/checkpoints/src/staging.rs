@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::layer::{LayerName, LayerWriter, parse_slots};
 use super::objects::{Objects, REQUESTS_AT_ONCE, block_on};
 use super::row_file::RowFile;
-use super::{Archive, DATA, Result, STAGED, document};
+use super::{CheckpointStore, DATA, Result, STAGED, document};
 
 /// One table's starting rows from one source. Its methods block.
 pub struct StagedTable {
@@ -25,7 +25,7 @@ pub struct StagedTable {
     pub(super) attempt: u64,
 }
 
-impl Archive {
+impl CheckpointStore {
     /// `source` must differ whenever the rows, or the ranges that they are cut into, could.
     pub fn staged_table(&self, layout: &Layout, table: TableId, source: &str) -> StagedTable {
         let locations = self.objects.apart().len();

@@ -1,7 +1,8 @@
-//! Sending a writer's files to the store while it makes the next ones.
+//! Sending a writer's files to the checkpoint store while it makes the next ones.
 //!
-//! A file that is sent at the network's full speed fills the queues that an epoch's data must pass
-//! too. So a writer that takes its time has each file *spread* over as long as it took to make.
+//! A file that is sent at the network's full speed fills the queues that an epoch's payloads must
+//! pass too. So a writer that takes its time has each file *spread* over as long as it took to
+//! make.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

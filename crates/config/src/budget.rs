@@ -1,8 +1,8 @@
 //! How a node's memory is shared out among everything that holds events, rows or results.
 //!
-//! Each share is a worst case, and they seldom come together. So the store's cache is given more
-//! than they leave, and gives way while they need it; see the runtime's `MemoryGauge`.
-//! With ample memory the buffers have sizes beyond which they gain nothing.
+//! Each share is a worst case, and they seldom come together. So the state store's cache is given
+//! more than they leave, and gives way while they need it; see the runtime's `MemoryGauge`. With
+//! ample memory the buffers have sizes beyond which they gain nothing.
 
 use ledgerline_api::Application;
 use ledgerline_engine::{Layout, Settings};
@@ -21,7 +21,7 @@ const FETCH_GROWTH: usize = 8;
 const KEY_BYTES: usize = 120;
 const LEAST_BUFFER_BYTES: usize = 16 << 10;
 
-/// One node's memory, and how much work it is home to.
+/// One node's memory, and how much work it takes in as a sequencer.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     memory_bytes: usize,

@@ -18,8 +18,8 @@ pub(super) struct Mistake {
 impl Config {
     pub(super) fn check(&self) -> Result<(), Mistake> {
         self.check_nodes()?;
-        let is_flat = self.store.more.iter().all(|location| location.more.is_empty());
-        require(is_flat, "more", 0, || "list every location as [[store.more]]".into())?;
+        let is_flat = self.checkpoints.more.iter().all(|location| location.more.is_empty());
+        require(is_flat, "more", 0, || "list every location as [[checkpoints.more]]".into())?;
         self.tuning.check()?;
         self.check_order_log()?;
         let Some(kafka) = &self.kafka else { return Ok(()) };

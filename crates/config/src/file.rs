@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::check::Mistake;
-use super::{Config, KafkaConfig, StoreConfig};
+use super::{CheckpointsConfig, Config, KafkaConfig};
 
 impl Config {
     /// Reads and checks a configuration file.
@@ -31,21 +31,22 @@ impl Config {
             tls.iter_mut().for_each(|files| files.start_at(&folder));
             sasl.iter_mut().for_each(|sasl| sasl.password.start_at(&folder));
         }
-        config.store.start_at(&folder);
+        config.checkpoints.start_at(&folder);
         Ok(config)
     }
 }
 
-impl StoreConfig {
-    /// Reads the `[store]` section of a configuration file, and ignores any others.
-    pub fn load(path: &Path) -> anyhow::Result<StoreConfig> {
+impl CheckpointsConfig {
+    /// Reads the `[checkpoints]` section of a configuration file, and ignores any others.
+    pub fn load(path: &Path) -> anyhow::Result<CheckpointsConfig> {
         #[derive(Deserialize)]
         struct Sections {
-            store: StoreConfig,
+            #[serde(alias = "store")]
+            checkpoints: CheckpointsConfig,
         }
-        let Sections { mut store } = parse_file(path)?.1;
-        store.start_at(&std::path::absolute(path)?.with_file_name(""));
-        Ok(store)
+        let Sections { mut checkpoints } = parse_file(path)?.1;
+        checkpoints.start_at(&std::path::absolute(path)?.with_file_name(""));
+        Ok(checkpoints)
     }
 
     fn start_at(&mut self, folder: &Path) {

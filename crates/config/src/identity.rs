@@ -1,5 +1,5 @@
 //! What makes a ledger this ledger. It is written last of all when the ledger is created, and anew
-//! for each *era*: a stretch of epochs with one layout, one set of nodes and one version.
+//! for each *configuration*: a stretch of epochs with one layout, one set of nodes and one version.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -25,14 +25,15 @@ pub struct Identity {
     pub layout: Layout,
     /// `None` for a ledger that only takes posted events.
     pub kafka: Option<KafkaIdentity>,
-    /// The era that all this holds for.
-    pub era: Era,
+    /// The configuration that all this holds for.
+    #[serde(rename = "era")]
+    pub configuration: Configuration,
 }
 
-/// What tells one era from another, beside the layout and the fingerprint.
+/// What tells one configuration from another, beside the layout and the fingerprint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Era {
-    /// It rises from 0, and skips the numbers of cancelled changes.
+pub struct Configuration {
+    /// It rises from 0, and skips the numbers of cancelled reconfigurations.
     pub number: u32,
     /// The application's version.
     pub version: u32,
@@ -40,23 +41,23 @@ pub struct Era {
     pub members: Vec<Member>,
 }
 
-/// One node of an era.
+/// One node of a configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// Its part in the layout.
     pub id: NodeId,
-    /// Its name in the configuration.
+    /// Its name in the configuration file.
     pub name: String,
-    /// Its mesh address, for nodes whose configuration does not list it.
+    /// Its mesh address, for nodes whose configuration file does not list it.
     pub mesh: Option<String>,
     /// Its HTTP address, likewise.
     pub http: String,
 }
 
-impl Era {
-    /// This era with a configuration's nodes. One that stays in its shard keeps its id if it can,
-    /// since replies to its clients are addressed to that.
-    pub fn with_members(&self, config: &Config) -> Era {
+impl Configuration {
+    /// This configuration, with the nodes that a file lists. One that stays in its shard keeps its
+    /// id if it can, since replies to its clients are addressed to that.
+    pub fn with_members(&self, config: &Config) -> Configuration {
         let mut free: Vec<NodeId> = config.members().map(|(id, _)| id).collect();
         let mut take = |wanted: &dyn Fn(NodeId) -> bool| {
             Some(free.remove(free.iter().position(|&id| wanted(id))?))
@@ -73,7 +74,7 @@ impl Era {
         });
         let mut members: Vec<_> = members.collect();
         members.sort_by_key(|member| member.id);
-        Era { members, ..*self }
+        Configuration { members, ..*self }
     }
 
     /// The part that the node of this name has, if any.
@@ -82,7 +83,7 @@ impl Era {
     }
 
     /// Whether both have the same nodes in the same parts, wherever they listen.
-    pub fn has_members_of(&self, other: &Era) -> bool {
+    pub fn has_members_of(&self, other: &Configuration) -> bool {
         self.members.len() == other.members.len()
             && self.members.iter().all(|member| other.id_of(&member.name) == Some(member.id))
     }
@@ -117,13 +118,18 @@ impl Identity {
             fingerprint: application.fingerprint(),
             layout: config.layout(application),
             kafka,
-            era: Era { version: application.version(), ..Era::default() }.with_members(config),
+            configuration: Configuration {
+                version: application.version(),
+                ..Configuration::default()
+            }
+            .with_members(config),
         }
     }
 
     /// Whether the ledger is a cluster's, and not an embedded one.
     pub fn is_cluster(&self) -> bool {
-        self.kafka.is_some() || self.era.members.iter().any(|member| member.mesh.is_some())
+        self.kafka.is_some()
+            || self.configuration.members.iter().any(|member| member.mesh.is_some())
     }
 
     /// The Kafka topic in which a ledger created by Ledgerline 0.1 began its order log.
@@ -132,13 +138,13 @@ impl Identity {
         self.kafka.as_ref()?.topic_ids.keys().map(String::as_str).find(|it| it.ends_with(&suffix))
     }
 
-    /// Refuses a binary or a configuration that is not this ledger's in any era.
+    /// Refuses a binary or a configuration file that is not this ledger's in any configuration.
     pub fn check(&self, application: &Application, config: &Config) -> Result<()> {
         ensure!(
             self.application == application.name(),
             "the ledger at {} belongs to the application `{}`, but this binary holds `{}`; \
-             run that application's binary, or name another [store]",
-            config.store.url,
+             run that application's binary, or name another [checkpoints]",
+            config.checkpoints.url,
             self.application,
             application.name(),
         );
@@ -146,24 +152,25 @@ impl Identity {
             self.is_cluster() == config.is_cluster(),
             "an embedded ledger is run with `serve`, and a cluster's with `node` and \
              [[log_servers]]; the ledger at {} is of the other kind",
-            config.store.url,
+            config.checkpoints.url,
         );
         ensure!(
             self.kafka.is_some() == config.kafka.is_some(),
             "the ledger at {} was created {} a [kafka] section, and that cannot be changed",
-            config.store.url,
+            config.checkpoints.url,
             if self.kafka.is_some() { "with" } else { "without" },
         );
         let (ours, theirs) = (config.layout(application).lanes, self.layout.lanes);
         ensure!(
             ours == theirs,
-            "the ledger has {theirs} lanes, but the configuration describes {ours}. Lanes cannot \
+            "the ledger has {theirs} lanes, but the configuration file describes {ours}. Lanes cannot \
              be changed; set `lanes` under [order_log] as the ledger was created with",
         );
         Ok(())
     }
 
-    /// Refuses a configuration that describes other shards or replicas than this era has.
+    /// Refuses a configuration file that describes other shards or replicas than this configuration
+    /// has.
     pub fn check_layout(&self, application: &Application, config: &Config) -> Result<()> {
         let shape = |Layout { shards, replicas, .. }: &Layout| {
             format!("{shards} shards and {replicas} replicas")
@@ -171,20 +178,20 @@ impl Identity {
         let (ours, theirs) = (shape(&config.layout(application)), shape(&self.layout));
         ensure!(
             ours == theirs,
-            "the ledger's layout is {theirs}, but the configuration describes {ours}; \
-             use the ledger's own configuration, or change its layout with `layout apply`",
+            "the ledger's layout is {theirs}, but the configuration file describes {ours}; \
+             use the ledger's own configuration file, or change its layout with `layout apply`",
         );
         Ok(())
     }
 
-    /// The version that this era runs, from among those that `application` holds.
+    /// The version that this configuration runs, from among those that `application` holds.
     pub fn version_in<'a>(
         &self,
         application: &'a Arc<Application>,
     ) -> Result<&'a Arc<Application>> {
         let found = application.versions().find(|it| it.fingerprint() == self.fingerprint);
         found.with_context(|| {
-            let (name, needed) = (&self.application, self.era.version);
+            let (name, needed) = (&self.application, self.configuration.version);
             let held: Vec<_> = application.versions().map(|it| it.version()).collect();
             let problem = match held.contains(&needed) {
                 true => "this binary's version of that number has other tables or streams".into(),
@@ -197,15 +204,16 @@ impl Identity {
         })
     }
 
-    /// The slots of the node of this name, if it has a part in this era.
+    /// The slots of the node of this name, if it has a part in this configuration.
     pub fn slots_of(&self, name: &str) -> Option<Range<u16>> {
-        self.era.id_of(name).map(|id| self.layout.slots_of(id.shard))
+        self.configuration.id_of(name).map(|id| self.layout.slots_of(id.shard))
     }
 
-    /// `config` with this era's nodes. The file may be older or newer than the era: the era says
-    /// who holds what, and the file where they listen, if it lists them.
+    /// `config` with this configuration's nodes. The file may be older or newer than the
+    /// configuration: the configuration says who holds what, and the file where they listen, if it
+    /// lists them.
     pub fn configure(&self, config: &Config) -> Config {
-        let nodes = self.era.members.iter().map(|Member { id, name, mesh, http }| {
+        let nodes = self.configuration.members.iter().map(|Member { id, name, mesh, http }| {
             let listed = config.nodes.iter().find(|node| node.name == *name).cloned();
             let node = listed.unwrap_or_else(|| {
                 let (name, mesh, http) = (name.clone(), mesh.clone(), http.clone());

@@ -30,8 +30,9 @@ use crate::security::SecurityConfig;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where checkpoints go.
-    pub store: StoreConfig,
+    /// Where checkpoints go. Older files call this section `[store]`, which still works.
+    #[serde(alias = "store")]
+    pub checkpoints: CheckpointsConfig,
     /// Left out for an embedded ledger, and for a cluster that only takes posted events.
     pub kafka: Option<KafkaConfig>,
     /// The shape of a cluster's order log.
@@ -50,10 +51,10 @@ pub struct Config {
     pub nodes: Vec<NodeConfig>,
 }
 
-/// The object store.
+/// The checkpoint store: a folder, or a place in an object store.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct StoreConfig {
+pub struct CheckpointsConfig {
     /// `s3://bucket/prefix`, or a folder. Relative folders start at the configuration file.
     pub url: String,
     /// The address of an S3 server other than Amazon's.
@@ -65,12 +66,12 @@ pub struct StoreConfig {
     pub anonymous: bool,
     /// More locations, which share the large files. They are fixed when the ledger is created.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub more: Vec<StoreConfig>,
+    pub more: Vec<CheckpointsConfig>,
 }
 
-impl StoreConfig {
+impl CheckpointsConfig {
     /// The first location, and then the others.
-    pub fn locations(&self) -> impl Iterator<Item = &StoreConfig> {
+    pub fn locations(&self) -> impl Iterator<Item = &CheckpointsConfig> {
         std::iter::once(self).chain(&self.more)
     }
 }

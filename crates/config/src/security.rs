@@ -56,7 +56,7 @@ pub enum Role {
 }
 
 impl Role {
-    /// Its name in the configuration.
+    /// Its name in the configuration file.
     pub fn name(self) -> &'static str {
         match self {
             Role::Read => "read",

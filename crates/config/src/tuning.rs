@@ -38,12 +38,13 @@ pub struct Tuning {
     pub epoch_events: Option<usize>,
     /// How many epochs may be begun and not yet done. By default 8.
     pub epochs_in_flight: Option<u64>,
-    /// Data of this size or more goes to one replica of a shard, and is only offered to the rest.
-    /// By default 8,192.
+    /// A payload of this size or more goes to one replica of a shard, and is only offered to the
+    /// rest. By default 8,192.
     pub offer_from_bytes: Option<usize>,
     /// After an epoch of this many events, the next are planned while they are being logged. By
     /// default 4,000.
-    pub guess_from_events: Option<u32>,
+    #[serde(alias = "guess_from_events")]
+    pub speculate_from_events: Option<u32>,
     /// A checkpoint is begun early once a node has this much to save. By default 256.
     pub checkpoint_mib: Option<u64>,
     /// The time between checkpoints while events arrive. By default 10,000.
@@ -56,7 +57,7 @@ pub struct Tuning {
     /// An epoch gets one executor for about this many events, by default 1,500. It is part of
     /// the layout.
     pub events_per_executor: Option<u32>,
-    /// With more shards than this, by default 48, data goes through relays. It is part of the
+    /// With more shards than this, by default 48, payloads go through relays. It is part of the
     /// layout.
     pub relay_above_shards: Option<u16>,
 }
@@ -74,8 +75,8 @@ impl Config {
         self.memory_bytes().min(self.tuning.memory_mib.map_or(share_bytes, |_| u64::MAX))
     }
 
-    /// The share of that memory for the store's caches.
-    pub fn store_memory_bytes(&self) -> u64 {
+    /// The share of that memory for the state store's caches.
+    pub fn state_store_memory_bytes(&self) -> u64 {
         self.memory_bytes() / 2
     }
 
@@ -107,7 +108,9 @@ impl Config {
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
             offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),
-            guess_from_events: tuning.guess_from_events.unwrap_or(usual.guess_from_events),
+            speculate_from_events: tuning
+                .speculate_from_events
+                .unwrap_or(usual.speculate_from_events),
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
             most_unpublished: posted_backlog.div_ceil(lanes as u64),

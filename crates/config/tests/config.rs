@@ -3,7 +3,8 @@
 use ledgerline_config::Config;
 
 fn load(tuning: &str, hosts: &[&str]) -> anyhow::Result<Config> {
-    let mut text = format!("[store]\nurl = 'a'\n[kafka]\nbrokers = ['b:1']\n[tuning]\n{tuning}\n");
+    let mut text =
+        format!("[checkpoints]\nurl = 'a'\n[kafka]\nbrokers = ['b:1']\n[tuning]\n{tuning}\n");
     for (shard, host) in hosts.iter().enumerate() {
         text += &format!("[[nodes]]\nname = 'n{shard}'\nshard = {shard}\ndir = 'n{shard}'\n");
         text += &format!("mesh = '{host}:1{shard}'\nhttp = '{host}:2{shard}'\n");

@@ -22,7 +22,7 @@ impl Cadence {
     pub fn handle_done(&mut self, trace: &Trace) {
         let between =
             |from: Option<Duration>, to: Option<Duration>| Some(to?.saturating_sub(from?));
-        let side_by_side = 1 + u32::from(trace.shortcut);
+        let side_by_side = 1 + u32::from(trace.forwards_rows);
         let round_trip = between(trace.lent, trace.returned);
         blend(&mut self.round_trip, round_trip.map(|time| time / side_by_side));
         let ordering = between(trace.begun, trace.planned);

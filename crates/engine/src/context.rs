@@ -24,10 +24,10 @@ pub(crate) struct Context {
     pub done_events: u32,
     /// The newest checkpoint known to be complete.
     pub complete: Epoch,
-    /// The last epoch of this replica's era, once that is known.
+    /// The last epoch of this replica's configuration, once that is known.
     pub last: Option<Epoch>,
-    /// Whether the next era is known to have begun.
-    pub era_is_over: bool,
+    /// Whether the next configuration is known to have begun.
+    pub configuration_is_over: bool,
     /// The epochs after `done` that have begun and fit into the window.
     pub open: BTreeMap<Epoch, OpenEpoch>,
     pub outputs: VecDeque<Output>,
@@ -64,16 +64,17 @@ impl Context {
         self.done.plus(self.settings().window_epochs)
     }
 
-    /// Whether an epoch is known to belong to a later era. It is known for certain once the plans
-    /// of all epochs before it are here.
-    pub fn is_beyond_era(&self, epoch: Epoch) -> bool {
+    /// Whether an epoch is known to belong to a later configuration. It is known for certain once
+    /// the plans of all epochs before it are here.
+    pub fn is_beyond_configuration(&self, epoch: Epoch) -> bool {
         self.last.is_some_and(|last| epoch > last)
     }
 
     /// Whether batches are declared, and planned, while they are on their way into the order log.
-    /// That pays only for large epochs. Guesses don't go through relays, and a replay has none.
-    pub fn is_guessing(&self) -> bool {
-        self.done_events >= self.settings().guess_from_events
+    /// That pays only for large epochs. Speculative payloads don't go through relays, and a replay
+    /// has none.
+    pub fn is_speculating(&self) -> bool {
+        self.done_events >= self.settings().speculate_from_events
             && self.layout().shards <= self.layout().relay_above_shards
             && self.begun <= self.done.plus(2 * self.settings().epochs_in_flight)
     }

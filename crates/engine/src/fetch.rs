@@ -1,12 +1,12 @@
-//! Reading rows from the store, which happens beside the replica and ahead of need.
+//! Reading rows from the state store, which happens beside the replica and ahead of need.
 
 use crate::Epoch;
 use crate::codec::{Put, Reader};
 
 /// Distinct stored keys whose rows a replica needs.
 ///
-/// No checkpoint that the store has yet to take in changes any of them, so it does not matter
-/// whether the store takes one in meanwhile.
+/// No checkpoint that the state store has yet to take in changes any of them, so it does not matter
+/// whether the state store takes one in meanwhile.
 #[derive(Clone, Debug, Default)]
 pub struct Fetch {
     pub(crate) epoch: Epoch,
@@ -18,7 +18,7 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    /// A fetch that belongs to no replica, for testing and measuring a store.
+    /// A fetch that belongs to no replica, for testing and measuring a state store.
     pub fn of<'a>(keys: impl IntoIterator<Item = &'a [u8]>) -> Fetch {
         let mut fetch = Fetch { most_bytes: usize::MAX, ..Fetch::default() };
         keys.into_iter().for_each(|key| fetch.push(key));

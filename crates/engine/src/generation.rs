@@ -110,7 +110,7 @@ impl Generation {
         from
     }
 
-    /// A cell's row or absence. `None` if only the store knows.
+    /// A cell's row or absence. `None` if only the state store knows.
     #[inline]
     pub fn get(&self, cell: CellId) -> Option<Option<&[u8]>> {
         let cell = self.cell(cell);

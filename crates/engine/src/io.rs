@@ -4,8 +4,8 @@ use bytes::Bytes;
 
 use crate::mark::Published;
 use crate::{
-    Chunk, Data, Decision, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId,
-    Part, Partition, Position, Post, PostReply, Proposal, Read, Reply, Results, Trace,
+    Chunk, Decision, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId, Part,
+    Partition, Payload, Position, Post, PostReply, Proposal, Read, Reply, Results, Trace,
 };
 
 /// Something that happened.
@@ -29,7 +29,7 @@ pub enum Input {
     Connected(NodeId),
     /// A job that ran.
     Finished(Finished),
-    /// Rows from the store.
+    /// Rows from the state store.
     Fetched(Fetched),
     /// A client of this node wants to read. The reply may never come; then ask with a new ticket.
     Read(Read),
@@ -47,11 +47,12 @@ pub enum Input {
     Propose(Proposal),
     /// A client wants a checkpoint at or after this epoch. Repeat it until one is complete.
     WantCheckpoint(Epoch),
-    /// The next era is approved for good, so this one must end at the next checkpoint. Repeat it.
-    EndEra,
+    /// The next configuration is approved for good, so this one must end at the next checkpoint.
+    /// Repeat it.
+    EndConfiguration,
     /// This checkpoint's manifest is in the object store, and so were all before it.
     CheckpointComplete(Epoch),
-    /// The local store now holds this checkpoint.
+    /// The state store now holds this checkpoint.
     CheckpointStored(Epoch),
     /// This node saw these partitions hold this many results under their high watermarks.
     Published(Vec<Published>),
@@ -67,7 +68,7 @@ pub enum Output {
     Mesh(MeshCommand),
     /// Run this on any thread, and answer with [`Input::Finished`].
     Job(Job),
-    /// Read these rows from the store on any thread, and answer with [`Input::Fetched`].
+    /// Read these rows from the state store on any thread, and answer with [`Input::Fetched`].
     Fetch(Fetch),
     /// Answers to this node's reads and proposals. One may come twice, or be meant for an earlier
     /// process.
@@ -75,16 +76,16 @@ pub enum Output {
     /// Answers to this replica's [`Input::Post`]s. A request gets its lines' results once each and
     /// in order, until it has them all or is refused.
     Posted(Vec<PostReply>),
-    /// Upload this part. Once its checkpoint is complete, put it into the local store and answer
+    /// Upload this part. Once its checkpoint is complete, put it into the state store and answer
     /// with [`Input::CheckpointStored`]. Keep the part until after that answer.
     Save(Part),
     /// This checkpoint is complete, and so are all before it. It may be ahead of this node.
     Complete(Epoch),
     /// An epoch is done here.
     Done(Trace),
-    /// The replica is too far behind, or its era is over. Drop it, and start again from the newest
-    /// complete checkpoint, in that checkpoint's era.
-    Jump,
+    /// The replica is too far behind, or its configuration is over. Drop it, and start again from
+    /// the newest complete checkpoint, in that checkpoint's configuration.
+    StateSync,
     /// Stop the node. The replica does nothing more.
     Stop(Stop),
 }
@@ -92,7 +93,7 @@ pub enum Output {
 /// Why a node must stop.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {
-    /// Two replicas made different data. No node may go on until a person has looked.
+    /// Two replicas made different payloads. No node may go on until a person has looked.
     #[error("replicas disagree: {0}. The application is not deterministic, or a machine is faulty")]
     Diverged(String),
     /// The order log or a peer gave bytes that pass their checksum and still make no sense.
@@ -148,10 +149,10 @@ pub enum LogCommand {
 pub enum MeshCommand {
     /// Send a message, or drop it if the peer is down or slow.
     Send(NodeId, Message),
-    /// Keep this data until it is retired. Losing it can make a peer's recovery impossible.
-    Keep(Data),
-    /// Send, as [`Message::Data`], those of these that are kept.
+    /// Keep this payload until it is retired. Losing it can make a peer's recovery impossible.
+    Keep(Payload),
+    /// Send, as [`Message::Payload`], those of these that are kept.
     Resend(NodeId, Vec<Name>),
-    /// Data up to and including this epoch is no longer needed.
+    /// Payloads up to and including this epoch are no longer needed.
     Retire(Epoch),
 }

@@ -4,20 +4,22 @@
 //! [`Output`]s, and the simulation does the same from a seed. An event's path through it:
 //!
 //! 1. `lane` queues it, cuts it into a batch, and reads that batch back from the order log.
-//! 2. `home` has the application declare its keys.
-//! 3. `groups` plans the epoch, lends the `rows` to an executor, and runs it there. Its data moves
-//!    between shards through the `exchange`.
-//! 4. `home` makes its result, and the `ledgerline-publisher` crate writes that exactly once.
+//! 2. `in_flight` has the application declare its keys.
+//! 3. `groups` plans the epoch, lends the `rows` to an executor, and runs it there. Its payloads
+//!    move between shards through the `exchange`.
+//! 4. `in_flight` makes its result, and the `ledgerline-publisher` crate writes that exactly once.
 //! 5. `saving` hands the changed rows to a checkpoint.
 //!
 //! An event that comes over HTTP takes the same path, and the `gateway` brings it to its lane.
 //!
 //! Imports point one way. From the bottom up, the layers are:
 //!
-//! 1. The identifiers and formats of `ledgerline-protocol`. Those that a shell needs are re-exported.
+//! 1. The identifiers and formats of `ledgerline-protocol`. Those that a shell needs are
+//!    re-exported.
 //! 2. `jobs`, the pure computations, which may run on any thread.
 //! 3. `io`, the contract with the shell, and `context`, which the state machines share.
-//! 4. The state machines: `exchange`, `rows`, `gateway`, `lane`, `home`, `groups` and `saving`.
+//! 4. The state machines: `exchange`, `rows`, `gateway`, `lane`, `in_flight`, `groups` and
+//!    `saving`.
 //! 5. `replica`, which routes each input to one of them.
 
 mod cadence;
@@ -28,7 +30,7 @@ mod gateway;
 mod generation;
 mod groups;
 mod guard;
-mod home;
+mod in_flight;
 mod index;
 mod io;
 mod jobs;
@@ -59,7 +61,7 @@ pub use ledgerline_protocol::layout::Layout;
 pub use ledgerline_protocol::limits::Limits;
 pub use ledgerline_protocol::mark::{Mark, Marks, Place, Published, Sequence};
 pub use ledgerline_protocol::message::{
-    Bundle, Data, Hop, Message, Name, Progress, Read, ReadAnswer, Reply, Step,
+    Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
 };
 pub use ledgerline_protocol::posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,

@@ -19,9 +19,9 @@ pub struct Part {
     pub previous: Epoch,
     /// The ledger's time in `epoch`.
     pub time: LedgerTime,
-    /// Whether it is the last of its era, so that its manifest must name the next.
-    pub ends_era: bool,
-    /// The lanes that this shard is home to, as of `epoch`.
+    /// Whether it is the last of its configuration, so that its manifest must name the next.
+    pub ends_configuration: bool,
+    /// The lanes that this shard is the sequencer of, as of `epoch`.
     pub lanes: Vec<LaneState>,
     /// Those lanes' results since `previous`, by epoch. A ledger that publishes none keeps only
     /// those of posted events.
@@ -50,7 +50,17 @@ impl Part {
         }
         let (time, rows) = (LedgerTime::START, Arc::new(rows));
         let (results, keys, silent_replicas) = Default::default();
-        Part { epoch, previous, time, ends_era: false, lanes, results, keys, silent_replicas, rows }
+        Part {
+            epoch,
+            previous,
+            time,
+            ends_configuration: false,
+            lanes,
+            results,
+            keys,
+            silent_replicas,
+            rows,
+        }
     }
 
     /// Where to keep a copy of the rows, if they are too large for memory.

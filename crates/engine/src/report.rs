@@ -21,12 +21,13 @@ pub struct Report {
     pub begun: Epoch,
     /// The newest checkpoint known to be complete.
     pub complete: Epoch,
-    /// The checkpoint that the local store holds.
+    /// The checkpoint that the state store holds.
     pub stored: Epoch,
     /// Whether it has heard from every shard, read its lanes to their ends, and keeps up.
     pub caught_up: bool,
     /// Whether new events are held back, for want of a checkpoint or of room for results.
-    pub holding: bool,
+    #[serde(rename = "holding")]
+    pub backpressure: bool,
     /// What it must keep until another checkpoint is complete.
     pub unsaved_bytes: u64,
     /// The lanes that it appends to at the moment.
@@ -51,11 +52,12 @@ pub struct Report {
 pub enum Wait {
     /// This lane's batch, from the order log.
     Batch(LaneId),
-    /// This step's data, from this shard.
-    Data(Step, ShardId),
-    /// The local store, which must take in a checkpoint first.
+    /// This step's payload, from this shard.
+    #[serde(rename = "data")]
+    Payload(Step, ShardId),
+    /// The state store, which must take in a checkpoint first.
     Ingestion,
-    /// Rows from the local store.
+    /// Rows from the state store.
     Rows,
 }
 
@@ -63,9 +65,9 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Wait::Batch(lane) => write!(f, "the batch of lane {lane} in the order log"),
-            Wait::Data(step, shard) => write!(f, "{step:?} data from shard {shard}"),
-            Wait::Ingestion => f.write_str("the local store to take in a checkpoint"),
-            Wait::Rows => f.write_str("rows from the local store"),
+            Wait::Payload(step, shard) => write!(f, "the {step:?} payload from shard {shard}"),
+            Wait::Ingestion => f.write_str("the state store to take in a checkpoint"),
+            Wait::Rows => f.write_str("rows from the state store"),
         }
     }
 }
@@ -91,12 +93,12 @@ pub struct Trace {
     /// Events in the largest group.
     pub largest_group: u32,
     /// Whether the next epoch could lend before this one had returned.
-    pub shortcut: bool,
+    pub forwards_rows: bool,
     /// Whether it declared too much to be planned, so that one executor ran it all.
     pub unplanned: bool,
     /// How many more times than once this shard lent, because executors ran in slices.
     pub later_slices: u32,
-    /// How many times it asked for data.
+    /// How many times it asked for payloads.
     pub asked: u32,
     /// When the replica learned that the epoch had begun.
     pub begun: Option<Duration>,

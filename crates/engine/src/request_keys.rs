@@ -248,7 +248,7 @@ impl KeyRecords {
 impl RestoredKeys {
     /// No keys yet, for a replica of `shard` that resumes after `checkpoint`.
     pub fn new(checkpoint: &Checkpoint, layout: &Layout, shard: ShardId) -> RestoredKeys {
-        let ours = checkpoint.lanes.iter().filter(|state| layout.home_of(state.lane) == shard);
+        let ours = checkpoint.lanes.iter().filter(|state| layout.sequencer_of(state.lane) == shard);
         let lanes = ours.map(|LaneState { lane, keys, .. }| {
             (*lane, (KeyTable::default(), keys.clone(), vec![0; keys.cohorts().len()]))
         });

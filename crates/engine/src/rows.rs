@@ -1,20 +1,20 @@
-//! The rows that a shard has touched since the checkpoint in its store: the write-back cache.
+//! The rows that a shard has touched since the checkpoint in its state store: the write-back cache.
 //!
 //! Rows live in *generations*, one for each stretch between two checkpoints. Only the newest is
 //! open. A row gets a cell there when an epoch first needs it, and its value comes from an older
-//! generation or else from the store. A checkpoint seals the generation, which then *is* that
-//! checkpoint's changes; once the store has taken them in, it is dropped whole. So nothing is ever
-//! pinned, copied out or evicted row by row, and a fetched value cannot be stale: no generation
-//! held the key, and nothing can write it before it has been lent.
+//! generation or else from the state store. A checkpoint seals the generation, which then *is* that
+//! checkpoint's changes; once the state store has taken them in, it is dropped whole. So nothing is
+//! ever pinned, copied out or evicted row by row, and a fetched value cannot be stale: no
+//! generation held the key, and nothing can write it before it has been lent.
 //!
 //! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
 //! *closing*: it takes no new cells, and what the open one needs of it is copied at the seal.
 //!
 //! An epoch prefetches only so many bytes. A cell that is left over says that its row is in the
-//! store, and a large one is fetched again for each loan that needs it, until it is written.
+//! state store, and a large one is fetched again for each loan that needs it, until it is written.
 //!
 //! Rows of expiring tables get their deadlines here, and lose them as they are lent. An expired
-//! one is lent as absent, so nobody can tell whether this replica's store has dropped it yet.
+//! one is lent as absent, so nobody can tell whether this replica's state store has dropped it yet.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -35,7 +35,7 @@ const KEYS_WARMED_TOGETHER: usize = 64;
 
 const MOST_KEPT_ROW_BYTES: usize = 128;
 
-/// Every sealed generation makes lookups slower, so only a few may wait for the store.
+/// Every sealed generation makes lookups slower, so only a few may wait for the state store.
 const MOST_UNSTORED: usize = 4;
 
 pub(crate) struct Rows {
@@ -152,7 +152,7 @@ impl Rows {
         cell
     }
 
-    /// Asks the store for the reserved rows that no generation had.
+    /// Asks the state store for the reserved rows that no generation had.
     pub fn fetch_reserved(&mut self, epoch: Epoch, context: &mut Context) {
         if self.fetch.count > 0 {
             self.fetch.epoch = epoch;
@@ -161,7 +161,7 @@ impl Rows {
         }
     }
 
-    /// Asks the store for rows that are not in memory, up to about this size.
+    /// Asks the state store for rows that are not in memory, up to about this size.
     pub fn demand<'a>(
         &mut self,
         epoch: Epoch,
@@ -192,7 +192,7 @@ impl Rows {
     }
 
     pub fn fill(&mut self, fetched: Fetched) {
-        assert!(fetched.bytes() > 0, "the store must answer the first key of a fetch");
+        assert!(fetched.bytes() > 0, "the state store must answer the first key of a fetch");
         let index = self.fetching.iter().position(|&epoch| epoch == fetched.epoch);
         self.fetching.swap_remove(index.expect("a fetch is answered once"));
         let Some(mut cell) = fetched.first_cell else {
@@ -230,7 +230,7 @@ impl Rows {
         }
     }
 
-    /// A row as it is stored, or its absence. `None` if only the store knows.
+    /// A row as it is stored, or its absence. `None` if only the state store knows.
     #[inline]
     pub fn get(&self, address: Address) -> Option<Option<&[u8]>> {
         let key = match address {
@@ -322,8 +322,8 @@ impl Rows {
         self.open.bytes() + closing + sealed.map(|(_, rows)| rows.bytes()).sum::<u64>()
     }
 
-    /// Whether the store is so far behind the complete checkpoints that no more epochs may reserve.
-    /// That is this node's own trouble, so it only falls behind, and holds up nobody else.
+    /// Whether the state store is so far behind the complete checkpoints that no more epochs may
+    /// reserve. That is this node's own trouble, so it only falls behind, and holds up nobody else.
     pub fn must_await_store(&self, context: &Context) -> bool {
         let unstored = self.sealed.iter().filter(|(at, _)| *at <= context.complete).count();
         unstored >= MOST_UNSTORED

@@ -10,7 +10,7 @@ use crate::shard::Shard;
 use crate::{Epoch, KeyRecords, LaneState, MeshCommand, Output, Part, Results};
 
 pub(crate) struct Saving {
-    /// The checkpoint in the local store.
+    /// The checkpoint in the state store.
     pub stored: Epoch,
     /// The last checkpoint that this replica has passed.
     passed: Epoch,
@@ -60,13 +60,13 @@ impl Saving {
                 (std::mem::take(&mut self.results), std::mem::take(&mut self.keys));
             let results_bytes = std::mem::take(&mut self.results_bytes);
             self.incomplete.extend((epoch > complete).then_some((epoch, results_bytes)));
-            let ends_era = shard.context.last == Some(epoch);
+            let ends_configuration = shard.context.last == Some(epoch);
             let silent_replicas = shard.exchange.peers.silent_siblings(&shard.context);
             let part = Part {
                 epoch,
                 previous,
                 time,
-                ends_era,
+                ends_configuration,
                 lanes,
                 results,
                 keys,
@@ -105,10 +105,11 @@ impl Saving {
 
     /// When to give up replaying. Peers and the log drop what a complete checkpoint covers, and
     /// nobody says so: a replica that needs such things simply gets stuck.
-    pub fn jump_at(&self, context: &Context) -> Duration {
-        if context.era_is_over || context.is_beyond_era(context.complete.next()) {
+    pub fn state_sync_at(&self, context: &Context) -> Duration {
+        if context.configuration_is_over || context.is_beyond_configuration(context.complete.next())
+        {
             return context.now;
         }
-        self.stuck_since.map_or(Duration::MAX, |since| since + context.settings().jump_after)
+        self.stuck_since.map_or(Duration::MAX, |since| since + context.settings().state_sync_after)
     }
 }

@@ -13,9 +13,9 @@ pub struct Setup {
     pub application: Arc<Application>,
     /// The ledger's id, which every batch carries.
     pub ledger: u64,
-    /// The number of the era, whose application and layout these are. A replica must hear only
-    /// from peers of its own era.
-    pub era: u32,
+    /// The number of the configuration, whose application and layout these are. A replica must hear
+    /// only from peers of its own configuration.
+    pub configuration: u32,
     /// The ledger's shape.
     pub layout: Layout,
     /// This node.

@@ -2,24 +2,24 @@
 
 use crate::context::Context;
 use crate::exchange::{Exchange, Gather};
-use crate::home::Home;
+use crate::in_flight::InFlight;
 use crate::rows::Rows;
-use crate::{Data, Malformed, Name, Stop};
+use crate::{Malformed, Name, Payload, Stop};
 
 pub(crate) struct Shard {
     pub context: Context,
     pub exchange: Exchange,
     pub rows: Rows,
-    pub home: Home,
+    pub in_flight: InFlight,
 }
 
 impl Shard {
-    pub fn send(&mut self, data: Data) -> Result<(), Stop> {
-        self.exchange.send(data, &mut self.context)
+    pub fn send(&mut self, payload: Payload) -> Result<(), Stop> {
+        self.exchange.send(payload, &mut self.context)
     }
 
-    pub fn confirm(&mut self, data: Data) -> Result<(), Stop> {
-        self.exchange.confirm(data, &mut self.context)
+    pub fn confirm(&mut self, payload: Payload) -> Result<(), Stop> {
+        self.exchange.confirm(payload, &mut self.context)
     }
 
     pub fn gather(&mut self, names: impl IntoIterator<Item = Name>) -> Gather {
@@ -29,6 +29,6 @@ impl Shard {
 
 impl From<Malformed> for Stop {
     fn from(error: Malformed) -> Stop {
-        Stop::Corrupt(format!("an epoch's data is bad: {error}"))
+        Stop::Corrupt(format!("a payload is malformed: {error}"))
     }
 }

@@ -36,7 +36,7 @@ impl<'a> Key<'a> {
 pub(crate) enum Transaction<'a> {
     /// An event of a stream: its [origin](crate::guard::Origin), and then its packed form.
     Event(StreamId, &'a [u8]),
-    /// An event whose keys its home had no room for: its origin, and then its record's value.
+    /// An event whose keys its sequencer had no room for: its origin, and then its record's value.
     Undeclared(StreamId, &'a [u8]),
     /// Its outcome is the rows themselves.
     Read,

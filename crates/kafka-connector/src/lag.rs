@@ -123,7 +123,7 @@ impl Monitor {
         let count =
             metadata.topic(self.topics.names.source(stream)).map_or(0, |it| it.partitions.len());
         let all = (0..count as u32).map(|index| Partition { stream, index });
-        all.filter(|it| self.layout.home_of(self.layout.lane_of(*it)) == self.shard).collect()
+        all.filter(|it| self.layout.sequencer_of(self.layout.lane_of(*it)) == self.shard).collect()
     }
 
     async fn look_at(

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Budget, KafkaConfig};
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Layout, LogCommand, ShardId, SourceState};
@@ -59,7 +59,7 @@ impl KafkaLog {
         identity: &Identity,
         (shard, caught_up): (ShardId, CaughtUp),
         checkpoint: &Checkpoint,
-        archive: &Archive,
+        checkpoint_store: &CheckpointStore,
         inputs: &Inputs,
     ) -> anyhow::Result<Self> {
         let client = config.client()?;
@@ -67,7 +67,7 @@ impl KafkaLog {
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
-        let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, archive));
+        let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, checkpoint_store));
         if !config.foreign_records.is_empty() {
             tracing::warn!(
                 "[kafka.foreign_records] has no effect any more, as the ledger steps over foreign \
@@ -78,10 +78,17 @@ impl KafkaLog {
             topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
             posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),
         };
-        let (results, archive, sink) =
-            ((results, budget.publisher()), archive.clone(), inputs.clone());
-        let publishing =
-            Publishing::start(&client, results, identity, shard, checkpoint, archive, sink)?;
+        let (results, checkpoint_store, sink) =
+            ((results, budget.publisher()), checkpoint_store.clone(), inputs.clone());
+        let publishing = Publishing::start(
+            &client,
+            results,
+            identity,
+            shard,
+            checkpoint,
+            checkpoint_store,
+            sink,
+        )?;
 
         let mut tasks = Tasks::new();
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
@@ -122,7 +129,7 @@ impl KafkaLog {
 
     /// See [`Log::completed`](super::Log::completed).
     pub fn completed(&self, checkpoint: Epoch) {
-        self.publishing.archived(checkpoint);
+        self.publishing.checkpointed(checkpoint);
     }
 
     /// Says that the replica has just cut a batch, which sets the rhythm of its fetches.

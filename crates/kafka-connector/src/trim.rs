@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::KafkaIdentity;
 use ledgerline_engine::{Partition, Position};
@@ -20,7 +20,8 @@ use parking_lot::Mutex;
 use super::topics::Topics;
 
 const DEFAULT_AGE: Duration = Duration::from_secs(7 * 86_400);
-/// A record outstays its time by two turns at most. Each turn can leave a note in the store.
+/// A record outstays its time by two turns at most. Each turn can leave a note in the checkpoint
+/// store.
 const TURNS_PER_AGE: u32 = 100;
 const SHORTEST_TURN: Duration = Duration::from_secs(1);
 const LONGEST_TURN: Duration = Duration::from_secs(3600);
@@ -29,7 +30,7 @@ const PARTITIONS_AT_ONCE: usize = 8;
 pub struct Trimmer {
     client: Client,
     topics: Arc<Topics>,
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     own_sources: BTreeSet<String>,
     age: Duration,
     /// By topic, what Kafka refused in the last turn for a reason that will not pass.
@@ -48,12 +49,12 @@ impl Trimmer {
         config: &KafkaConfig,
         identity: &KafkaIdentity,
         topics: &Arc<Topics>,
-        archive: &Archive,
+        checkpoint_store: &CheckpointStore,
     ) -> Trimmer {
         Trimmer {
             client: client.clone(),
             topics: topics.clone(),
-            archive: archive.clone(),
+            checkpoint_store: checkpoint_store.clone(),
             own_sources: trimmed_sources(config, identity),
             age: config.trim_sources_after_seconds.map_or(DEFAULT_AGE, Duration::from_secs),
             refusals: Mutex::default(),
@@ -64,7 +65,7 @@ impl Trimmer {
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         let mut trimmed = BTreeMap::new();
         while !self.own_sources.is_empty() {
-            match self.archive.ordered_for(self.age).await {
+            match self.checkpoint_store.ordered_for(self.age).await {
                 Ok(due) => self.trim_all(due, &mut trimmed).await,
                 Err(error) => tracing::warn!("the sources are not trimmed for now: {error}"),
             }

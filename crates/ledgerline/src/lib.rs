@@ -4,13 +4,13 @@
 //! has every engine command: `serve` runs a durable ledger in one process, and `init` and `node`
 //! run the same application as a cluster on Kafka.
 
-pub mod change;
 mod commands;
 mod decisions;
 #[cfg(feature = "mimalloc")]
 mod memory;
 mod poison;
 mod process;
+pub mod reconfiguration;
 pub mod snapshot;
 
 use std::process::ExitCode;

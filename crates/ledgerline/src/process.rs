@@ -24,7 +24,8 @@ pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ! {
     start_logging(logs_json);
     #[cfg(feature = "mimalloc")]
     crate::memory::start_keeping();
-    // A store and a mesh both need more than the 1,024 descriptors that many systems start with.
+    // A state store and a mesh both need more than the 1,024 descriptors that many systems start
+    // with.
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "could not raise the limit on open files");
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
@@ -35,8 +35,8 @@ pub async fn export(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let archive = open_after_checkpoint(&application, config).await?;
-    write(application, archive, out, format).await
+    let checkpoint_store = open_after_checkpoint(&application, config).await?;
+    write(application, checkpoint_store, out, format).await
 }
 
 /// As [`export`], but of the newest checkpoint that exists, without asking any node. It works on a
@@ -47,8 +47,8 @@ pub async fn export_last_checkpoint(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let (archive, _) = open(&application, config).await?;
-    write(application, archive, out, format).await
+    let (checkpoint_store, _) = open(&application, config).await?;
+    write(application, checkpoint_store, out, format).await
 }
 
 /// The snapshot that [`export`] would write, to be read without writing it.
@@ -56,15 +56,18 @@ pub async fn stream(application: &Arc<Application>, config: &Config) -> Result<C
     CsvStream::open(open_after_checkpoint(application, config).await?).await
 }
 
-async fn open_after_checkpoint(application: &Arc<Application>, config: &Config) -> Result<Archive> {
-    let (archive, identity) = open(application, config).await?;
+async fn open_after_checkpoint(
+    application: &Arc<Application>,
+    config: &Config,
+) -> Result<CheckpointStore> {
+    let (checkpoint_store, identity) = open(application, config).await?;
     let epoch = take_checkpoint(&identity.configure(config)).await?;
     ensure!(
-        archive.newest_manifest().await?.epoch() >= epoch,
+        checkpoint_store.newest_manifest().await?.epoch() >= epoch,
         "a node completed checkpoint {epoch}, but {} lacks it; use the nodes' own configuration",
-        archive.url(),
+        checkpoint_store.url(),
     );
-    Ok(archive)
+    Ok(checkpoint_store)
 }
 
 /// Returns a complete checkpoint that includes every result seen before the call.
@@ -78,22 +81,22 @@ pub(crate) async fn take_checkpoint(config: &Config) -> Result<Epoch> {
 pub(crate) async fn open(
     application: &Arc<Application>,
     config: &Config,
-) -> Result<(Archive, Identity)> {
-    let archive = Archive::open(&config.store)?;
-    archive.identity_in(0).await?.check(application, config)?;
-    let identity = archive.current_identity().await?;
+) -> Result<(CheckpointStore, Identity)> {
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+    checkpoint_store.identity_in(0).await?.check(application, config)?;
+    let identity = checkpoint_store.current_identity().await?;
     identity.version_in(application)?;
-    Ok((archive, identity))
+    Ok((checkpoint_store, identity))
 }
 
 async fn write(
     application: Arc<Application>,
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
     let out = out.to_owned();
-    let export = move || tables::export_newest(&application, &archive, &out, format);
+    let export = move || tables::export_newest(&application, &checkpoint_store, &out, format);
     tokio::task::spawn_blocking(export).await?
 }
 

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use ledgerline::embedded::{EmbeddedLedger, Options};
 use ledgerline::snapshot::{self, Format};
 use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
-use ledgerline_checkpoints::Archive;
-use ledgerline_config::{Config, StoreConfig};
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_engine::Checkpoint;
-use ledgerline_state::StoreReport;
+use ledgerline_state::StateStoreReport;
 use ledgerline_tables as tables;
 use rand::distr::{Alphanumeric, SampleString};
 use reqwest::{Client, StatusCode};
@@ -120,12 +120,12 @@ impl Ledger {
             .await;
     }
 
-    /// The bytes of RocksDB, the cache and the archive.
+    /// The bytes of RocksDB, the cache and the checkpoint store.
     async fn room_taken(&self) -> [u64; 3] {
         let store = self.get("/v1/status").await.1["store"].take();
-        let brief = &serde_json::from_value::<StoreReport>(store).unwrap().tables[0];
-        let archive = self.config.nodes[0].dir.join("checkpoints");
-        [brief.disk_bytes, brief.cache_bytes, bytes_under(&archive)]
+        let brief = &serde_json::from_value::<StateStoreReport>(store).unwrap().tables[0];
+        let checkpoint_store = self.config.nodes[0].dir.join("checkpoints");
+        [brief.disk_bytes, brief.cache_bytes, bytes_under(&checkpoint_store)]
     }
 }
 
@@ -189,13 +189,15 @@ async fn a_ledger_made_from_a_checkpoint_goes_on_from_its_time() {
     .await;
     let [old, new] = ["ledger/checkpoints", "copy"].map(|name| {
         let url = folder.path().join(name).display().to_string();
-        Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap()
+        CheckpointStore::open(&CheckpointsConfig { url, ..CheckpointsConfig::default() }).unwrap()
     });
     let identity = old.identity().await.unwrap().unwrap();
     let copy = || tables::copy_checkpoint(&application(), &identity.layout, &old, None, &new);
     let (rows, _) = tokio::task::block_in_place(copy).unwrap();
     new.create_ledger(&identity, &Checkpoint::genesis(&identity.layout, []), &rows).await.unwrap();
-    let time = async |archive: &Archive| archive.newest_manifest().await.unwrap().checkpoint.time();
+    let time = async |checkpoint_store: &CheckpointStore| {
+        checkpoint_store.newest_manifest().await.unwrap().checkpoint.time()
+    };
     assert!(time(&old).await.0 >= 20 && time(&new).await == time(&old).await);
 }
 
@@ -213,7 +215,7 @@ async fn ever_new_rows_of_an_expiring_table_take_bounded_room_and_live_rows_stay
         let most_bytes = ROUNDS * NOTES_PER_ROUND * NOTE_BYTES / 4;
         let is_bounded = async || {
             let taken = ledger.room_taken().await;
-            println!("RocksDB, the cache and the archive take {taken:?} bytes");
+            println!("RocksDB, the cache and the checkpoint store take {taken:?} bytes");
             // A read is an epoch, without which there would be no new checkpoint.
             ledger.await_expiry(0).await;
             ledger.post("/v1/checkpoints", Value::Null).await;

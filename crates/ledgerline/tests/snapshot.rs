@@ -6,9 +6,9 @@ use std::sync::Arc;
 use axum::Router;
 use axum::routing::post;
 use ledgerline::snapshot::{self, Format};
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, NodeConfig, StoreConfig};
+use ledgerline_config::{CheckpointsConfig, Config, NodeConfig};
 use ledgerline_engine::Checkpoint;
 use ledgerline_tables as tables;
 use tempfile::TempDir;
@@ -27,9 +27,9 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
         http: http.into(),
     });
     let url = folder.path().join("store").display().to_string();
-    let store = StoreConfig { url, ..Default::default() };
+    let checkpoints = CheckpointsConfig { url, ..Default::default() };
     let config = Config {
-        store,
+        checkpoints,
         order_log: Default::default(),
         log_servers: Vec::new(),
         kafka: None,
@@ -37,11 +37,13 @@ fn ledger(addresses: &[&str]) -> (TempDir, Config) {
         tuning: Default::default(),
         nodes: nodes.collect(),
     };
-    let (archive, layout) = (Archive::open(&config.store).unwrap(), config.layout(&application));
-    let tables = tables::import(&application, &layout, None, &archive).unwrap();
+    let (checkpoint_store, layout) =
+        (CheckpointStore::open(&config.checkpoints).unwrap(), config.layout(&application));
+    let tables = tables::import(&application, &layout, None, &checkpoint_store).unwrap();
     let genesis = Checkpoint::genesis(&layout, []);
     let identity = Identity::draw(&application, &config, None);
-    futures::executor::block_on(archive.create_ledger(&identity, &genesis, &tables)).unwrap();
+    futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &tables))
+        .unwrap();
     (folder, config)
 }
 

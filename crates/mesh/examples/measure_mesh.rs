@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use crossbeam_channel::Receiver;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Data, Epoch, Input, Layout, MeshCommand, Message, Name, NodeId, Step};
+use ledgerline_engine::{Epoch, Input, Layout, MeshCommand, Message, Name, NodeId, Payload, Step};
 use ledgerline_mesh::Mesh;
 use ledgerline_support::Inputs;
 use rustix::time::{ClockId, clock_gettime};
@@ -28,7 +28,7 @@ struct Node {
 fn main() -> Result<()> {
     let numbers: Result<Vec<u32>, _> = std::env::args().skip(1).map(|text| text.parse()).collect();
     let [nodes, bytes, port] = numbers?.try_into().ok().context("give NODES BYTES FIRST_PORT")?;
-    let mut text = "[store]\nurl = 'unused'\n".to_owned();
+    let mut text = "[checkpoints]\nurl = 'unused'\n".to_owned();
     for n in 0..nodes {
         text += &format!("[[nodes]]\nname = 'n{n}'\nshard = {n}\ndir = '.'\nhttp = 'unused:1'\n");
         text += &format!("mesh = '127.0.0.1:{}'\n", port + n);
@@ -69,7 +69,7 @@ fn start(config: &Config, node: NodeId) -> Result<Node> {
         fingerprint: 1,
         layout: Layout { shards, ..Layout::default() },
         kafka: None,
-        era: Default::default(),
+        configuration: Default::default(),
     };
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let (sender, inputs) = Inputs::new();
@@ -90,11 +90,11 @@ fn echo(node: &Node) {
 /// Returns how long the sending took, and how long it took for all echoes to come.
 fn round(node: &Node, peers: &[NodeId], number: u32, body: &bytes::Bytes) -> (Duration, Duration) {
     let epoch = Epoch(number.into());
-    let data =
-        Data::new(Name { epoch, slice: 0, step: Step::Return, from: 0, to: 0 }, body.clone());
+    let payload =
+        Payload::new(Name { epoch, slice: 0, step: Step::Return, from: 0, to: 0 }, body.clone());
     let started = Instant::now();
     for &peer in peers {
-        node.mesh.handle(MeshCommand::Send(peer, Message::Data(data.clone())));
+        node.mesh.handle(MeshCommand::Send(peer, Message::Payload(payload.clone())));
         node.mesh.handle(MeshCommand::Send(peer, Message::Begun(epoch)));
     }
     let sent = started.elapsed();

@@ -2,7 +2,7 @@
 //!
 //! A frame is four little-endian `u32`s and then a message: the message's length, the length of its
 //! head, the head's checksum, and the checksum of those three. What follows the head is the body of
-//! named data, and the head holds its digest. So a body is hashed once, when it is made, and is
+//! a payload, and the head holds its digest. So a body is hashed once, when it is made, and is
 //! never copied on its way to the socket. A frame without a message is a heartbeat.
 
 use std::io::{self, IoSlice};
@@ -130,9 +130,9 @@ pub(super) async fn read(
     ensure!(head_checksum == checksum(&bytes[..head_length]), "a message is damaged");
     let message = Message::decode(&bytes.into()).context("a message makes no sense")?;
     let body_bytes = match &message {
-        Message::Data(data) | Message::Guess(data) => {
-            ensure!(xxh3_64(&data.body) == data.digest, "{} is damaged", data.name);
-            data.body.len()
+        Message::Payload(payload) | Message::Speculation(payload) => {
+            ensure!(xxh3_64(&payload.body) == payload.digest, "{} is damaged", payload.name);
+            payload.body.len()
         }
         _ => 0,
     };

@@ -17,7 +17,8 @@ const MAGIC: [u8; 8] = *b"LDGRMESH";
 const VERSION: u64 = 4;
 const WELCOME: u8 = 0;
 
-/// The magic, the version, ledger, application, layout, era and sender, receiver, and a checksum.
+/// The magic, the version, ledger, application, layout, configuration and sender, receiver, and a
+/// checksum.
 type Hello = [[u8; 8]; 8];
 
 /// Why a listener turned a dialler away.
@@ -28,8 +29,8 @@ pub(super) enum Refusal {
     Application,
     Layout,
     Address,
-    /// No mistake: the nodes of a ledger reach a new era one by one.
-    Era,
+    /// No mistake: the nodes of a ledger reach a new configuration one by one.
+    Configuration,
     /// Found by TLS, and so never sent as a verdict.
     Certificate,
 }
@@ -42,7 +43,7 @@ impl Refusal {
         Refusal::Application,
         Refusal::Layout,
         Refusal::Address,
-        Refusal::Era,
+        Refusal::Configuration,
     ];
 }
 
@@ -55,22 +56,22 @@ impl fmt::Display for Refusal {
             }
             Refusal::Ledger => {
                 "the two belong to different ledgers; \
-                 give every node the same [store], and each ledger its own `mesh` addresses"
+                 give every node the same [checkpoints], and each ledger its own `mesh` addresses"
             }
             Refusal::Application => {
                 "the two hold different applications; run the same binary on every node"
             }
             Refusal::Layout => {
                 "the two differ in layout; \
-                 give every node the configuration that the ledger was created with"
+                 give every node the configuration file that the ledger was created with"
             }
             Refusal::Address => {
                 "another node than the one dialled listens at that address; \
                  list the nodes in the same order, with the same `mesh` addresses, on every machine"
             }
-            Refusal::Era => {
-                "one of the two has yet to follow a change of the layout or version, or a \
-                 `poison reject`; if this lasts, check that it reaches the object store"
+            Refusal::Configuration => {
+                "one of the two has yet to follow a reconfiguration, or a \
+                 `poison reject`; if this lasts, check that it reaches the checkpoint store"
             }
             Refusal::Certificate => {
                 "TLS failed; give every node [security.mesh] with the same `ca`, and a certificate \
@@ -91,8 +92,8 @@ pub(super) fn blame_certificates(error: anyhow::Error) -> anyhow::Error {
 /// What a node says about itself, and expects its peers to agree with.
 pub(super) struct Credentials {
     facts: [u64; 4],
-    /// The era's number, mixed with the number of cases against poison events.
-    era: u32,
+    /// The configuration's number, mixed with the number of cases against poison events.
+    configuration: u32,
     node: NodeId,
 }
 
@@ -100,8 +101,8 @@ impl Credentials {
     pub fn new((identity, cases): (&Identity, usize), node: NodeId) -> Credentials {
         let shape = serde_json::to_vec(&identity.layout).expect("a layout is plain data");
         let facts = [VERSION, identity.ledger, identity.fingerprint, xxh3_64(&shape)];
-        let era = identity.era.number ^ (cases as u32).reverse_bits();
-        Credentials { facts, era, node }
+        let configuration = identity.configuration.number ^ (cases as u32).reverse_bits();
+        Credentials { facts, configuration, node }
     }
 
     /// Introduces this node to `peer`. If it is turned away, the error is a [`Refusal`].
@@ -111,7 +112,8 @@ impl Credentials {
         peer: NodeId,
     ) -> anyhow::Result<()> {
         let [version, ledger, application, layout] = self.facts;
-        let (from, to) = (u64::from(self.era) << 32 | node_word(self.node), node_word(peer));
+        let (from, to) =
+            (u64::from(self.configuration) << 32 | node_word(self.node), node_word(peer));
         let mut hello: Hello =
             [0, version, ledger, application, layout, from, to, 0].map(u64::to_le_bytes);
         hello[0] = MAGIC;
@@ -143,8 +145,8 @@ impl Credentials {
         let [_, facts @ .., from, to, _] = hello.map(u64::from_le_bytes);
         let peer = NodeId { shard: ShardId((from >> 8) as u16), replica: from as u8 };
         let verdict = match (0..facts.len()).find(|&index| facts[index] != self.facts[index]) {
-            _ if facts[..2] == self.facts[..2] && from >> 32 != u64::from(self.era) => {
-                Err(Refusal::Era)
+            _ if facts[..2] == self.facts[..2] && from >> 32 != u64::from(self.configuration) => {
+                Err(Refusal::Configuration)
             }
             Some(index) => Err(Refusal::ALL[index]),
             None if to == node_word(self.node) && is_peer(peer) => Ok(peer),

@@ -159,7 +159,7 @@ async fn admit(socket: TcpStream, shared: Arc<Shared>) -> anyhow::Result<(NodeId
 
 /// A refused node dials again and again, and must not fill the log.
 fn report(from: SocketAddr, error: &anyhow::Error, reported: &mut BTreeMap<Refusal, Instant>) {
-    match error.downcast_ref::<Refusal>().filter(|kind| **kind != Refusal::Era) {
+    match error.downcast_ref::<Refusal>().filter(|kind| **kind != Refusal::Configuration) {
         Some(kind) if reported.get(kind).is_none_or(|at| at.elapsed() > REPEAT_REFUSAL_AFTER) => {
             reported.insert(*kind, Instant::now());
             tracing::error!("refused a node that dialled from {}: {error:#}", from.ip());

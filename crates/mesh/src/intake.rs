@@ -2,7 +2,7 @@
 //!
 //! The queue of inputs tells only its length. But it is first in, first out: if *n* inputs wait,
 //! the mesh's share is among the last *n* that it handed over. What the engine has taken stops
-//! counting, even if it holds it for a later epoch, or such data could keep out what it needs.
+//! counting, even if it holds it for a later epoch, or such payloads could keep out what it needs.
 
 use std::collections::VecDeque;
 use std::time::Duration;

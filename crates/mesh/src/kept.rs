@@ -1,8 +1,8 @@
-//! The data that a node has sent since the last complete checkpoint, for peers that ask again.
+//! The payloads that a node has sent since the last complete checkpoint, for peers that ask again.
 //!
 //! The engine's thread only looks up and inserts. A thread of its own, the keeper, moves the oldest
-//! data to disk, reads it back and frees what is retired. Data leaves memory only once it is
-//! written, so a full disk costs memory, up to the engine's own bound, and loses nothing.
+//! payloads to disk, reads them back and frees what is retired. A payload leaves memory only once
+//! it is written, so a full disk costs memory, up to the engine's own bound, and loses nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use ledgerline_engine::{Data, Epoch, Message, Name, NodeId, Step};
+use ledgerline_engine::{Epoch, Message, Name, NodeId, Payload, Step};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::spill::{Spill, Spilled};
@@ -19,7 +19,7 @@ use super::{MeshReport, Shared};
 /// About how much one write takes, so that reads get their turn in between.
 const SPILL_BYTES: u64 = 4 << 20;
 const SPILL_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// Requests for spilled data beyond this many are dropped; their peers ask again.
+/// Requests for spilled payloads beyond this many are dropped; their peers ask again.
 const WANTED_NAMES: usize = 1 << 16;
 
 /// The engine thread's end. Dropping it ends the keeper.
@@ -33,11 +33,11 @@ struct Keep {
 
 #[derive(Default)]
 struct State {
-    memory: BTreeMap<Name, Data>,
+    memory: BTreeMap<Name, Payload>,
     memory_bytes: u64,
     disk: BTreeMap<Name, Spilled>,
     disk_bytes: u64,
-    /// Spilled data to be sent. The oldest goes first, as that is what a peer waits for.
+    /// Spilled payloads to be sent. The oldest goes first, as that is what a peer waits for.
     wanted: BTreeSet<(Name, NodeId)>,
     /// When to retire which epochs, earliest first.
     retirements: VecDeque<(Instant, Epoch)>,
@@ -51,17 +51,17 @@ impl Kept {
         std::thread::Builder::new()
             .name("keeper".into())
             .spawn(move || keeper.run())
-            .context("cannot start a thread for kept data")?;
+            .context("cannot start a thread for kept payloads")?;
         Ok(Kept(keep))
     }
 
-    pub fn keep(&self, data: Data) {
+    pub fn keep(&self, payload: Payload) {
         let mut state = self.0.state.lock();
-        if state.memory.contains_key(&data.name) || state.disk.contains_key(&data.name) {
+        if state.memory.contains_key(&payload.name) || state.disk.contains_key(&payload.name) {
             return;
         }
-        state.memory_bytes += data.body.len() as u64;
-        state.memory.insert(data.name, data);
+        state.memory_bytes += payload.body.len() as u64;
+        state.memory.insert(payload.name, payload);
         if state.memory_bytes > self.0.mesh.limits.kept_memory_bytes {
             self.0.has_work.notify_one();
         }
@@ -70,8 +70,8 @@ impl Kept {
     pub fn resend(&self, peer: NodeId, names: Vec<Name>) {
         let mut state = self.0.state.lock();
         for name in names {
-            if let Some(data) = state.memory.get(&name) {
-                self.0.mesh.send(peer, &Message::Data(data.clone()));
+            if let Some(payload) = state.memory.get(&name) {
+                self.0.mesh.send(peer, &Message::Payload(payload.clone()));
             } else if state.disk.contains_key(&name) && state.wanted.len() < WANTED_NAMES {
                 state.wanted.insert((name, peer));
                 self.0.has_work.notify_one();
@@ -132,9 +132,9 @@ impl Keeper {
 
     fn spill_oldest(&mut self, state: &mut MutexGuard<State>) {
         let (mut oldest, mut bytes) = (Vec::new(), 0);
-        for data in state.memory.values() {
-            bytes += data.body.len() as u64;
-            oldest.push(data.clone());
+        for payload in state.memory.values() {
+            bytes += payload.body.len() as u64;
+            oldest.push(payload.clone());
             if bytes >= SPILL_BYTES {
                 break;
             }
@@ -142,9 +142,9 @@ impl Keeper {
         match MutexGuard::unlocked(state, || self.spill.write(&oldest)) {
             Ok(places) => {
                 self.failed_at = None;
-                for (data, place) in oldest.iter().zip(places) {
-                    state.memory.remove(&data.name);
-                    state.disk.insert(data.name, place);
+                for (payload, place) in oldest.iter().zip(places) {
+                    state.memory.remove(&payload.name);
+                    state.disk.insert(payload.name, place);
                 }
                 state.memory_bytes -= bytes;
                 state.disk_bytes += bytes;
@@ -154,7 +154,7 @@ impl Keeper {
                 let dir = self.spill.dir.display();
                 MutexGuard::unlocked(state, || {
                     tracing::warn!(
-                        "cannot spill kept data to {dir}: {error}. It stays in memory; make room \
+                        "cannot spill kept payloads to {dir}: {error}. They stay in memory; make room \
                          on that disk"
                     );
                 });
@@ -169,7 +169,7 @@ impl Keeper {
         MutexGuard::unlocked(state, || {
             if mesh.links.get(&peer).is_some_and(|link| link.would_send(&name)) {
                 match self.spill.read(name, &place) {
-                    Ok(data) => mesh.send(peer, &Message::Data(data)),
+                    Ok(payload) => mesh.send(peer, &Message::Payload(payload)),
                     Err(error) => mesh.inputs.fail(error),
                 }
             }
@@ -180,7 +180,7 @@ impl Keeper {
 fn retire(state: &mut MutexGuard<State>, epoch: Epoch) {
     let (memory, disk) = (take_up_to(&mut state.memory, epoch), take_up_to(&mut state.disk, epoch));
     let (memory_bytes, disk_bytes): (u64, u64) = MutexGuard::unlocked(state, || {
-        let memory_bytes = memory.into_values().map(|data| data.body.len() as u64).sum();
+        let memory_bytes = memory.into_values().map(|payload| payload.body.len() as u64).sum();
         (memory_bytes, disk.into_values().map(|place| place.bytes).sum())
     });
     state.memory_bytes -= memory_bytes;

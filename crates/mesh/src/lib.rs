@@ -1,4 +1,4 @@
-//! The mesh: TCP between all nodes, and the data that a node keeps for its peers.
+//! The mesh: TCP between all nodes, and the payloads that a node keeps for its peers.
 //!
 //! Each node dials every other and sends only on the connections that it dialled. So there is no
 //! race to settle when two nodes dial at once, and a second process under one name takes no
@@ -8,7 +8,8 @@
 //! alternative is to wait or to grow, and [`Mesh::handle`] never blocks.
 //!
 //! With `[security.mesh]`, mutual TLS comes before the first byte of the mesh's own: both ends need
-//! a certificate from the ledger's authority, and the listener's must name the host that was dialled.
+//! a certificate from the ledger's authority, and the listener's must name the host that was
+//! dialled.
 
 mod frame;
 mod handshake;
@@ -46,9 +47,10 @@ pub struct Limits {
     pub queue_bytes: usize,
     /// What may wait for the engine's thread before the mesh stops reading its sockets.
     pub intake_bytes: usize,
-    /// Kept data beyond this goes to disk.
+    /// Kept payloads beyond this go to disk.
     pub kept_memory_bytes: u64,
-    /// How long data outlives its retirement, so that a node that is nearly caught up can finish.
+    /// How long a payload outlives its retirement, so that a node that is nearly caught up can
+    /// finish.
     pub retire_after: Duration,
     /// The time between signs of life. A connection that misses three in a row is closed.
     pub heartbeat_interval: Duration,
@@ -80,9 +82,9 @@ pub struct MeshReport {
     pub queued_bytes: u64,
     /// Messages dropped because a peer was down or slow.
     pub dropped_messages: u64,
-    /// Kept data in memory.
+    /// Kept payloads in memory.
     pub kept_bytes: u64,
-    /// Kept data on disk.
+    /// Kept payloads on disk.
     pub spilled_bytes: u64,
 }
 
@@ -107,8 +109,8 @@ struct Shared {
 
 impl Mesh {
     /// Listens at the node's address and starts to dial its peers, on the current tokio runtime.
-    /// Kept data spills into `dir`, which is made when it is first needed. Peers must have the same
-    /// identity, and know of as many [cases](ledgerline_runtime::poison).
+    /// Kept payloads spill into `dir`, which is made when it is first needed. Peers must have the
+    /// same identity, and know of as many [cases](ledgerline_runtime::poison).
     pub fn start(
         config: &Config,
         identity: (&Identity, usize),
@@ -157,7 +159,7 @@ impl Mesh {
     pub fn handle(&self, command: MeshCommand) {
         match command {
             MeshCommand::Send(peer, message) => self.shared.send(peer, &message),
-            MeshCommand::Keep(data) => self.kept.keep(data),
+            MeshCommand::Keep(payload) => self.kept.keep(payload),
             MeshCommand::Resend(peer, names) => self.kept.resend(peer, names),
             MeshCommand::Retire(epoch) => self.kept.retire(epoch),
         }

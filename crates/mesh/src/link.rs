@@ -44,7 +44,7 @@ struct Queue {
     problem: Option<String>,
     awaits_first_connection: bool,
     waiting: Frames,
-    /// The data in `waiting`. A slow peer asks again and again, and needs only one copy.
+    /// The payloads in `waiting`. A slow peer asks again and again, and needs only one copy.
     waiting_names: BTreeSet<Name>,
     writing_bytes: usize,
     dropped_messages: u64,
@@ -76,7 +76,8 @@ impl Link {
             queue.dropped_messages += 1;
             return Ok(());
         }
-        if matches!(message, Message::Data(data) if !queue.waiting_names.insert(data.name)) {
+        if matches!(message, Message::Payload(payload) if !queue.waiting_names.insert(payload.name))
+        {
             return Ok(());
         }
         let was_empty = queue.waiting.bytes() == 0;
@@ -88,7 +89,7 @@ impl Link {
         Ok(())
     }
 
-    /// Whether this data would be sent, and so is worth reading from disk.
+    /// Whether this payload would be sent, and so is worth reading from disk.
     pub fn would_send(&self, name: &Name) -> bool {
         let queue = self.queue.lock();
         queue.has_room(self.bound_bytes) && !queue.waiting_names.contains(name)
@@ -200,7 +201,9 @@ impl Link {
             None => tracing::warn!("lost {} at {problem}", self.peer),
             Some(known)
                 if known != problem
-                    && error.downcast_ref::<Refusal>().is_some_and(|it| *it != Refusal::Era) =>
+                    && error
+                        .downcast_ref::<Refusal>()
+                        .is_some_and(|it| *it != Refusal::Configuration) =>
             {
                 tracing::error!("refused by {} at {problem}", self.peer);
             }

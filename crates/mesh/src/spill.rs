@@ -1,8 +1,9 @@
-//! Kept data on disk.
+//! Kept payloads on disk.
 //!
-//! A restarted node recomputes what it sent, so spilled data need not outlive its process. The
-//! files have no names and are never synced, and the system frees each with its last handle. They
-//! hold bare bodies; each body's place and digest stay in memory, where the disk cannot harm them.
+//! A restarted node recomputes what it sent, so spilled payloads need not outlive their process.
+//! The files have no names and are never synced, and the system frees each with its last handle.
+//! They hold bare bodies; each body's place and digest stay in memory, where the disk cannot harm
+//! them.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -11,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, ensure};
-use ledgerline_engine::{Data, Name};
+use ledgerline_engine::{Name, Payload};
 
 /// A file is freed only as a whole, so it must not grow for ever.
 const FILE_BYTES: u64 = 256 << 20;
@@ -39,7 +40,7 @@ impl Spill {
     }
 
     /// Writes all of the bodies or none, and says where each one is.
-    pub fn write(&mut self, all: &[Data]) -> io::Result<Vec<Spilled>> {
+    pub fn write(&mut self, all: &[Payload]) -> io::Result<Vec<Spilled>> {
         // After an error the file's end is unknown, so it is taken up again only on success.
         let (file, mut offset) = match std::mem::take(&mut self.newest).upgrade() {
             Some(file) if self.newest_bytes < FILE_BYTES => (file, self.newest_bytes),
@@ -50,10 +51,10 @@ impl Spill {
         };
         let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, &*file);
         let mut places = Vec::with_capacity(all.len());
-        for data in all {
-            writer.write_all(&data.body)?;
-            let bytes = data.body.len() as u64;
-            places.push(Spilled { file: file.clone(), offset, digest: data.digest, bytes });
+        for payload in all {
+            writer.write_all(&payload.body)?;
+            let bytes = payload.body.len() as u64;
+            places.push(Spilled { file: file.clone(), offset, digest: payload.digest, bytes });
             offset += bytes;
         }
         writer.flush()?;
@@ -62,7 +63,7 @@ impl Spill {
     }
 
     /// Reads a body back and checks it.
-    pub fn read(&self, name: Name, place: &Spilled) -> anyhow::Result<Data> {
+    pub fn read(&self, name: Name, place: &Spilled) -> anyhow::Result<Payload> {
         let failed = || {
             format!(
                 "cannot read {name} back from {}; check that disk, then restart this node, which \
@@ -72,8 +73,8 @@ impl Spill {
         };
         let mut body = vec![0; place.bytes as usize];
         place.file.read_exact_at(&mut body, place.offset).with_context(failed)?;
-        let data = Data::new(name, body);
-        ensure!(data.digest == place.digest, "{}: it is damaged", failed());
-        Ok(data)
+        let payload = Payload::new(name, body);
+        ensure!(payload.digest == place.digest, "{}: it is damaged", failed());
+        Ok(payload)
     }
 }

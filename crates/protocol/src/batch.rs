@@ -1,7 +1,8 @@
 //! A record of the order log: one lane's share of one epoch.
 //!
 //! ```text
-//! "LLB" version | ledger | digest of the rest | era lane epoch follows author boundary time | runs | reads | decisions | pieces
+//! "LLB" version | ledger | digest of the rest | configuration lane epoch follows
+//! leading_replica boundary time | runs | reads | decisions | pieces
 //! ```
 
 use bytes::Bytes;
@@ -26,8 +27,8 @@ pub const POSITIONS_PER_LANE: usize = 1_000_000;
 /// What a batch says about itself.
 #[derive(Clone, Copy)]
 pub struct Header {
-    /// The era of the replica that appended it. It may be run in a later one.
-    pub era: u32,
+    /// The configuration of the replica that appended it. It may be run in a later one.
+    pub configuration: u32,
     /// The lane that it is for.
     pub lane: LaneId,
     /// The epoch that it is for.
@@ -35,7 +36,7 @@ pub struct Header {
     /// The digest of the batch before it. This covers more than naming where that one ended.
     pub follows: u64,
     /// The replica that appended it.
-    pub author: u8,
+    pub leading_replica: u8,
     /// What ends with the epoch. Only lane 0 says so.
     pub boundary: Boundary,
     /// Whether the limits on a transaction's bytes apply. The first release had none, and its
@@ -91,12 +92,12 @@ impl Batch {
         out.push(VERSION);
         out.put_fixed(ledger);
         out.put_fixed(0);
-        out.put_number(header.era.into());
+        out.put_number(header.configuration.into());
         out.put_number(header.lane.0.into());
         out.put_number(header.epoch.0);
         out.put_fixed(header.follows);
         out.extend([
-            header.author,
+            header.leading_replica,
             header.boundary as u8 | (LIMITED * u8::from(header.is_limited)),
         ]);
         out.put_number(header.time.0);
@@ -140,14 +141,14 @@ impl Batch {
         if digest != xxh3_64(reader.0) {
             return Err(Malformed("its digest is wrong"));
         }
-        let (era, lane, epoch) = (reader.number()?, reader.number()?, reader.number()?);
-        let (follows, author, marks) = (reader.fixed()?, reader.byte()?, reader.byte()?);
+        let (configuration, lane, epoch) = (reader.number()?, reader.number()?, reader.number()?);
+        let (follows, leading_replica, marks) = (reader.fixed()?, reader.byte()?, reader.byte()?);
         let header = Header {
-            era,
+            configuration,
             lane: LaneId(lane),
             epoch: Epoch(epoch),
             follows,
-            author,
+            leading_replica,
             boundary: Boundary::read(&mut Reader(&[marks & !LIMITED]))?,
             is_limited: marks & LIMITED != 0,
             time: LedgerTime(reader.number()?),

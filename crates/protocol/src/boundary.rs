@@ -1,9 +1,10 @@
 //! What ends with an epoch. Lane 0's batch says so, and the plan tells every shard.
 //!
-//! An *era* is a stretch of epochs with one layout and one version of the application. It ends in a
-//! checkpoint, from which the next era's replicas start like any others. Lanes other than lane 0
-//! learn of the end too late to stop there, but batches mean the same in every era: the old
-//! replicas lend no rows and release no answers for them, and the new ones run them.
+//! A *configuration* is a stretch of epochs with one layout and one version of the application. It
+//! ends in a checkpoint, from which the next configuration's replicas start like any others. Lanes
+//! other than lane 0 learn of the end too late to stop there, but batches mean the same in every
+//! configuration: the old replicas lend no rows and release no answers for them, and the new ones
+//! run them.
 
 use crate::codec::{Malformed, Reader};
 
@@ -15,8 +16,8 @@ pub enum Boundary {
     None,
     /// A checkpoint.
     Checkpoint,
-    /// A checkpoint that is the last of its era.
-    Era,
+    /// A checkpoint that is the last of its configuration.
+    Configuration,
 }
 
 impl Boundary {
@@ -27,6 +28,6 @@ impl Boundary {
 
     /// Decodes one from the front of `reader`.
     pub fn read(reader: &mut Reader) -> Result<Boundary, Malformed> {
-        reader.one_of([Boundary::None, Boundary::Checkpoint, Boundary::Era])
+        reader.one_of([Boundary::None, Boundary::Checkpoint, Boundary::Configuration])
     }
 }

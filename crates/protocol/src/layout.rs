@@ -21,7 +21,7 @@ pub struct Layout {
     pub first_lanes: Vec<u16>,
     /// An epoch gets one executor for about this many events.
     pub events_per_executor: u32,
-    /// With more shards than this, data for or from most of them goes through relays.
+    /// With more shards than this, payloads for or from most of them go through relays.
     pub relay_above_shards: u16,
     /// The bounds on an epoch's bytes. They belong to the protocol, and are not stored.
     #[serde(skip)]
@@ -129,13 +129,13 @@ impl Layout {
     }
 
     /// The shard that fills a lane and publishes its results.
-    pub fn home_of(&self, lane: LaneId) -> ShardId {
+    pub fn sequencer_of(&self, lane: LaneId) -> ShardId {
         ShardId((u32::from(lane.0) * u32::from(self.shards) / u32::from(self.lanes)) as u16)
     }
 
-    /// The lanes whose home is `shard`; possibly none.
+    /// The lanes whose sequencer is `shard`; possibly none.
     pub fn lanes_of(&self, shard: ShardId) -> impl Iterator<Item = LaneId> + '_ {
-        self.all_lanes().filter(move |&lane| self.home_of(lane) == shard)
+        self.all_lanes().filter(move |&lane| self.sequencer_of(lane) == shard)
     }
 
     /// What one batch's declared keys may take if its epoch is to be planned.

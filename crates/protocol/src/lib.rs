@@ -29,7 +29,7 @@ pub use ids::{Epoch, LaneId, NodeId, Partition, ShardId, Ticket};
 pub use layout::Layout;
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Place, Published, Sequence};
-pub use message::{Bundle, Data, Hop, Message, Name, Progress, Read, ReadAnswer, Reply, Step};
+pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step};
 pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
 };

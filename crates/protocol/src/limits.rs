@@ -11,7 +11,7 @@ pub const USUAL_OUTCOME_BYTES: usize = 512;
 
 /// How much of an epoch is in memory or in a message at once.
 ///
-/// The data that shards exchange depends on these, so all nodes must agree on them. They are
+/// The payloads that shards exchange depend on these, so all nodes must agree on them. They are
 /// constants of the mesh protocol, which only the simulation changes. No result depends on any but
 /// `transaction_bytes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +63,7 @@ impl Limits {
         self.slice_bytes / 4
     }
 
-    /// Larger data goes straight to its receiver, so that no bundle of a relay grows large.
+    /// A larger payload goes straight to its receiver, so that no bundle of a relay grows large.
     pub fn bundled_bytes(&self) -> usize {
         self.slice_bytes / 64
     }

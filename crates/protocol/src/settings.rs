@@ -9,7 +9,7 @@ pub struct Settings {
     pub epoch_interval: Duration,
     /// How many epochs may be begun and not yet done.
     pub epochs_in_flight: u64,
-    /// How far beyond its last done epoch a replica takes data. More than `epochs_in_flight`.
+    /// How far beyond its last done epoch a replica takes payloads. More than `epochs_in_flight`.
     pub window_epochs: u64,
     /// The most events in a batch.
     pub batch_events: usize,
@@ -19,8 +19,8 @@ pub struct Settings {
     pub batch_keys: usize,
     /// About the most bytes of rows and outcomes that a batch comes to, judged likewise.
     pub batch_work_bytes: usize,
-    /// Data that comes before it is needed is dropped, and asked for later, while this much of it
-    /// waits. Batches of later epochs likewise wait to be declared.
+    /// Payloads that come before they are needed are dropped, and asked for later, while this many
+    /// bytes of them wait. Batches of later epochs likewise wait to be declared.
     pub ahead_bytes: usize,
     /// A source partition is paused once this many of its bytes wait to be ordered.
     pub source_buffer_bytes: usize,
@@ -38,22 +38,24 @@ pub struct Settings {
     pub most_unpublished: u64,
     /// How long a gateway waits for a posted request's answer before it asks what has become of it.
     pub inquire_after: Duration,
-    /// How long a lane's author may be silent before a sibling appends in its place.
+    /// How long a lane's leading replica may be silent before a sibling appends in its place.
     pub takeover_after: Duration,
     /// How long an appended batch may take to show in the log before it is appended again.
     pub append_again_after: Duration,
-    /// Data of this size or more goes to one replica of its receiver, and is only offered to the rest.
+    /// A payload of this size or more goes to one replica of its receiver, and is only offered to
+    /// the rest.
     pub offer_from_bytes: usize,
     /// After an epoch of this many events, the next are planned while they are being logged.
-    pub guess_from_events: u32,
-    /// How long offered data may take to come unasked.
+    pub speculate_from_events: u32,
+    /// How long an offered payload may take to come unasked.
     pub hedge_after: Duration,
-    /// How long data may be overdue before it is asked for. Most losses are noticed sooner.
+    /// How long a payload may be overdue before it is asked for. Most losses are noticed sooner.
     pub ask_after: Duration,
     /// How often an undisturbed node tells its peers of its progress.
     pub progress_interval: Duration,
-    /// How long a replica behind a complete checkpoint may be stuck before it jumps there.
-    pub jump_after: Duration,
+    /// How long a replica behind a complete checkpoint may be stuck before it does a state sync to
+    /// it.
+    pub state_sync_after: Duration,
     /// The time between checkpoints while events arrive.
     pub checkpoint_interval: Duration,
     /// New events wait while any node must keep more than this for want of a checkpoint.
@@ -87,11 +89,11 @@ impl Default for Settings {
             takeover_after: Duration::from_millis(25),
             append_again_after: Duration::from_millis(400),
             offer_from_bytes: 8 << 10,
-            guess_from_events: 4000,
+            speculate_from_events: 4000,
             hedge_after: Duration::from_millis(6),
             ask_after: Duration::from_millis(400),
             progress_interval: Duration::from_secs(1),
-            jump_after: Duration::from_secs(2),
+            state_sync_after: Duration::from_secs(2),
             checkpoint_interval: Duration::from_secs(10),
             unsaved_bytes: 4 << 30,
             checkpoint_bytes: 256 << 20,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{MAX_EVENT_BYTES, Payload};
+use ledgerline_api::erased::{EventPayload, MAX_EVENT_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::Partition;
@@ -73,37 +73,37 @@ impl ChunkBuilder {
     #[inline]
     pub fn push(&mut self, offset: i64, value: Option<&[u8]>) {
         let payload = match value {
-            None => Payload::Null,
+            None => EventPayload::Null,
             Some(value) if value.len() > MAX_EVENT_BYTES => {
-                Payload::Oversized { bytes: value.len() as u64 }
+                EventPayload::Oversized { bytes: value.len() as u64 }
             }
-            Some(value) => Payload::Value(value),
+            Some(value) => EventPayload::Value(value),
         };
         self.push_payload(offset, payload);
     }
 
     /// Adds a record that cannot be decoded, so that it is rejected as malformed.
     pub fn push_unreadable(&mut self, offset: i64) {
-        self.push_payload(offset, Payload::Unreadable);
+        self.push_payload(offset, EventPayload::Unreadable);
     }
 
     /// Adds a record whose value was too large to be read at all.
     pub fn push_oversized(&mut self, offset: i64, bytes: u64) {
-        self.push_payload(offset, Payload::Oversized { bytes });
+        self.push_payload(offset, EventPayload::Oversized { bytes });
     }
 
     #[inline]
-    fn push_payload(&mut self, offset: i64, payload: Payload<'_>) {
+    fn push_payload(&mut self, offset: i64, payload: EventPayload<'_>) {
         self.count += 1;
         self.records.put_number(offset as u64);
         match payload {
-            Payload::Null => self.records.push(NULL),
-            Payload::Unreadable => self.records.push(UNREADABLE),
-            Payload::Oversized { bytes } => {
+            EventPayload::Null => self.records.push(NULL),
+            EventPayload::Unreadable => self.records.push(UNREADABLE),
+            EventPayload::Oversized { bytes } => {
                 self.records.push(OVERSIZED);
                 self.records.put_number(bytes);
             }
-            Payload::Value(value) => {
+            EventPayload::Value(value) => {
                 self.records.push(VALUE);
                 self.records.put_bytes(value);
             }
@@ -139,7 +139,7 @@ impl Chunk {
     }
 
     /// Each record's offset and value.
-    pub fn records(&self) -> impl Iterator<Item = (i64, Payload<'_>)> {
+    pub fn records(&self) -> impl Iterator<Item = (i64, EventPayload<'_>)> {
         let mut reader = Reader(&self.records);
         (0..self.count).map(move |_| {
             let record = Record::read(&mut reader).expect("a chunk holds what was pushed");
@@ -158,7 +158,7 @@ pub struct Record<'a> {
     /// Its offset in its partition.
     pub offset: i64,
     /// Its value, or why that is absent.
-    pub payload: Payload<'a>,
+    pub payload: EventPayload<'a>,
 }
 
 impl<'a> Record<'a> {
@@ -168,10 +168,10 @@ impl<'a> Record<'a> {
         let offset = reader.number()?;
         let tag = reader.byte()?;
         let payload = match tag & !HAS_TICKET {
-            VALUE => Payload::Value(reader.bytes()?),
-            NULL => Payload::Null,
-            UNREADABLE => Payload::Unreadable,
-            OVERSIZED => Payload::Oversized { bytes: reader.number()? },
+            VALUE => EventPayload::Value(reader.bytes()?),
+            NULL => EventPayload::Null,
+            UNREADABLE => EventPayload::Unreadable,
+            OVERSIZED => EventPayload::Oversized { bytes: reader.number()? },
             _ => return Err(Malformed("a record is of an unknown kind")),
         };
         if tag & HAS_TICKET != 0 {

@@ -123,7 +123,7 @@ pub enum Input {
     /// [`ledgerline_protocol::Decision::ReleaseResults`]. Those in the starting checkpoint are not said again.
     Released(Partition, Mark),
     /// This checkpoint is complete, so results up to its epoch can be recalled.
-    Archived(Epoch),
+    Checkpointed(Epoch),
     /// The leaders of those of this shard's partitions that have one. It may be stale.
     Leaders(Vec<(Partition, Leader)>),
     /// The answer to [`Request::ReadEnds`]. Partitions that failed are left out.
@@ -134,7 +134,7 @@ pub enum Input {
     /// the shell use another connection to the broker.
     Disconnected(Broker),
     /// The answer to [`Output::Recall`]: the result asked for and any number of those around it,
-    /// in order and without gaps. Empty if the store could not be read.
+    /// in order and without gaps. Empty if the checkpoint store could not be read.
     Recalled(Partition, Vec<Results>),
     /// The answer to [`Output::Recall`] if the result with this count is gone for good.
     Collected(Partition, u64),

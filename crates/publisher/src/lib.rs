@@ -43,7 +43,7 @@ pub struct Publisher {
     outlets: BTreeMap<Partition, Outlet>,
     links: BTreeMap<Broker, Link>,
     outputs: VecDeque<Output>,
-    archived: Epoch,
+    checkpointed: Epoch,
     backlogged: bool,
     /// Whether a request has failed since leaders were last asked for.
     leaders_in_doubt: bool,
@@ -72,7 +72,7 @@ impl Publisher {
         shard: ShardId,
         checkpoint: &Checkpoint,
     ) -> Publisher {
-        let lanes = checkpoint.lanes.iter().filter(|lane| layout.home_of(lane.lane) == shard);
+        let lanes = checkpoint.lanes.iter().filter(|lane| layout.sequencer_of(lane.lane) == shard);
         let counts = lanes.clone().flat_map(LaneState::result_counts);
         let mut publisher = Publisher {
             outlets: counts
@@ -81,7 +81,7 @@ impl Publisher {
             settings,
             links: BTreeMap::new(),
             outputs: VecDeque::new(),
-            archived: checkpoint.epoch,
+            checkpointed: checkpoint.epoch,
             backlogged: false,
             leaders_in_doubt: true,
             find_leaders_not_before: Duration::ZERO,
@@ -118,7 +118,7 @@ impl Publisher {
                 .for_each(|(partition, marks)| self.outlet(partition).remember(marks)),
             Input::Released(partition, mark) => self.outlet(partition).release(mark),
             Input::Collected(partition, count) => self.outlet(partition).collected(count),
-            Input::Archived(epoch) => self.archived = self.archived.max(epoch),
+            Input::Checkpointed(epoch) => self.checkpointed = self.checkpointed.max(epoch),
             Input::Leaders(leaders) => {
                 for (partition, leader) in leaders {
                     self.links.entry(leader.broker).or_default();
@@ -267,7 +267,7 @@ impl Publisher {
     fn report(&mut self) {
         let (mut published, mut flushed, mut waiting_bytes) = (Vec::new(), Vec::new(), 0);
         for (&partition, outlet) in &mut self.outlets {
-            outlet.free(self.archived, partition.is_posted());
+            outlet.free(self.checkpointed, partition.is_posted());
             self.outputs.extend(outlet.newly_foreign().map(|it| Output::Foreign(partition, it)));
             self.outputs.extend(outlet.newly_held().map(|hold| Output::Held(partition, hold)));
             published.extend(outlet.newly_published(partition));

@@ -364,14 +364,14 @@ impl Outlet {
 
     /// Lets go of results that could be recalled, if they are published or must wait for long.
     /// Those of posted events never wait in memory for Kafka, as their clients do not wait either.
-    pub fn free(&mut self, archived: Epoch, is_posted: bool) {
+    pub fn free(&mut self, checkpointed: Epoch, is_posted: bool) {
         let published = self.published();
         let oldest = self.kept.front().map_or(self.made, |kept| kept.results.first);
         self.spilling &= self.end.is_none() || published < oldest;
         self.spilling |= is_posted;
         let limit = if self.spilling { u64::MAX } else { published };
         let is_safe =
-            |kept: &mut Kept| kept.results.epoch <= archived && kept.results.end() <= limit;
+            |kept: &mut Kept| kept.results.epoch <= checkpointed && kept.results.end() <= limit;
         while self.kept.pop_front_if(is_safe).is_some() {}
         if self.recalled.last().is_some_and(|last| last.end() <= published) {
             self.recalled = Vec::new();

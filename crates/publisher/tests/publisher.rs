@@ -261,7 +261,7 @@ fn every_kind_of_failure_is_followed_by_a_read_and_never_by_a_write() {
 fn nothing_is_written_or_forgotten_while_a_batch_is_above_the_high_watermark() {
     let mut story = Story::new();
     story.publish(1, 0..5, true);
-    story.handle(Input::Archived(Epoch(1)));
+    story.handle(Input::Checkpointed(Epoch(1)));
     story.answer(Outcome::OutOfSequence);
     assert_eq!(story.ends(0, 5), "");
     assert_eq!(story.wait().0, "read 0");
@@ -298,7 +298,7 @@ fn a_tail_lost_while_idle_comes_back_from_checkpoints_and_then_from_memory() {
     story.publish(2, 4..6, true);
     story.commit(0);
     story.commit(4);
-    story.handle(Input::Archived(Epoch(1)));
+    story.handle(Input::Checkpointed(Epoch(1)));
     assert_eq!(story.wait().0, "read 0");
     assert_eq!(story.ends(1, 1), "recall 1");
     assert_eq!(story.handle(Input::Recalled(FIRST, Vec::new())), "");
@@ -406,7 +406,7 @@ fn a_held_partition_keeps_no_checkpointed_result_in_memory_and_holds_back_no_eve
     story.reads(&[unsealed(0..1, 0)]);
     assert_eq!(story.publish(1, 0..500, true), "");
     assert!(!story.said(|it| matches!(it, Output::Backlog(true))));
-    story.handle(Input::Archived(Epoch(1)));
+    story.handle(Input::Checkpointed(Epoch(1)));
     assert_eq!(story.handle(Input::Released(FIRST, resume)), "read 0");
     assert_eq!(story.reads(&[unsealed(0..1, 0)]), "recall 0");
     story.handle(Input::Recalled(FIRST, vec![results(FIRST, 1, 0..500)]));

@@ -1,9 +1,10 @@
 //! Keeping a node within its memory, whatever takes it.
 //!
-//! Every queue and buffer has a [share](ledgerline_config::Budget), but no sum of them foresees what the
-//! allocator wastes. So the process's own size is measured, and the one thing that can be dropped at
-//! any moment, the store's cache, gives way by as much as is needed. It grows back slowly. If the
-//! bound is near, the engine, which causes nearly all growth, waits while the cache shrinks.
+//! Every queue and buffer has a [share](ledgerline_config::Budget), but no sum of them foresees
+//! what the allocator wastes. So the process's own size is measured, and the one thing that can be
+//! dropped at any moment, the state store's cache, gives way by as much as is needed. It grows back
+//! slowly. If the bound is near, the engine, which causes nearly all growth, waits while the cache
+//! shrinks.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +12,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 
-use crate::stores::Stores;
+use crate::state_stores::StateStores;
 
 /// The cache keeps this many parts of the memory in any case, as without it nothing would move.
 const LEAST_CACHE_PARTS: u64 = 16;
@@ -28,7 +29,7 @@ const HEADROOM_BYTES: u64 = 384 << 20;
 #[derive(Clone)]
 pub struct MemoryGauge {
     bound_bytes: u64,
-    stores: Arc<OnceLock<Weak<Stores>>>,
+    state_stores: Arc<OnceLock<Weak<StateStores>>>,
     /// Held while the engine is to wait.
     brake: Arc<Mutex<()>>,
     /// Whether large rows were seen since the last report.
@@ -37,12 +38,12 @@ pub struct MemoryGauge {
 
 impl MemoryGauge {
     pub(crate) fn new(bound_bytes: u64) -> MemoryGauge {
-        let (stores, brake, has_large_rows) = Default::default();
-        MemoryGauge { bound_bytes, stores, brake, has_large_rows }
+        let (state_stores, brake, has_large_rows) = Default::default();
+        MemoryGauge { bound_bytes, state_stores, brake, has_large_rows }
     }
 
-    pub(crate) fn govern(&self, stores: &Arc<Stores>) {
-        self.stores.get_or_init(|| Arc::downgrade(stores));
+    pub(crate) fn govern(&self, state_stores: &Arc<StateStores>) {
+        self.state_stores.get_or_init(|| Arc::downgrade(state_stores));
     }
 
     /// Large rows are being fetched or spilled. They could fill the whole cache between two reports.
@@ -64,23 +65,26 @@ impl MemoryGauge {
     /// blocks while it makes room: first by `give_back`, which is to have the allocator return its
     /// free memory and to measure again, and then in the cache.
     pub fn report(&self, resident_bytes: u64, mut give_back: impl FnMut() -> u64) {
-        let (high_bytes, stores) = (self.high_bytes(), self.stores.get().and_then(Weak::upgrade));
-        if let Some(stores) = stores.as_ref().filter(|_| self.has_large_rows.swap(false, Relaxed)) {
+        let (high_bytes, state_stores) =
+            (self.high_bytes(), self.state_stores.get().and_then(Weak::upgrade));
+        if let Some(state_stores) =
+            state_stores.as_ref().filter(|_| self.has_large_rows.swap(false, Relaxed))
+        {
             let most_bytes = (self.bound_bytes / 2).saturating_sub(LARGE_ROWS_BYTES);
-            stores.limit_caches(most_bytes.max(self.bound_bytes / LEAST_CACHE_PARTS));
+            state_stores.limit_caches(most_bytes.max(self.bound_bytes / LEAST_CACHE_PARTS));
         }
         if resident_bytes <= high_bytes {
-            return stores.map_or((), |it| it.grow_caches(self.bound_bytes / GROWTH_PARTS));
+            return state_stores.map_or((), |it| it.grow_caches(self.bound_bytes / GROWTH_PARTS));
         }
         let excess_bytes = give_back().saturating_sub(high_bytes);
-        let Some(stores) = stores.filter(|_| excess_bytes > 0) else { return };
+        let Some(state_stores) = state_stores.filter(|_| excess_bytes > 0) else { return };
         // One byte in a huge page holds all of it. If the system refuses, the cache gives more.
         #[cfg(target_os = "linux")]
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         let is_urgent = excess_bytes > (self.bound_bytes - high_bytes) / 8;
         let _brake = is_urgent.then(|| self.brake.lock());
         let by_bytes = excess_bytes.max(self.bound_bytes / LEAST_SHRINKING_PARTS);
-        if stores.shrink_caches(by_bytes, self.bound_bytes / LEAST_CACHE_PARTS) {
+        if state_stores.shrink_caches(by_bytes, self.bound_bytes / LEAST_CACHE_PARTS) {
             give_back();
         }
     }

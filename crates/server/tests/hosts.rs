@@ -8,7 +8,7 @@ use ledgerline_server::Server;
 /// Asks a node on loopback, which is configured as `ledger.example`, once with each `Host`.
 async fn statuses<const N: usize>(security: &str, hosts: [&str; N]) -> [u16; N] {
     let config = format!(
-        "store.url = 'unused'\n[security]\n{security}\n\
+        "checkpoints.url = 'unused'\n[security]\n{security}\n\
          [[nodes]]\nname = 'node'\nshard = 0\ndir = 'unused'\nhttp = 'Ledger.example:7070'"
     );
     let config: Config = toml::from_str(&config).unwrap();

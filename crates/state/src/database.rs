@@ -18,7 +18,8 @@ use super::expiry::Expiry;
 use super::folder::{Damage, Folder};
 
 /// While the cache answers its lookups, a table may have this many sorted runs, and is rewritten
-/// seldom. Each store draws its own number, so that a shard's replicas don't compact together.
+/// seldom. Each state store draws its own number, so that a shard's replicas don't compact
+/// together.
 const LATE_SORTED_RUNS: Range<u32> = 17..21;
 /// For a table whose lookups reach RocksDB, where each asks every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };

@@ -1,20 +1,20 @@
-//! What can go wrong in the store, grouped by what the caller should do about it.
+//! What can go wrong in the state store, grouped by what the caller should do about it.
 
 use std::path::PathBuf;
 
-/// The result of a store operation.
-pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+/// The result of a state store operation.
+pub type Result<T, E = StateStoreError> = std::result::Result<T, E>;
 
 /// A failed store operation.
 #[derive(Clone, Debug, thiserror::Error)]
-pub enum StoreError {
+pub enum StateStoreError {
     /// Another process has the folder open.
     #[error("{} is in use by another process; stop that one, or name another folder", .0.display())]
     Locked(PathBuf),
     /// The folder is somebody else's.
     #[error("{} holds {holds}; name another folder, or empty this one", folder.display())]
     Foreign {
-        /// The store's folder.
+        /// The state store's folder.
         folder: PathBuf,
         /// What is there instead.
         holds: String,
@@ -27,7 +27,7 @@ pub enum StoreError {
         folder.display()
     )]
     Corrupt {
-        /// The store's folder.
+        /// The state store's folder.
         folder: PathBuf,
         /// The check that failed.
         problem: String,
@@ -35,30 +35,31 @@ pub enum StoreError {
     /// The disk is full or failing. A change is safe to repeat.
     #[error("cannot {action} in {}: {reason}; check that the disk has room", folder.display())]
     Disk {
-        /// The store's folder.
+        /// The state store's folder.
         folder: PathBuf,
         /// What was being done.
         action: &'static str,
         /// What the system said.
         reason: String,
     },
-    /// RocksDB failed to take a change, and may refuse all others until the store is opened again.
+    /// RocksDB failed to take a change, and may refuse all others until the state store is opened
+    /// again.
     #[error("the tables in {} took no more changes: {reason}; check the disk", folder.display())]
     Jammed {
-        /// The store's folder.
+        /// The state store's folder.
         folder: PathBuf,
         /// What RocksDB said.
         reason: String,
     },
     /// A newer [`Writer`](super::Writer) has taken over, and this one must do no more.
-    #[error("the store has a newer writer")]
+    #[error("the state store has a newer writer")]
     Superseded,
 }
 
-impl StoreError {
+impl StateStoreError {
     /// Whether room on the disk would cure it. RocksDB gives the system's reason only as text.
     pub fn is_full_disk(&self) -> bool {
-        let StoreError::Disk { reason, .. } = self else { return false };
+        let StateStoreError::Disk { reason, .. } = self else { return false };
         ["No space left", "quota exceeded", "File too large"].iter().any(|it| reason.contains(it))
     }
 }

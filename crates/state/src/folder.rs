@@ -1,7 +1,8 @@
-//! The store's folder: its lock, and the label that says whose tables it holds and at which epoch.
+//! The state store's folder: its lock, and the label that says whose tables it holds and at which
+//! epoch.
 //!
 //! ```text
-//! lock        held for as long as the store is open
+//! lock        held for as long as the state store is open
 //! label       a line of JSON and a line with its checksum; replaced atomically
 //! tables/     RocksDB
 //! staging/    files on their way into RocksDB; emptied at every start
@@ -21,7 +22,7 @@ use ledgerline_support::folders::lock_patiently;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::error::{Result, StoreError};
+use super::error::{Result, StateStoreError};
 
 /// Covers the label and the way that rows lie in RocksDB.
 pub(super) const FORMAT: u32 = 1;
@@ -32,7 +33,7 @@ const NEXT_LABEL: &str = "label.next";
 const TABLES: &str = "tables";
 const STAGING: &str = "staging";
 const SET_ASIDE: &str = "set-aside";
-/// Holds the problem that a running store found, for the next start to act on.
+/// Holds the problem that a running state store found, for the next start to act on.
 const DAMAGE: &str = "damage";
 const KNOWN_NAMES: [&str; 8] =
     [LOCK, LABEL, NEXT_LABEL, TABLES, STAGING, SET_ASIDE, DAMAGE, "lost+found"];
@@ -89,17 +90,17 @@ pub(super) struct Folder {
 /// The first corruption that any thread finds in the open tables.
 pub(super) struct Damage {
     folder: PathBuf,
-    found: OnceLock<StoreError>,
+    found: OnceLock<StateStoreError>,
 }
 
 impl Damage {
     /// Remembers a problem, also across a restart.
-    pub fn remember(&self, problem: &str) -> StoreError {
+    pub fn remember(&self, problem: &str) -> StateStoreError {
         let remember = || {
             if let Err(unwritten) = fs::write(self.folder.join(DAMAGE), problem) {
-                tracing::warn!(error = %unwritten, "cannot mark the store as corrupt");
+                tracing::warn!(error = %unwritten, "cannot mark the state store as corrupt");
             }
-            StoreError::Corrupt { folder: self.folder.clone(), problem: problem.into() }
+            StateStoreError::Corrupt { folder: self.folder.clone(), problem: problem.into() }
         };
         self.found.get_or_init(remember).clone()
     }
@@ -108,17 +109,17 @@ impl Damage {
 impl Folder {
     /// Creates the folder if need be, and takes its lock.
     pub fn lock(path: &Path, owner: Owner) -> Result<Folder> {
-        let failed = |error: io::Error| disk_error(path, "open the store", error);
+        let failed = |error: io::Error| disk_error(path, "open the state store", error);
         fs::create_dir_all(path).map_err(failed)?;
         let names = fs::read_dir(path).map_err(failed)?.flatten().map(|entry| entry.file_name());
         let mut strangers = names.filter(|name| KNOWN_NAMES.iter().all(|known| name != known));
         if let Some(name) = strangers.next().filter(|_| !path.join(LABEL).exists()) {
             let holds = format!("files that are not a ledger's, such as {}", name.display());
-            return Err(StoreError::Foreign { folder: path.into(), holds });
+            return Err(StateStoreError::Foreign { folder: path.into(), holds });
         }
         let lock = File::create(path.join(LOCK)).map_err(failed)?;
         lock_patiently(&lock).map_err(|error| match error {
-            TryLockError::WouldBlock => StoreError::Locked(path.into()),
+            TryLockError::WouldBlock => StateStoreError::Locked(path.into()),
             TryLockError::Error(error) => failed(error),
         })?;
         let damage = Arc::new(Damage { folder: path.into(), found: OnceLock::new() });
@@ -181,7 +182,7 @@ impl Folder {
             Ok(label) => label.owner.unlike(&self.owner),
             Err(_) => "tables in a format that this binary cannot read".into(),
         };
-        Err(StoreError::Foreign { folder: self.path.clone(), holds })
+        Err(StateStoreError::Foreign { folder: self.path.clone(), holds })
     }
 
     /// Replaces the label, durably.
@@ -214,7 +215,7 @@ impl Folder {
     }
 
     /// Turns an error of the open tables into ours. Corruption is remembered, also across a restart.
-    pub fn tables_error(&self, action: &'static str, error: rocksdb::Error) -> StoreError {
+    pub fn tables_error(&self, action: &'static str, error: rocksdb::Error) -> StateStoreError {
         if error.kind() != rocksdb::ErrorKind::Corruption {
             return self.disk_error(action, error);
         }
@@ -223,10 +224,10 @@ impl Folder {
 
     /// RocksDB resumes by itself after a full disk, but not after any other failed write to its
     /// manifest. It does not say which write failed.
-    pub fn ingestion_error(&self, error: rocksdb::Error) -> StoreError {
+    pub fn ingestion_error(&self, error: rocksdb::Error) -> StateStoreError {
         match self.tables_error("take in a checkpoint", error) {
-            StoreError::Disk { folder, reason, .. } if !reason.contains("No space left") => {
-                StoreError::Jammed { folder, reason }
+            StateStoreError::Disk { folder, reason, .. } if !reason.contains("No space left") => {
+                StateStoreError::Jammed { folder, reason }
             }
             other => other,
         }
@@ -241,17 +242,17 @@ impl Folder {
         self.damage.found.get().map_or(Ok(()), |damage| Err(damage.clone()))
     }
 
-    pub fn corrupt(&self, problem: impl Display) -> StoreError {
-        StoreError::Corrupt { folder: self.path.clone(), problem: problem.to_string() }
+    pub fn corrupt(&self, problem: impl Display) -> StateStoreError {
+        StateStoreError::Corrupt { folder: self.path.clone(), problem: problem.to_string() }
     }
 
-    pub fn disk_error(&self, action: &'static str, reason: impl Display) -> StoreError {
+    pub fn disk_error(&self, action: &'static str, reason: impl Display) -> StateStoreError {
         disk_error(&self.path, action, reason)
     }
 }
 
-fn disk_error(folder: &Path, action: &'static str, reason: impl Display) -> StoreError {
-    StoreError::Disk { folder: folder.into(), action, reason: reason.to_string() }
+fn disk_error(folder: &Path, action: &'static str, reason: impl Display) -> StateStoreError {
+    StateStoreError::Disk { folder: folder.into(), action, reason: reason.to_string() }
 }
 
 fn with_checksum(json: &[u8]) -> Vec<u8> {

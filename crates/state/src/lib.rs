@@ -2,7 +2,7 @@
 //!
 //! The tables lie in RocksDB under a read cache. They change only through a [`Writer`], by whole
 //! sorted files; what is newer than the last stored checkpoint is the engine's to hold. The folder
-//! is only a copy of the archive, and can be lost at any time.
+//! is only a copy of the checkpoint store, and can be lost at any time.
 
 mod cache;
 mod database;
@@ -29,7 +29,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use self::database::Database;
-pub use self::error::{Result, StoreError};
+pub use self::error::{Result, StateStoreError};
 use self::expiry::Expiry;
 use self::folder::{Folder, Mark, Owner};
 use self::tables::Tables;
@@ -39,7 +39,7 @@ pub use self::writer::{Load, Writer};
 /// RocksDB's cache gets one part in this many of the memory. It mostly holds indexes and filters.
 const DATABASE_MEMORY_PARTS: usize = 8;
 
-/// What a store may use.
+/// What a state store may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
     /// Bounds the read cache and RocksDB's cache together.
@@ -49,7 +49,7 @@ pub struct Resources {
 }
 
 /// One shard's tables. All threads share one.
-pub struct Store {
+pub struct StateStore {
     warmer: Warmer,
     tables: Arc<Tables>,
     names: Vec<String>,
@@ -60,18 +60,19 @@ pub struct Store {
     newest_writer: RwLock<u64>,
 }
 
-impl Store {
-    /// Opens the store in `folder`, or makes an empty one. This blocks.
+impl StateStore {
+    /// Opens the state store in `folder`, or makes an empty one. This blocks.
     ///
     /// A folder that is in use or is somebody else's is refused. So is a corrupt one in an embedded
-    /// ledger, whose only archive is likely on the same disk; a cluster's node sets it aside.
+    /// ledger, whose only checkpoint store is likely on the same disk; a cluster's node sets it
+    /// aside.
     pub fn open(
         folder: &Path,
         identity: &Identity,
         shard: ShardId,
         application: &Application,
         resources: Resources,
-    ) -> Result<Arc<Store>> {
+    ) -> Result<Arc<StateStore>> {
         let slots = identity.layout.slots_of(shard);
         let owner = Owner {
             format: folder::FORMAT,
@@ -86,7 +87,7 @@ impl Store {
         let expiry = Expiry::new(application);
         let open = || open_database(&folder, &names, &expiry, database_bytes, resources.cores);
         let (database, mark) = match open() {
-            Err(StoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
+            Err(StateStoreError::Corrupt { problem, folder: path }) if identity.is_cluster() => {
                 tracing::error!(%problem, folder = %path.display(), "setting corrupt tables aside");
                 folder.set_aside()?;
                 open()?
@@ -95,7 +96,7 @@ impl Store {
         };
         let cache_bytes = memory_bytes - database_bytes;
         let tables = Arc::new(Tables::new(folder, database, expiry, slots, cache_bytes));
-        Ok(Arc::new(Store {
+        Ok(Arc::new(StateStore {
             warmer: Warmer::start(tables.clone(), resources.cores),
             tables,
             names: names.into_iter().map(String::from).collect(),
@@ -106,13 +107,13 @@ impl Store {
         }))
     }
 
-    /// Deletes the closed store in `folder`, if it is one of this ledger's. This blocks.
+    /// Deletes the closed state store in `folder`, if it is one of this ledger's. This blocks.
     pub fn discard(folder: &Path, ledger: u64) -> Result<()> {
         Folder::discard(folder, ledger)
     }
 
-    /// Limits the cache to its own slots' share, where the node's stores have `all_slots` and at most
-    /// `all_bytes` together.
+    /// Limits the cache to its own slots' share, where the node's state stores have `all_slots` and
+    /// at most `all_bytes` together.
     pub fn share_cache(&self, all_slots: usize, all_bytes: u64) {
         if self.tables.cache.share(all_slots, usize::try_from(all_bytes).unwrap_or(usize::MAX)) {
             self.warmer.wake();
@@ -130,7 +131,7 @@ impl Store {
         database.tables().map(|table| cache.used_bytes(table) as u64).sum()
     }
 
-    /// The checkpoint that the store holds; `None` until its first restore is over.
+    /// The checkpoint that the state store holds; `None` until its first restore is over.
     pub fn epoch(&self) -> Option<Epoch> {
         self.mark.lock().map(|mark| mark.epoch)
     }
@@ -171,8 +172,8 @@ impl Store {
         self.warmer.is_busy_with_small_tables()
     }
 
-    /// Describes the store's state.
-    pub fn report(&self) -> StoreReport {
+    /// Describes the state store.
+    pub fn report(&self) -> StateStoreReport {
         let Tables { cache, database, fetched_keys, missed_keys, .. } = &*self.tables;
         let describe = |(table, name): (TableId, &String)| TableReport {
             name: name.clone(),
@@ -180,7 +181,7 @@ impl Store {
             cache_bytes: cache.used_bytes(table) as u64,
             whole: cache.is_whole(table),
         };
-        StoreReport {
+        StateStoreReport {
             epoch: self.epoch(),
             warming: self.warmer.is_busy(),
             fetched_keys: fetched_keys.load(Relaxed),
@@ -215,14 +216,14 @@ fn open_database(
     Ok((database, mark))
 }
 
-/// A store's state, for `status` and metrics.
+/// A report on a state store, for `status` and metrics.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoreReport {
+pub struct StateStoreReport {
     /// The checkpoint that it holds.
     pub epoch: Option<Epoch>,
     /// Whether the cache is being loaded.
     pub warming: bool,
-    /// How many keys were fetched since the store was opened.
+    /// How many keys were fetched since the state store was opened.
     pub fetched_keys: u64,
     /// How many of them the cache could not answer.
     pub missed_keys: u64,
@@ -230,7 +231,7 @@ pub struct StoreReport {
     pub tables: Vec<TableReport>,
 }
 
-/// One table's state in a store.
+/// A report on one table of a state store.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableReport {
     /// The table's name.

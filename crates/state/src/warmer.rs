@@ -36,7 +36,7 @@ impl Signal {
         self.changed.notify_all();
     }
 
-    /// Waits until a pass is wanted, or returns false when the store closes.
+    /// Waits until a pass is wanted, or returns false when the state store closes.
     fn next_pass(&self) -> bool {
         self.update(|state| state.running = false);
         let mut state = self.state.lock();

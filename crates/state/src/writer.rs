@@ -1,10 +1,10 @@
-//! Changing the store: rows are staged as sorted files, the files are ingested, and last of all the
-//! label's epoch moves.
+//! Changing the state store: rows are staged as sorted files, the files are ingested, and last of
+//! all the label's epoch moves.
 //!
 //! A crash between those steps leaves some rows ahead of the label. That is harmless, because they
 //! are from a complete checkpoint, and the way from the label's epoch to that checkpoint or any
-//! later one sets each of them again. The label names that checkpoint first, in case the archive
-//! is rolled back and there is no such way.
+//! later one sets each of them again. The label names that checkpoint first, in case the checkpoint
+//! store is rolled back and there is no such way.
 
 use std::cmp::Ordering;
 use std::fs;
@@ -20,9 +20,9 @@ use ledgerline_support::Pace;
 use parking_lot::RwLockReadGuard;
 use rocksdb::DBRawIterator;
 
-use super::Store;
+use super::StateStore;
 use super::database::FILE_BYTES;
-use super::error::{Result, StoreError};
+use super::error::{Result, StateStoreError};
 use super::folder::{Folder, Mark};
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
@@ -30,19 +30,20 @@ use super::tables::Tables;
 /// Writing a row to a file takes this share of its time, and putting it in the cache the rest.
 const FILE_SHARE: f64 = 0.65;
 
-/// The right to change a store. Only the newest has it, so work that outlives a jump does no harm.
+/// The right to change a state store. Only the newest has it, so work that outlives a state sync
+/// does no harm.
 ///
 /// Every method blocks. Different tables and slots may be changed from several threads at once.
 #[derive(Clone)]
 pub struct Writer {
-    store: Arc<Store>,
+    store: Arc<StateStore>,
     number: u64,
     pace: Pace,
 }
 
-impl Store {
+impl StateStore {
     /// Takes over from every earlier writer, once the changes that it has under way are over.
-    pub fn writer(self: &Arc<Store>) -> Writer {
+    pub fn writer(self: &Arc<StateStore>) -> Writer {
         let mut newest = self.newest_writer.write();
         *newest += 1;
         Writer { store: self.clone(), number: *newest, pace: Pace::default() }
@@ -55,12 +56,12 @@ impl Writer {
         Writer { pace, ..self.clone() }
     }
 
-    /// The store that this writes to.
-    pub fn store(&self) -> &Arc<Store> {
+    /// The state store that this writes to.
+    pub fn store(&self) -> &Arc<StateStore> {
         &self.store
     }
 
-    /// Checks that the changes since `previous` are the ones that the store lacks.
+    /// Checks that the changes since `previous` are the ones that the state store lacks.
     pub fn check_follows(&self, previous: Epoch) -> Result<()> {
         let _turn = self.turn()?;
         assert_eq!(self.store.epoch(), Some(previous), "checkpoints are stored in order");
@@ -109,7 +110,7 @@ impl Writer {
     }
 
     /// Lets rows be dropped that have expired by the time of a complete checkpoint. No replica may
-    /// run an earlier epoch on this store afterwards.
+    /// run an earlier epoch on this state store afterwards.
     pub fn expire(&self, time: LedgerTime) -> Result<()> {
         let _turn = self.turn()?;
         self.store.tables.expiry.set_time(time);
@@ -176,7 +177,7 @@ impl Writer {
     fn turn(&self) -> Result<RwLockReadGuard<'_, u64>> {
         self.store.tables.folder.check_undamaged()?;
         let newest = self.store.newest_writer.read();
-        if *newest == self.number { Ok(newest) } else { Err(StoreError::Superseded) }
+        if *newest == self.number { Ok(newest) } else { Err(StateStoreError::Superseded) }
     }
 }
 
@@ -198,7 +199,7 @@ impl Load<'_> {
         self.files.push(key, value)
     }
 
-    /// Puts the rows into the store.
+    /// Puts the rows into the state store.
     pub fn finish(mut self) -> Result<()> {
         self.delete_replaced(None)?;
         self.files.finish()?;
@@ -278,7 +279,7 @@ impl<'a> Files<'a> {
         ingested.map_err(|error| self.tables.folder.ingestion_error(error))
     }
 
-    fn failed(&self, reason: impl std::fmt::Display) -> StoreError {
+    fn failed(&self, reason: impl std::fmt::Display) -> StateStoreError {
         self.tables.folder.disk_error("stage a checkpoint", reason)
     }
 }

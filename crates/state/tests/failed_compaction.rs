@@ -1,8 +1,8 @@
 //! A limit on the size of files makes compactions fail. It binds the whole process, so this test
 //! has a binary of its own.
 
-#[expect(dead_code, reason = "the store's other tests use the rest")]
-#[path = "store/fixture.rs"]
+#[expect(dead_code, reason = "the state store's other tests use the rest")]
+#[path = "state_store/fixture.rs"]
 mod fixture;
 
 use std::time::{Duration, Instant};
@@ -31,7 +31,7 @@ fn wait_until(what: &str, holds: impl Fn() -> bool) {
 }
 
 #[tokio::test]
-async fn the_store_goes_on_by_itself_after_a_compaction_could_not_write() {
+async fn the_state_store_goes_on_by_itself_after_a_compaction_could_not_write() {
     let _survive = signal(SignalKind::from_raw(Signal::XFSZ.as_raw())).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let log = tempfile::NamedTempFile::new().unwrap();

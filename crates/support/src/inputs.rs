@@ -13,7 +13,7 @@ pub const STACK_BYTES: usize = 8 << 20;
 /// Sends inputs to one replica, and never blocks.
 ///
 /// The queue itself has no bound, so each sender must have one. Once the replica is gone, as after
-/// a jump, whatever is sent is dropped.
+/// a state sync, whatever is sent is dropped.
 #[derive(Clone)]
 pub struct Inputs(Sender<anyhow::Result<Input>>);
 

@@ -1,4 +1,4 @@
-//! Starting a ledger from another ledger's checkpoint, store to store.
+//! Starting a ledger from another ledger's checkpoint, between their checkpoint stores.
 //!
 //! Rows are already sorted by slot, so they are only merged and cut for the new layout's shards.
 
@@ -7,7 +7,9 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_api::erased::{SLOTS, TableSchema};
-use ledgerline_checkpoints::{Archive, Manifest, Plan, StagedTable, StartingTables, block_on};
+use ledgerline_checkpoints::{
+    CheckpointStore, Manifest, Plan, StagedTable, StartingTables, block_on,
+};
 use ledgerline_engine::{Epoch, Layout};
 
 use super::{MAX_RESTARTS, cut_slots, is_missing, progress_bar, workers};
@@ -17,17 +19,17 @@ const RANGES: u64 = 256;
 /// A table smaller than this is cut only where shards end.
 const SMALL_TABLE_BYTES: u64 = 256 << 20;
 
-/// Writes the rows of the checkpoint `epoch` in `source`, or of its newest, to `archive`, as
-/// [`import`](super::import) writes those of a folder. Also returns that checkpoint's manifest.
+/// Writes the rows of the checkpoint `epoch` in `source`, or of its newest, to `checkpoint_store`,
+/// as [`import`](super::import) writes those of a folder. Also returns that checkpoint's manifest.
 /// It blocks.
 pub fn copy_checkpoint(
     application: &Application,
     layout: &Layout,
-    source: &Archive,
+    source: &CheckpointStore,
     epoch: Option<Epoch>,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> Result<(StartingTables, Manifest)> {
-    let copy = || copy_once(application, layout, source, epoch, archive);
+    let copy = || copy_once(application, layout, source, epoch, checkpoint_store);
     for _ in 0..MAX_RESTARTS {
         match copy() {
             // The newest checkpoint may have been collected before it was pinned.
@@ -39,7 +41,7 @@ pub fn copy_checkpoint(
 }
 
 /// The manifest of the checkpoint `epoch` in `source`, or of its newest. It blocks.
-pub fn checkpoint_to_copy(source: &Archive, epoch: Option<Epoch>) -> Result<Manifest> {
+pub fn checkpoint_to_copy(source: &CheckpointStore, epoch: Option<Epoch>) -> Result<Manifest> {
     let url = source.url();
     block_on(source.identity())?.with_context(|| format!("{url} holds no ledger"))?;
     Ok(match epoch {
@@ -56,13 +58,13 @@ pub fn checkpoint_to_copy(source: &Archive, epoch: Option<Epoch>) -> Result<Mani
 fn copy_once(
     application: &Application,
     layout: &Layout,
-    source: &Archive,
+    source: &CheckpointStore,
     epoch: Option<Epoch>,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> Result<(StartingTables, Manifest)> {
     let url = source.url();
     let manifest = checkpoint_to_copy(source, epoch)?;
-    let old = block_on(source.identity_in(manifest.era))?;
+    let old = block_on(source.identity_in(manifest.configuration))?;
     ensure!(
         old.fingerprint == application.fingerprint(),
         "{url} was written by another application or version; \
@@ -75,7 +77,7 @@ fn copy_once(
         let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id());
         let is_small = pieces.map(|piece| piece.bytes).sum::<u64>() < SMALL_TABLE_BYTES;
         let ranges = cut_slots(layout, if is_small { 1 } else { RANGES });
-        let staged = archive.staged_table(layout, table.id(), &origin);
+        let staged = checkpoint_store.staged_table(layout, table.id(), &origin);
         for restarts in 0.. {
             match copy_table(source, &plan, table, &staged, &ranges) {
                 // A pin keeps the checkpoint, but a merge that was under way may replace its layers.
@@ -94,7 +96,7 @@ fn copy_once(
 
 /// Writes those of a table's ranges that are not staged yet.
 fn copy_table(
-    source: &Archive,
+    source: &CheckpointStore,
     plan: &Plan,
     table: &TableSchema,
     staged: &StagedTable,

@@ -1,4 +1,4 @@
-//! Exporting a complete checkpoint from the archive, while the ledger runs on.
+//! Exporting a complete checkpoint from the checkpoint store, while the ledger runs on.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableSchema};
-use ledgerline_checkpoints::{Archive, Manifest, Piece, Plan, block_on};
+use ledgerline_checkpoints::{CheckpointStore, Manifest, Piece, Plan, block_on};
 use ledgerline_engine::Epoch;
 use parking_lot::Mutex;
 
@@ -27,15 +27,15 @@ const CSV_BUFFER_BYTES: usize = 1 << 20;
 /// only once this one is whole and synced. It blocks.
 pub fn export_newest(
     application: &Arc<Application>,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
     // With the folder locked first, a slow export cannot replace a newer one.
     let (draft, mut restarts) = (Draft::begin(out)?, 0);
     loop {
-        let manifest = block_on(archive.newest_manifest())?;
-        match write(application, archive, &manifest, (out, &draft), format) {
+        let manifest = block_on(checkpoint_store.newest_manifest())?;
+        match write(application, checkpoint_store, &manifest, (out, &draft), format) {
             Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => restarts += 1,
             written => return written.and_then(|snapshot| draft.commit(&[]).map(|()| snapshot)),
         }
@@ -46,31 +46,31 @@ pub fn export_newest(
 /// from that checkpoint on.
 pub fn export(
     application: &Arc<Application>,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     manifest: &Manifest,
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
     let draft = Draft::begin(out)?;
-    let snapshot = write(application, archive, manifest, (out, &draft), format)?;
+    let snapshot = write(application, checkpoint_store, manifest, (out, &draft), format)?;
     draft.commit(&[]).map(|()| snapshot)
 }
 
 fn write(
     application: &Arc<Application>,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     manifest: &Manifest,
     (out, draft): (&Path, &Draft),
     format: Format,
 ) -> Result<Snapshot> {
-    let identity = block_on(archive.identity_in(manifest.era))?;
+    let identity = block_on(checkpoint_store.identity_in(manifest.configuration))?;
     let application = identity.version_in(application)?;
     ensure!(
         application.tables().iter().map(TableSchema::name).eq(&manifest.tables),
         "the ledger at {} has other tables than this binary; run the ledger's own binary",
-        archive.url(),
+        checkpoint_store.url(),
     );
-    let mut plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
+    let mut plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
     check_nothing_stale(application, out, format).with_context(|| unwritable(out))?;
     let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
@@ -80,11 +80,12 @@ fn write(
         let path = format.path(&draft.dir(), table.name());
         for restarts in 0.. {
             let pieces = plan.pieces.iter().filter(|piece| piece.table == table.id()).collect();
-            let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
+            let source =
+                Source { checkpoint_store, table, pieces, progress: &progress, rows: 0.into() };
             match source.write(&path, format) {
                 // A pin keeps the checkpoint, but a merge that was under way may replace its layers.
                 Err(error) if is_missing(&error) && restarts < MAX_RESTARTS => {
-                    plan = block_on(archive.plan(0..SLOTS, None, manifest))?;
+                    plan = block_on(checkpoint_store.plan(0..SLOTS, None, manifest))?;
                 }
                 written => {
                     written.with_context(|| unwritable(out))?;
@@ -105,17 +106,17 @@ fn write(
 
 /// The newest checkpoint as lines of CSV that never reach a disk. It is kept until this is dropped.
 pub struct CsvStream {
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     epoch: Epoch,
     plan: Plan,
 }
 
 impl CsvStream {
     /// Finds the checkpoint's files.
-    pub async fn open(archive: Archive) -> Result<Self> {
-        let manifest = archive.newest_manifest().await?;
-        let plan = archive.plan(0..SLOTS, None, &manifest).await?;
-        Ok(Self { archive, epoch: manifest.epoch(), plan })
+    pub async fn open(checkpoint_store: CheckpointStore) -> Result<Self> {
+        let manifest = checkpoint_store.newest_manifest().await?;
+        let plan = checkpoint_store.plan(0..SLOTS, None, &manifest).await?;
+        Ok(Self { checkpoint_store, epoch: manifest.epoch(), plan })
     }
 
     /// The last epoch that it includes.
@@ -135,8 +136,9 @@ impl CsvStream {
         let pieces: Vec<_> = pieces.step_by(one_in).collect();
         let progress = progress_bar(pieces.iter().map(|piece| piece.bytes).sum());
         progress.set_message(format!("reading {}", table.name()));
-        let archive = &self.archive;
-        let source = Source { archive, table, pieces, progress: &progress, rows: 0.into() };
+        let checkpoint_store = &self.checkpoint_store;
+        let source =
+            Source { checkpoint_store, table, pieces, progress: &progress, rows: 0.into() };
         source.scan_csv(workers::cores(), visit)
     }
 }
@@ -161,9 +163,9 @@ fn check_nothing_stale(application: &Application, out: &Path, format: Format) ->
     Ok(())
 }
 
-/// One table's rows in the archive.
+/// One table's rows in the checkpoint store.
 struct Source<'a> {
-    archive: &'a Archive,
+    checkpoint_store: &'a CheckpointStore,
     table: &'a TableSchema,
     pieces: Vec<&'a Piece>,
     progress: &'a ProgressBar,
@@ -216,7 +218,7 @@ impl Source<'_> {
         visit: impl Fn(&mut State, &[u8], &[u8]) -> Result<()> + Sync,
     ) -> Result<Vec<State>> {
         workers::run(threads, self.pieces.iter(), |state, piece| {
-            let (mut rows, mut count) = (self.archive.read(piece), 0);
+            let (mut rows, mut count) = (self.checkpoint_store.read(piece), 0);
             while let Some((key, value)) = rows.next_row()? {
                 let row = value.and_then(|stored| self.table.live_row(stored, LedgerTime::START));
                 visit(state, key, row.expect("a plan from nothing has only live rows"))?;

@@ -11,7 +11,7 @@ use indicatif::ProgressBar;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{GeneratedRows, LedgerTime, SLOTS, TableSchema, slot_of};
 use ledgerline_checkpoints::{
-    Archive, SlotSorter, StagedTable, StartingTables, block_on, put_row, rows_in,
+    CheckpointStore, SlotSorter, StagedTable, StartingTables, block_on, put_row, rows_in,
 };
 use ledgerline_engine::Layout;
 
@@ -24,20 +24,20 @@ const SWEEP_ROWS: u64 = 200_000_000;
 /// Stands for a gap of its own size, after which there is no row.
 const SKIP: u16 = u16::MAX;
 
-/// Writes share `index` of `count` of a table's generated rows to the archive, for a later
+/// Writes share `index` of `count` of a table's generated rows to the checkpoint store, for a later
 /// [`import`](super::import) of the same recipe to find. It blocks.
 pub fn generate_share(
     application: &Application,
     layout: &Layout,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     table: &TableSchema,
     recipe: &str,
     (index, count): (usize, usize),
 ) -> Result<()> {
-    if block_on(archive.identity())?.is_some() {
-        return Err(archive.already_holds_a_ledger().into());
+    if block_on(checkpoint_store.identity())?.is_some() {
+        return Err(checkpoint_store.already_holds_a_ledger().into());
     }
-    let recipe = Recipe::new(application, layout, archive, table, recipe)?;
+    let recipe = Recipe::new(application, layout, checkpoint_store, table, recipe)?;
     let edge = |index: usize| index * recipe.ranges.len() / count;
     recipe.write(&recipe.ranges[edge(index)..edge(index + 1)])
 }
@@ -62,7 +62,7 @@ impl<'a> Recipe<'a> {
     pub fn new(
         application: &Application,
         layout: &Layout,
-        archive: &Archive,
+        checkpoint_store: &CheckpointStore,
         table: &'a TableSchema,
         text: &str,
     ) -> Result<Self> {
@@ -72,7 +72,12 @@ impl<'a> Recipe<'a> {
         let rows = generator(text).map_err(|problem| anyhow!(problem))?;
         let ranges = cut_slots(layout, rows.count().div_ceil(RANGE_ROWS));
         let source = format!("{} recipe {}", application.fingerprint(), text.trim());
-        Ok(Self { table, rows, ranges, staged: archive.staged_table(layout, table.id(), &source) })
+        Ok(Self {
+            table,
+            rows,
+            ranges,
+            staged: checkpoint_store.staged_table(layout, table.id(), &source),
+        })
     }
 
     pub fn load(&self, tables: &mut StartingTables) -> Result<()> {

@@ -14,7 +14,9 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema};
-use ledgerline_checkpoints::{Archive, SlotSorter, StagedTable, StartingTables, block_on, rows_in};
+use ledgerline_checkpoints::{
+    CheckpointStore, SlotSorter, StagedTable, StartingTables, block_on, rows_in,
+};
 use ledgerline_engine::Layout;
 
 use super::generate::Recipe;
@@ -29,19 +31,20 @@ const RANGE_BYTES: u64 = 24 << 20;
 const DAMAGED_EXPORT: &str = "The export is incomplete or was changed, so copy or export it \
     again. If you changed it on purpose, correct `rows` in snapshot.json";
 
-/// Checks the table files in `folder` and writes them to the archive. A table without a file is
-/// empty, as all are without a folder. An export must be whole. It blocks.
+/// Checks the table files in `folder` and writes them to the checkpoint store. A table without a
+/// file is empty, as all are without a folder. An export must be whole. It blocks.
 ///
-/// The store holds no ledger until the outcome is given to [`Archive::create_ledger`].
-/// Temporary files, as large as the largest table, go where `TMPDIR` says.
+/// The checkpoint store holds no ledger until the outcome is given to
+/// [`CheckpointStore::create_ledger`]. Temporary files, as large as the largest table, go where
+/// `TMPDIR` says.
 pub fn import(
     application: &Application,
     layout: &Layout,
     folder: Option<&Path>,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> Result<StartingTables> {
-    if block_on(archive.identity())?.is_some() {
-        return Err(archive.already_holds_a_ledger().into());
+    if block_on(checkpoint_store.identity())?.is_some() {
+        return Err(checkpoint_store.already_holds_a_ledger().into());
     }
     let mut tables = StartingTables::of(application, layout, LedgerTime::START);
     let Some(folder) = folder else { return Ok(tables) };
@@ -52,7 +55,7 @@ pub fn import(
     let read = sources(&files)?;
     let progress = progress_bar(files.iter().map(|file| 2 * file.bytes).sum());
     for (file, source) in files.iter().zip(&read) {
-        let staged = archive.staged_table(layout, file.table.id(), source);
+        let staged = checkpoint_store.staged_table(layout, file.table.id(), source);
         file.load(layout, &staged, &mut tables, &progress)?;
     }
     ensure!(
@@ -66,7 +69,7 @@ pub fn import(
         if path.exists() {
             let mut load = || {
                 let text = fs::read_to_string(&path)?;
-                Recipe::new(application, layout, archive, table, &text)?.load(&mut tables)
+                Recipe::new(application, layout, checkpoint_store, table, &text)?.load(&mut tables)
             };
             load().with_context(|| format!("cannot load {}", path.display()))?;
         }

@@ -1,8 +1,9 @@
 //! Tables as folders of CSV or Parquet files, one file per table: a ledger starts from such a
 //! folder, and a snapshot is exported as one.
 //!
-//! Both directions go straight between the files and the [archive](ledgerline_checkpoints), on several
-//! threads and in bounded memory. Neither involves a node.
+//! Both directions go straight between the files and the [checkpoint
+//! store](ledgerline_checkpoints), on several threads and in bounded memory. Neither involves a
+//! node.
 
 mod copy;
 mod csv;
@@ -20,7 +21,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use ledgerline_checkpoints::ArchiveError;
+use ledgerline_checkpoints::CheckpointStoreError;
 use ledgerline_engine::Layout;
 use serde::{Deserialize, Serialize};
 
@@ -86,5 +87,5 @@ fn progress_bar(length: u64) -> ProgressBar {
 }
 
 fn is_missing(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(ArchiveError::is_missing)
+    error.downcast_ref().is_some_and(CheckpointStoreError::is_missing)
 }

@@ -95,7 +95,8 @@ pub fn source_positions(
     let (Some(kafka), Some(first)) = (&identity.kafka, streams.first()) else {
         return SourcePositions::new();
     };
-    // A store alone does not say what `topic_prefix` is, but only one fits all of its topics.
+    // A checkpoint store alone does not say what `topic_prefix` is, but only one fits all of its
+    // topics.
     let has = |topic: String| kafka.topic_ids.contains_key(&topic);
     let mut prefixes = kafka.topic_ids.keys().filter_map(|it| it.strip_suffix(&*first.name));
     let prefix = prefixes.find(|prefix| {

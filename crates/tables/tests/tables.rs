@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
-use ledgerline_checkpoints::Archive;
-use ledgerline_config::StoreConfig;
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Layout};
 use ledgerline_tables::{self as tables, Format, Snapshot};
@@ -69,9 +69,11 @@ fn convert(
     to: Format,
 ) -> Result<(TempDir, Snapshot), String> {
     let (store, out) = (tempdir().unwrap(), tempdir().unwrap());
-    let config = StoreConfig { url: store.path().display().to_string(), ..Default::default() };
-    let (archive, layout) = (Archive::open(&config).unwrap(), Layout::new(application, 3, 1, 1));
-    let starting = tables::import(application, &layout, Some(from), &archive)
+    let config =
+        CheckpointsConfig { url: store.path().display().to_string(), ..Default::default() };
+    let (checkpoint_store, layout) =
+        (CheckpointStore::open(&config).unwrap(), Layout::new(application, 3, 1, 1));
+    let starting = tables::import(application, &layout, Some(from), &checkpoint_store)
         .map_err(|error| format!("{error:#}").replace(&format!("{}/", from.display()), ""))?;
     let genesis = Checkpoint::genesis(&layout, []);
     let name = application.name().into();
@@ -81,10 +83,11 @@ fn convert(
         fingerprint: application.fingerprint(),
         layout,
         kafka: None,
-        era: Default::default(),
+        configuration: Default::default(),
     };
-    futures::executor::block_on(archive.create_ledger(&identity, &genesis, &starting)).unwrap();
-    let snapshot = tables::export_newest(application, &archive, out.path(), to).unwrap();
+    futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &starting))
+        .unwrap();
+    let snapshot = tables::export_newest(application, &checkpoint_store, out.path(), to).unwrap();
     Ok((out, snapshot))
 }
 
@@ -256,10 +259,12 @@ fn damaged_parquet_is_loaded_or_refused_by_name() {
 fn an_interrupted_load_writes_only_what_is_missing_and_notices_a_changed_file() {
     let (application, store) = (notebook(), tempdir().unwrap());
     let from = folder_with(&[("notes.csv", many_notes(3_000).as_bytes())]);
-    let config = StoreConfig { url: store.path().display().to_string(), ..Default::default() };
-    let (archive, layout) = (Archive::open(&config).unwrap(), Layout::new(&application, 3, 1, 1));
+    let config =
+        CheckpointsConfig { url: store.path().display().to_string(), ..Default::default() };
+    let (checkpoint_store, layout) =
+        (CheckpointStore::open(&config).unwrap(), Layout::new(&application, 3, 1, 1));
     let load = || {
-        tables::import(&application, &layout, Some(from.path()), &archive).unwrap();
+        tables::import(&application, &layout, Some(from.path()), &checkpoint_store).unwrap();
         let mut files = files_under(&store.path().join("data"));
         files.sort();
         files

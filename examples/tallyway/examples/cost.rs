@@ -7,7 +7,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, Effects, Payload, StreamId, table_of};
+use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId, table_of};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -34,7 +34,11 @@ fn main() {
 
     let mut declaration = Declaration::default();
     report("declare", &cases, |case| {
-        application.declare(case.stream, Payload::Value(case.json.as_bytes()), &mut declaration);
+        application.declare(
+            case.stream,
+            EventPayload::Value(case.json.as_bytes()),
+            &mut declaration,
+        );
         assert!(black_box(&declaration).rejection().is_none());
     });
     let mut effects = Effects::default();
@@ -80,7 +84,7 @@ fn case(application: &Application, random: &mut SmallRng) -> Case {
 
     let stream = application.stream_named(stream).unwrap();
     let mut declaration = Declaration::default();
-    application.declare(stream, Payload::Value(json.as_bytes()), &mut declaration);
+    application.declare(stream, EventPayload::Value(json.as_bytes()), &mut declaration);
     let row = |(index, (key, _)): (usize, (&[u8], bool))| {
         let table = &application.tables()[usize::from(table_of(key).0)];
         let line = match (index, table.name()) {

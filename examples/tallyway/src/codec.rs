@@ -1,6 +1,7 @@
 //! Rule 1: from a record's value to a [`Movement`], or to the reason why it is malformed.
 //!
-//! A home parses the JSON once. Executors get the movement packed, at under a third of the size.
+//! A sequencer parses the JSON once. Executors get the movement packed, at under a third of the
+//! size.
 
 use std::ops::RangeInclusive;
 

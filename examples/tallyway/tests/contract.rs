@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use ledgerline_api::Harness;
-use ledgerline_api::erased::{Declaration, Payload, slot_of, table_of};
+use ledgerline_api::erased::{Declaration, EventPayload, slot_of, table_of};
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
@@ -33,7 +33,7 @@ fn declared(stream: &str, event: &str) -> Vec<(&'static str, u16)> {
     let application = tallyway::application();
     let mut declaration = Declaration::default();
     let stream = application.stream_named(stream).unwrap();
-    application.declare(stream, Payload::Value(event.as_bytes()), &mut declaration);
+    application.declare(stream, EventPayload::Value(event.as_bytes()), &mut declaration);
     let name = |key| application.tables()[usize::from(table_of(key).0)].name();
     declaration.keys().map(|(key, _)| (name(key), slot_of(key))).collect()
 }
@@ -47,7 +47,7 @@ fn every_conformance_vector_gets_its_result_and_the_tables_end_as_given() {
         let vector: Value = serde_json::from_str(line).unwrap();
         let payload = vector["value"]
             .as_str()
-            .map_or(Payload::Null, |value| Payload::Value(value.as_bytes()));
+            .map_or(EventPayload::Null, |value| EventPayload::Value(value.as_bytes()));
         let mut result = ledger.send_payload(vector["topic"].as_str().unwrap(), payload);
         let members = result.as_object_mut().unwrap();
         let malformed = vector["expect"]["reason"] == "malformed";

@@ -69,9 +69,9 @@ struct OwnCluster {
     /// How many rounds of faults there are [default: one for each fault]
     #[arg(long)]
     rounds: Option<u16>,
-    /// Begins a change of the layout before each round, which moves every node to another shard
-    #[arg(long)]
-    changes: bool,
+    /// Begins a reconfiguration before each round, which moves every node to another shard
+    #[arg(long, alias = "changes")]
+    reconfigure: bool,
 }
 
 #[derive(clap::Args)]
@@ -136,14 +136,14 @@ impl Chaos {
 
 impl OwnCluster {
     fn run(&self, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
-        let OwnCluster { shards, replicas, brokers, unsynced_sources, changes, .. } = *self;
+        let OwnCluster { shards, replicas, brokers, unsynced_sources, reconfigure, .. } = *self;
         let shape = Shape {
             shards,
             replicas,
             brokers,
             unsynced_sources,
             tuning: self.tune.clone(),
-            changes,
+            reconfigure,
         };
         if let Some(fault) = self.faults.iter().find(|fault| !fault.suits(&shape)) {
             anyhow::bail!("no ledger of this shape survives {fault}; give --brokers 3");

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use ledgerline::Application;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_tables as tables;
 use ledgerline_trials::bench::Part;
@@ -41,7 +41,7 @@ pub struct Generate {
     /// The folder for the accounts as CSV, and for a recipe that stands for the entries
     #[arg(long, value_name = "DIR", required_unless_present = "into_config")]
     out: Option<PathBuf>,
-    /// Writes the entries to this ledger's store now, which spares `init` that work
+    /// Writes the entries to this ledger's checkpoint store now, which spares `init` that work
     #[arg(long, value_name = "FILE", requires = "entries")]
     into_config: Option<PathBuf>,
     /// Writes only this share of them, from 0/N, so that N machines can work at once
@@ -61,12 +61,20 @@ impl Generate {
         }
         if let Some(config) = &self.into_config {
             let config = Config::load(config)?;
-            let (layout, archive) = (config.layout(application), Archive::open(&config.store)?);
+            let (layout, checkpoint_store) =
+                (config.layout(application), CheckpointStore::open(&config.checkpoints)?);
             let table = application.table_named(tallyway::ENTRIES.name()).expect("it is Tallyway");
             let Part { index, count } = self.part.unwrap_or(Part::WHOLE);
             let recipe = accounts.recipe();
-            tables::generate_share(application, &layout, &archive, table, &recipe, (index, count))?;
-            let (entries, url) = (accounts.aged_entries(), archive.url());
+            tables::generate_share(
+                application,
+                &layout,
+                &checkpoint_store,
+                table,
+                &recipe,
+                (index, count),
+            )?;
+            let (entries, url) = (accounts.aged_entries(), checkpoint_store.url());
             println!("Wrote part {index}/{count} of {entries} entries to {url}");
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use ledgerline::Application;
 use ledgerline::snapshot::{self, CsvStream, Format};
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Config, KafkaConfig};
 use ledgerline_trials::Stream;
 use ledgerline_trials::model::{Lines, Model};
@@ -34,7 +34,7 @@ pub struct Verify {
     /// Afterwards, exports a snapshot of the running ledger to this folder, and checks it
     #[arg(long, value_name = "DIR", requires = "config")]
     final_snapshot: Option<PathBuf>,
-    /// Afterwards, checks a snapshot as it is read from the store, which needs no disk
+    /// Afterwards, checks a snapshot as it is read from the checkpoint store, which needs no disk
     #[arg(long, requires = "config")]
     stream_snapshot: bool,
     /// Streams only about one in N of the entries; one that is missing then goes unnoticed
@@ -108,7 +108,8 @@ impl Verify {
 
 /// How many posted events the newest checkpoint counts, which Kafka may not have yet.
 async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
-    let lanes = Archive::open(&config.store)?.newest_manifest().await?.checkpoint.lanes;
+    let lanes =
+        CheckpointStore::open(&config.checkpoints)?.newest_manifest().await?.checkpoint.lanes;
     let counts = lanes.iter().flat_map(|state| {
         let streams = state.posted.iter();
         streams.filter_map(|(stream, &count)| {
@@ -118,7 +119,7 @@ async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
     Ok(counts.collect())
 }
 
-/// A snapshot that is read straight from the store.
+/// A snapshot that is read straight from the checkpoint store.
 struct Streamed<'a> {
     application: &'a Application,
     stream: CsvStream,

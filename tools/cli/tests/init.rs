@@ -11,7 +11,7 @@ const WALLETS: &str = "id,currency,balance\n7,USD,100\n";
 
 fn write_config(dir: &Path, kafka: &str) {
     let node = "name = 'a'\nshard = 0\ndir = 'a'\nmesh = 'localhost:1'\nhttp = 'localhost:2'";
-    let text = format!("[store]\nurl = 'store'\n{kafka}\n[[nodes]]\n{node}\n");
+    let text = format!("[checkpoints]\nurl = 'store'\n{kafka}\n[[nodes]]\n{node}\n");
     fs::write(dir.join("ledgerline.toml"), text).unwrap();
 }
 
@@ -72,7 +72,7 @@ fn tables_generated_in_parts_are_restored_whole_into_a_new_cluster_of_another_sh
     for dir in [old, new] {
         fs::create_dir(dir).unwrap();
     }
-    write_config(old, &format!("[[store.more]]\nurl = 'more'\n{section}\n{other}"));
+    write_config(old, &format!("[[checkpoints.more]]\nurl = 'more'\n{section}\n{other}"));
     write_config(new, &format!("{section}\ntopic_prefix = 'new.'"));
     let mut generate = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
     generate.current_dir(old).args("generate --wallets 100 --entries 5000 --out tables".split(' '));

@@ -4,9 +4,9 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, StoreConfig};
+use ledgerline_config::{CheckpointsConfig, Config};
 use ledgerline_local::{Ports, Reaper};
 use ledgerline_tables as tables;
 use tempfile::{TempDir, tempdir};
@@ -34,7 +34,8 @@ fn ends_before(dir: &Path, words: &str, call: &str, number: usize) -> bool {
     let mut strace = Command::new("strace");
     strace.current_dir(dir).args(["-f", "-o", "/dev/null", "-e", &format!("trace={call}"), "-e"]);
     strace.arg(format!("inject={call}:signal=KILL:when={number}"));
-    // Calls are counted for each thread, so those on the store would hide the first few on `out`.
+    // Calls are counted for each thread, so those on the checkpoint store would hide the first few
+    // on `out`.
     let mut names =
         ["snapshot.json", "commit.json", "commit.next", "lock"].map(String::from).to_vec();
     for table in tallyway::application().tables() {
@@ -55,13 +56,13 @@ fn ends_before(dir: &Path, words: &str, call: &str, number: usize) -> bool {
 fn create(dir: &Path, name: &str, tables: &Path) -> anyhow::Result<()> {
     let (file, application) = (dir.join(format!("{name}.toml")), tallyway::application());
     let node = "name = 'a'\nshard = 0\ndir = 'a'\nhttp = 'localhost:1'";
-    fs::write(&file, format!("[store]\nurl = '{name}'\n[[nodes]]\n{node}\n"))?;
+    fs::write(&file, format!("[checkpoints]\nurl = '{name}'\n[[nodes]]\n{node}\n"))?;
     let config = Config::load(&file)?;
-    let (archive, identity) =
-        (Archive::open(&config.store)?, Identity::draw(&application, &config, None));
-    let tables = tables::import(&application, &identity.layout, Some(tables), &archive)?;
+    let (checkpoint_store, identity) =
+        (CheckpointStore::open(&config.checkpoints)?, Identity::draw(&application, &config, None));
+    let tables = tables::import(&application, &identity.layout, Some(tables), &checkpoint_store)?;
     let genesis = ledgerline_engine::Checkpoint::genesis(&identity.layout, []);
-    Ok(futures::executor::block_on(archive.create_ledger(&identity, &genesis, &tables))?)
+    Ok(futures::executor::block_on(checkpoint_store.create_ledger(&identity, &genesis, &tables))?)
 }
 
 /// The numbers of wallets and of limits that a new ledger gets from a folder.
@@ -69,9 +70,10 @@ fn load(folder: &Path) -> anyhow::Result<[u64; 2]> {
     let scratch = tempdir()?;
     create(scratch.path(), "store", folder)?;
     let url = scratch.path().join("store").display().to_string();
-    let archive = Archive::open(&StoreConfig { url, ..Default::default() })?;
+    let checkpoint_store = CheckpointStore::open(&CheckpointsConfig { url, ..Default::default() })?;
     let (application, out) = (tallyway::application().into(), scratch.path().join("out"));
-    let rows = tables::export_newest(&application, &archive, &out, tables::Format::Csv)?.rows;
+    let rows =
+        tables::export_newest(&application, &checkpoint_store, &out, tables::Format::Csv)?.rows;
     Ok([rows["wallets"], rows["limits"]])
 }
 

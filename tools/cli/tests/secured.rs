@@ -157,7 +157,7 @@ fn listening_beyond_loopback_unsecured_names_the_setting_that_allows_it() {
         ("allow_insecure_network = true".into(), accepted),
     ] {
         let node = "name = 'n', shard = 0, dir = 'n', mesh = '0.0.0.0:0', http = '0.0.0.0:0'";
-        let ledger = "store.url = 'store'\nkafka.brokers = ['localhost:1']";
+        let ledger = "checkpoints.url = 'store'\nkafka.brokers = ['localhost:1']";
         let config = format!("nodes = [{{ {node} }}]\n{ledger}\n[security]\n{security}");
         fs::write(folder.path("open.toml"), config).unwrap();
         folder.fails("node --config open.toml --name n", saying);

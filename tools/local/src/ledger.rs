@@ -61,7 +61,7 @@ impl TestLedger {
         let copies = kafka.bootstrap().split(',').count().min(3);
         let ports = Ports::reserve(2 * (shards * replicas + 1)).expect("free ports");
         let mut config = format!(
-            "[store]\nurl = 'store'\n[kafka]\nbrokers = ['{}']\nreplication = {copies}\n[tuning]\n{TUNING}\n",
+            "[checkpoints]\nurl = 'store'\n[kafka]\nbrokers = ['{}']\nreplication = {copies}\n[tuning]\n{TUNING}\n",
             kafka.bootstrap()
         );
         let node = |index| {
@@ -123,8 +123,9 @@ impl TestLedger {
         self.nodes.iter().filter_map(find).for_each(|process| process.kill());
     }
 
-    /// Ends the nodes, and leaves the configuration with an empty store and empty disks, as for a new
-    /// ledger. The old store becomes the folder `old-store`, and the topics stay.
+    /// Ends the nodes, and leaves the configuration with an empty checkpoint store and empty disks,
+    /// as for a new ledger. The old checkpoint store becomes the folder `old-store`, and the topics
+    /// stay.
     pub fn abandon(&self) {
         self.kill_nodes();
         shut_down(&self.log_servers, Duration::ZERO);
@@ -134,7 +135,8 @@ impl TestLedger {
         {
             _ = fs::remove_dir_all(dir);
         }
-        fs::rename(self.kafka.dir().join("store"), old_store).expect("the store can be moved");
+        fs::rename(self.kafka.dir().join("store"), old_store)
+            .expect("the checkpoint store can be moved");
     }
 
     /// Exports a CSV snapshot, and returns a function from a table's name to its sorted rows.

@@ -12,7 +12,7 @@ struct Arguments {
     /// How many executors an epoch has.
     #[arg(long, default_value_t = 4)]
     executors: usize,
-    /// Sends all data straight to its receiver.
+    /// Sends every payload straight to its receiver.
     #[arg(long)]
     without_relays: bool,
     /// Kills one replica as counting begins.

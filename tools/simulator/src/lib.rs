@@ -28,5 +28,5 @@ mod world;
 
 pub use application::Flaw;
 pub use fault::Fault;
-pub use scenario::{Change, Scenario};
+pub use scenario::{Reconfiguration, Scenario};
 pub use verdict::{Coverage, Failure, Promise, Summary};

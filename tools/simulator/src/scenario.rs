@@ -14,9 +14,9 @@ use crate::workload::Workload;
 use crate::world::World;
 use crate::{Fault, Flaw, world};
 
-/// A change to a running ledger. It may leave the layout as it is.
+/// A reconfiguration of a running ledger. It may leave the layout as it is.
 #[derive(Clone, Copy, Debug)]
-pub struct Change {
+pub struct Reconfiguration {
     /// How many shards there are afterwards.
     pub shards: u16,
     /// How many replicas each then has.
@@ -38,12 +38,12 @@ pub struct Scenario {
     pub lanes: u16,
     /// How many events an executor gets.
     pub events_per_executor: u32,
-    /// With more shards than this, data goes through relays.
+    /// With more shards than this, payloads go through relays.
     pub relay_above_shards: u16,
     /// The bounds on an epoch's bytes, which are mostly tiny.
     pub limits: Limits,
-    /// The changes that are approved during the storm, in order.
-    pub changes: Vec<Change>,
+    /// The reconfigurations that are approved during the storm, in order.
+    pub reconfigurations: Vec<Reconfiguration>,
     /// The kinds of fault in the storm.
     pub faults: Vec<Fault>,
     /// Whether some replicas then stay out of action while the rest must carry on.
@@ -147,7 +147,7 @@ impl Scenario {
             doubled_percent: dice.pick(&[0, 2, 20]),
             forged_one_in: None,
             late_percent: dice.pick(&[0, 1, 5]),
-            changes: Vec::new(),
+            reconfigurations: Vec::new(),
             flaw: None,
             lifetime: None,
             has_verdicts: false,
@@ -212,18 +212,18 @@ impl Scenario {
         Scenario { faults: Vec::new(), loses_replicas: false, lost_percent: 0, ..self }
     }
 
-    /// The same scenario with a few changes of the layout and the version, and no flaw.
-    pub fn with_changes(self) -> Scenario {
+    /// The same scenario with a few reconfigurations, and no flaw.
+    pub fn with_reconfigurations(self) -> Scenario {
         let dice = &mut Dice::new(self.seed.rotate_left(16) ^ 2);
         let mut shape = (self.shards, self.replicas);
-        let changes = (0..dice.within(1..=3)).map(|_| {
+        let reconfigurations = (0..dice.within(1..=3)).map(|_| {
             if !self.is_embedded() && !dice.one_in(5) {
                 let (shards, replicas) = draw_shape(dice);
                 shape = (dice.pick(&[shape.0, shards.min(12), shards.min(12)]), replicas);
             }
-            Change { shards: shape.0, replicas: shape.1, upgrades: dice.one_in(2) }
+            Reconfiguration { shards: shape.0, replicas: shape.1, upgrades: dice.one_in(2) }
         });
-        Scenario { changes: changes.collect(), flaw: None, ..self }
+        Scenario { reconfigurations: reconfigurations.collect(), flaw: None, ..self }
     }
 
     /// The same scenario with tables that expire and clocks that leap, and no flaw.
@@ -289,9 +289,9 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         takeover_after: usual_or(dice, usual.takeover_after, &[millis(2), millis(100)]),
         append_again_after: usual_or(dice, usual.append_again_after, &[millis(30)]),
         offer_from_bytes: usual_or(dice, usual.offer_from_bytes, &[0, 40]),
-        guess_from_events: if epochs_in_flight == 2 { 3 } else { 0 },
+        speculate_from_events: if epochs_in_flight == 2 { 3 } else { 0 },
         ask_after: usual_or(dice, usual.ask_after, &[millis(20)]),
-        jump_after: dice.pick(&[millis(50), millis(400), usual.jump_after]),
+        state_sync_after: dice.pick(&[millis(50), millis(400), usual.state_sync_after]),
         checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),
         unsaved_bytes: usual_or(dice, usual.unsaved_bytes, &[4_000, 40_000]),
         ..usual

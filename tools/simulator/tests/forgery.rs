@@ -1,5 +1,6 @@
-//! Fuzzing of everything that the engine decodes: messages, plans, data and batches, each changed
-//! in the middle of a real run and given a valid digest. `FORGERY_SEEDS` sets how many runs there are.
+//! Fuzzing of everything that the engine decodes: messages, plans, payloads and batches, each
+//! changed in the middle of a real run and given a valid digest. `FORGERY_SEEDS` sets how many runs
+//! there are.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

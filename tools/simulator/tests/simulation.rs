@@ -38,17 +38,17 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "checkpoints",
         "copies expired",
         "crashes",
-        "data resent",
+        "payloads resent",
         "epochs without a plan",
         "events replied to",
         "fetches cut short",
         "foreign records stepped over",
         "holds",
-        "jumps",
+        "state syncs",
         "keys reused",
         "late partitions",
         "later slices",
-        "plans guessed",
+        "speculative plans",
         "posts handed over",
         "posts turned away",
         "reads answered",
@@ -75,10 +75,10 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
 
 #[test]
 fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
-    let coverage = run_all((0..2000).map(|seed| Scenario::from_seed(seed).with_changes()));
+    let coverage = run_all((0..2000).map(|seed| Scenario::from_seed(seed).with_reconfigurations()));
     let rare_paths = [
-        "ends of eras found in the store",
-        "faults in mid-change",
+        "ends of configurations found in the checkpoint store",
+        "faults during a reconfiguration",
         "layouts changed",
         "results recalled",
         "versions activated",
@@ -93,7 +93,7 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
     let coverage = run_all((0..600).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_expiry();
-        if seed % 3 == 0 { scenario.with_changes() } else { scenario }
+        if seed % 3 == 0 { scenario.with_reconfigurations() } else { scenario }
     }));
     for what in ["clock leaps", "expired rows dropped", "expired rows fetched", "rows expired"] {
         let count = coverage.0.get(what).copied().unwrap_or(0);
@@ -104,7 +104,7 @@ fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
 #[test]
 fn every_promise_holds_when_some_events_are_rejected_as_poison() {
     let coverage = run_all((0..200).map(|seed| {
-        let mut scenario = Scenario::from_seed(seed).with_changes();
+        let mut scenario = Scenario::from_seed(seed).with_reconfigurations();
         scenario.has_verdicts = true;
         scenario
     }));

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub use self::builder::{ApplicationBuilder, BuildError};
 use crate::Table;
 use crate::erased::{
-    Declaration, Effects, Generator, Payload, StreamId, StreamSchema, TableId, TableSchema,
+    Declaration, Effects, EventPayload, Generator, StreamId, StreamSchema, TableId, TableSchema,
 };
 
 /// Everything that the engine needs to run a ledger.
@@ -95,7 +95,7 @@ impl Application {
     /// Parses an event of one of [`streams`](Self::streams), and replaces `out` with its keys.
     ///
     /// No event makes this fail: a bad one, or a panic, leaves a [`Declaration::rejection`].
-    pub fn declare(&self, stream: StreamId, event: Payload<'_>, out: &mut Declaration) {
+    pub fn declare(&self, stream: StreamId, event: EventPayload<'_>, out: &mut Declaration) {
         self.streams[usize::from(stream.0)].declare(&self.tables, event, out);
     }
 

@@ -1,7 +1,8 @@
 //! Expiry: the ledger's own time, and the deadline that ends each stored row of an expiring table.
 //!
 //! A row holds its deadline, not the time of its write. So whether it has expired depends on no
-//! version of the application, and a row that some store has dropped can never come back to life.
+//! version of the application, and a row that some state store has dropped can never come back to
+//! life.
 
 use std::time::Duration;
 

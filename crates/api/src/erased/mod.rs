@@ -49,7 +49,7 @@ pub struct StreamId(pub u16);
 
 /// The value of a source record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Payload<'a> {
+pub enum EventPayload<'a> {
     /// Bytes that should be an event.
     Value(&'a [u8]),
     /// The record has no value.

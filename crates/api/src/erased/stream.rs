@@ -1,16 +1,17 @@
-//! A stream's two steps, from bytes to bytes: a home declares an event, and an executor applies it.
+//! A stream's two steps, from bytes to bytes: a sequencer declares an event, and an executor
+//! applies it.
 //!
 //! Both steps fill buffers that the caller reuses, so neither allocates once those have grown.
 
 use std::fmt::Write;
 use std::marker::PhantomData;
 
-use super::{MAX_EVENT_BYTES, MAX_ID_BYTES, Payload, Slots, TableSchema};
+use super::{EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Slots, TableSchema};
 use crate::keys::KeySet;
 use crate::transaction::Writes;
 use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, panics};
 
-/// What a home learns from an event.
+/// What a sequencer learns from an event.
 #[derive(Default)]
 pub struct Declaration {
     keys: KeySet,
@@ -83,21 +84,26 @@ impl StreamSchema {
         Self { name: name.to_owned(), partitions, logic }
     }
 
-    pub(crate) fn declare(&self, tables: &[TableSchema], event: Payload, out: &mut Declaration) {
+    pub(crate) fn declare(
+        &self,
+        tables: &[TableSchema],
+        event: EventPayload,
+        out: &mut Declaration,
+    ) {
         out.keys.clear();
         out.packed.clear();
         out.has_id = false;
         out.rejection.clear();
         let too_large = |bytes| Rejection::too_large("the event", bytes, MAX_EVENT_BYTES);
         let declared = match event {
-            Payload::Value(value) if value.len() <= MAX_EVENT_BYTES => {
+            EventPayload::Value(value) if value.len() <= MAX_EVENT_BYTES => {
                 panics::contain(|| self.logic.declare(tables, value, out)).flatten()
             }
-            Payload::Value(value) => Err(too_large(value.len() as u64)),
-            Payload::Oversized { bytes } => Err(too_large(bytes)),
-            Payload::Unreadable => Err(Rejection::new(Rejection::MALFORMED)
+            EventPayload::Value(value) => Err(too_large(value.len() as u64)),
+            EventPayload::Oversized { bytes } => Err(too_large(bytes)),
+            EventPayload::Unreadable => Err(Rejection::new(Rejection::MALFORMED)
                 .with_detail("the record cannot be decoded from its Kafka batch")),
-            Payload::Null => {
+            EventPayload::Null => {
                 Err(Rejection::new(Rejection::MALFORMED).with_detail("the record has no value"))
             }
         };

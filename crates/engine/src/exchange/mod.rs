@@ -1,16 +1,18 @@
-//! Getting named data from one shard to another, whichever replicas happen to be alive.
+//! Getting named payloads from one shard to another, whichever replicas happen to be alive.
 //!
 //! Every replica of the sender pushes its copy to every replica of the receiver, and the first to
-//! arrive is used. Later copies are only compared. Large data is pushed only to the replica with the
-//! sender's own number and offered to the others, which take the offer if their copy is late.
+//! arrive is used. Later copies are only compared. A large payload is pushed only to the replica
+//! with the sender's own number and offered to the others, which take the offer if their copy is
+//! late.
 //!
-//! Nothing is acknowledged: senders keep what they sent (`sending`), and a receiver asks by name for
-//! whatever it still lacks (`waiting`). Data may be preceded by a guess at it (`guesses`).
+//! Nothing is acknowledged: senders keep what they sent (`sending`), and a receiver asks by name
+//! for whatever it still lacks (`waiting`). A payload may be preceded by a speculative copy
+//! (`speculation`).
 
-mod guesses;
 mod peers;
 mod relay;
 mod sending;
+mod speculation;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,7 +25,9 @@ use self::relay::{Grid, Relay};
 pub(crate) use self::waiting::Gather;
 use self::waiting::Wanted;
 use crate::context::Context;
-use crate::{Bundle, Data, Epoch, Hop, Layout, MeshCommand, Message, Name, NodeId, Progress, Stop};
+use crate::{
+    Bundle, Epoch, Hop, Layout, MeshCommand, Message, Name, NodeId, Payload, Progress, Stop,
+};
 
 /// For how many done epochs late copies are still compared.
 const COMPARED_EPOCHS: u64 = 256;
@@ -33,24 +37,26 @@ pub(crate) struct Exchange {
     /// `None` if there are too few shards to be worth a hop.
     relay: Option<Relay>,
     seen: BTreeMap<Name, Seen>,
-    /// The newest guess for each name, with its digest if it may stand in for the data.
-    guesses: BTreeMap<Name, (Bytes, Option<u64>)>,
-    /// Data that this replica waits for from other shards.
+    /// The newest speculative payload for each name, with its digest if it may stand in for the
+    /// real one.
+    speculations: BTreeMap<Name, (Bytes, Option<u64>)>,
+    /// The payloads that this replica waits for from other shards.
     wanted: BTreeMap<Name, Wanted>,
     /// Nothing is to be asked for before this.
     ask_at: Duration,
-    /// Epochs for which data has arrived since they were last looked at.
+    /// Epochs for which a payload has arrived since they were last looked at.
     news: BTreeSet<Epoch>,
     /// Digests go out once an epoch, as nothing waits for them.
     digests: BTreeMap<NodeId, Vec<(Name, u64)>>,
     /// The bytes kept for each epoch after the complete checkpoint.
     kept: BTreeMap<Epoch, u64>,
     kept_bytes: u64,
-    /// The size of the data that has arrived and is not yet used.
+    /// The size of the payloads that have arrived and are not yet used.
     unused_bytes: usize,
-    /// Relayed data up to this epoch came too early. Which of its senders is alive is not known.
+    /// Relayed payloads up to this epoch came too early. Which of their senders is alive is not
+    /// known.
     dropped_from_relays: Epoch,
-    /// Who has asked for data that may not be made yet.
+    /// Who has asked for payloads that may not be made yet.
     promised: BTreeMap<Name, BTreeSet<NodeId>>,
 }
 
@@ -80,7 +86,7 @@ impl Exchange {
             peers: Peers::new(context.layout(), context.settings().progress_interval),
             relay: (shards > relay_above_shards).then(|| Relay::new(Grid::new(shards))),
             seen: BTreeMap::new(),
-            guesses: BTreeMap::new(),
+            speculations: BTreeMap::new(),
             wanted: BTreeMap::new(),
             ask_at: Duration::MAX,
             news: BTreeSet::new(),
@@ -101,17 +107,17 @@ impl Exchange {
     ) -> Result<(), Stop> {
         let epoch = bundle.epoch;
         if bundle.hop == Hop::Deliver {
-            return bundle.data.into_iter().try_for_each(|Data { name, digest, body }| {
+            return bundle.payloads.into_iter().try_for_each(|Payload { name, digest, body }| {
                 self.receive(from, (name, digest), Some(body), context)
             });
         }
         let Some(relay) = &mut self.relay else { return Ok(()) };
-        relay.pass_on(from, bundle, context.layout())?.into_iter().try_for_each(|(to, data)| {
-            self.send_bundle(to, Bundle { epoch, hop: Hop::Deliver, data }, context)
+        relay.pass_on(from, bundle, context.layout())?.into_iter().try_for_each(|(to, payloads)| {
+            self.send_bundle(to, Bundle { epoch, hop: Hop::Deliver, payloads }, context)
         })
     }
 
-    /// Takes in a copy of some data, or only its digest.
+    /// Takes in a copy of a payload, or only its digest.
     pub fn receive(
         &mut self,
         from: NodeId,
@@ -155,7 +161,7 @@ impl Exchange {
         digest: u64,
         body: Option<Bytes>,
     ) -> Result<(), Stop> {
-        let body = body.or_else(|| self.confirmed_guess(name, digest));
+        let body = body.or_else(|| self.confirmed_speculation(name, digest));
         let first = Seen { digest, witness: from, content: Content::Missing, was_asked_for: false };
         let seen = self.seen.entry(name).or_insert(first);
         if seen.digest != digest {
@@ -172,7 +178,7 @@ impl Exchange {
         Ok(())
     }
 
-    /// The earliest epoch for which data has arrived since it was last returned.
+    /// The earliest epoch for which a payload has arrived since it was last returned.
     pub fn next_news(&mut self) -> Option<Epoch> {
         self.news.pop_first()
     }
@@ -183,7 +189,7 @@ impl Exchange {
             context.mesh(MeshCommand::Send(node, Message::Digests(digests)));
         }
         self.promised.retain(|name, _| name.epoch > context.done);
-        self.guesses.retain(|name, _| name.epoch > context.done);
+        self.speculations.retain(|name, _| name.epoch > context.done);
         let oldest = context.done.minus(COMPARED_EPOCHS);
         while let Some(entry) = self.seen.first_entry().filter(|entry| entry.key().epoch < oldest) {
             if let Content::Arrived(body) = entry.remove().content {
@@ -209,7 +215,7 @@ impl Exchange {
         context.tell(peers, Message::Progress(progress));
     }
 
-    /// The size of the data that must be kept until another checkpoint is complete.
+    /// The size of the payloads that must be kept until another checkpoint is complete.
     pub fn kept_bytes(&self) -> u64 {
         self.kept_bytes
     }

@@ -32,11 +32,11 @@ pub(crate) struct Peers {
 struct Peer {
     progress: Progress,
     heard_at: Option<Duration>,
-    /// It has sent its data up to about this epoch, so what is missing will not come unasked.
+    /// It has sent its payloads up to about this epoch, so what is missing will not come unasked.
     sent: Epoch,
-    /// When its data did not come in time, if it has sent nothing of use since.
+    /// When a payload from it did not come in time, if it has sent nothing of use since.
     missed_since: Option<Duration>,
-    /// Until then it gets large data from this node too, and not only offers.
+    /// Until then it gets large payloads from this node too, and not only offers.
     covered_until: Duration,
 }
 
@@ -78,7 +78,7 @@ impl Peers {
         }
     }
 
-    /// Notes that a peer's data came before there was room for it.
+    /// Notes that a peer's payload came before there was room for it.
     pub fn note_dropped(&mut self, node: NodeId, epoch: Epoch) {
         let index = self.index(node);
         self.peers[index].sent = self.peers[index].sent.max(epoch);
@@ -115,7 +115,7 @@ impl Peers {
         self.peers[self.index(node)].progress.done >= epoch
     }
 
-    /// The best replica of `shard` to ask, if any is past sending its data for `epoch`.
+    /// The best replica of `shard` to ask, if any is past sending its payloads for `epoch`.
     pub fn best_to_ask(&self, shard: ShardId, epoch: Epoch) -> Option<NodeId> {
         let peer = |node: &NodeId| self.peers[self.index(*node)];
         let nodes = (0..self.replicas as u8).map(|replica| NodeId { shard, replica });

@@ -1,21 +1,21 @@
 //! Relaying, so that on many shards no node sends or gets a message for each of them.
 //!
-//! A planner has data for every shard, and an executor swaps rows with most. So shards are laid out
-//! in a square, and shards take turns at relaying for their row. Data for many shards is *spread*
-//! through one relay in each row, and a row's loans are *collected* by one of its own. No node then
-//! handles more than a few times the square root of the shard count, for one hop more.
+//! A planner has a payload for every shard, and an executor swaps rows with most. So shards are
+//! laid out in a square, and shards take turns at relaying for their row. Payloads for many shards
+//! are *spread* through one relay in each row, and a row's loans are *collected* by one of its own.
+//! No node then handles more than a few times the square root of the shard count, for one hop more.
 //!
-//! Relays are only a way to deliver. Senders still keep their data, and what a relay drops is asked
-//! for from them, like any other loss.
+//! Relays are only a way to deliver. Senders still keep their payloads, and what a relay drops is
+//! asked for from them, like any other loss.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Bundle, Data, Epoch, Hop, Layout, Name, NodeId, ShardId, Stop};
+use crate::{Bundle, Epoch, Hop, Layout, Name, NodeId, Payload, ShardId, Stop};
 
-/// A relay remembers this many epochs. Whoever is further behind asks for its data anyway.
+/// A relay remembers this many epochs. Whoever is further behind asks for its payloads anyway.
 pub(super) const RELAYED_EPOCHS: u64 = 64;
 
 #[derive(Clone, Copy)]
@@ -40,8 +40,8 @@ impl Grid {
         self.in_row_of(lender, epoch.0 + u64::from(self.width / 2))
     }
 
-    /// The shard that spreads `sender`'s data over `receiver`'s row. That takes a message for each
-    /// of its shards, so an epoch's senders share the work out over the whole row.
+    /// The shard that spreads `sender`'s payloads over `receiver`'s row. That takes a message for
+    /// each of its shards, so an epoch's senders share the work out over the whole row.
     pub fn spreader_for(self, sender: ShardId, receiver: ShardId, epoch: Epoch) -> ShardId {
         self.in_row_of(receiver, xxh3_64_with_seed(&epoch.0.to_le_bytes(), sender.0.into()))
     }
@@ -65,11 +65,11 @@ pub(super) struct Relay {
 
 #[derive(Default)]
 struct Relayed {
-    /// Only the first copy of any data is passed on, so later ones are compared here.
+    /// Only the first copy of any payload is passed on, so later ones are compared here.
     seen: BTreeMap<Name, (u64, NodeId)>,
     /// The shards of this row that have lent, and their loans.
     lenders: BTreeSet<ShardId>,
-    loans: Vec<Data>,
+    loans: Vec<Payload>,
 }
 
 impl Relay {
@@ -83,20 +83,20 @@ impl Relay {
         from: NodeId,
         bundle: Bundle,
         layout: &Layout,
-    ) -> Result<BTreeMap<ShardId, Vec<Data>>, Stop> {
+    ) -> Result<BTreeMap<ShardId, Vec<Payload>>, Stop> {
         let relayed = self.epochs.entry(bundle.epoch).or_default();
         let mut fresh = Vec::new();
-        for data in bundle.data {
-            if data.name.receiver(layout).0 >= layout.shards {
+        for payload in bundle.payloads {
+            if payload.name.receiver(layout).0 >= layout.shards {
                 return Err(Stop::Corrupt(format!(
                     "{from} sent {}, which is for no shard",
-                    data.name
+                    payload.name
                 )));
             }
-            match relayed.seen.insert(data.name, (data.digest, from)) {
-                None => fresh.push(data),
-                Some((digest, _)) if digest == data.digest => {}
-                Some((_, witness)) => return Err(super::differ(witness, from, data.name)),
+            match relayed.seen.insert(payload.name, (payload.digest, from)) {
+                None => fresh.push(payload),
+                Some((digest, _)) if digest == payload.digest => {}
+                Some((_, witness)) => return Err(super::differ(witness, from, payload.name)),
             }
         }
         if bundle.hop == Hop::Collect {
@@ -109,15 +109,15 @@ impl Relay {
         while self.epochs.len() as u64 > RELAYED_EPOCHS {
             self.epochs.pop_first();
         }
-        Ok(by_shard(fresh, |data| data.name.receiver(layout)))
+        Ok(by_shard(fresh, |payload| payload.name.receiver(layout)))
     }
 }
 
 pub(super) fn by_shard(
-    all: Vec<Data>,
-    shard_of: impl Fn(&Data) -> ShardId,
-) -> BTreeMap<ShardId, Vec<Data>> {
+    all: Vec<Payload>,
+    shard_of: impl Fn(&Payload) -> ShardId,
+) -> BTreeMap<ShardId, Vec<Payload>> {
     let mut sorted: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    all.into_iter().for_each(|data| sorted.entry(shard_of(&data)).or_default().push(data));
+    all.into_iter().for_each(|payload| sorted.entry(shard_of(&payload)).or_default().push(payload));
     sorted
 }

@@ -1,39 +1,45 @@
-//! The sender's side: keeping data, and pushing or offering it, directly or through relays.
+//! The sender's side: keeping payloads, and pushing or offering them, directly or through relays.
 
 use super::Exchange;
 use super::relay::{RELAYED_EPOCHS, by_shard};
 use crate::context::Context;
-use crate::{Bundle, Data, Epoch, Hop, MeshCommand, Message, Name, NodeId, ShardId, Step, Stop};
+use crate::{Bundle, Epoch, Hop, MeshCommand, Message, Name, NodeId, Payload, ShardId, Step, Stop};
 
 impl Exchange {
-    /// Sends data straight to its receiver.
-    pub fn send(&mut self, data: Data, context: &mut Context) -> Result<(), Stop> {
-        self.keep([data], context)?.into_iter().for_each(|data| self.push(data, false, context));
+    /// Sends a payload straight to its receiver.
+    pub fn send(&mut self, payload: Payload, context: &mut Context) -> Result<(), Stop> {
+        self.keep([payload], context)?
+            .into_iter()
+            .for_each(|payload| self.push(payload, false, context));
         Ok(())
     }
 
-    /// The same for data whose receivers should have a guess at it, so that an offer will do.
-    pub fn confirm(&mut self, data: Data, context: &mut Context) -> Result<(), Stop> {
-        self.keep([data], context)?.into_iter().for_each(|data| self.push(data, true, context));
+    /// The same for a payload whose receivers should have a speculative copy, so that an offer will
+    /// do.
+    pub fn confirm(&mut self, payload: Payload, context: &mut Context) -> Result<(), Stop> {
+        self.keep([payload], context)?
+            .into_iter()
+            .for_each(|payload| self.push(payload, true, context));
         Ok(())
     }
 
-    /// Sends one epoch's data to any number of shards.
+    /// Sends one epoch's payloads to any number of shards.
     pub fn spread(
         &mut self,
         epoch: Epoch,
-        all: Vec<Data>,
+        all: Vec<Payload>,
         context: &mut Context,
     ) -> Result<(), Stop> {
         let grid = self.relay.as_ref().map(|relay| relay.grid);
         let Some(grid) = grid.filter(|grid| all.len() > usize::from(grid.width)) else {
-            return all.into_iter().try_for_each(|data| self.send(data, context));
+            return all.into_iter().try_for_each(|payload| self.send(payload, context));
         };
         let remote = self.keep_for_relays(all, context)?;
         let (this, layout) = (context.shard(), context.layout());
-        let relay_for = |data: &Data| grid.spreader_for(this, data.name.receiver(layout), epoch);
-        by_shard(remote, relay_for).into_iter().try_for_each(|(relay, data)| {
-            self.send_bundle(relay, Bundle { epoch, hop: Hop::Spread, data }, context)
+        let relay_for =
+            |payload: &Payload| grid.spreader_for(this, payload.name.receiver(layout), epoch);
+        by_shard(remote, relay_for).into_iter().try_for_each(|(relay, payloads)| {
+            self.send_bundle(relay, Bundle { epoch, hop: Hop::Spread, payloads }, context)
         })
     }
 
@@ -41,58 +47,59 @@ impl Exchange {
     pub fn lend(
         &mut self,
         epoch: Epoch,
-        all: Vec<Data>,
+        all: Vec<Payload>,
         context: &mut Context,
     ) -> Result<(), Stop> {
         let Some(relay) = &self.relay else {
-            return all.into_iter().try_for_each(|data| self.send(data, context));
+            return all.into_iter().try_for_each(|payload| self.send(payload, context));
         };
         let relay = relay.grid.collector_for(context.shard(), epoch);
-        let data = self.keep_for_relays(all, context)?;
-        self.send_bundle(relay, Bundle { epoch, hop: Hop::Collect, data }, context)
+        let payloads = self.keep_for_relays(all, context)?;
+        self.send_bundle(relay, Bundle { epoch, hop: Hop::Collect, payloads }, context)
     }
 
-    /// Keeps data, sends what is too large for a bundle directly, and returns the rest.
+    /// Keeps payloads, sends what is too large for a bundle directly, and returns the rest.
     fn keep_for_relays(
         &mut self,
-        all: Vec<Data>,
+        all: Vec<Payload>,
         context: &mut Context,
-    ) -> Result<Vec<Data>, Stop> {
+    ) -> Result<Vec<Payload>, Stop> {
         let most_bytes = context.layout().limits.bundled_bytes();
-        let is_small = |data: &Data| data.body.len() <= most_bytes;
+        let is_small = |payload: &Payload| payload.body.len() <= most_bytes;
         let (small, large): (Vec<_>, _) = self.keep(all, context)?.into_iter().partition(is_small);
-        large.into_iter().for_each(|data| self.push(data, false, context));
+        large.into_iter().for_each(|payload| self.push(payload, false, context));
         Ok(small)
     }
 
-    /// Takes in the data that is for this shard itself. Keeps the rest, and returns it.
+    /// Takes in the payloads that are for this shard itself. Keeps the rest, and returns them.
     fn keep(
         &mut self,
-        all: impl IntoIterator<Item = Data>,
+        all: impl IntoIterator<Item = Payload>,
         context: &mut Context,
-    ) -> Result<Vec<Data>, Stop> {
+    ) -> Result<Vec<Payload>, Stop> {
         let mut remote = Vec::new();
-        for data in all {
-            if data.name.receiver(context.layout()) == context.shard() {
+        for payload in all {
+            if payload.name.receiver(context.layout()) == context.shard() {
                 // Each replica makes this for itself, and can make it again.
                 for sibling in context.siblings() {
-                    self.digests.entry(sibling).or_default().push((data.name, data.digest));
+                    self.digests.entry(sibling).or_default().push((payload.name, payload.digest));
                 }
-                self.record(context.setup.node, data.name, data.digest, Some(data.body))?;
+                self.record(context.setup.node, payload.name, payload.digest, Some(payload.body))?;
             } else {
-                *self.kept.entry(data.name.epoch).or_default() += data.body.len() as u64;
-                self.kept_bytes += data.body.len() as u64;
-                context.mesh(MeshCommand::Keep(data.clone()));
-                let askers = self.promised.remove(&data.name).unwrap_or_default();
-                context.tell(askers, Message::Data(data.clone()));
-                remote.push(data);
+                *self.kept.entry(payload.name.epoch).or_default() += payload.body.len() as u64;
+                self.kept_bytes += payload.body.len() as u64;
+                context.mesh(MeshCommand::Keep(payload.clone()));
+                let askers = self.promised.remove(&payload.name).unwrap_or_default();
+                context.tell(askers, Message::Payload(payload.clone()));
+                remote.push(payload);
             }
         }
         Ok(remote)
     }
 
-    /// Sends data again. A relay passes on only its first copy, which a peer that has restarted since
-    /// never saw. So with relays, what is asked for before it is made is then sent directly.
+    /// Sends a payload again. A relay passes on only its first copy, which a peer that has
+    /// restarted since never saw. So with relays, what is asked for before it is made is then sent
+    /// directly.
     pub fn handle_want(&mut self, from: NodeId, names: Vec<Name>, context: &mut Context) {
         let unmade = context.done.next()..=context.window_end().plus(RELAYED_EPOCHS);
         if self.relay.is_some() {
@@ -103,22 +110,22 @@ impl Exchange {
         context.mesh(MeshCommand::Resend(from, names));
     }
 
-    fn push(&mut self, data: Data, was_guessed: bool, context: &mut Context) {
+    fn push(&mut self, payload: Payload, was_speculated: bool, context: &mut Context) {
         // The next epoch waits for what is forwarded, so that takes the better of two copies.
-        let is_large = data.body.len() >= context.settings().offer_from_bytes
-            && data.name.step != Step::Forward;
-        for node in context.layout().nodes_of(data.name.receiver(context.layout())) {
+        let is_large = payload.body.len() >= context.settings().offer_from_bytes
+            && payload.name.step != Step::Forward;
+        for node in context.layout().nodes_of(payload.name.receiver(context.layout())) {
             let has_another_source = match node.replica == context.setup.node.replica {
-                true => was_guessed,
+                true => was_speculated,
                 false => !self.peers.is_covered(node, context.now),
             };
-            if self.peers.is_done_with(node, data.name.epoch) {
-                self.digests.entry(node).or_default().push((data.name, data.digest));
+            if self.peers.is_done_with(node, payload.name.epoch) {
+                self.digests.entry(node).or_default().push((payload.name, payload.digest));
             } else if is_large && has_another_source {
-                let bytes = u32::try_from(data.body.len()).unwrap_or(u32::MAX);
-                context.tell([node], Message::Offer(data.name, data.digest, bytes));
+                let bytes = u32::try_from(payload.body.len()).unwrap_or(u32::MAX);
+                context.tell([node], Message::Offer(payload.name, payload.digest, bytes));
             } else {
-                context.tell([node], Message::Data(data.clone()));
+                context.tell([node], Message::Payload(payload.clone()));
             }
         }
     }

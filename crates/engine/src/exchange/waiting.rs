@@ -1,4 +1,4 @@
-//! The receiver's side: waiting for named data, and asking for it once it is overdue.
+//! The receiver's side: waiting for named payloads, and asking for them once they are overdue.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,8 @@ use super::{Content, Exchange, Seen};
 use crate::context::Context;
 use crate::{Epoch, MeshCommand, Message, Name, NodeId, Stop};
 
-/// Large data comes late when the network is busy, which is the worst time to ask for it twice.
+/// A large payload comes late when the network is busy, which is the worst time to ask for it
+/// twice.
 const PATIENCE_PER_BYTE: Duration = Duration::from_nanos(50);
 
 /// Asking backs off to this many times the first wait, so as not to feed a congested network.
@@ -22,14 +23,14 @@ pub(super) struct Wanted {
     asked_only: Option<NodeId>,
 }
 
-/// Waits for several pieces of data, to be used together.
+/// Waits for several payloads, to be used together.
 pub(crate) struct Gather {
     names: Vec<Name>,
     bodies: Vec<Bytes>,
 }
 
 impl Exchange {
-    /// Starts to wait for data. What peers have already sent in vain is asked for at once.
+    /// Starts to wait for payloads. What peers have already sent in vain is asked for at once.
     pub fn gather(&mut self, names: impl IntoIterator<Item = Name>, context: &Context) -> Gather {
         let names: Vec<_> = names.into_iter().collect();
         for &name in &names {
@@ -57,7 +58,7 @@ impl Exchange {
         before.and_then(|name| self.seen.get(&name)).is_some_and(|seen| seen.was_asked_for)
     }
 
-    /// Once all the data of a gather is here, ends it and returns the bodies in its order.
+    /// Once all the payloads of a gather are here, ends it and returns the bodies in its order.
     pub fn collect(&mut self, gather: &mut Option<Gather>) -> Option<Vec<Bytes>> {
         let Gather { names, bodies } = gather.as_mut()?;
         for name in &names[bodies.len()..] {
@@ -157,7 +158,7 @@ impl Exchange {
     }
 }
 
-/// The replica of a peer's shard that pushes large data to this one.
+/// The replica of a peer's shard that pushes large payloads to this one.
 fn partner_of(peer: NodeId, context: &Context) -> NodeId {
     NodeId { replica: context.setup.node.replica, ..peer }
 }

@@ -8,7 +8,7 @@ use crate::exchange::Gather;
 use crate::jobs::executor::Borrowing;
 use crate::jobs::plan::Work;
 use crate::jobs::slices::Slices;
-use crate::jobs::{Product, shortcut};
+use crate::jobs::{Product, forwarding};
 use crate::shard::Shard;
 use crate::{Epoch, Name, ShardId, Step, Stop};
 
@@ -56,7 +56,7 @@ impl Borrower {
         let (slices, borrowing) = match self.stage {
             Stage::EventsAndLoans(work) => {
                 let loans = bodies.split_off(work.lanes.len());
-                let holders = shortcut::holders_of(&loans, shard.context.layout().shards)?;
+                let holders = forwarding::holders_of(&loans, shard.context.layout().shards)?;
                 let slices = Box::new(Slices::new(epoch, work, &bodies)?);
                 let loans = slices.lenders.iter().copied().zip(loans).collect();
                 let borrowing = Borrowing { loans, forwards: BTreeMap::new() };

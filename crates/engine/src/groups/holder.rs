@@ -1,10 +1,10 @@
-//! An executor's part in the [short cut](crate::jobs::shortcut): once it has run, it waits for the owners'
-//! word on which of its rows the next epoch needs, and forwards those.
+//! An executor's part in [row forwarding](crate::jobs::forwarding): once it has run, it waits for
+//! the owners' word on which of its rows the next epoch needs, and forwards those.
 
 use crate::exchange::Gather;
 use crate::jobs::executor::Worked;
+use crate::jobs::forwarding;
 use crate::jobs::plan::Plan;
-use crate::jobs::shortcut;
 use crate::shard::Shard;
 use crate::{Epoch, Name, ShardId, Step, Stop};
 
@@ -21,7 +21,7 @@ impl Holder {
     pub fn after(plan: &Plan) -> Option<Holder> {
         let changing = plan.work.lenders.iter().filter(|(_, writes)| *writes);
         let owners: Vec<_> = changing.map(|&(owner, _)| owner).collect();
-        let owes_rows = plan.shortcut && !owners.is_empty();
+        let owes_rows = plan.forwards_rows && !owners.is_empty();
         owes_rows.then_some(Holder { owners, requests: None, worked: None })
     }
 
@@ -43,7 +43,7 @@ impl Holder {
         let Some(requests) = shard.exchange.collect(&mut self.requests) else { return Ok(false) };
         let requests = self.owners.iter().copied().zip(requests);
         let (this, layout) = (shard.context.shard(), shard.context.layout());
-        let forwards = shortcut::forward((epoch, this), worked, requests, layout)?;
-        forwards.into_iter().try_for_each(|data| shard.send(data)).map(|()| true)
+        let forwards = forwarding::forward((epoch, this), worked, requests, layout)?;
+        forwards.into_iter().try_for_each(|payload| shard.send(payload)).map(|()| true)
     }
 }

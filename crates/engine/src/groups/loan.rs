@@ -11,9 +11,9 @@ use ledgerline_api::erased::LedgerTime;
 
 use crate::codec::{Malformed, Put, Reader};
 use crate::index::CellId;
+use crate::jobs::forwarding::Redirected;
 use crate::jobs::lending::{Ask, Lent, Request};
 use crate::jobs::plan;
-use crate::jobs::shortcut::Redirected;
 use crate::rows::{Address, Rows};
 use crate::shard::Shard;
 use crate::{Epoch, ShardId};
@@ -43,16 +43,16 @@ enum Named {
     Keys(Vec<Bytes>),
 }
 
-/// A loan's body, while it waits for the store.
+/// A loan's body, while it waits for the state store.
 struct Writing {
     ask: Ask,
     body: Vec<u8>,
     /// How many rows it has dealt with, and the size of those that it lent.
     rows: usize,
     row_bytes: usize,
-    /// The places of the rows that the store is being asked for.
+    /// The places of the rows that the state store is being asked for.
     awaited: Vec<usize>,
-    /// Rows from the store that are yet to be lent, each with its place.
+    /// Rows from the state store that are yet to be lent, each with its place.
     fetched: VecDeque<(usize, Option<Bytes>)>,
 }
 

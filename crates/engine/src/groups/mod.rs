@@ -1,17 +1,18 @@
 //! Conflict groups: an epoch takes four hops, however contended it is.
 //!
 //! ```text
-//! home --Declare--> planner --Plan--> owner --Lend---> executor --Return---> owner
-//!                           --Plan--> home --Events--> executor --Outcomes-> home
+//! sequencer --Declare--> planner --Plan--> owner ------Lend----> executor --Return----> owner
+//!                                --Plan--> sequencer --Events--> executor --Outcomes--> sequencer
 //! ```
 //!
 //! Transactions joined by a row that one of them writes form a group, and each group runs whole on
 //! one executor. So a hot row crosses the network twice an epoch, and not once per transaction.
-//! An executor whose rows or outcomes are too large to hold at once works in [slices](crate::jobs::slices).
-//! This file follows one epoch through a shard's four roles. What they compute is in [`crate::jobs`].
+//! An executor whose rows or outcomes are too large to hold at once works in
+//! [slices](crate::jobs::slices). This file follows one epoch through a shard's four roles. What
+//! they compute is in [`crate::jobs`].
 
 mod borrower;
-mod errand;
+mod dispatch;
 mod holder;
 mod loan;
 mod owner;
@@ -21,7 +22,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::borrower::Borrower;
-use self::errand::Errand;
+use self::dispatch::Dispatch;
 use self::holder::Holder;
 use self::owner::Owner;
 use self::planning::Planning;
@@ -47,9 +48,9 @@ struct Duties {
     /// As the planner.
     planning: Option<Planning>,
     plan: Option<Gather>,
-    has_guessed_plan: bool,
-    /// As a home.
-    lanes: BTreeMap<LaneId, Errand>,
+    has_speculated_plan: bool,
+    /// As a sequencer.
+    lanes: BTreeMap<LaneId, Dispatch>,
     /// As an executor, until all that it needs is here.
     borrower: Option<Borrower>,
 }
@@ -64,7 +65,7 @@ impl Groups {
         let (layout, this) = (shard.context.layout(), shard.context.shard());
         let planner = layout.planner_of(epoch);
         let duties = Duties {
-            lanes: layout.lanes_of(this).map(|lane| (lane, Errand::default())).collect(),
+            lanes: layout.lanes_of(this).map(|lane| (lane, Dispatch::default())).collect(),
             planning: (planner == this).then(|| Planning::new(epoch, shard)),
             plan: Some(shard.gather([plan_name(epoch, shard)])),
             ..Duties::default()
@@ -73,7 +74,7 @@ impl Groups {
         self.holders.entry(epoch).and_modify(|holder| holder.await_requests(epoch, shard));
     }
 
-    /// One of this home's batches is declared.
+    /// One of this sequencer's batches is declared.
     pub fn handle_declared(
         &mut self,
         epoch: Epoch,
@@ -82,25 +83,25 @@ impl Groups {
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         let declaration = declared.for_planner(epoch, lane, shard.context.layout());
-        match shard.context.is_guessing() {
+        match shard.context.is_speculating() {
             true => shard.confirm(declaration)?,
             false => shard.send(declaration)?,
         }
-        let errand = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
-        errand.expect("only this home's batches of open epochs are declared").declared =
+        let dispatch = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
+        dispatch.expect("only this sequencer's batches of open epochs are declared").declared =
             Some(declared);
-        self.handle_data(epoch, shard)
+        self.handle_payloads(epoch, shard)
     }
 
-    /// Data may have arrived for an epoch.
-    pub fn handle_data(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+    /// Payloads may have arrived for an epoch.
+    pub fn handle_payloads(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
         if let Some(planning) = &mut duties.planning {
             planning.advance(epoch, shard)?;
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
             let mut plan = Plan::decode(&bodies[0], shard.context.layout())?;
-            if plan.boundary == Boundary::Era {
+            if plan.boundary == Boundary::Configuration {
                 shard.context.last = Some(epoch);
             }
             self.owner.handle_plan(epoch, &mut plan);
@@ -113,17 +114,17 @@ impl Groups {
                 self.holders.insert(epoch.next(), holder);
             }
         } else if duties.plan.is_some()
-            && !duties.has_guessed_plan
+            && !duties.has_speculated_plan
             && let Some(body) = shard.exchange.likely(plan_name(epoch, shard))
         {
-            duties.has_guessed_plan = true;
-            self.owner.handle_guess(epoch, Plan::decode(&body, shard.context.layout())?);
+            duties.has_speculated_plan = true;
+            self.owner.handle_speculation(epoch, Plan::decode(&body, shard.context.layout())?);
         }
         if let Some(borrower) = duties.borrower.take() {
             duties.borrower = borrower.advance(epoch, shard)?;
         }
-        for (&lane, errand) in &mut duties.lanes {
-            errand.advance(epoch, lane, shard)?;
+        for (&lane, dispatch) in &mut duties.lanes {
+            dispatch.advance(epoch, lane, shard)?;
         }
         self.forward(epoch, shard)
     }
@@ -144,13 +145,13 @@ impl Groups {
     pub fn handle_executed(
         &mut self,
         epoch: Epoch,
-        Executed { data, worked, rest }: Executed,
+        Executed { payloads, worked, rest }: Executed,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         // The next epoch waits for what is forwarded, so that leaves first.
         self.holders.entry(epoch.next()).and_modify(|holder| holder.hold(worked));
         self.forward(epoch.next(), shard)?;
-        shard.exchange.spread(epoch, data, &mut shard.context)?;
+        shard.exchange.spread(epoch, payloads, &mut shard.context)?;
         let Some(rest) = rest else { return Ok(()) };
         let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
         duties.borrower = Borrower::resuming(epoch, rest, shard).advance(epoch, shard)?;
@@ -191,12 +192,12 @@ impl Duties {
         let now = shard.context.now;
         let trace = shard.context.trace(epoch);
         (trace.planned, trace.time) = (Some(now), plan.time);
-        (trace.shortcut, trace.unplanned) = (plan.shortcut, !plan.work.is_planned);
+        (trace.forwards_rows, trace.unplanned) = (plan.forwards_rows, !plan.work.is_planned);
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
         for route in plan.routes {
-            let errand = self.lanes.get_mut(&route.lane);
-            let errand = errand.ok_or(Malformed("the plan routes another home's lane"))?;
-            (errand.route, errand.is_planned) = (Some(route), plan.work.is_planned);
+            let dispatch = self.lanes.get_mut(&route.lane);
+            let dispatch = dispatch.ok_or(Malformed("the plan routes another sequencer's lane"))?;
+            (dispatch.route, dispatch.is_planned) = (Some(route), plan.work.is_planned);
         }
         self.borrower = Borrower::new(epoch, plan.work, shard);
         Ok(())

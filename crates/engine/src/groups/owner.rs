@@ -1,8 +1,9 @@
 //! An owner's part in each epoch: fetch rows ahead, lend them, and take them back.
 //!
 //! This is where epochs wait for each other. An epoch lends only when the one before has had its
-//! rows returned, or with the [short cut](crate::jobs::shortcut), the one before that. An executor that
-//! needs several [slices](crate::jobs::slices) gets the later ones only once its epoch is the oldest.
+//! rows returned, or with [row forwarding](crate::jobs::forwarding), the one before that. An
+//! executor that needs several [slices](crate::jobs::slices) gets the later ones only once its
+//! epoch is the oldest.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,10 +14,10 @@ use super::loan::Loan;
 use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
 use crate::index::CellId;
+use crate::jobs::forwarding::Away;
 use crate::jobs::plan::Plan;
-use crate::jobs::shortcut::Away;
 use crate::shard::Shard;
-use crate::{Data, Epoch, Name, Step, Stop};
+use crate::{Epoch, Name, Payload, Step, Stop};
 
 /// Reserving goes in steps of this many keys, so that rows that come back don't wait for it.
 const KEYS_PER_STEP: usize = 2048;
@@ -26,11 +27,12 @@ pub(super) struct Owner {
     pub returned: Epoch,
     /// Epochs whose loans have no cells yet.
     planned: BTreeMap<Epoch, Lending>,
-    /// For epochs that have no plan yet, the loans of a guess at it that are still to be fetched.
-    guessed: BTreeMap<Epoch, Vec<Loan>>,
+    /// For epochs that have no plan yet, the loans of a speculative plan that are still to be
+    /// fetched.
+    speculated: BTreeMap<Epoch, Vec<Loan>>,
     /// The epochs right after `returned`.
     reserved: VecDeque<Lending>,
-    /// What the last epoch to find its cells lends, if the short cut follows it.
+    /// What the last epoch to find its cells lends, if rows are forwarded from it.
     away: Option<Away>,
 }
 
@@ -38,15 +40,15 @@ struct Lending {
     epoch: Epoch,
     time: LedgerTime,
     checkpoint: bool,
-    /// Whether the next epoch takes the short cut from this one.
-    shortcut: bool,
+    /// Whether the next epoch gets rows forwarded from this one.
+    forwards_rows: bool,
     /// Whether the plan names its rows. If not, its executor names them by key, slice by slice.
     is_planned: bool,
     /// The loans whose executors have yet to return the last slice.
     loans: Vec<Loan>,
     slice: u32,
-    /// The bodies of the first few loans for this slice, while the next waits for the store.
-    written: Vec<Data>,
+    /// The bodies of the first few loans for this slice, while the next waits for the state store.
+    written: Vec<Payload>,
     stage: Stage,
     returns: Option<Gather>,
 }
@@ -60,8 +62,8 @@ enum Stage {
 
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
-        let (planned, guessed, reserved) = Default::default();
-        Owner { returned, planned, guessed, reserved, away: None }
+        let (planned, speculated, reserved) = Default::default();
+        Owner { returned, planned, speculated, reserved, away: None }
     }
 
     /// Takes a plan's loans.
@@ -70,7 +72,7 @@ impl Owner {
             epoch,
             time: plan.time,
             checkpoint: plan.boundary.is_checkpoint(),
-            shortcut: plan.shortcut,
+            forwards_rows: plan.forwards_rows,
             is_planned: plan.work.is_planned,
             loans: plan.loans.drain(..).map(Loan::new).collect(),
             slice: 0,
@@ -79,18 +81,18 @@ impl Owner {
             returns: None,
         };
         self.planned.insert(epoch, lending);
-        self.guessed.remove(&epoch);
+        self.speculated.remove(&epoch);
     }
 
-    /// A wrong guess only leaves some rows in memory that nobody writes.
-    pub fn handle_guess(&mut self, epoch: Epoch, plan: Plan) {
-        self.guessed.insert(epoch, plan.loans.into_iter().map(Loan::new).collect());
+    /// A wrong speculation only leaves some rows in memory that nobody writes.
+    pub fn handle_speculation(&mut self, epoch: Epoch, plan: Plan) {
+        self.speculated.insert(epoch, plan.loans.into_iter().map(Loan::new).collect());
     }
 
     /// Goes on lending the next epoch's or slice's rows, and says whether it could.
     pub fn lend(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let is_ahead =
-            self.reserved.front().is_some_and(|it| it.shortcut && it.stage == Stage::Lent);
+            self.reserved.front().is_some_and(|it| it.forwards_rows && it.stage == Stage::Lent);
         let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
         let ready = next.stage == Stage::Fetching && shard.rows.are_fetched(next.epoch);
         if ready {
@@ -131,14 +133,14 @@ impl Owner {
             if !newest.reserve_more(shard)? {
                 newest.fetch_and_redirect(self.away.take(), shard)?;
                 let writing = newest.loans.iter().filter(|loan| loan.writes);
-                self.away = newest.shortcut.then(|| Away::new(writing.map(Loan::parts)));
+                self.away = newest.forwards_rows.then(|| Away::new(writing.map(Loan::parts)));
             }
             return Ok(true);
         }
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
-        let is_known = self.planned.contains_key(&epoch) || self.guessed.contains_key(&epoch);
+        let is_known = self.planned.contains_key(&epoch) || self.speculated.contains_key(&epoch);
         if !is_known
-            || shard.context.is_beyond_era(epoch)
+            || shard.context.is_beyond_configuration(epoch)
             || shard.rows.must_await_store(&shard.context)
             // An epoch without a plan may yet write any row, so no later one can fetch ahead.
             || self.reserved.back().is_some_and(|last| !last.is_planned)
@@ -150,16 +152,17 @@ impl Owner {
             return Ok(false);
         }
         let Some(mut lending) = self.planned.remove(&epoch) else {
-            return Ok(self.fetch_guessed(epoch, shard)?);
+            return Ok(self.fetch_speculated(epoch, shard)?);
         };
         lending.await_returns(shard);
         self.reserved.push_back(lending);
         Ok(true)
     }
 
-    /// Starts fetching some more rows of the next epoch's guess, and says whether there were any.
-    fn fetch_guessed(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Malformed> {
-        let mut loans = self.guessed.get_mut(&epoch).into_iter().flatten();
+    /// Starts fetching some more rows of the next epoch's speculative plan, and says whether there
+    /// were any.
+    fn fetch_speculated(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Malformed> {
+        let mut loans = self.speculated.get_mut(&epoch).into_iter().flatten();
         let Some(loan) = loans.find(|loan| !loan.keys_left.is_empty()) else { return Ok(false) };
         reserve_some(&mut loan.keys_left, (epoch, loan.row_bytes), &mut Vec::new(), shard)?;
         shard.rows.fetch_reserved(epoch, &mut shard.context);
@@ -180,7 +183,7 @@ impl Lending {
         Ok(self.next_unreserved().is_some())
     }
 
-    /// Sends for the rows that are in the store, and for those that are away.
+    /// Sends for the rows that are in the state store, and for those that are away.
     fn fetch_and_redirect(&mut self, away: Option<Away>, shard: &mut Shard) -> Result<(), Stop> {
         self.stage = Stage::Fetching;
         shard.rows.fetch_reserved(self.epoch, &mut shard.context);
@@ -198,13 +201,13 @@ impl Lending {
         self.returns = Some(shard.gather(self.loans.iter().map(name)));
     }
 
-    /// Lends the current slice, or else gets as far as it can and asks the store for rows.
+    /// Lends the current slice, or else gets as far as it can and asks the state store for rows.
     fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
         let (epoch, slice, from) = (self.epoch, self.slice, shard.context.shard().0);
         for loan in &mut self.loans[self.written.len()..] {
             let Some(body) = loan.write(epoch, self.time, shard) else { return Ok(()) };
             let name = Name { epoch, slice, step: Step::Lend, from, to: loan.executor.0 };
-            self.written.push(Data::new(name, body));
+            self.written.push(Payload::new(name, body));
         }
         let loans = std::mem::take(&mut self.written);
         self.stage = Stage::Lent;

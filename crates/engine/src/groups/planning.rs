@@ -1,5 +1,5 @@
-//! A planner's duty in one epoch. It plans as soon as it has a guess at every lane's declaration,
-//! and that plan counts if the real declarations are the same bytes.
+//! A planner's duty in one epoch. It plans as soon as it has a speculative declaration from every
+//! lane, and that plan counts if the real declarations are the same bytes.
 
 use bytes::Bytes;
 
@@ -12,10 +12,10 @@ use crate::{Epoch, Name, NodeId, ShardId, Step, Stop};
 
 pub(super) struct Planning {
     declarations: Option<Gather>,
-    guess: Guess,
+    speculation: Speculation,
 }
 
-enum Guess {
+enum Speculation {
     None,
     /// From these declarations.
     Planning(Vec<Bytes>),
@@ -28,25 +28,27 @@ enum Guess {
 impl Planning {
     pub fn new(epoch: Epoch, shard: &mut Shard) -> Planning {
         let names = declaration_names(epoch, shard);
-        Planning { declarations: Some(shard.gather(names)), guess: Guess::None }
+        Planning { declarations: Some(shard.gather(names)), speculation: Speculation::None }
     }
 
-    /// Declarations or guesses at them may have arrived.
+    /// Declarations, real or speculative, may have arrived.
     pub fn advance(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
         if let Some(real) = shard.exchange.collect(&mut self.declarations) {
             shard.context.trace(epoch).gathered = Some(shard.context.now);
-            match std::mem::replace(&mut self.guess, Guess::Wrong) {
-                Guess::Planning(guessed) if guessed == real => self.guess = Guess::Right,
-                Guess::Sent(guessed, planned) if guessed == real => {
+            match std::mem::replace(&mut self.speculation, Speculation::Wrong) {
+                Speculation::Planning(speculated) if speculated == real => {
+                    self.speculation = Speculation::Right
+                }
+                Speculation::Sent(speculated, planned) if speculated == real => {
                     shard.context.trace(epoch).sample = planned.sample;
                     planned.parts.into_iter().try_for_each(|part| shard.confirm(part))?;
                 }
                 _ => start(epoch, real, Product::Planned, shard),
             }
-        } else if matches!(self.guess, Guess::None) {
+        } else if matches!(self.speculation, Speculation::None) {
             let likely = declaration_names(epoch, shard).map(|name| shard.exchange.likely(name));
             if let Some(likely) = likely.collect::<Option<Vec<_>>>() {
-                self.guess = Guess::Planning(likely.clone());
+                self.speculation = Speculation::Planning(likely.clone());
                 start(epoch, likely, Product::PlannedEarly, shard);
             }
         }
@@ -59,16 +61,16 @@ impl Planning {
         planned: Planned,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        match std::mem::replace(&mut self.guess, Guess::Wrong) {
-            Guess::Planning(guessed) => {
+        match std::mem::replace(&mut self.speculation, Speculation::Wrong) {
+            Speculation::Planning(speculated) => {
                 for part in &planned.parts {
                     let to = NodeId { shard: ShardId(part.name.to), ..shard.context.setup.node };
-                    shard.exchange.send_guess(part.clone(), to, &mut shard.context)?;
+                    shard.exchange.send_speculation(part.clone(), to, &mut shard.context)?;
                 }
-                self.guess = Guess::Sent(guessed, planned);
+                self.speculation = Speculation::Sent(speculated, planned);
                 Ok(())
             }
-            Guess::Right => send(epoch, planned, shard),
+            Speculation::Right => send(epoch, planned, shard),
             _ => Ok(()),
         }
     }

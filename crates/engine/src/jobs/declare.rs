@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, LedgerTime, Payload};
+use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
 
 use crate::batch::Batch;
 use crate::boundary::Boundary;
@@ -11,7 +11,7 @@ use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::source::Record;
 use crate::transaction::{Key, Transaction};
-use crate::{Data, Epoch, LaneId, Layout, Name, Partition, Setup, Step, Ticket};
+use crate::{Epoch, LaneId, Layout, Name, Partition, Payload, Setup, Step, Ticket};
 
 /// A batch, made ready to be planned and run.
 ///
@@ -47,13 +47,13 @@ pub(crate) struct Declared {
 
 impl Declared {
     /// What the planner needs of it.
-    pub fn for_planner(&self, epoch: Epoch, lane: LaneId, layout: &Layout) -> Data {
+    pub fn for_planner(&self, epoch: Epoch, lane: LaneId, layout: &Layout) -> Payload {
         let mut body = vec![self.boundary as u8];
         body.put_number(self.time.0);
         body.push(self.is_incomplete.into());
         body.extend_from_slice(&self.keys);
         let to = layout.planner_of(epoch).0;
-        Data::new(Name { epoch, slice: 0, step: Step::Declare, from: lane.0, to }, body)
+        Payload::new(Name { epoch, slice: 0, step: Step::Declare, from: lane.0, to }, body)
     }
 
     pub fn events(&self) -> usize {
@@ -61,7 +61,7 @@ impl Declared {
     }
 }
 
-/// What stays at home while an event runs, to be put around its outcome.
+/// What stays with the sequencer while an event runs, to be put around its outcome.
 pub(super) struct Envelope<'a> {
     pub offset: i64,
     pub id: Option<&'a [u8]>,
@@ -163,7 +163,7 @@ impl Buffers {
         self.events += 1;
         let kind = CallKind::Declare { batch: batch.digest };
         let id = origin.call_id((batch.header.epoch, batch.header.lane), kind);
-        let event = if let Payload::Value(value) = record.payload { value } else { &[] };
+        let event = if let EventPayload::Value(value) = record.payload { value } else { &[] };
         let call = Call { id, partition, offset: record.offset, event, keys: 0, row: &|_| None };
         let declaration = &mut self.declaration;
         let (id, rejection) = match guard.enter(&call) {

@@ -20,7 +20,7 @@ use crate::{Epoch, LaneId, Limits, Setup, ShardId};
 
 const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
-/// The outcome of an event that writes a key which it did not declare as written at its home.
+/// The outcome of an event that writes a key which it did not declare as written at its sequencer.
 const DECLARED_DIFFERENTLY: &[u8] = br#""status":"rejected","reason":"undeclared_access","detail":"the event declares other keys once it has been packed and unpacked""#;
 
 /// The outcome of an event whose rows are over [`Limits::transaction_bytes`].

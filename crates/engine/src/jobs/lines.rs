@@ -4,7 +4,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use ledgerline_api::erased::Payload;
+use ledgerline_api::erased::EventPayload;
 
 use crate::results::{EVENT, RESULT};
 
@@ -50,7 +50,7 @@ impl<'a> Lines<'a> {
 
     /// Turns a result into the record for its event.
     #[inline]
-    pub fn wrap(&mut self, result: &mut Vec<u8>, event: Payload) {
+    pub fn wrap(&mut self, result: &mut Vec<u8>, event: EventPayload) {
         write_record(&mut self.scratch, event, result);
         std::mem::swap(result, &mut self.scratch);
     }
@@ -66,15 +66,15 @@ impl<'a> Lines<'a> {
 }
 
 #[inline]
-fn write_record(json: &mut Vec<u8>, event: Payload, result: &[u8]) {
+fn write_record(json: &mut Vec<u8>, event: EventPayload, result: &[u8]) {
     json.clear();
     json.extend_from_slice(EVENT);
     match event {
-        Payload::Value(bytes) => write_event(json, bytes),
+        EventPayload::Value(bytes) => write_event(json, bytes),
         // The order log holds only the length of an event that is over the limit.
         _ => json.extend_from_slice(br#""""#),
     }
-    if let Payload::Oversized { bytes } = event {
+    if let EventPayload::Oversized { bytes } = event {
         json.extend_from_slice(br#","event_bytes":"#);
         json.extend_from_slice(itoa::Buffer::new().format(bytes).as_bytes());
     }

@@ -7,12 +7,12 @@ pub(crate) mod answer;
 mod conflicts;
 pub(crate) mod declare;
 pub(crate) mod executor;
+pub(crate) mod forwarding;
 pub(crate) mod lending;
 mod lines;
 pub(crate) mod plan;
 pub(crate) mod planner;
 mod remainder;
-pub(crate) mod shortcut;
 pub(crate) mod slices;
 
 pub(crate) use self::answer::{Answers, Outcomes};
@@ -43,7 +43,7 @@ pub(crate) enum Product {
     /// The batch with this digest, which may never count.
     DeclaredEarly(LaneId, u64, Declared),
     Planned(Planned),
-    /// From guesses at the declarations.
+    /// From speculative declarations.
     PlannedEarly(Planned),
     Executed(Executed),
     Answers(LaneId, Answers),

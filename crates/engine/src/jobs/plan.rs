@@ -12,14 +12,14 @@ use crate::{LaneId, Layout, ShardId};
 pub(crate) struct Plan {
     pub boundary: Boundary,
     pub time: LedgerTime,
-    /// Whether the next epoch takes the [short cut](super::shortcut) from this one.
-    pub shortcut: bool,
+    /// Whether the next epoch gets rows [forwarded](super::forwarding) from this one.
+    pub forwards_rows: bool,
     /// How many transactions the whole epoch has, and its largest group.
     pub transactions: u32,
     pub largest_group: u32,
     /// As an owner: the rows to lend.
     pub loans: Vec<Loan>,
-    /// As a home: where each lane's transactions run.
+    /// As a sequencer: where each lane's transactions run.
     pub routes: Vec<Route>,
     /// As an executor: what to run. It has no lanes if the shard runs nothing.
     pub work: Work,
@@ -108,7 +108,7 @@ impl Plan {
         let mut out = Vec::with_capacity(key_bytes + route_bytes + self.work.uses.len() + 256);
         out.push(self.boundary as u8);
         out.put_number(self.time.0);
-        out.push(self.shortcut.into());
+        out.push(self.forwards_rows.into());
         out.put_number(self.transactions.into());
         out.put_number(self.largest_group.into());
         out.put_list(&self.loans, |out, loan| {
@@ -144,7 +144,7 @@ impl Plan {
         Ok(Plan {
             boundary: Boundary::read(reader)?,
             time: LedgerTime(reader.number()?),
-            shortcut: reader.flag()?,
+            forwards_rows: reader.flag()?,
             transactions: reader.number()?,
             largest_group: reader.number()?,
             loans: reader.list(|item| {

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 
 use super::conflicts::{Conflicts, Packing};
+use super::forwarding;
 use super::plan::{Loan, Plan, Route, RowRef, Use, Work};
-use super::shortcut;
 use crate::codec::{Malformed, Put};
-use crate::{Data, Epoch, LaneId, Layout, Name, Setup, ShardId, Step};
+use crate::{Epoch, LaneId, Layout, Name, Payload, Setup, ShardId, Step};
 
 pub(crate) struct Planned {
     /// One for each shard.
-    pub(crate) parts: Vec<Data>,
+    pub(crate) parts: Vec<Payload>,
     /// The written keys of a few transactions.
     pub(crate) sample: Vec<Vec<Vec<u8>>>,
 }
@@ -25,11 +25,11 @@ pub(crate) fn plan(
     let is_planned = !conflicts.is_incomplete;
     let shards = if is_planned { layout.shards.into() } else { 1 };
     let packing = conflicts.pack(shards, layout.events_per_executor as usize);
-    let shortcut = is_planned
+    let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
-        && shortcut::is_worthwhile(setup, conflicts.transactions());
+        && forwarding::is_worthwhile(setup, conflicts.transactions());
     let blank = |_| Plan {
-        shortcut,
+        forwards_rows,
         boundary: conflicts.boundary,
         time: conflicts.time,
         transactions: conflicts.transactions() as u32,
@@ -50,7 +50,7 @@ pub(crate) fn plan(
 
     let from = setup.node.shard.0;
     let name = |to| Name { epoch, slice: 0, step: Step::Plan, from, to };
-    let parts = (0..).zip(&planner.plans).map(|(to, plan)| Data::new(name(to), plan.encode()));
+    let parts = (0..).zip(&planner.plans).map(|(to, plan)| Payload::new(name(to), plan.encode()));
     Ok(Planned { parts: parts.collect(), sample: conflicts.sample(epoch) })
 }
 
@@ -75,7 +75,7 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    /// Tells a lane's home where its transactions go.
+    /// Tells a lane's sequencer where its transactions go.
     fn route(&mut self, lane: LaneId) {
         let transactions = self.conflicts.lanes[usize::from(lane.0)].clone();
         let mut executors = FirstSeen::new(self.packing.executors);
@@ -85,7 +85,7 @@ impl Planner<'_> {
         }
         let executors = executors.seen.iter().map(|&seen| self.shards[usize::from(seen)]).collect();
         let route = Route { lane, executors, executor_of: executor_of.into() };
-        self.plans[usize::from(self.layout.home_of(lane).0)].routes.push(route);
+        self.plans[usize::from(self.layout.sequencer_of(lane).0)].routes.push(route);
     }
 
     /// Tells an executor what to run, and the owners what to lend to it.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::{Declaration, Payload, StreamId};
+use ledgerline_api::erased::{Declaration, EventPayload, StreamId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::executor::Stretch;
@@ -167,8 +167,8 @@ impl Remainder {
     }
 }
 
-/// Declares an event as its home did, which had no room to keep the keys. Fills in its `parcel`.
-/// The call needs no guard, as it has returned once.
+/// Declares an event as its sequencer did, which had no room to keep the keys. Fills in its
+/// `parcel`. The call needs no guard, as it has returned once.
 fn declare(
     setup: &Setup,
     stream: StreamId,
@@ -181,7 +181,7 @@ fn declare(
     if usize::from(stream.0) >= setup.application.streams().len() {
         return Err(Malformed("an event is of an unknown stream"));
     }
-    setup.application.declare(stream, Payload::Value(record.0), declaration);
+    setup.application.declare(stream, EventPayload::Value(record.0), declaration);
     if declaration.rejection().is_some() {
         return Err(Malformed("an event that was declared once cannot be declared again"));
     }

@@ -5,11 +5,12 @@
 //! ```
 //!
 //! Only owners know how large rows are, and only running shows what transactions write. So nobody
-//! plans the slices. An owner withholds the rows that are over its share, and the executor runs until
-//! it lacks a row or is full. It then returns every changed row, sends the outcomes so far, forgets
-//! all rows, and asks for those of the next few transactions. No other executor needs to know, as
-//! they share no written row, and the next epoch waits for the last return as it would for the only
-//! one. Each step follows from the data before it, so all replicas cut the same slices.
+//! plans the slices. An owner withholds the rows that are over its share, and the executor runs
+//! until it lacks a row or is full. It then returns every changed row, sends the outcomes so far,
+//! forgets all rows, and asks for those of the next few transactions. No other executor needs to
+//! know, as they share no written row, and the next epoch waits for the last return as it would for
+//! the only one. Each step follows from the payloads before it, so all replicas cut the same
+//! slices.
 
 use bytes::Bytes;
 
@@ -19,7 +20,7 @@ use super::plan::Work;
 use super::remainder::{Remainder, Slice};
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Guard, Unfinished};
-use crate::{Data, Epoch, LaneId, Name, Setup, ShardId, Step};
+use crate::{Epoch, LaneId, Name, Payload, Setup, ShardId, Step};
 
 /// An executor's work in one epoch, between two slices.
 pub(crate) struct Slices {
@@ -49,7 +50,7 @@ enum Stage {
 /// What a slice gave.
 pub(crate) struct Executed {
     /// Returns, and then outcomes.
-    pub data: Vec<Data>,
+    pub payloads: Vec<Payload>,
     /// The rows to forward to the next epoch's executors.
     pub worked: Worked,
     pub rest: Option<Box<Slices>>,
@@ -127,23 +128,23 @@ impl Slices {
         };
 
         // Rows go first, since later epochs wait for them.
-        let mut data = Vec::new();
+        let mut payloads = Vec::new();
         for (index, owner) in self.lenders.iter().enumerate() {
             let mut body = Vec::new();
             Request::write(requests.get(index), &mut body);
             worked.put_changes(index, &mut body);
-            data.push(Data::new(self.name(setup, Step::Return, owner.0, self.number), body));
+            payloads.push(Payload::new(self.name(setup, Step::Return, owner.0, self.number), body));
         }
-        data.extend(outcomes);
+        payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();
         if !is_over || self.number > 0 {
             worked = Worked::default();
         }
         self.number += 1;
-        Ok(Executed { data, worked, rest: (!is_over).then_some(self) })
+        Ok(Executed { payloads, worked, rest: (!is_over).then_some(self) })
     }
 
-    fn outcomes(&mut self, setup: &Setup, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Data> {
+    fn outcomes(&mut self, setup: &Setup, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {
         let mut all = Vec::new();
         for (stretch, Ran { count, mut outcomes, weight }) in slice.stretches.iter().zip(all_ran) {
             if count == 0 {
@@ -154,7 +155,10 @@ impl Slices {
             let sent = self.outcomes_sent.filter(|(lane, _)| *lane == stretch.lane);
             let sent = sent.map_or(0, |(_, times)| times);
             self.outcomes_sent = Some((stretch.lane, sent + 1));
-            all.push(Data::new(self.name(setup, Step::Outcomes, stretch.lane.0, sent), outcomes));
+            all.push(Payload::new(
+                self.name(setup, Step::Outcomes, stretch.lane.0, sent),
+                outcomes,
+            ));
         }
         all
     }

@@ -1,9 +1,9 @@
 //! A lane's time, which its batches carry and by which it forgets keys. Lane 0's is also the
 //! ledger's time, by which rows expire.
 //!
-//! An author adds what its own monotonic clock has measured since the batch before. So no two
-//! machines' clocks are ever compared, none needs to be set right, and the ledger's time runs no
-//! faster than its author's clock. It stands still while the ledger does.
+//! The leading replica adds what its own monotonic clock has measured since the batch before. So no
+//! two machines' clocks are ever compared, none needs to be set right, and the ledger's time runs
+//! no faster than that replica's clock. It stands still while the ledger does.
 
 use std::time::Duration;
 

@@ -1,13 +1,13 @@
-//! One lane, as a replica of its home sees it: reading its batches, and appending new ones.
+//! One lane, as a replica of its sequencer sees it: reading its batches, and appending new ones.
 //!
 //! Reading alone decides the order. A batch counts if it is the first with the next epoch number
 //! that names the batch before it; all others are skipped, the same on every replica. So any
 //! replica may append at any time, and a wrong guess about who should costs only a wasted record.
 
 mod answers;
-mod author;
 mod clock;
 mod head;
+mod leadership;
 mod post_queue;
 mod posts;
 mod queue;
@@ -116,10 +116,11 @@ impl Lane {
                     "the batch at offset {offset} of lane {lane} is bad: {error}"
                 ))
             })?;
-            // Such a batch may hold events of a stream that this era does not have.
-            context.era_is_over |=
-                batch.as_ref().is_some_and(|it| it.header.era > context.setup.era);
-            if context.era_is_over {
+            // Such a batch may hold events of a stream that this configuration does not have.
+            context.configuration_is_over |= batch
+                .as_ref()
+                .is_some_and(|it| it.header.configuration > context.setup.configuration);
+            if context.configuration_is_over {
                 self.read_to_end = false;
                 break;
             }
@@ -170,7 +171,7 @@ impl Lane {
             context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
         }
         context.learn_begun(*epoch);
-        if batch.header.boundary == Boundary::Era {
+        if batch.header.boundary == Boundary::Configuration {
             context.last = Some(*epoch);
         }
         self.sequencer.handle_ordered(&batch, context);

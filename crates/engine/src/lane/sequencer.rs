@@ -1,18 +1,19 @@
 //! Cutting a lane's next batch out of what its sources hold.
 //!
-//! An idle ledger has no epochs. A home with something to order begins one, and tells the other
-//! homes, which then owe a batch at once, even an empty one. So all lanes cut at about the same
-//! moment, and none waits in the log for the others. An epoch begins only when few enough are
-//! unfinished; under load that makes epochs longer, and the rest of the load waits in the sources.
+//! An idle ledger has no epochs. A sequencer with something to order begins one, and tells the
+//! other sequencers, which then owe a batch at once, even an empty one. So all lanes cut at about
+//! the same moment, and none waits in the log for the others. An epoch begins only when few enough
+//! are unfinished; under load that makes epochs longer, and the rest of the load waits in the
+//! sources.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::author::Author;
 use super::clock::{Clock, IDLE_STEP};
 use super::head::Head;
+use super::leadership::Leadership;
 use super::posts::Posts;
 use super::queue::{Queue, Room};
 use super::reads::{MOST_READS, Reads};
@@ -28,8 +29,8 @@ use crate::{
 /// Until a batch has shown how many keys events declare, batches stay this small.
 const FIRST_BATCH_EVENTS: usize = 256;
 
-/// If the author orders nothing of a partition for this many times the allowed silence, though
-/// this replica holds records of it, the author probably cannot reach that source.
+/// If the leading replica orders nothing of a partition for this many times the allowed silence,
+/// though this replica holds records of it, the leading replica probably cannot reach that source.
 const PATIENCE_WITH_A_SOURCE: u32 = 40;
 
 /// While requests wait for keys to be forgotten, an epoch moves the time on this often.
@@ -41,20 +42,20 @@ const MOST_PROPOSALS: usize = 256;
 /// What the rest of the replica asks of its lanes.
 pub(crate) struct Pace {
     /// No new events from sources.
-    pub holding: bool,
+    pub backpressure_on_sources: bool,
     /// No new posted events.
-    pub holding_posts: bool,
-    /// No reads either, as their rows and data are kept too.
-    pub holding_reads: bool,
+    pub backpressure_on_posts: bool,
+    /// No reads either, as their rows and payloads are kept too.
+    pub backpressure_on_reads: bool,
     /// The time to leave between two epochs.
     pub interval: Duration,
     /// A checkpoint at or after this epoch is wanted without waiting for its time.
     pub checkpoint_wanted: Epoch,
-    /// A checkpoint is wanted at once, as the last of this era.
-    pub ends_era: bool,
+    /// A checkpoint is wanted at once, as the last of this configuration.
+    pub ends_configuration: bool,
 }
 
-/// A batch that has just been appended, for the home to declare early.
+/// A batch that has just been appended, and may be declared speculatively.
 pub(crate) struct Cut {
     pub epoch: Epoch,
     pub digest: u64,
@@ -68,7 +69,7 @@ pub(crate) struct Sequencer {
     queues: BTreeMap<Partition, Queue>,
     reads: Reads,
     proposals: Vec<Proposal>,
-    author: Author,
+    leadership: Leadership,
     clock: Clock,
     /// This replica's batches after the head, each following the one before.
     under_way: VecDeque<UnderWay>,
@@ -103,7 +104,7 @@ impl Sequencer {
             queues: queues.collect(),
             reads: Reads::new(context.settings().read_buffer_bytes),
             proposals: Vec::new(),
-            author: Author::new(state.lane, context),
+            leadership: Leadership::new(state.lane, context),
             clock: Clock::resuming(state.time, context.now),
             under_way: VecDeque::new(),
             appended_at: context.now,
@@ -134,7 +135,7 @@ impl Sequencer {
     }
 
     pub fn handle_announced(&mut self, epoch: Epoch, logged: Epoch, context: &Context) {
-        self.author.handle_announced(epoch, logged, context);
+        self.leadership.handle_announced(epoch, logged, context);
     }
 
     /// Keys are known only once a batch is declared, so each batch bounds the ones after it.
@@ -164,7 +165,7 @@ impl Sequencer {
             self.clock = Clock::resuming(batch.header.time, context.now);
         }
         self.appended_at = context.now;
-        self.author.handle_ordered(batch.header.epoch, batch.header.author);
+        self.leadership.handle_ordered(batch.header.epoch, batch.header.leading_replica);
         if batch.header.boundary.is_checkpoint() {
             self.checkpoint = (batch.header.epoch, context.now);
         }
@@ -197,7 +198,7 @@ impl Sequencer {
             // has all the batches that it needs in order to catch up.
             let lags = head.epoch > context.done.plus(context.settings().epochs_in_flight);
             if !self.is_leading(context) && !lags {
-                self.watch_author(head, pace, context);
+                self.watch_leading_replica(head, pace, context);
             }
             if self.is_leading(context) {
                 self.append_due(head, pace, context);
@@ -208,12 +209,12 @@ impl Sequencer {
     }
 
     pub fn is_leading(&self, context: &Context) -> bool {
-        !self.under_way.is_empty() || self.author.is_this_replica(context)
+        !self.under_way.is_empty() || self.leadership.is_this_replica(context)
     }
 
     /// Whether it leads, and no sibling says that it does.
     pub fn is_undisputed(&self, context: &Context) -> bool {
-        self.is_leading(context) && !self.author.has_announced()
+        self.is_leading(context) && !self.leadership.has_announced()
     }
 
     pub fn queued_events(&self) -> usize {
@@ -224,19 +225,21 @@ impl Sequencer {
         self.deadline
     }
 
-    fn watch_author(&mut self, head: &Head, pace: &Pace, context: &Context) {
-        let due_at = match self.author.has_announced() {
+    fn watch_leading_replica(&mut self, head: &Head, pace: &Pace, context: &Context) {
+        let due_at = match self.leadership.has_announced() {
             true => Some(context.now),
             false => self.due_at(head.epoch.next(), head, pace, context),
         };
-        self.deadline = self.author.watch(due_at, context);
+        self.deadline = self.leadership.watch(due_at, context);
         let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE;
         let unserved_since = self.queues.values().filter_map(|queue| queue.unserved_since).min();
-        if !pace.holding && unserved_since.is_some_and(|since| since + patience <= context.now) {
-            self.author.step_in();
+        if !pace.backpressure_on_sources
+            && unserved_since.is_some_and(|since| since + patience <= context.now)
+        {
+            self.leadership.step_in();
         }
-        if !pace.holding_posts && self.posts.are_neglected(patience, head, context) {
-            self.author.step_in();
+        if !pace.backpressure_on_posts && self.posts.are_neglected(patience, head, context) {
+            self.leadership.step_in();
         }
     }
 
@@ -281,7 +284,7 @@ impl Sequencer {
         pace: &Pace,
         context: &Context,
     ) -> Option<Duration> {
-        if context.is_beyond_era(epoch) {
+        if context.is_beyond_configuration(epoch) {
             return None;
         }
         if epoch <= context.begun {
@@ -290,16 +293,17 @@ impl Sequencer {
         if epoch > context.done.plus(context.settings().epochs_in_flight) {
             return None;
         }
-        let has_events = !pace.holding && self.queues.values().any(|queue| !queue.is_empty());
-        let has_reads = !pace.holding_reads && !self.reads.is_empty();
-        let has_posts = !pace.holding_posts && self.posts.are_due(head, context);
+        let has_events =
+            !pace.backpressure_on_sources && self.queues.values().any(|queue| !queue.is_empty());
+        let has_reads = !pace.backpressure_on_reads && !self.reads.is_empty();
+        let has_posts = !pace.backpressure_on_posts && self.posts.are_due(head, context);
         let wanted_at = match has_events || has_posts || has_reads || !self.proposals.is_empty() {
             true => context.now,
             // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
             // would then come after it, and call for another.
             false if !self.under_way.is_empty() => return None,
             false => {
-                let needs_time = !pace.holding_posts && self.posts.need_time(head, context);
+                let needs_time = !pace.backpressure_on_posts && self.posts.need_time(head, context);
                 let tick_at = needs_time.then_some(context.begun_at + TICK);
                 self.checkpoint_due_at(epoch, pace, context).into_iter().chain(tick_at).min()?
             }
@@ -320,7 +324,7 @@ impl Sequencer {
             || self.under_way.iter().any(|b| b.header.boundary.is_checkpoint());
         if self.lane != LaneId(0) || unfinished {
             None
-        } else if pace.ends_era || pace.checkpoint_wanted > last {
+        } else if pace.ends_configuration || pace.checkpoint_wanted > last {
             Some(context.now)
         } else {
             let usual = (epoch > last.next()).then_some(context.settings().checkpoint_interval);
@@ -331,16 +335,16 @@ impl Sequencer {
 
     fn append(&mut self, epoch: Epoch, head: &Head, pace: &Pace, context: &mut Context) {
         let boundary = match self.checkpoint_due_at(epoch, pace, context) {
-            Some(_) if pace.ends_era => Boundary::Era,
+            Some(_) if pace.ends_configuration => Boundary::Configuration,
             Some(due_at) if due_at <= context.now => Boundary::Checkpoint,
             _ => Boundary::None,
         };
         let header = Header {
-            era: context.setup.era,
+            configuration: context.setup.configuration,
             lane: self.lane,
             epoch,
             follows: self.under_way.back().map_or(head.state.digest, |last| last.digest),
-            author: context.setup.node.replica,
+            leading_replica: context.setup.node.replica,
             boundary,
             is_limited: true,
             time: self.clock.step(context.now),
@@ -351,10 +355,13 @@ impl Sequencer {
         self.announce(epoch, context);
 
         let mut room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
-        let reads =
-            if pace.holding_reads { Vec::new() } else { self.take_reads(&mut room, context) };
+        let reads = if pace.backpressure_on_reads {
+            Vec::new()
+        } else {
+            self.take_reads(&mut room, context)
+        };
         let (pieces, posted_runs) = self.take_posts(&mut room, head, pace, context);
-        let mut runs = if pace.holding { Vec::new() } else { self.take_runs(room) };
+        let mut runs = if pace.backpressure_on_sources { Vec::new() } else { self.take_runs(room) };
         let source_runs = runs.len();
         runs.extend(posted_runs);
         let proposals = std::mem::take(&mut self.proposals);
@@ -362,7 +369,7 @@ impl Sequencer {
             Batch::encode(context.setup.ledger, header, &runs, &reads, &proposals, &pieces);
         runs.truncate(source_runs);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
-        if context.is_guessing() {
+        if context.is_speculating() {
             self.cuts.push(Cut { epoch, digest, record: record.clone() });
         }
         if self.under_way.is_empty() {
@@ -386,10 +393,10 @@ impl Sequencer {
         pace: &Pace,
         context: &mut Context,
     ) -> (Pieces, Vec<Vec<Chunk>>) {
-        if pace.holding_posts {
+        if pace.backpressure_on_posts {
             return Default::default();
         }
-        let queues = self.queues.values().filter(|_| !pace.holding);
+        let queues = self.queues.values().filter(|_| !pace.backpressure_on_sources);
         let events = queues.clone().map(|queue| queue.events).sum::<usize>().min(room.events / 2);
         let bytes = queues.map(|queue| queue.bytes).sum::<usize>().min(room.bytes / 2);
         *room = Room { events: room.events - events, bytes: room.bytes - bytes };
@@ -421,14 +428,15 @@ impl Sequencer {
     }
 }
 
-/// Begins an epoch, and tells the other homes. Siblings learn of it with the batch's announcement.
+/// Begins an epoch, and tells the other sequencers. Siblings learn of it with the batch's
+/// announcement.
 fn begin(epoch: Epoch, context: &mut Context) {
     context.learn_begun(epoch);
     let layout = context.layout();
-    let mut homes: Vec<_> = layout.all_lanes().map(|lane| layout.home_of(lane)).collect();
-    homes.dedup();
-    homes.retain(|&home| home != context.shard());
-    for home in homes {
-        context.tell(context.layout().nodes_of(home), Message::Begun(epoch));
+    let mut sequencers: Vec<_> = layout.all_lanes().map(|lane| layout.sequencer_of(lane)).collect();
+    sequencers.dedup();
+    sequencers.retain(|&sequencer| sequencer != context.shard());
+    for sequencer in sequencers {
+        context.tell(context.layout().nodes_of(sequencer), Message::Begun(epoch));
     }
 }

@@ -7,17 +7,17 @@ use crate::{Report, Wait};
 impl Replica {
     /// Describes the replica's state.
     pub fn report(&self) -> Report {
-        let Shard { context, home, .. } = &self.shard;
+        let Shard { context, in_flight, .. } = &self.shard;
         let leading = self.lanes.iter().filter(|lane| lane.sequencer.is_leading(context));
         let opened = context.open.values().next().and_then(|oldest| oldest.trace.begun);
         Report {
             done: context.done,
-            released: home.released().collect(),
+            released: in_flight.released().collect(),
             begun: context.begun,
             complete: context.complete,
             stored: self.saving.stored,
             caught_up: self.is_caught_up(),
-            holding: self.pace().holding,
+            backpressure: self.pace().backpressure_on_sources,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
             queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),
@@ -46,10 +46,10 @@ impl Replica {
         let Some(&epoch) = context.open.keys().next() else { return Vec::new() };
         let unlogged = self.lanes.iter().filter(|lane| lane.logged() < epoch);
         let batches = unlogged.map(|lane| Wait::Batch(lane.id()));
-        let data = exchange.wanted(epoch);
-        let data = data.map(|name| Wait::Data(name.step, name.sender(context.layout())));
+        let payloads = exchange.wanted(epoch);
+        let payloads = payloads.map(|name| Wait::Payload(name.step, name.sender(context.layout())));
         let store = rows.must_await_store(context).then_some(Wait::Ingestion);
         let fetch = (!rows.are_fetched(epoch)).then_some(Wait::Rows);
-        batches.chain(data).chain(store).chain(fetch).take(8).collect()
+        batches.chain(payloads).chain(store).chain(fetch).take(8).collect()
     }
 }

@@ -15,7 +15,7 @@ use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
 use crate::gateway::Gateway;
 use crate::groups::Groups;
-use crate::home::Home;
+use crate::in_flight::InFlight;
 use crate::lane::{Lane, Pace};
 use crate::rows::Rows;
 use crate::saving::Saving;
@@ -37,12 +37,12 @@ pub struct Replica {
     cadence: Cadence,
     /// A client, or a node that is out of room, wants a checkpoint at or after this epoch.
     checkpoint_wanted: Epoch,
-    /// Whether the next checkpoint is to be the era's last.
-    ends_era: bool,
+    /// Whether the next checkpoint is to be the configuration's last.
+    ends_configuration: bool,
     /// Whether the publisher is full.
     backlog: bool,
     tell_progress_at: Duration,
-    /// After a stop or a jump, the replica does nothing more.
+    /// After a stop or a state sync, the replica does nothing more.
     ended: bool,
 }
 
@@ -53,7 +53,7 @@ impl Replica {
         Replica::resume(setup, checkpoint, keys, now)
     }
 
-    /// Resumes after `checkpoint`, which the local store must hold, with all of its keys.
+    /// Resumes after `checkpoint`, which the state store must hold, with all of its keys.
     pub fn resume(
         setup: Setup,
         checkpoint: &Checkpoint,
@@ -72,7 +72,7 @@ impl Replica {
             done_events: 0,
             complete: done,
             last: None,
-            era_is_over: false,
+            configuration_is_over: false,
             open: Default::default(),
             outputs: Default::default(),
             post_replies: Default::default(),
@@ -86,14 +86,14 @@ impl Replica {
             cadence: Cadence::default(),
             saving: Saving::new(done),
             checkpoint_wanted: done,
-            ends_era: false,
+            ends_configuration: false,
             backlog: false,
             tell_progress_at: now,
             ended: false,
             shard: Shard {
                 exchange: Exchange::new(&context),
                 rows: Rows::new(&context.setup),
-                home: Home::new(&context),
+                in_flight: InFlight::new(&context),
                 context,
             },
         }
@@ -127,7 +127,8 @@ impl Replica {
             return Duration::MAX;
         }
         let lanes = self.lanes.iter().map(|lane| lane.sequencer.deadline());
-        let others = [self.shard.exchange.deadline(), self.saving.jump_at(&self.shard.context)];
+        let others =
+            [self.shard.exchange.deadline(), self.saving.state_sync_at(&self.shard.context)];
         lanes
             .chain(others)
             .chain([self.gateway.deadline()])
@@ -142,7 +143,7 @@ impl Replica {
         self.open_epochs();
         self.take_batches()?;
         if let Some(epoch) = self.shard.exchange.next_news() {
-            self.groups.handle_data(epoch, &mut self.shard)?;
+            self.groups.handle_payloads(epoch, &mut self.shard)?;
             return Ok(true);
         }
         if self.close_epoch() {
@@ -174,30 +175,35 @@ impl Replica {
         }
     }
 
-    /// Hands the home the batches that its lanes have cut, or have read from the log.
+    /// Puts in flight the batches that the lanes have cut, or have read from the log.
     fn take_batches(&mut self) -> Result<(), Stop> {
-        let (Shard { home, context, .. }, mut declared) = (&mut self.shard, Vec::new());
+        let (Shard { in_flight, context, .. }, mut declared) = (&mut self.shard, Vec::new());
         for lane in &mut self.lanes {
             let id = lane.id();
-            lane.sequencer.cuts.drain(..).for_each(|cut| home.handle_cut(id, cut, context));
-            while let Some(ordered) = lane.next_ordered(|epoch| home.has_room(epoch, context)) {
+            lane.sequencer.cuts.drain(..).for_each(|cut| in_flight.handle_cut(id, cut, context));
+            while let Some(ordered) = lane.next_ordered(|epoch| in_flight.has_room(epoch, context))
+            {
                 let epoch = ordered.batch.header.epoch;
-                declared.extend(home.handle_ordered(ordered, context).map(|it| (epoch, id, it)));
+                declared
+                    .extend(in_flight.handle_ordered(ordered, context).map(|it| (epoch, id, it)));
             }
         }
         declared.into_iter().try_for_each(|(epoch, lane, it)| self.handle_declared(epoch, lane, it))
     }
 
     fn close_epoch(&mut self) -> bool {
-        let Shard { context, home, exchange, .. } = &mut self.shard;
+        let Shard { context, in_flight, exchange, .. } = &mut self.shard;
         let Some(oldest) = context.open.first_entry() else { return false };
         let epoch = *oldest.key();
-        if oldest.get().running_jobs > 0 || !home.is_done_with(epoch) || !self.groups.close(epoch) {
+        if oldest.get().running_jobs > 0
+            || !in_flight.is_done_with(epoch)
+            || !self.groups.close(epoch)
+        {
             return false;
         }
         let mut trace = oldest.remove().trace;
         let time = trace.time;
-        let (lanes, results) = home.close(epoch);
+        let (lanes, results) = in_flight.close(epoch);
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);
         (context.done, context.done_events) = (epoch, trace.all_events);
@@ -206,7 +212,7 @@ impl Replica {
         let (complete, posts) = (context.complete, self.lanes.iter_mut());
         let keys = posts.filter_map(|lane| lane.sequencer.posts.close(epoch, complete)).collect();
         self.saving.handle_done(time, lanes, (results, keys), &mut self.shard);
-        // The home that names checkpoints may have more memory, and see no need for one yet.
+        // The sequencer that names checkpoints may have more memory, and see no need for one yet.
         if self.saving.unsaved_bytes(&self.shard) > self.shard.context.settings().unsaved_bytes {
             self.want_checkpoint(epoch);
         }
@@ -215,8 +221,8 @@ impl Replica {
 
     fn want_checkpoint(&mut self, epoch: Epoch) {
         let context = &mut self.shard.context;
-        let home = context.layout().home_of(LaneId(0));
-        context.tell(context.layout().nodes_of(home), Message::WantCheckpoint(epoch));
+        let sequencer = context.layout().sequencer_of(LaneId(0));
+        context.tell(context.layout().nodes_of(sequencer), Message::WantCheckpoint(epoch));
         self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
     }
 
@@ -231,9 +237,9 @@ impl Replica {
             let pace = self.pace();
             self.lanes.iter_mut().for_each(|lane| lane.advance(&pace, &mut self.shard.context));
         }
-        if self.saving.jump_at(&self.shard.context) <= now {
+        if self.saving.state_sync_at(&self.shard.context) <= now {
             self.ended = true;
-            self.shard.context.output(Output::Jump);
+            self.shard.context.output(Output::StateSync);
         }
     }
 
@@ -246,11 +252,11 @@ impl Replica {
         let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
         Pace {
             interval: self.cadence.interval(context.settings().epoch_interval),
-            holding: self.backlog || unsaved_bytes > most,
-            holding_posts: unsaved_bytes > most,
-            holding_reads: unsaved_bytes > most.saturating_add(most / 4),
+            backpressure_on_sources: self.backlog || unsaved_bytes > most,
+            backpressure_on_posts: unsaved_bytes > most,
+            backpressure_on_reads: unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),
-            ends_era: self.ends_era,
+            ends_configuration: self.ends_configuration,
         }
     }
 

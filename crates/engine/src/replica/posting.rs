@@ -32,7 +32,7 @@ impl Replica {
         }
         for (lane, sending) in std::mem::take(&mut self.gateway.outbox) {
             let context = &mut self.shard.context;
-            let replicas = context.layout().nodes_of(context.layout().home_of(lane));
+            let replicas = context.layout().nodes_of(context.layout().sequencer_of(lane));
             match sending {
                 Sending::Post(post) => {
                     context.tell(replicas, Message::Post(post.clone()));
@@ -61,9 +61,9 @@ impl Replica {
         }
     }
 
-    /// Hands the lanes the answers that the sequencer has released.
+    /// Hands the lanes the answers that have been released.
     pub(super) fn answer_posts(&mut self) {
-        for (epoch, id, passages) in std::mem::take(&mut self.shard.home.posted_answers) {
+        for (epoch, id, passages) in std::mem::take(&mut self.shard.in_flight.posted_answers) {
             let lane = self.lanes.iter_mut().find(|lane| lane.id() == id);
             let lane = lane.expect("only this shard's lanes are answered");
             lane.handle_answered(epoch, passages, &mut self.shard.context);

@@ -31,7 +31,8 @@ impl Replica {
                     .handle_chunk(chunk, context)?;
             }
             Input::Log { lane, records, at_end } => {
-                let lane = find(&mut self.lanes, lane).expect("only this home's lanes are read");
+                let lane =
+                    find(&mut self.lanes, lane).expect("only this sequencer's lanes are read");
                 lane.handle_records(records, at_end, context)?;
             }
             Input::Peer(from, message) if context.layout().contains(from) => {
@@ -49,24 +50,24 @@ impl Replica {
                 self.shard.rows.fill(fetched);
             }
             Input::Read(read) => {
-                let home = context.layout().home_of(lane_for(&read, context.layout()));
-                context.tell(context.layout().nodes_of(home), Message::Read(read.clone()));
+                let sequencer = context.layout().sequencer_of(lane_for(&read, context.layout()));
+                context.tell(context.layout().nodes_of(sequencer), Message::Read(read.clone()));
                 self.queue_read(read);
             }
             Input::Post { post, is_new } => self.gateway.handle_post(post, is_new, context),
             Input::Withdraw(number) => self.gateway.handle_withdrawn(number),
             Input::Propose(proposal) if context.layout().knows(proposal.decision.partition()) => {
                 let lane = context.layout().lane_of(proposal.decision.partition());
-                let home = context.layout().nodes_of(context.layout().home_of(lane));
-                context.tell(home, Message::Propose(proposal.clone()));
+                let sequencer = context.layout().nodes_of(context.layout().sequencer_of(lane));
+                context.tell(sequencer, Message::Propose(proposal.clone()));
                 self.queue_proposal(proposal);
             }
             Input::Propose(_) => {}
             Input::WantCheckpoint(epoch) => self.want_checkpoint(epoch),
-            Input::EndEra => {
-                let home = context.layout().home_of(LaneId(0));
-                context.tell(context.layout().nodes_of(home), Message::EndEra);
-                self.ends_era = true;
+            Input::EndConfiguration => {
+                let sequencer = context.layout().sequencer_of(LaneId(0));
+                context.tell(context.layout().nodes_of(sequencer), Message::EndConfiguration);
+                self.ends_configuration = true;
             }
             Input::CheckpointComplete(epoch) => self.handle_complete(epoch),
             Input::CheckpointStored(epoch) => {
@@ -85,10 +86,17 @@ impl Replica {
     fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
         let Shard { context, exchange, .. } = &mut self.shard;
         match message {
-            Message::Data(data) => {
-                exchange.receive(from, (data.name, data.digest), Some(data.body), context)?;
+            Message::Payload(payload) => {
+                exchange.receive(
+                    from,
+                    (payload.name, payload.digest),
+                    Some(payload.body),
+                    context,
+                )?;
             }
-            Message::Guess(guess) => exchange.receive_guess(guess, context)?,
+            Message::Speculation(speculation) => {
+                exchange.receive_speculation(speculation, context)?
+            }
             Message::Bundle(bundle) => exchange.handle_bundle(from, bundle, context)?,
             Message::Digests(digests) => {
                 digests
@@ -124,7 +132,7 @@ impl Replica {
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);
             }
-            Message::EndEra => self.ends_era = true,
+            Message::EndConfiguration => self.ends_configuration = true,
             Message::Replies(replies) => context.output(Output::Replies(replies)),
             Message::Diverged(reason) => return Err(Stop::Diverged(reason)),
         }
@@ -137,11 +145,16 @@ impl Replica {
         match product? {
             Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
             Product::DeclaredEarly(lane, digest, declared) => {
-                let guess = declared.for_planner(epoch, lane, shard.context.layout());
-                for planner in shard.context.layout().nodes_of(ShardId(guess.name.to)) {
-                    shard.exchange.send_guess(guess.clone(), planner, &mut shard.context)?;
+                let speculation = declared.for_planner(epoch, lane, shard.context.layout());
+                for planner in shard.context.layout().nodes_of(ShardId(speculation.name.to)) {
+                    shard.exchange.send_speculation(
+                        speculation.clone(),
+                        planner,
+                        &mut shard.context,
+                    )?;
                 }
-                let counted = shard.home.handle_declared_early((epoch, lane, digest), declared);
+                let counted =
+                    shard.in_flight.handle_declared_early((epoch, lane, digest), declared);
                 counted.map_or(Ok(()), |declared| self.handle_declared(epoch, lane, declared))
             }
             Product::Planned(planned) => groups::send_plan(epoch, planned, shard),
@@ -153,7 +166,7 @@ impl Replica {
                 if let Some(lane) = find(&mut self.lanes, lane) {
                     lane.sequencer.handle_ran(answers.ran, &shard.context);
                 }
-                shard.home.handle_answers(epoch, lane, answers, &mut shard.context);
+                shard.in_flight.handle_answers(epoch, lane, answers, &mut shard.context);
                 self.answer_posts();
                 Ok(())
             }
@@ -173,7 +186,7 @@ impl Replica {
             lane.sequencer.handle_declared(declared.events(), size, &shard.context);
         }
         let declared = Arc::new(declared);
-        shard.home.handle_declared(epoch, lane, declared.clone());
+        shard.in_flight.handle_declared(epoch, lane, declared.clone());
         self.groups.handle_declared(epoch, lane, declared, shard)
     }
 

@@ -1,8 +1,8 @@
 //! Publishes a shard's results to Kafka.
 //!
 //! Every decision is the engine's [`Publisher`]'s. This shell looks up leaders, carries requests
-//! on one connection per broker, and fetches old results from the archive. Each request runs as a
-//! task of its own, so a stalled broker or store holds up nothing else.
+//! on one connection per broker, and fetches old results from the checkpoint store. Each request
+//! runs as a task of its own, so a stalled broker or checkpoint store holds up nothing else.
 
 mod alerts;
 mod link;
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Epoch, Partition, Results, ShardId};
 use ledgerline_kafka::Client;
@@ -56,7 +56,7 @@ impl Publishing {
         identity: &Identity,
         shard: ShardId,
         checkpoint: &Checkpoint,
-        archive: Archive,
+        checkpoint_store: CheckpointStore,
         inputs: Inputs,
     ) -> Result<Publishing> {
         destinations
@@ -71,11 +71,11 @@ impl Publishing {
             publisher: Publisher::new(settings, &identity.layout, shard, checkpoint),
             topics: Arc::new(ResultsTopics::new(destinations, identity, shard)?),
             client: client.clone(),
-            archive,
+            checkpoint_store,
             inputs: inputs.clone(),
             started_at: Instant::now(),
             idle_links: BTreeMap::new(),
-            errands: JoinSet::new(),
+            under_way: JoinSet::new(),
             recalled_epochs: BTreeMap::new(),
             awaits_marks: true,
             troubles: Arc::clone(&troubles),
@@ -116,8 +116,8 @@ impl Publishing {
     }
 
     /// Says that a checkpoint is complete. Results stay in memory until theirs is.
-    pub fn archived(&self, epoch: Epoch) {
-        self.send(Input::Archived(epoch));
+    pub fn checkpointed(&self, epoch: Epoch) {
+        self.send(Input::Checkpointed(epoch));
     }
 
     fn send(&self, input: Input) {
@@ -130,12 +130,12 @@ struct Shell {
     publisher: Publisher,
     topics: Arc<ResultsTopics>,
     client: Client,
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     inputs: Inputs,
     started_at: Instant,
     /// A link travels with its request, and comes back with the answer unless it broke.
     idle_links: BTreeMap<Broker, Link>,
-    errands: JoinSet<Result<(Input, Option<Link>)>>,
+    under_way: JoinSet<Result<(Input, Option<Link>)>>,
     /// Where in the checkpoints each partition's last recall ended.
     recalled_epochs: BTreeMap<Partition, Epoch>,
     /// While this holds, the publisher is told of no leader, and so asks Kafka nothing.
@@ -146,7 +146,8 @@ struct Shell {
 impl Shell {
     async fn run(mut self, mut queued: mpsc::UnboundedReceiver<Input>) -> Result<()> {
         let mut metadata = self.client.watch_metadata();
-        let _saving = AbortOnDropHandle::new(tokio::spawn(save_marks(self.archive.clone())));
+        let _saving =
+            AbortOnDropHandle::new(tokio::spawn(save_marks(self.checkpoint_store.clone())));
         self.load_marks();
         loop {
             while let Some(output) = self.publisher.poll(self.started_at.elapsed()) {
@@ -155,7 +156,7 @@ impl Shell {
             let wait = self.publisher.deadline().saturating_sub(self.started_at.elapsed());
             tokio::select! {
                 Some(input) = queued.recv() => self.handle(input),
-                Some(finished) = self.errands.join_next() => {
+                Some(finished) = self.under_way.join_next() => {
                     let (answer, link) = finished??;
                     self.idle_links.extend(link.map(|link| (link.broker(), link)));
                     self.handle(answer);
@@ -189,11 +190,13 @@ impl Shell {
     }
 
     fn load_marks(&mut self) {
-        let archive = self.archive.clone();
+        let checkpoint_store = self.checkpoint_store.clone();
         let lanes: Vec<_> = self.topics.layout.lanes_of(self.topics.shard).collect();
-        self.errands.spawn(async move {
+        self.under_way.spawn(async move {
             loop {
-                match try_join_all(lanes.iter().map(|&lane| archive.load_marks(lane))).await {
+                match try_join_all(lanes.iter().map(|&lane| checkpoint_store.load_marks(lane)))
+                    .await
+                {
                     Ok(marks) => return Ok((Input::Remembered(marks.concat()), None)),
                     Err(error) => tracing::warn!("cannot load the results' counts yet: {error}"),
                 }
@@ -204,7 +207,11 @@ impl Shell {
 
     fn note_marks(&self, partition: Partition) {
         if let Some(marks) = self.publisher.marks(partition) {
-            self.archive.note_marks(self.topics.layout.lane_of(partition), partition, marks);
+            self.checkpoint_store.note_marks(
+                self.topics.layout.lane_of(partition),
+                partition,
+                marks,
+            );
         }
     }
 
@@ -229,7 +236,7 @@ impl Shell {
             Output::Flushed(counts) => {
                 for (partition, count) in counts {
                     self.note_marks(partition);
-                    self.archive.release_results(partition, count);
+                    self.checkpoint_store.release_results(partition, count);
                 }
             }
             Output::Foreign(partition, mark) => {
@@ -248,7 +255,7 @@ impl Shell {
             .or_else(|| Some(Link::new(self.client.connect(broker.0).ok()?, self.topics.clone())));
         let Some(mut link) = link else { return self.handle(Input::Disconnected(broker)) };
         let started_at = self.started_at;
-        self.errands.spawn(async move {
+        self.under_way.spawn(async move {
             Ok(match link.exchange(request, started_at).await? {
                 Some(answer) => (answer, Some(link)),
                 None => (Input::Disconnected(broker), None),
@@ -257,11 +264,12 @@ impl Shell {
     }
 
     fn recall(&mut self, partition: Partition, first: u64) {
-        let (archive, place) = (self.archive.clone(), self.topics.partition(partition));
+        let (checkpoint_store, place) =
+            (self.checkpoint_store.clone(), self.topics.partition(partition));
         let epoch = self.recalled_epochs.get(&partition).copied();
         tracing::info!("{place} has only {first} results; filling it from checkpoints");
-        self.errands.spawn(async move {
-            let results = match archive.results_after(partition, first, epoch).await {
+        self.under_way.spawn(async move {
+            let results = match checkpoint_store.results_after(partition, first, epoch).await {
                 Err(error) if error.is_retryable() => {
                     tracing::warn!("cannot fill {place} yet: {error}");
                     sleep(STORE_RETRY).await;
@@ -277,10 +285,10 @@ impl Shell {
     }
 }
 
-async fn save_marks(archive: Archive) {
+async fn save_marks(checkpoint_store: CheckpointStore) {
     loop {
         sleep(SAVE_MARKS_INTERVAL).await;
-        if let Err(error) = archive.save_marks().await {
+        if let Err(error) = checkpoint_store.save_marks().await {
             tracing::warn!("the results' counts will be saved later: {error}");
         }
     }

@@ -77,7 +77,8 @@ impl ResultsTopics {
                     true if index >= self.layout.lanes.into() => break,
                     true => Partition::posted(StreamId(stream), LaneId(index as u16)),
                 };
-                let is_ours = self.layout.home_of(self.layout.lane_of(partition)) == self.shard;
+                let is_ours =
+                    self.layout.sequencer_of(self.layout.lane_of(partition)) == self.shard;
                 if let Some(broker) = described.leader.filter(|_| is_ours) {
                     let leader = Leader { broker: Broker(broker), epoch: described.leader_epoch };
                     leaders.push((partition, leader));

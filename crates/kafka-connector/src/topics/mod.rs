@@ -16,7 +16,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use futures::future::try_join_all;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_engine::{LaneId, Layout, Partition, Position};
@@ -124,9 +124,9 @@ pub struct Prepared {
 pub async fn prepare(
     config: &KafkaConfig,
     application: &Application,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> anyhow::Result<Prepared> {
-    let mark = archive.creator_mark().await?;
+    let mark = checkpoint_store.creator_mark().await?;
     let deadline = Instant::now() + LEADERLESS_PATIENCE;
     loop {
         match try_prepare(config, application, mark).await {
@@ -171,9 +171,9 @@ pub async fn prepare_version(
     config: &KafkaConfig,
     application: &Application,
     running: &Identity,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> anyhow::Result<Prepared> {
-    let mark = archive.creator_mark().await?;
+    let mark = checkpoint_store.creator_mark().await?;
     let (client, names) = (config.client()?, TopicNames::new(config, application));
     let mut identity = running.kafka.clone().context("an embedded ledger has no topics")?;
     let known_streams = running.layout.first_lanes.len();

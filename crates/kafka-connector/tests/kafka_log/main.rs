@@ -10,10 +10,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
-use ledgerline_api::erased::{Payload, StreamId};
-use ledgerline_checkpoints::Archive;
+use ledgerline_api::erased::{EventPayload, StreamId};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Budget, KafkaConfig, StoreConfig};
+use ledgerline_config::{Budget, CheckpointsConfig, KafkaConfig};
 use ledgerline_engine::{
     Checkpoint, Decision, Input, LaneId, Layout, LogCommand, Partition, Position, ShardId,
 };
@@ -108,14 +108,15 @@ impl Ledger {
     }
 
     async fn create(&mut self) -> anyhow::Result<()> {
-        let prepared = kafka::prepare(&self.config, &self.application, &self.archive()).await?;
+        let prepared =
+            kafka::prepare(&self.config, &self.application, &self.checkpoint_store()).await?;
         let identity = Identity {
             ledger: 1,
             application: self.application.name().to_owned(),
             fingerprint: self.application.fingerprint(),
             layout: Layout::new(&self.application, 1, 1, 1),
             kafka: Some(prepared.identity),
-            era: Default::default(),
+            configuration: Default::default(),
         };
         let genesis = Checkpoint::genesis(&identity.layout, prepared.starts);
         self.created = Some((identity, genesis));
@@ -130,20 +131,28 @@ impl Ledger {
         self.names.source(STREAM)
     }
 
-    fn archive(&self) -> Archive {
+    fn checkpoint_store(&self) -> CheckpointStore {
         let url = self.kafka.dir().join(&self.config.topic_prefix).display().to_string();
-        Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap()
+        CheckpointStore::open(&CheckpointsConfig { url, ..CheckpointsConfig::default() }).unwrap()
     }
 
     async fn try_start(&self) -> anyhow::Result<Node> {
         let (identity, genesis) = self.created.as_ref().unwrap();
-        let archive = self.archive();
+        let checkpoint_store = self.checkpoint_store();
         let (sender, inputs) = Inputs::new();
         let Self { config, application, .. } = self;
         let config = (config, Budget::new(8 << 30, application, &identity.layout));
         let caught_up = CaughtUp::new(1);
         let shard = (ShardId(0), caught_up.clone());
-        let log = KafkaLog::start(config, application, identity, shard, genesis, &archive, &sender);
+        let log = KafkaLog::start(
+            config,
+            application,
+            identity,
+            shard,
+            genesis,
+            &checkpoint_store,
+            &sender,
+        );
         Ok(Node { log: log.await?, caught_up, inputs })
     }
 
@@ -193,9 +202,9 @@ impl Node {
             assert!(chunk.span().start == *at && chunk.span().end > *at, "{:?}", chunk.span());
             *at = chunk.span().end;
             events.extend(chunk.records().map(|(offset, payload)| match payload {
-                Payload::Value(value) => (offset, String::from_utf8(value.to_vec()).ok()),
-                Payload::Unreadable => (offset, Some(UNREADABLE.into())),
-                Payload::Null | Payload::Oversized { .. } => (offset, None),
+                EventPayload::Value(value) => (offset, String::from_utf8(value.to_vec()).ok()),
+                EventPayload::Unreadable => (offset, Some(UNREADABLE.into())),
+                EventPayload::Null | EventPayload::Oversized { .. } => (offset, None),
             }));
         }
         events

@@ -33,7 +33,7 @@ impl Ledger {
         let identity = &self.created.as_ref().unwrap().0;
         let checkpoint = Checkpoint::genesis(&identity.layout, (0..).map(partition).zip(positions));
         let tables = StartingTables::empty([""; 0], &identity.layout);
-        self.archive().create_ledger(identity, &checkpoint, &tables).await.unwrap();
+        self.checkpoint_store().create_ledger(identity, &checkpoint, &tables).await.unwrap();
     }
 
     fn created_sources(&self) -> Vec<String> {
@@ -120,7 +120,7 @@ async fn a_ledger_owns_the_sources_of_its_interrupted_init_and_nobody_elses() {
     std::fs::remove_dir_all(ledger.kafka.dir().join(&ledger.config.topic_prefix)).unwrap();
     ledger.config.created_sources = vec![ledger.source().into()];
     ledger.create().await.unwrap();
-    assert_eq!(ledger.created_sources(), [""; 0], "another store is another ledger");
+    assert_eq!(ledger.created_sources(), [""; 0], "another checkpoint store is another ledger");
 
     let first_release = r#"{"topic_ids": {}, "producer_id": 1, "producer_epoch": 0}"#;
     ledger.created.as_mut().unwrap().0.kafka = serde_json::from_str(first_release).unwrap();

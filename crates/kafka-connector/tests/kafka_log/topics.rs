@@ -146,8 +146,9 @@ async fn preparing_outlasts_the_clients_patience_while_a_source_has_no_leader() 
     let config = toml::from_str(&format!("brokers = {brokers:?}\nreplication = 1")).unwrap();
     let application = tallyway::application();
     let url = kafka.dir().join("store").display().to_string();
-    let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap();
-    let mut prepared = std::pin::pin!(kafka::prepare(&config, &application, &archive));
+    let checkpoint_store =
+        CheckpointStore::open(&CheckpointsConfig { url, ..CheckpointsConfig::default() }).unwrap();
+    let mut prepared = std::pin::pin!(kafka::prepare(&config, &application, &checkpoint_store));
     while !client.describe(&["any"]).await.is_ok_and(|it| it.brokers().len() == 2) {}
     let early = tokio::time::timeout(std::time::Duration::from_secs(15), &mut prepared).await;
     assert!(early.is_err(), "it gave up: {:?}", early.map(Result::err));

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use ledgerline_api::erased::StreamId;
-use ledgerline_checkpoints::{Archive, Delta, SortedPart, StartingTables};
-use ledgerline_config::StoreConfig;
+use ledgerline_checkpoints::{CheckpointStore, Delta, SortedPart, StartingTables};
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_engine::{
     Checkpoint, Epoch, Input, Layout, Partition, Results, ShardId, SourceState,
@@ -64,7 +64,7 @@ pub struct Ledger {
     pub is_disturbed: bool,
     /// Where the batches begin that others wrote there under the ledger's producer id.
     forgeries: Mutex<Vec<i64>>,
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     checkpoint: Checkpoint,
     pub kafka: TestCluster,
 }
@@ -77,7 +77,9 @@ impl Ledger {
             .build()
             .unwrap();
         let url = kafka.dir().join("store").display().to_string();
-        let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap();
+        let checkpoint_store =
+            CheckpointStore::open(&CheckpointsConfig { url, ..CheckpointsConfig::default() })
+                .unwrap();
         let layout = Layout { replicas: 2, ..Layout::default() };
         let checkpoint = Checkpoint::genesis(&layout, []);
         let (client, identity) = runtime.block_on(async {
@@ -88,10 +90,10 @@ impl Ledger {
                 fingerprint: 1,
                 layout: layout.clone(),
                 kafka: Some(create_topic(&client, kafka.bootstrap().split(',').count()).await),
-                era: Default::default(),
+                configuration: Default::default(),
             };
             let tables = StartingTables::empty(["rows"], &layout);
-            archive.create_ledger(&identity, &checkpoint, &tables).await.unwrap();
+            checkpoint_store.create_ledger(&identity, &checkpoint, &tables).await.unwrap();
             (client, identity)
         });
         let forgeries = Mutex::default();
@@ -101,7 +103,7 @@ impl Ledger {
             identity,
             is_disturbed: false,
             forgeries,
-            archive,
+            checkpoint_store,
             checkpoint,
             kafka,
         }
@@ -124,7 +126,7 @@ impl Ledger {
             &self.identity,
             ShardId(0),
             &self.checkpoint,
-            self.archive.clone(),
+            self.checkpoint_store.clone(),
             inputs,
         );
         Replica { publishing: publishing.unwrap(), heard, published: Default::default() }
@@ -138,14 +140,16 @@ impl Ledger {
             partitions().map(|partition| SourceState { partition, position, results }).collect();
         let part = SortedPart {
             keys: Vec::new(),
-            ends_era: false,
+            ends_configuration: false,
             epoch: Epoch(epoch),
             previous,
             lanes: self.checkpoint.lanes.clone(),
             results: (previous.0 + 1..=epoch).flat_map(results_of).collect(),
             delta: Arc::new(Delta::new([])),
         };
-        assert!(self.runtime.block_on(self.archive.upload_part(ShardId(0), &part)).unwrap());
+        assert!(
+            self.runtime.block_on(self.checkpoint_store.upload_part(ShardId(0), &part)).unwrap()
+        );
     }
 
     /// Waits until `is_done` holds for the topic as Kafka describes it.
@@ -161,7 +165,7 @@ impl Ledger {
     }
 
     pub fn save_marks(&self) {
-        self.runtime.block_on(self.archive.save_marks()).unwrap();
+        self.runtime.block_on(self.checkpoint_store.save_marks()).unwrap();
     }
 
     /// A sequence under the ledger's producer id.

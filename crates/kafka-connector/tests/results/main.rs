@@ -135,7 +135,7 @@ fn a_tail_lost_while_idle_is_published_again_from_checkpoints_and_memory() {
     replicas[1].publish(1..21, false);
     replicas[1].await_published(20);
     ledger.checkpoint(10);
-    replicas.iter().for_each(|replica| replica.publishing.archived(Epoch(10)));
+    replicas.iter().for_each(|replica| replica.publishing.checkpointed(Epoch(10)));
 
     cut_power(&ledger, [0, 30, 80]);
     ledger.assert_holds(1..21);

@@ -192,7 +192,7 @@ fn a_count_that_cannot_be_proven_holds_one_partition_until_it_is_released() {
     replica.await_published_but_first(6);
     // The results that wait leave memory, and come back from this checkpoint.
     ledger.checkpoint(6);
-    replica.publishing.archived(Epoch(6));
+    replica.publishing.checkpointed(Epoch(6));
     replica.publish(7..8, true);
     replica.await_published_but_first(7);
     ledger.assert_first_holds(4..4);

@@ -1,10 +1,10 @@
-//! `checkpoints`: what a store alone can be restored to.
+//! `checkpoints`: what a checkpoint store alone can be restored to.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use ledgerline_checkpoints::Archive;
-use ledgerline_config::StoreConfig;
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_engine::{LaneState, Partition, SourceState};
 use serde_json::json;
 
@@ -13,7 +13,8 @@ use crate::Application;
 /// The arguments of `checkpoints`.
 #[derive(Debug, clap::Args)]
 pub struct Checkpoints {
-    /// The store's URL or folder, or a configuration file, of which only [store] is read.
+    /// The checkpoint store's URL or folder, or a configuration file, of which only [checkpoints]
+    /// is read.
     #[arg(long, visible_alias = "config", value_name = "STORE")]
     store: String,
     /// Prints a line of JSON for each, with the offset of every source's first event that it lacks.
@@ -23,14 +24,18 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     pub(super) async fn run(self, application: &Application) -> Result<()> {
-        let archive = open_store(&self.store, &StoreConfig::default())?;
-        ensure!(archive.identity().await?.is_some(), "{} holds no ledger", archive.url());
+        let checkpoint_store = open_store(&self.store, &CheckpointsConfig::default())?;
+        ensure!(
+            checkpoint_store.identity().await?.is_some(),
+            "{} holds no ledger",
+            checkpoint_store.url()
+        );
         let name =
             |of: Partition| application.streams().get(usize::from(of.stream.0)).map(|it| &it.name);
         let describe = |&SourceState { partition, position, .. }: &SourceState| json!({"stream": name(partition), "partition": partition.index, "offset": position.offset});
         let describe_posted = |(partition, events): (Partition, u64)| json!({"stream": name(partition), "partition": partition.number(), "events": events});
-        for epoch in archive.checkpoints().await? {
-            let manifest = match archive.manifest(epoch).await {
+        for epoch in checkpoint_store.checkpoints().await? {
+            let manifest = match checkpoint_store.manifest(epoch).await {
                 Err(collected) if collected.is_missing() => continue,
                 manifest => manifest?,
             };
@@ -52,12 +57,16 @@ impl Checkpoints {
     }
 }
 
-/// Opens a store that a command line names. A bucket is reached as `usual` is.
-pub(super) fn open_store(named: &str, usual: &StoreConfig) -> Result<Archive> {
+/// Opens a checkpoint store that a command line names. A bucket is reached as `usual` is.
+pub(super) fn open_store(named: &str, usual: &CheckpointsConfig) -> Result<CheckpointStore> {
     let path = Path::new(named);
     if path.is_file() {
-        return Ok(Archive::open(&StoreConfig::load(path)?)?);
+        return Ok(CheckpointStore::open(&CheckpointsConfig::load(path)?)?);
     }
     ensure!(named.contains("://") || path.is_dir(), "there is no file or folder {named}");
-    Ok(Archive::open(&StoreConfig { url: named.into(), more: Vec::new(), ..usual.clone() })?)
+    Ok(CheckpointStore::open(&CheckpointsConfig {
+        url: named.into(),
+        more: Vec::new(),
+        ..usual.clone()
+    })?)
 }

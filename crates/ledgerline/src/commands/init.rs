@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::ensure;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NO_LOG_SERVERS};
 use ledgerline_engine::Checkpoint;
@@ -26,7 +26,8 @@ pub struct Init {
     /// A folder with the starting tables, one CSV or Parquet file each. Without it, all are empty.
     #[arg(long, value_name = "TABLES")]
     from: Option<PathBuf>,
-    /// Starts from a checkpoint of another ledger: its store's URL or folder, or its configuration.
+    /// Starts from a checkpoint of another ledger: its checkpoint store's URL or folder, or its
+    /// configuration file.
     #[arg(long, value_name = "STORE", conflicts_with = "from")]
     from_store: Option<String>,
     /// Which of that ledger's checkpoints, as `checkpoints` lists them. By default, the newest.
@@ -52,57 +53,62 @@ impl Init {
         if config.log_servers.is_empty() {
             tracing::warn!("no node can run yet: {NO_LOG_SERVERS}");
         }
-        let archive = Archive::open(&config.store)?;
+        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
         if let Some(brokers) = config.kafka.as_ref().filter(|_| self.fix_topics) {
             kafka::fix(brokers, &application).await?.iter().for_each(|it| println!("Set {it}"));
         }
-        if archive.identity().await?.is_some() {
-            let identity = archive.current_identity().await?;
+        if checkpoint_store.identity().await?.is_some() {
+            let identity = checkpoint_store.current_identity().await?;
             identity.check(&application, &config)?;
             identity.check_layout(&application, &config)?;
             if let Some(brokers) = &config.kafka {
                 let version = identity.version_in(&application)?;
                 let added = kafka::add_posted_topics(brokers, version, &identity).await?;
                 if !added.is_empty() {
-                    archive.add_topics(&added).await?;
+                    checkpoint_store.add_topics(&added).await?;
                     added.keys().for_each(|name| println!("Added the topic {name}"));
                 }
-                kafka::check(brokers, version, &archive.current_identity().await?).await?;
+                kafka::check(brokers, version, &checkpoint_store.current_identity().await?).await?;
             }
             let has_source = self.from.is_some() || self.from_store.is_some();
             let tables = if has_source { " No tables were loaded." } else { "" };
             println!(
                 "{} holds this ledger already, and its topics are in order.{tables}",
-                archive.url()
+                checkpoint_store.url()
             );
             return Ok(());
         }
 
         let origin = match &self.from_store {
-            Some(named) => Origin::Store(open_store(named, &config.store)?, self.epoch),
+            Some(named) => Origin::Store(open_store(named, &config.checkpoints)?, self.epoch),
             None => Origin::Folder(self.from),
         };
         let Some(brokers) = &config.kafka else {
             let identity = Identity::draw(&application, &config, None);
-            let (tables, _) = origin.load(&application, &identity.layout, &archive).await?;
+            let (tables, _) =
+                origin.load(&application, &identity.layout, &checkpoint_store).await?;
             let genesis = Checkpoint::genesis(&identity.layout, []);
-            archive.create_ledger(&identity, &genesis, &tables).await?;
-            println!("Created the ledger in {}. It takes only posted events.", archive.url());
+            checkpoint_store.create_ledger(&identity, &genesis, &tables).await?;
+            println!(
+                "Created the ledger in {}. It takes only posted events.",
+                checkpoint_store.url()
+            );
             return Ok(());
         };
         let exported = origin.positions(&application).await?;
-        let prepared = kafka::prepare(brokers, &application, &archive).await?;
+        let prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
         let trimmed = kafka::trimmed_sources(brokers, &prepared.identity);
         let mut starts = prepared.starts_at(brokers, &application, self.start, &exported).await?;
         let identity = Identity::draw(&application, &config, Some(prepared.identity.clone()));
-        let (tables, loaded) = origin.load(&application, &identity.layout, &archive).await?;
+        let (tables, loaded) =
+            origin.load(&application, &identity.layout, &checkpoint_store).await?;
         if loaded != exported && self.start != Some(Start::Latest) {
             starts = prepared.starts_at(brokers, &application, self.start, &loaded).await?;
         }
         let genesis = Checkpoint::genesis(&identity.layout, starts);
-        archive.create_ledger(&identity, &genesis, &tables).await?;
+        checkpoint_store.create_ledger(&identity, &genesis, &tables).await?;
 
-        println!("Created the ledger in {}", archive.url());
+        println!("Created the ledger in {}", checkpoint_store.url());
         let names = TopicNames::new(brokers, &application);
         for stream in names.streams() {
             println!("  events: {}, results: {}", names.source(stream), names.results(stream));

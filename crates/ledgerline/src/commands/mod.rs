@@ -1,7 +1,6 @@
 //! The commands that every application gets, one file each.
 
 mod certificates;
-mod change;
 mod checkpoints;
 mod init;
 mod local;
@@ -10,6 +9,7 @@ mod node;
 mod order_log;
 mod origin;
 mod poison;
+mod reconfiguration;
 mod results;
 mod serve;
 mod skip_input;
@@ -48,14 +48,15 @@ pub enum Command {
     /// Acts on a results partition that is held.
     #[command(subcommand)]
     Results(results::Results),
-    /// Lists the checkpoints that a store keeps, from which `init --from-store` can start a ledger.
+    /// Lists the checkpoints that a checkpoint store keeps, from which `init --from-store` can
+    /// start a ledger.
     Checkpoints(checkpoints::Checkpoints),
     /// Changes a running cluster's shards, replicas or nodes.
     #[command(subcommand)]
-    Layout(change::Layout),
+    Layout(reconfiguration::Layout),
     /// Switches a running ledger to a later version of its application.
     #[command(subcommand)]
-    Version(change::Version),
+    Version(reconfiguration::Version),
     /// Gets a ledger past an event on which its application hangs or crashes.
     #[command(subcommand)]
     Poison(poison::Poison),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_runtime::log::order::{self, Recovery};
 
@@ -61,10 +61,10 @@ impl OrderLog {
 
 async fn apply(file: &Path) -> Result<()> {
     let config = Config::load(file)?;
-    let archive = Archive::open(&config.store)?;
-    let client = config.log_client(archive.identity_in(0).await?.ledger)?;
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+    let client = config.log_client(checkpoint_store.identity_in(0).await?.ledger)?;
     ensure!(
-        archive.order_log_origin().await?.is_some(),
+        checkpoint_store.order_log_origin().await?.is_some(),
         "the order log does not exist yet; start the log servers and the nodes, which create it"
     );
     let (members, replication) = (config.log_members(), config.log_replication());
@@ -76,7 +76,7 @@ async fn apply(file: &Path) -> Result<()> {
 
 pub(super) async fn migrate(file: &Path) -> Result<()> {
     let config = Config::load(file)?;
-    match order::migrate(&config, &Archive::open(&config.store)?).await? {
+    match order::migrate(&config, &CheckpointStore::open(&config.checkpoints)?).await? {
         Some(topic) => println!(
             "The order log is on the log servers. Start the nodes; once they serve, the topic \
              `{topic}` can be deleted."
@@ -88,9 +88,9 @@ pub(super) async fn migrate(file: &Path) -> Result<()> {
 
 async fn recover(file: &Path, application: &Arc<Application>) -> Result<()> {
     let config = Config::load(file)?;
-    let archive = Archive::open(&config.store)?;
-    let version = archive.current_identity().await?.version_in(application)?;
-    let Recovery { lanes, epoch } = order::recover(&config, version, &archive).await?;
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+    let version = checkpoint_store.current_identity().await?.version_in(application)?;
+    let Recovery { lanes, epoch } = order::recover(&config, version, &checkpoint_store).await?;
     for lane in &lanes {
         println!("Lane {} goes on from the copy on {}.", lane.lane, lane.from_server);
     }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use ledgerline_checkpoints::{Archive, Manifest, StartingTables};
+use ledgerline_checkpoints::{CheckpointStore, Manifest, StartingTables};
 use ledgerline_engine::{Epoch, Layout};
 use ledgerline_tables::{self as tables, Snapshot, SourcePositions};
 use tokio::task::spawn_blocking;
@@ -15,7 +15,7 @@ pub(super) enum Origin {
     /// Without a folder, every table is empty.
     Folder(Option<PathBuf>),
     /// Another ledger's checkpoint, by default its newest.
-    Store(Archive, Option<u64>),
+    Store(CheckpointStore, Option<u64>),
 }
 
 impl Origin {
@@ -31,20 +31,22 @@ impl Origin {
         }
     }
 
-    /// Writes the tables to `archive`. It also returns the positions of the tables that it wrote,
-    /// since a running ledger may have made a newer checkpoint or export by now.
+    /// Writes the tables to `checkpoint_store`. It also returns the positions of the tables that it
+    /// wrote, since a running ledger may have made a newer checkpoint or export by now.
     pub async fn load(
         self,
         application: &Arc<Application>,
         layout: &Layout,
-        archive: &Archive,
+        checkpoint_store: &CheckpointStore,
     ) -> Result<(StartingTables, SourcePositions)> {
-        let (own, layout, archive) = (application.clone(), layout.clone(), archive.clone());
+        let (own, layout, checkpoint_store) =
+            (application.clone(), layout.clone(), checkpoint_store.clone());
         match self {
             Origin::Folder(folder) => {
                 let import = move || {
                     let positions = positions_in(folder.as_deref())?;
-                    let tables = tables::import(&own, &layout, folder.as_deref(), &archive)?;
+                    let tables =
+                        tables::import(&own, &layout, folder.as_deref(), &checkpoint_store)?;
                     ensure!(
                         positions == positions_in(folder.as_deref())?,
                         "the export was replaced while it was loaded; run `init` again"
@@ -55,7 +57,9 @@ impl Origin {
             }
             Origin::Store(source, epoch) => {
                 let (store, epoch) = (source.clone(), epoch.map(Epoch));
-                let copy = move || tables::copy_checkpoint(&own, &layout, &store, epoch, &archive);
+                let copy = move || {
+                    tables::copy_checkpoint(&own, &layout, &store, epoch, &checkpoint_store)
+                };
                 let (tables, manifest) = spawn_blocking(copy).await??;
                 println!("Copied the tables of {} as of epoch {}", source.url(), manifest.epoch());
                 Ok((tables, positions_at(application, &source, &manifest).await?))
@@ -71,9 +75,9 @@ fn positions_in(folder: Option<&Path>) -> Result<SourcePositions> {
 
 async fn positions_at(
     application: &Arc<Application>,
-    source: &Archive,
+    source: &CheckpointStore,
     manifest: &Manifest,
 ) -> Result<SourcePositions> {
-    let identity = source.identity_in(manifest.era).await?;
+    let identity = source.identity_in(manifest.configuration).await?;
     Ok(tables::source_positions(identity.version_in(application)?, &identity, &manifest.checkpoint))
 }

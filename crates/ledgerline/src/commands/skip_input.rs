@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_engine::{Decision, Partition};
 use ledgerline_kafka::TopicPartition;
@@ -31,7 +31,10 @@ impl SkipInput {
     pub(super) async fn run(self, application: &Application) -> Result<()> {
         let Self { partition: name, offsets, .. } = &self;
         let config = Config::load(&self.config)?;
-        let config = Archive::open(&config.store)?.current_identity().await?.configure(&config);
+        let config = CheckpointStore::open(&config.checkpoints)?
+            .current_identity()
+            .await?
+            .configure(&config);
         let kafka = config.kafka.as_ref().context("this ledger has no sources in Kafka")?;
         let names = TopicNames::new(kafka, application);
         let stream = names.streams().find(|stream| names.source(*stream) == &*name.topic);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use ledgerline_checkpoints::{Archive, Finding};
+use ledgerline_checkpoints::{CheckpointStore, Finding};
 use ledgerline_config::Config;
 use ledgerline_engine::CallId;
 use ledgerline_runtime::poison::Exhibit;
@@ -54,19 +54,20 @@ pub(crate) async fn reject(
     options: &Options,
     tell: impl Fn(&str),
 ) -> Result<()> {
-    let (archive, _) = crate::snapshot::open(application, config).await?;
-    let witnesses = Witnesses::new(application, config, &archive, &options.risk_unfenced_node)?;
-    let Some(call) = find(&archive, &witnesses, &options.event).await? else {
+    let (checkpoint_store, _) = crate::snapshot::open(application, config).await?;
+    let witnesses =
+        Witnesses::new(application, config, &checkpoint_store, &options.risk_unfenced_node)?;
+    let Some(call) = find(&checkpoint_store, &witnesses, &options.event).await? else {
         tell("The event has been rejected already.");
         return Ok(());
     };
-    let case = archive.open_case(call).await?;
+    let case = checkpoint_store.open_case(call).await?;
     let judged = tokio::select! {
-        judged = judge(&archive, &witnesses, (case, call), options, &tell) => judged,
+        judged = judge(&checkpoint_store, &witnesses, (case, call), options, &tell) => judged,
         () = crate::shutdown_signal() => Err(anyhow!("interrupted")),
     };
     let wanted = *judged.as_ref().unwrap_or(&Finding::Withdrawn);
-    let found = archive.close_case(case, wanted).await;
+    let found = checkpoint_store.close_case(case, wanted).await;
     let found = found.context("the nodes hold the event back until this command is repeated")?;
     // Asking prompts them to look. One that misses it finds the verdict by itself.
     let _ = witnesses.hear().await;
@@ -86,8 +87,12 @@ pub(crate) async fn reject(
 }
 
 /// The suspected call of the event that the operator names; `None` if it has been rejected.
-async fn find(archive: &Archive, witnesses: &Witnesses<'_>, event: &str) -> Result<Option<CallId>> {
-    let (cases, heard) = (archive.cases(&[]).await?, witnesses.hear().await);
+async fn find(
+    checkpoint_store: &CheckpointStore,
+    witnesses: &Witnesses<'_>,
+    event: &str,
+) -> Result<Option<CallId>> {
+    let (cases, heard) = (checkpoint_store.cases(&[]).await?, witnesses.hear().await);
     let is_named = |call: &CallId| call.to_string() == event;
     let calls_with =
         |finding| cases.iter().filter(move |it| it.finding == finding).map(|it| it.call);
@@ -110,15 +115,15 @@ async fn find(archive: &Archive, witnesses: &Witnesses<'_>, event: &str) -> Resu
 }
 
 async fn judge(
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     witnesses: &Witnesses<'_>,
     (case, call): (usize, CallId),
     options: &Options,
     tell: &impl Fn(&str),
 ) -> Result<Finding> {
     tell("Fencing every node, and replaying with the event held back.");
-    let exhibit = fence(archive, witnesses, (case, call), options).await?;
-    if archive.has_finished(call).await? {
+    let exhibit = fence(checkpoint_store, witnesses, (case, call), options).await?;
+    if checkpoint_store.has_finished(call).await? {
         return Ok(Finding::Healthy);
     }
     tell("Nothing that has been published or saved depends on it. Trying it once more.");
@@ -127,21 +132,21 @@ async fn judge(
         return Ok(Finding::Healthy);
     };
     tell(&format!("The application {failure}."));
-    // An append or an upload from before the fence may have landed since, or an era begun.
-    fence(archive, witnesses, (case, call), options).await?;
-    Ok(if archive.has_finished(call).await? { Finding::Healthy } else { Finding::Poison })
+    // An append or an upload from before the fence may have landed since, or a configuration begun.
+    fence(checkpoint_store, witnesses, (case, call), options).await?;
+    Ok(if checkpoint_store.has_finished(call).await? { Finding::Healthy } else { Finding::Poison })
 }
 
 /// Waits until every node holds the call, and has made again without it all that is out.
 async fn fence(
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     witnesses: &Witnesses<'_>,
     (case, call): (usize, CallId),
     options: &Options,
 ) -> Result<Exhibit> {
     let deadline = Instant::now() + Duration::from_secs(options.wait);
     loop {
-        let checkpoint = archive.newest_manifest().await?.epoch();
+        let checkpoint = checkpoint_store.newest_manifest().await?.epoch();
         ensure!(checkpoint < call.epoch, "checkpoint {checkpoint} includes its outcome");
         let check = async {
             let heard = witnesses.hear().await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
@@ -21,13 +21,13 @@ const DEPENDS: &str = "so that may depend on it. If the nodes are still replayin
 pub(super) struct Witnesses<'a> {
     application: &'a Arc<Application>,
     config: &'a Config,
-    archive: &'a Archive,
+    checkpoint_store: &'a CheckpointStore,
     /// The names of the nodes that the operator says are gone.
     gone: &'a [String],
     client: reqwest::Client,
 }
 
-/// An answer from every node of the newest era that is not gone.
+/// An answer from every node of the newest configuration that is not gone.
 pub(super) struct Heard<'a> {
     witnesses: &'a Witnesses<'a>,
     identity: Identity,
@@ -38,21 +38,25 @@ impl<'a> Witnesses<'a> {
     pub fn new(
         application: &'a Arc<Application>,
         config: &'a Config,
-        archive: &'a Archive,
+        checkpoint_store: &'a CheckpointStore,
         gone: &'a [String],
     ) -> Result<Self> {
         let client = config.security.client(Role::Admin)?.timeout(PATIENCE).build()?;
-        Ok(Witnesses { application, config, archive, gone, client })
+        Ok(Witnesses { application, config, checkpoint_store, gone, client })
     }
 
-    /// The nodes of a later era start after this has read the era, and so find any case before it.
+    /// The nodes of a later configuration start after this has read the configuration, and so find
+    /// any case before it.
     pub async fn hear(&self) -> Result<Heard<'_>> {
-        let identity = self.archive.current_identity().await?;
+        let identity = self.checkpoint_store.current_identity().await?;
         for name in self.gone {
-            ensure!(identity.era.id_of(name).is_some(), "the ledger has no node `{name}`");
+            ensure!(
+                identity.configuration.id_of(name).is_some(),
+                "the ledger has no node `{name}`"
+            );
         }
         let nodes = identity.configure(self.config).nodes;
-        let members = identity.era.members.iter().map(|member| member.id).zip(&nodes);
+        let members = identity.configuration.members.iter().map(|member| member.id).zip(&nodes);
         let present = members.filter(|(_, node)| !self.gone.contains(&node.name));
         let asks = present.map(async |(id, node)| {
             let testimony = self.ask(node).await.map_err(|error| {
@@ -110,8 +114,8 @@ impl Heard<'_> {
 
     /// A node on which an earlier build may have run the event, if there is one.
     pub async fn with_earlier_build(&self) -> Result<Option<String>> {
-        for member in &self.identity.era.members {
-            if self.witnesses.archive.had_another_build(&member.name).await? {
+        for member in &self.identity.configuration.members {
+            if self.witnesses.checkpoint_store.had_another_build(&member.name).await? {
                 return Ok(Some(member.name.clone()));
             }
         }
@@ -120,7 +124,7 @@ impl Heard<'_> {
 
     /// Fails unless the fenced nodes have got as far as anything that is out after `checkpoint`.
     pub async fn check_nothing_depends(&self, checkpoint: Epoch) -> Result<()> {
-        let Witnesses { application, config, archive, .. } = self.witnesses;
+        let Witnesses { application, config, checkpoint_store, .. } = self.witnesses;
         let replays = self.testimonies.iter().filter_map(|(id, it)| Some((*id, it.now.as_ref()?)));
         let replays: Vec<(NodeId, &Reach)> = replays.collect();
 
@@ -140,10 +144,12 @@ impl Heard<'_> {
         }
 
         let layout = &self.identity.layout;
-        let parts = archive.uploaded_parts().await?.into_iter().flat_map(|(slot, epoch)| {
-            let owners = layout.all_shards().filter(move |&it| layout.slots_of(it).contains(&slot));
-            owners.map(move |shard| (shard, epoch))
-        });
+        let parts =
+            checkpoint_store.uploaded_parts().await?.into_iter().flat_map(|(slot, epoch)| {
+                let owners =
+                    layout.all_shards().filter(move |&it| layout.slots_of(it).contains(&slot));
+                owners.map(move |shard| (shard, epoch))
+            });
         let done = self.testimonies.iter().map(|(id, it)| (id.shard, it.before.done));
         for (shard, epoch) in parts.chain(done).filter(|(_, epoch)| *epoch > checkpoint) {
             ensure!(

@@ -74,7 +74,7 @@ fn reads_and_events_over_many_large_rows(site: &mut Site) {
     const ROWS: u64 = 10_000;
     site.send((0..ROWS).map(write_large_row));
     site.check();
-    // After a restart the rows are in the store only.
+    // After a restart the rows are in the state store only.
     site.checkpoint();
     site.crash();
     run_small_events(site);

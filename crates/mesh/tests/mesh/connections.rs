@@ -5,10 +5,10 @@ use std::net::TcpStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use ledgerline_engine::{Data, Epoch, Input, Message};
+use ledgerline_engine::{Epoch, Input, Message, Payload};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::harness::{Node, Site, data, eventually, id, name};
+use crate::harness::{Node, Site, eventually, id, name, payload};
 
 fn assert_delivers(from: &Node, to: &Node) {
     from.send(1, Message::Begun(Epoch(99)));
@@ -22,7 +22,7 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
     let sizes = [0, 1, 512, 513, 16 << 10, 20 << 20].into_iter().chain(600..3600);
     let messages: Vec<_> = (0..)
         .zip(sizes)
-        .flat_map(|(n, bytes)| [Message::Data(data(n, bytes)), Message::Want(vec![name(n)])])
+        .flat_map(|(n, bytes)| [Message::Payload(payload(n, bytes)), Message::Want(vec![name(n)])])
         .collect();
     messages.iter().for_each(|message| a.send(1, message.clone()));
     for message in messages {
@@ -88,7 +88,7 @@ fn no_damaged_byte_of_a_frame_reaches_the_engine() {
     for byte in 0..32 {
         let connections = relay.connections.load(SeqCst);
         relay.damage_byte.store(byte, SeqCst);
-        a.send(1, Message::Data(data(1, 3)));
+        a.send(1, Message::Payload(payload(1, 3)));
         eventually("the connection is replaced", || relay.connections.load(SeqCst) > connections);
         a.wait_to_reach(1);
         assert_delivers(&a, &b);
@@ -173,11 +173,11 @@ fn an_engine_that_takes_nothing_costs_bounded_memory_on_both_sides() {
     let mut site = Site::new(2);
     (site.limits.queue_bytes, site.limits.intake_bytes) = (1 << 20, 1 << 20);
     let (a, b) = site.pair();
-    let body = data(0, MESSAGE_BYTES);
+    let body = payload(0, MESSAGE_BYTES);
     let mut sent = 0;
     eventually("200 messages are dropped", || {
         sent += 1;
-        a.send(1, Message::Data(Data { name: name(sent), ..body.clone() }));
+        a.send(1, Message::Payload(Payload { name: name(sent), ..body.clone() }));
         let report = a.mesh.report();
         assert!(report.queued_bytes as usize <= (1 << 20) + 2 * MESSAGE_BYTES);
         assert!(b.inputs.len() <= (1 << 20) / MESSAGE_BYTES + 3);

@@ -9,7 +9,7 @@ use crossbeam_channel::Receiver;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{
-    Data, Epoch, Input, Layout, MeshCommand, Message, Name, NodeId, ShardId, Step,
+    Epoch, Input, Layout, MeshCommand, Message, Name, NodeId, Payload, ShardId, Step,
 };
 use ledgerline_mesh::{Limits, Mesh, MeshReport};
 use ledgerline_security::TlsFiles;
@@ -30,9 +30,9 @@ pub fn name(epoch: u64) -> Name {
     Name { epoch: Epoch(epoch), slice: 0, step: Step::Lend, from: 0, to: 1 }
 }
 
-pub fn data(epoch: u64, bytes: usize) -> Data {
+pub fn payload(epoch: u64, bytes: usize) -> Payload {
     let body: Vec<u8> = (0..bytes as u64).map(|index| ((index + epoch) % 251) as u8).collect();
-    Data::new(name(epoch), body)
+    Payload::new(name(epoch), body)
 }
 
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
@@ -63,7 +63,7 @@ impl Site {
             fingerprint: 11,
             layout,
             kafka: None,
-            era: Default::default(),
+            configuration: Default::default(),
         };
         let mut site = Site {
             addresses: Vec::new(),
@@ -92,7 +92,7 @@ impl Site {
     }
 
     pub fn try_start(&self, shard: u16) -> anyhow::Result<Node> {
-        let mut text = "[store]\nurl = 'unused'\n".to_owned();
+        let mut text = "[checkpoints]\nurl = 'unused'\n".to_owned();
         for (shard, address) in self.addresses.iter().enumerate() {
             let port = address.port();
             text += &format!("[[nodes]]\nname = 'n{shard}'\nshard = {shard}\ndir = '.'\n");

@@ -1,4 +1,4 @@
-//! Data that is kept for peers that ask again.
+//! Payloads that are kept for peers that ask again.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ledgerline_engine::{Epoch, MeshCommand, Message};
 
-use crate::harness::{Node, Site, data, id, name};
+use crate::harness::{Node, Site, id, name, payload};
 
 const BODY_BYTES: usize = 100_000;
 const MEMORY_BYTES: u64 = 1 << 20;
@@ -19,7 +19,7 @@ fn small_site() -> Site {
 }
 
 fn keep(node: &Node, epochs: RangeInclusive<u64>) {
-    epochs.for_each(|epoch| node.mesh.handle(MeshCommand::Keep(data(epoch, BODY_BYTES))));
+    epochs.for_each(|epoch| node.mesh.handle(MeshCommand::Keep(payload(epoch, BODY_BYTES))));
 }
 
 fn wait_for_spill(node: &Node) {
@@ -29,15 +29,17 @@ fn wait_for_spill(node: &Node) {
 /// Asks for epochs 1 to 100, and expects these.
 fn assert_resends(from: &Node, to: &Node, epochs: RangeInclusive<u64>) {
     from.mesh.handle(MeshCommand::Resend(id(1), (1..=100).map(name).collect()));
-    let mut expected: BTreeMap<_, _> = epochs.map(|n| (name(n), data(n, BODY_BYTES))).collect();
+    let mut expected: BTreeMap<_, _> = epochs.map(|n| (name(n), payload(n, BODY_BYTES))).collect();
     while !expected.is_empty() {
-        let (_, Message::Data(got)) = to.next_message() else { panic!("only data is resent") };
-        assert!(expected.remove(&got.name).is_some_and(|data| data == got), "{}", got.name);
+        let (_, Message::Payload(got)) = to.next_message() else {
+            panic!("only payloads are resent")
+        };
+        assert!(expected.remove(&got.name).is_some_and(|payload| payload == got), "{}", got.name);
     }
 }
 
 #[test]
-fn kept_data_is_resent_from_memory_and_from_disk() {
+fn kept_payloads_are_resent_from_memory_and_from_disk() {
     let site = small_site();
     let (a, b) = site.pair();
     keep(&a, 1..=90);
@@ -49,7 +51,7 @@ fn kept_data_is_resent_from_memory_and_from_disk() {
 }
 
 #[test]
-fn retired_data_is_freed_and_later_data_is_not() {
+fn retired_payloads_are_freed_and_later_ones_are_not() {
     let mut site = small_site();
     site.limits.retire_after = Duration::ZERO;
     let (a, b) = site.pair();
@@ -62,7 +64,7 @@ fn retired_data_is_freed_and_later_data_is_not() {
 }
 
 #[test]
-fn retired_data_lingers_for_a_peer_that_is_nearly_caught_up() {
+fn retired_payloads_linger_for_a_peer_that_is_nearly_caught_up() {
     let mut site = small_site();
     site.limits.retire_after = Duration::from_secs(600);
     let (a, b) = site.pair();
@@ -91,7 +93,7 @@ fn a_disk_that_takes_no_writes_loses_nothing_and_is_tried_again() {
 
 #[cfg(target_os = "linux")]
 #[test]
-fn spilled_data_that_the_disk_damaged_stops_the_node_and_is_not_sent() {
+fn a_spilled_payload_that_the_disk_damaged_stops_the_node_and_is_not_sent() {
     use std::io::Write;
 
     let site = small_site();
@@ -106,5 +108,5 @@ fn spilled_data_that_the_disk_damaged_stops_the_node_and_is_not_sent() {
     a.mesh.handle(MeshCommand::Resend(id(1), vec![name(1), name(2)]));
     let error = std::iter::repeat_with(|| a.next_input()).find_map(Result::err).unwrap();
     assert!(error.to_string().contains("it is damaged"), "{error}");
-    assert!(b.next_message() == (id(0), Message::Data(data(2, BODY_BYTES))));
+    assert!(b.next_message() == (id(0), Message::Payload(payload(2, BODY_BYTES))));
 }

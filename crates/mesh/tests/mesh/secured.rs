@@ -17,8 +17,8 @@ fn peers_with_certificates_exchange_messages_of_every_size() {
     site.tls = Some(files.node());
     let (a, b) = site.pair();
     for (epoch, bytes) in (1..).zip([0, 1, 600, 16 << 10, 70_000, 9 << 20]) {
-        a.send(1, Message::Data(data(epoch, bytes)));
-        assert!(b.next_message() == (id(0), Message::Data(data(epoch, bytes))));
+        a.send(1, Message::Payload(payload(epoch, bytes)));
+        assert!(b.next_message() == (id(0), Message::Payload(payload(epoch, bytes))));
     }
 }
 

@@ -1,6 +1,6 @@
 //! What nodes say to each other. Any message may be lost, late or doubled.
 //!
-//! Only [`Message::Data`] decides anything, and it is the same from every replica of its sender.
+//! Only [`Message::Payload`] decides anything, and it is the same from every replica of its sender.
 //! The rest are hints that keep the ledger moving.
 
 mod wire;
@@ -36,13 +36,13 @@ pub enum Step {
     Outcomes,
 }
 
-/// Names the data that one shard owes another. Names sort by epoch first.
+/// Names a payload that one shard owes another. Names sort by epoch first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Name {
     /// The epoch.
     pub epoch: Epoch,
     /// Counts the loans, returns or outcomes between the same two, if an executor needs several
-    /// slices. It is 0 for all other data.
+    /// slices. It is 0 for all other payloads.
     pub slice: u32,
     /// The hop.
     pub step: Step,
@@ -56,7 +56,7 @@ impl Name {
     /// The shard whose replicas send it.
     pub fn sender(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Declare | Step::Events => layout.home_of(LaneId(self.from)),
+            Step::Declare | Step::Events => layout.sequencer_of(LaneId(self.from)),
             _ => ShardId(self.from),
         }
     }
@@ -64,7 +64,7 @@ impl Name {
     /// The shard whose replicas need it.
     pub fn receiver(&self, layout: &Layout) -> ShardId {
         match self.step {
-            Step::Outcomes => layout.home_of(LaneId(self.to)),
+            Step::Outcomes => layout.sequencer_of(LaneId(self.to)),
             _ => ShardId(self.to),
         }
     }
@@ -77,9 +77,9 @@ impl fmt::Display for Name {
     }
 }
 
-/// Named data. Cloning is cheap.
+/// What one shard owes another in one step of an epoch. Cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Data {
+pub struct Payload {
     /// What it is.
     pub name: Name,
     /// The hash of `body`, by which copies are compared.
@@ -88,23 +88,23 @@ pub struct Data {
     pub body: Bytes,
 }
 
-impl Data {
+impl Payload {
     /// Names a body and computes its digest.
-    pub fn new(name: Name, body: impl Into<Bytes>) -> Data {
+    pub fn new(name: Name, body: impl Into<Bytes>) -> Payload {
         let body = body.into();
-        Data { name, digest: xxh3_64(&body), body }
+        Payload { name, digest: xxh3_64(&body), body }
     }
 }
 
-/// Several pieces of one epoch's data, on their way through a relay.
+/// Several payloads of one epoch, on their way through a relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bundle {
     /// The epoch.
     pub epoch: Epoch,
     /// What its receiver is to do with it.
     pub hop: Hop,
-    /// The data.
-    pub data: Vec<Data>,
+    /// The payloads.
+    pub payloads: Vec<Payload>,
 }
 
 /// A leg of a bundle's way.
@@ -205,19 +205,19 @@ impl ReadAnswer {
 /// Everything that crosses the mesh.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
-    /// A copy of named data. The first to arrive is used.
-    Data(Data),
-    /// A guess at named data, from batches that are not yet in the order log.
-    Guess(Data),
-    /// Copies of named data, to or from a relay.
+    /// A copy of a payload. The first to arrive is used.
+    Payload(Payload),
+    /// A speculative payload, made from batches that are not yet in the order log.
+    Speculation(Payload),
+    /// Copies of payloads, to or from a relay.
     Bundle(Bundle),
-    /// Digests of data that the receiver has, or makes itself, so that it can compare.
+    /// Digests of payloads that the receiver has, or makes itself, so that it can compare.
     Digests(Vec<(Name, u64)>),
-    /// The sender has this data, with this digest and size, but expects a sibling to send it.
+    /// The sender has this payload, with this digest and size, but expects a sibling to send it.
     Offer(Name, u64, u32),
-    /// The receiver's sibling is gone: for a while, send data in place of offers.
+    /// The receiver's sibling is gone: for a while, send payloads in place of offers.
     Cover,
-    /// Asks for data again.
+    /// Asks for payloads again.
     Want(Vec<Name>),
     /// The sender's progress.
     Progress(Progress),
@@ -227,7 +227,7 @@ pub enum Message {
     Appending(LaneId, Epoch),
     /// To a sibling: these partitions hold this many results under their high watermarks.
     Published(Vec<Published>),
-    /// To a home: order this read.
+    /// To a sequencer: order this read.
     Read(Read),
     /// To a sequencer: order these events, unless their key has been ordered.
     Post(Post),
@@ -235,12 +235,12 @@ pub enum Message {
     Inquiries(Vec<Inquiry>),
     /// To a gateway: this is what has become of its requests.
     PostReplies(Vec<PostReply>),
-    /// To a home: order this decision.
+    /// To a sequencer: order this decision.
     Propose(Proposal),
-    /// To lane 0's home: a checkpoint at or after this epoch is wanted.
+    /// To lane 0's sequencer: a checkpoint at or after this epoch is wanted.
     WantCheckpoint(Epoch),
-    /// To lane 0's home: the next era is approved.
-    EndEra,
+    /// To lane 0's sequencer: the next configuration is approved.
+    EndConfiguration,
     /// Answers to the receiver's tickets.
     Replies(Vec<Reply>),
     /// Replicas disagreed, for this reason: stop.

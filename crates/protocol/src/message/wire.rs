@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 
-use super::{Bundle, Data, Hop, Message, Name, Progress, Read, Reply, Step};
+use super::{Bundle, Hop, Message, Name, Payload, Progress, Read, Reply, Step};
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
 use crate::{Epoch, Inquiry, LaneId, Post, PostReply, Proposal};
 
 /// A message's first byte.
 mod kind {
-    pub const DATA: u8 = 0;
+    pub const PAYLOAD: u8 = 0;
     pub const DIGESTS: u8 = 1;
     pub const WANT: u8 = 2;
     pub const PROGRESS: u8 = 3;
@@ -22,8 +22,8 @@ mod kind {
     pub const DIVERGED: u8 = 10;
     pub const BUNDLE: u8 = 11;
     pub const OFFER: u8 = 12;
-    pub const END_ERA: u8 = 13;
-    pub const GUESS: u8 = 14;
+    pub const END_CONFIGURATION: u8 = 13;
+    pub const SPECULATION: u8 = 14;
     pub const COVER: u8 = 15;
     pub const PROPOSE: u8 = 16;
     pub const POST: u8 = 32;
@@ -36,11 +36,15 @@ impl Message {
     /// body is not copied. The transport adds the length and a checksum.
     pub fn encode(&self, out: &mut Vec<u8>) -> Bytes {
         match self {
-            Message::Data(data) | Message::Guess(data) => {
-                out.push(if matches!(self, Message::Data(_)) { kind::DATA } else { kind::GUESS });
-                data.name.write(out);
-                out.put_fixed(data.digest);
-                return data.body.clone();
+            Message::Payload(payload) | Message::Speculation(payload) => {
+                out.push(if matches!(self, Message::Payload(_)) {
+                    kind::PAYLOAD
+                } else {
+                    kind::SPECULATION
+                });
+                payload.name.write(out);
+                out.put_fixed(payload.digest);
+                return payload.body.clone();
             }
             Message::Digests(digests) => {
                 put_list(out, kind::DIGESTS, digests, |out, (name, digest)| {
@@ -80,18 +84,18 @@ impl Message {
                 proposal.write(out);
             }
             Message::WantCheckpoint(epoch) => put_numbers(out, kind::WANT_CHECKPOINT, [epoch.0]),
-            Message::EndEra => out.push(kind::END_ERA),
+            Message::EndConfiguration => out.push(kind::END_CONFIGURATION),
             Message::Cover => out.push(kind::COVER),
             Message::Replies(replies) => put_list(out, kind::REPLIES, replies, |out, reply| {
                 out.put_fixed(reply.number);
                 out.put_bytes(&reply.body);
             }),
-            Message::Bundle(Bundle { epoch, hop, data }) => {
+            Message::Bundle(Bundle { epoch, hop, payloads }) => {
                 put_numbers(out, kind::BUNDLE, [epoch.0, *hop as u64]);
-                out.put_list(data, |out, data| {
-                    data.name.write(out);
-                    out.put_fixed(data.digest);
-                    out.put_bytes(&data.body);
+                out.put_list(payloads, |out, payload| {
+                    payload.name.write(out);
+                    out.put_fixed(payload.digest);
+                    out.put_bytes(&payload.body);
                 });
             }
             Message::Diverged(reason) => {
@@ -106,13 +110,13 @@ impl Message {
     pub fn decode(bytes: &Bytes) -> Result<Message, Malformed> {
         let reader = &mut Reader(bytes);
         let message = match reader.byte()? {
-            first @ (kind::DATA | kind::GUESS) => {
+            first @ (kind::PAYLOAD | kind::SPECULATION) => {
                 let (name, digest) = (Name::read(reader)?, reader.fixed()?);
-                let data = Data { name, digest, body: bytes.slice_ref(reader.0) };
-                return Ok(if first == kind::DATA {
-                    Message::Data(data)
+                let payload = Payload { name, digest, body: bytes.slice_ref(reader.0) };
+                return Ok(if first == kind::PAYLOAD {
+                    Message::Payload(payload)
                 } else {
-                    Message::Guess(data)
+                    Message::Speculation(payload)
                 });
             }
             kind::DIGESTS => {
@@ -147,13 +151,13 @@ impl Message {
             kind::BUNDLE => Message::Bundle(Bundle {
                 epoch: Epoch(reader.number()?),
                 hop: reader.one_of([Hop::Spread, Hop::Collect, Hop::Deliver])?,
-                data: reader.list(|item| {
+                payloads: reader.list(|item| {
                     let (name, digest) = (Name::read(item)?, item.fixed()?);
-                    Ok(Data { name, digest, body: bytes.slice_ref(item.bytes()?) })
+                    Ok(Payload { name, digest, body: bytes.slice_ref(item.bytes()?) })
                 })?,
             }),
             kind::OFFER => Message::Offer(Name::read(reader)?, reader.fixed()?, reader.number()?),
-            kind::END_ERA => Message::EndEra,
+            kind::END_CONFIGURATION => Message::EndConfiguration,
             kind::COVER => Message::Cover,
             _ => return Err(Malformed("unknown kind of message")),
         };

@@ -3,11 +3,13 @@
 //!
 //! The node that receives a request is its `gateway`. It sends the request to every replica of
 //! the lane that its key names, and any of them may answer. The leading replica cuts the request's
-//! lines into its batches, in several *pieces* if they do not fit into one. Each piece names the key.
+//! lines into its batches, in several *pieces* if they do not fit into one. Each piece names the
+//! key.
 //!
-//! So the `request_keys` that a lane remembers follow from its order log, and checkpoints save them piece
+//! So the keys that a lane remembers follow from its order log, and checkpoints save them piece
 //! by piece. Batches are hash-chained, so a batch counts only after exactly the batches that its
-//! author knew. That author leaves out the lines that have run, and no line is logged twice.
+//! leading replica knew. That replica leaves out the lines that have run, and no line is logged
+//! twice.
 //!
 //! A lane cannot remember keys for ever. Its `window` says when they go, and refuses any copy that
 //! could belong to a key that has gone. A request without an `Idempotency-Key` gets a random key,
@@ -173,7 +175,7 @@ pub struct Piece {
 /// What a batch says about its posted events.
 #[derive(Default)]
 pub struct Pieces {
-    /// The author's settings, since replicas may differ in theirs.
+    /// The leading replica's settings, since replicas may differ in theirs.
     pub retention: Retention,
     /// The pieces, in the order of their events.
     pub pieces: Vec<Piece>,

@@ -1,4 +1,5 @@
-//! Taking the engine's parts to the archive and then into the store, one after the other.
+//! Taking the engine's parts to the checkpoint store and then into the state store, one after the
+//! other.
 //!
 //! Every node has its part at the same moment, and a core that is taken delays epochs everywhere.
 //! So each step is [paced](Pace) to fill a share of the time between checkpoints, and of a shard's
@@ -11,9 +12,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::FutureExt;
 use ledgerline_api::erased::{LedgerTime, TableId};
-use ledgerline_checkpoints::{Archive, ArchiveError, Retention, SortedPart, Stamp};
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention, SortedPart, Stamp};
 use ledgerline_engine::{Epoch, Input, Layout, NodeId, Part};
-use ledgerline_state::{Store, StoreError, Writer};
+use ledgerline_state::{StateStore, StateStoreError, Writer};
 use ledgerline_support::{Inputs, Pace, background};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -22,8 +23,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::compaction::{self, Retire, Stored, Turns};
 use super::failure::{Failure, persist};
-use super::tidy::{self, Retire, Stored, Turns};
 
 /// How long a replica gives the one before it to upload, besides the time that its pace takes.
 const TURN: Duration = Duration::from_millis(300);
@@ -63,15 +64,15 @@ impl Step {
 
 /// What a [`Checkpointer`] works with.
 pub struct Setup {
-    /// The store, just restored.
-    pub store: Arc<Store>,
-    /// The archive.
-    pub archive: Archive,
+    /// The state store, just restored.
+    pub state_store: Arc<StateStore>,
+    /// The checkpoint store.
+    pub checkpoint_store: CheckpointStore,
     /// The ledger's shape.
     pub layout: Layout,
     /// This node.
     pub node: NodeId,
-    /// How much the archive keeps.
+    /// How much the checkpoint store keeps.
     pub retention: Retention,
     /// Gets [`Input::CheckpointComplete`], [`Input::CheckpointStored`] and fatal errors.
     pub inputs: Inputs,
@@ -90,14 +91,16 @@ pub struct Checkpointer {
 impl Checkpointer {
     /// Starts on the current tokio runtime.
     pub fn start(setup: Setup) -> Checkpointer {
-        let Setup { store, archive, layout, node, retention, inputs, retire } = setup;
-        let epoch = store.epoch().expect("the store is restored before checkpoints are saved");
+        let Setup { state_store, checkpoint_store, layout, node, retention, inputs, retire } =
+            setup;
+        let epoch =
+            state_store.epoch().expect("the state store is restored before checkpoints are saved");
         let (parts, unsaved) = mpsc::unbounded_channel();
         let (complete, completions) = watch::channel(epoch);
         let (to_ingest, uploaded) = mpsc::unbounded_channel();
-        let (stored, stores) = watch::channel(Stored::default());
+        let (stored, last_stored) = watch::channel(Stored::default());
         let uploader = Uploader {
-            archive: archive.clone(),
+            checkpoint_store: checkpoint_store.clone(),
             node,
             replicas: layout.replicas,
             completions,
@@ -105,14 +108,14 @@ impl Checkpointer {
         };
         let mut tasks = JoinSet::new();
         let upload = uploader.run(unsaved, to_ingest);
-        tasks.spawn(supervise(upload, archive.clone(), inputs.clone()));
-        let ingest = ingest_all(store.writer(), uploaded, stored, inputs.clone());
-        tasks.spawn(supervise(ingest, archive.clone(), inputs.clone()));
-        let turns = Turns::new(stores, node, layout.shards);
-        let merge = tidy::merge(archive.clone(), node, turns.clone());
-        tasks.spawn(supervise(merge, archive.clone(), inputs.clone()));
-        let collect = tidy::collect(archive.clone(), node, retention, retire, turns);
-        tasks.spawn(supervise(collect, archive, inputs));
+        tasks.spawn(supervise(upload, checkpoint_store.clone(), inputs.clone()));
+        let ingest = ingest_all(state_store.writer(), uploaded, stored, inputs.clone());
+        tasks.spawn(supervise(ingest, checkpoint_store.clone(), inputs.clone()));
+        let turns = Turns::new(last_stored, node, layout.shards);
+        let merge = compaction::merge(checkpoint_store.clone(), node, turns.clone());
+        tasks.spawn(supervise(merge, checkpoint_store.clone(), inputs.clone()));
+        let collect = compaction::collect(checkpoint_store.clone(), node, retention, retire, turns);
+        tasks.spawn(supervise(collect, checkpoint_store, inputs));
         Checkpointer { parts, complete, _tasks: tasks }
     }
 
@@ -129,33 +132,39 @@ impl Checkpointer {
 }
 
 /// Writes the marker that stops every node at its next checkpoint, and keeps them from starting.
-pub async fn halt(archive: &Archive, reason: &str) {
+pub async fn halt(checkpoint_store: &CheckpointStore, reason: &str) {
     tracing::error!("halting the ledger: {reason}");
     let written =
-        timeout(HALT_WITHIN, persist("halting the ledger", || archive.halt(reason))).await;
+        timeout(HALT_WITHIN, persist("halting the ledger", || checkpoint_store.halt(reason))).await;
     if !matches!(written, Ok(Ok(()))) {
-        tracing::error!("cannot write the halt marker to {}; stop all nodes", archive.url());
+        tracing::error!(
+            "cannot write the halt marker to {}; stop all nodes",
+            checkpoint_store.url()
+        );
     }
 }
 
 /// Stops the node if `task` fails or panics.
 async fn supervise(
     task: impl Future<Output = Result<(), Failure>>,
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     inputs: Inputs,
 ) {
     let outcome = AssertUnwindSafe(task).catch_unwind().await;
-    if let Ok(Err(Failure::Archive(diverged @ ArchiveError::Diverged { .. }))) = &outcome {
-        halt(&archive, &diverged.to_string()).await;
+    if let Ok(Err(Failure::CheckpointStore(diverged @ CheckpointStoreError::Diverged { .. }))) =
+        &outcome
+    {
+        halt(&checkpoint_store, &diverged.to_string()).await;
     }
     match outcome.ok().context("the checkpointer panicked; this is a bug") {
-        Ok(Ok(()) | Err(Failure::Store(StoreError::Superseded))) => {}
+        Ok(Ok(()) | Err(Failure::StateStore(StateStoreError::Superseded))) => {}
         Ok(Err(failure)) => inputs.fail(failure.into_cause()),
         Err(panic) => inputs.fail(panic),
     }
 }
 
-/// A part of a complete checkpoint, on its way into the store. The engine bounds how many there are.
+/// A part of a complete checkpoint, on its way into the state store. The engine bounds how many
+/// there are.
 struct Uploaded {
     part: Part,
     sorted: SortedPart,
@@ -167,7 +176,7 @@ struct Uploaded {
 }
 
 struct Uploader {
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     node: NodeId,
     replicas: u8,
     completions: watch::Receiver<Epoch>,
@@ -183,17 +192,21 @@ impl Uploader {
         let (mut last_at, mut hurry_on_drop) = (Instant::now(), None);
         while let Some((mut part, at)) = parts.recv().await {
             let gap = at - std::mem::replace(&mut last_at, at);
-            // Events wait for an era's last part, and a replica that has another waiting is behind.
-            let gap = if part.ends_era || !parts.is_empty() { Duration::ZERO } else { gap };
+            // Events wait for a configuration's last part, and a replica that has another waiting
+            // is behind.
+            let gap =
+                if part.ends_configuration || !parts.is_empty() { Duration::ZERO } else { gap };
             let hurry = CancellationToken::new();
             let hurry_if_dropped = hurry.clone().drop_guard();
             let mut sorted = self.complete(&part, gap, &hurry).await?;
             self.inputs.send(Input::CheckpointComplete(part.epoch));
-            // The archive has the results now, and the store can take seconds over the rows.
+            // The checkpoint store has the results now, and the state store can take seconds over
+            // the rows.
             let results = [&mut part.results, &mut sorted.results].map(std::mem::take);
             let keys = [&mut part.keys, &mut sorted.keys].map(std::mem::take);
             background::spawn("free", move || drop((results, keys)));
-            let newest = persist("storing a checkpoint", || self.archive.newest_manifest()).await?;
+            let newest =
+                persist("storing a checkpoint", || self.checkpoint_store.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
             drop(hurry_on_drop.replace(hurry_if_dropped));
             let _ = to_ingest.send(Uploaded { part, sorted, stamp, gap, hurry });
@@ -202,7 +215,7 @@ impl Uploader {
     }
 
     /// Returns once the part's checkpoint is complete. A replica that did not upload still compares
-    /// its part with the archive's first, so rows that diverged never reach its disk.
+    /// its part with the checkpoint store's first, so rows that diverged never reach its disk.
     async fn complete(
         &mut self,
         part: &Part,
@@ -220,11 +233,11 @@ impl Uploader {
         let rows = sorted.delta.len() + results;
         let turn = TURN + TURN_PER_ROW.mul_f64(rows as f64) + UPLOADING.time(gap, rows);
         self.hears_of_completion(part.epoch, turn * place).await;
-        persist(STEP, || self.archive.check_not_halted()).await?;
-        let archive = self.archive.paced(UPLOADING.pace(gap, rows, hurry));
+        persist(STEP, || self.checkpoint_store.check_not_halted()).await?;
+        let checkpoint_store = self.checkpoint_store.paced(UPLOADING.pace(gap, rows, hurry));
         let (shard, mut poll) = (self.node.shard, FIRST_POLL);
         // Uploading again moves no rows, and writes the manifest if its finder died first.
-        while !persist(STEP, || archive.upload_part(shard, &sorted)).await?
+        while !persist(STEP, || checkpoint_store.upload_part(shard, &sorted)).await?
             && !self.hears_of_completion(part.epoch, poll).await
         {
             poll = SLOWEST_POLL.min(poll * 2);
@@ -233,13 +246,13 @@ impl Uploader {
     }
 
     /// How many live replicas go first. They take turns at it, so that most parts are uploaded
-    /// once. Events wait for an era's last part, so for that they race.
+    /// once. Events wait for a configuration's last part, so for that they race.
     fn place(&self, part: &Part) -> u32 {
         let shuffle = xxh3_64(&part.epoch.0.to_le_bytes()) >> 1;
         let rank = |replica: u8| (shuffle + u64::from(replica)) % u64::from(self.replicas);
         let live = (0..self.replicas).filter(|replica| !part.silent_replicas.contains(replica));
         let earlier = live.filter(|&replica| rank(replica) < rank(self.node.replica));
-        if part.ends_era { 0 } else { earlier.count() as u32 }
+        if part.ends_configuration { 0 } else { earlier.count() as u32 }
     }
 
     async fn hears_of_completion(&mut self, epoch: Epoch, within: Duration) -> bool {
@@ -278,20 +291,20 @@ async fn ingest_all(
     Ok(())
 }
 
-/// Puts a complete checkpoint's rows into the store. `left` names the tables that are still to do,
-/// so that retries on a full disk don't fill it further.
+/// Puts a complete checkpoint's rows into the state store. `left` names the tables that are still
+/// to do, so that retries on a full disk don't fill it further.
 fn ingest(
     writer: &Writer,
     part: &SortedPart,
     stamp: Stamp,
     time: LedgerTime,
     left: &Mutex<Vec<TableId>>,
-) -> Result<(), StoreError> {
-    let (store, delta) = (writer.store(), &part.delta);
+) -> Result<(), StateStoreError> {
+    let (state_store, delta) = (writer.store(), &part.delta);
     writer.check_follows(part.previous)?;
     writer.begin(stamp)?;
     let tables = left.lock().clone();
-    let threads = tables.len().min(store.resources().cores / 4);
+    let threads = tables.len().min(state_store.resources().cores / 4);
     background::share(threads, tables, |table| {
         writer.change(table, || delta.rows_of(table))?;
         left.lock().retain(|&other| other != table);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ledgerline_checkpoints::ArchiveError;
-use ledgerline_state::StoreError;
+use ledgerline_checkpoints::CheckpointStoreError;
+use ledgerline_state::StateStoreError;
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
@@ -11,17 +11,17 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Failure {
     #[error(transparent)]
-    Archive(#[from] ArchiveError),
+    CheckpointStore(#[from] CheckpointStoreError),
     #[error(transparent)]
-    Store(#[from] StoreError),
+    StateStore(#[from] StateStoreError),
 }
 
 impl Failure {
     /// The error within, so that a caller can tell its kind.
     pub fn into_cause(self) -> anyhow::Error {
         match self {
-            Failure::Archive(error) => error.into(),
-            Failure::Store(error) => error.into(),
+            Failure::CheckpointStore(error) => error.into(),
+            Failure::StateStore(error) => error.into(),
         }
     }
 }
@@ -40,8 +40,8 @@ impl Backoff {
     /// How long to wait before the next try, or the failure itself if waiting does not cure it.
     pub fn after(&mut self, failure: impl Into<Failure>) -> Result<Duration, Failure> {
         match failure.into() {
-            failure @ (Failure::Archive(ArchiveError::Unavailable { .. })
-            | Failure::Store(StoreError::Disk { .. })) => Ok(self.next_wait(&failure)),
+            failure @ (Failure::CheckpointStore(CheckpointStoreError::Unavailable { .. })
+            | Failure::StateStore(StateStoreError::Disk { .. })) => Ok(self.next_wait(&failure)),
             failure => Err(failure),
         }
     }

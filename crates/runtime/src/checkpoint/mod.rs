@@ -1,20 +1,20 @@
-//! Checkpoints on their way between the engine, the archive and the local store.
+//! Checkpoints on their way between the engine, the checkpoint store and the state store.
 //!
-//! A node starts with [`restore`], which brings the store to the newest complete checkpoint from
-//! wherever it is. From then on a [`Checkpointer`] takes each part that the engine hands over:
+//! A node starts with [`restore`], which brings the state store to the newest complete checkpoint
+//! from wherever it is. From then on a [`Checkpointer`] takes each part that the engine hands over:
 //!
 //! ```text
-//! sort -> upload, or compare with a sibling's -> wait until complete -> ingest -> tidy the archive
+//! sort -> upload, or compare with a sibling's -> wait until complete -> ingest -> compact, collect
 //! ```
 //!
-//! An outage of the archive or a full disk delays a step and fails nothing. The engine meanwhile
-//! keeps the rows, and holds back new events when they reach its bound.
+//! An outage of the checkpoint store or a full disk delays a step and fails nothing. The engine
+//! meanwhile keeps the rows, and holds back new events when they reach its bound.
 
 mod checkpointer;
+mod compaction;
 mod failure;
 mod restore;
-mod tidy;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};
+pub use self::compaction::Retire;
 pub use self::restore::{restore, restore_keys};
-pub use self::tidy::Retire;

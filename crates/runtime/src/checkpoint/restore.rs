@@ -1,13 +1,15 @@
-//! Bringing the store to the newest complete checkpoint: one path for a restart, an old, empty or
-//! half-written disk, and a jump.
+//! Bringing the state store to the newest complete checkpoint: one path for a restart, an old,
+//! empty or half-written disk, and a state sync.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use ledgerline_checkpoints::{Archive, ArchiveError, Manifest, Piece, put_row, rows_in};
+use ledgerline_checkpoints::{
+    CheckpointStore, CheckpointStoreError, Manifest, Piece, put_row, rows_in,
+};
 use ledgerline_engine::{Checkpoint, Layout, RestoredKeys, ShardId};
-use ledgerline_state::{Store, StoreError, Writer};
+use ledgerline_state::{StateStore, StateStoreError, Writer};
 use ledgerline_support::background;
 use tokio_util::sync::CancellationToken;
 
@@ -15,36 +17,40 @@ use super::failure::{Backoff, Failure, persist};
 
 const STEP: &str = "restoring the tables";
 /// After a round this long the ledger may be several checkpoints further, and taking those from
-/// the archive is far cheaper than replaying them.
+/// the checkpoint store is far cheaper than replaying them.
 const LONG_ROUND: Duration = Duration::from_secs(5);
-/// Collection explains a missing file only while the archive changes.
+/// Collection explains a missing file only while the checkpoint store changes.
 const TRIES_WITH_FILES_MISSING: u32 = 4;
 /// About what one thread holds while it downloads a piece and writes its file.
 const THREAD_BYTES: u64 = 32 << 20;
-/// Together they get one in this many parts of the store's memory, which its cache may fill already.
+/// Together they get one in this many parts of the state store's memory, which its cache may fill
+/// already.
 const MEMORY_PARTS: u64 = 4;
 /// Changes up to this size pass through memory, which keeps the cache warm.
 const SMALL_PIECE_BYTES: u64 = 16 << 20;
 
-/// Brings the store to the newest complete checkpoint, reading only what it lacks, and returns that
-/// checkpoint. Any earlier [`Checkpointer`](super::Checkpointer) loses its right to write.
-/// It is `None` if that checkpoint is not of `era`, as the node may then need another store.
+/// Brings the state store to the newest complete checkpoint, reading only what it lacks, and
+/// returns that checkpoint. Any earlier [`Checkpointer`](super::Checkpointer) loses its right to
+/// write. It is `None` if that checkpoint is not of `configuration`, as the node may then need
+/// another state store.
 ///
 /// It waits out outages and a full disk, and may be cancelled or killed at any moment.
 pub async fn restore(
-    store: &Arc<Store>,
-    archive: &Archive,
-    era: u32,
+    state_store: &Arc<StateStore>,
+    checkpoint_store: &CheckpointStore,
+    configuration: u32,
 ) -> anyhow::Result<Option<Checkpoint>> {
     let writer = background::run("restore", {
-        let store = store.clone();
-        move || store.writer()
+        let state_store = state_store.clone();
+        move || state_store.writer()
     });
     let writer = writer.await;
     let mut last_round = Duration::MAX;
     loop {
-        let (from, start) = (store.epoch(), Instant::now());
-        let reached = reach_newest(&writer, archive, era).await.map_err(Failure::into_cause);
+        let (from, start) = (state_store.epoch(), Instant::now());
+        let reached = reach_newest(&writer, checkpoint_store, configuration)
+            .await
+            .map_err(Failure::into_cause);
         let Some(reached) = reached.context("cannot restore the tables")? else { return Ok(None) };
         let round = start.elapsed();
         if from != Some(reached.epoch()) {
@@ -60,16 +66,16 @@ pub async fn restore(
 /// The keys that `shard`'s lanes remember at `checkpoint`. It is `None` if some were collected
 /// because newer checkpoints have replaced that one. It waits out outages.
 pub async fn restore_keys(
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     checkpoint: &Checkpoint,
     layout: &Layout,
     shard: ShardId,
 ) -> anyhow::Result<Option<RestoredKeys>> {
     const STEP: &str = "restoring the keys of posted requests";
     let restore = async {
-        match persist(STEP, || archive.keys_at(checkpoint, layout, shard)).await {
-            Err(missing @ Failure::Archive(ArchiveError::Missing { .. })) => {
-                let kept = persist(STEP, || archive.checkpoints()).await?;
+        match persist(STEP, || checkpoint_store.keys_at(checkpoint, layout, shard)).await {
+            Err(missing @ Failure::CheckpointStore(CheckpointStoreError::Missing { .. })) => {
+                let kept = persist(STEP, || checkpoint_store.checkpoints()).await?;
                 if kept.contains(&checkpoint.epoch) { Err(missing) } else { Ok(None) }
             }
             outcome => outcome.map(Some),
@@ -80,19 +86,19 @@ pub async fn restore_keys(
 
 async fn reach_newest(
     writer: &Writer,
-    archive: &Archive,
-    era: u32,
+    checkpoint_store: &CheckpointStore,
+    configuration: u32,
 ) -> Result<Option<Manifest>, Failure> {
-    persist(STEP, || archive.check_not_halted()).await?;
+    persist(STEP, || checkpoint_store.check_not_halted()).await?;
     let (mut backoff, mut failed_at, mut tries) = (Backoff::new(STEP), None, 0);
     loop {
-        let newest = persist(STEP, || archive.newest_manifest()).await?;
-        if newest.era != era {
+        let newest = persist(STEP, || checkpoint_store.newest_manifest()).await?;
+        if newest.configuration != configuration {
             return Ok(None);
         }
         tries = if failed_at == Some(newest.epoch()) { tries + 1 } else { 1 };
-        match reach(writer, archive, &newest).await {
-            Err(failure @ Failure::Archive(ArchiveError::Missing { .. }))
+        match reach(writer, checkpoint_store, &newest).await {
+            Err(failure @ Failure::CheckpointStore(CheckpointStoreError::Missing { .. }))
                 if tries < TRIES_WITH_FILES_MISSING =>
             {
                 failed_at = Some(newest.epoch());
@@ -103,30 +109,38 @@ async fn reach_newest(
     }
 }
 
-async fn reach(writer: &Writer, archive: &Archive, target: &Manifest) -> Result<(), Failure> {
-    let (store, epoch) = (writer.store(), target.epoch());
+async fn reach(
+    writer: &Writer,
+    checkpoint_store: &CheckpointStore,
+    target: &Manifest,
+) -> Result<(), Failure> {
+    let (state_store, epoch) = (writer.store(), target.epoch());
     let stamp = target.lineage.stamp(epoch);
-    let is_ancestor = store.newest() == stamp || target.lineage.includes(store.newest());
-    if store.epoch().is_some_and(|stored| stored > epoch || !is_ancestor) {
+    let is_ancestor =
+        state_store.newest() == stamp || target.lineage.includes(state_store.newest());
+    if state_store.epoch().is_some_and(|stored| stored > epoch || !is_ancestor) {
         tracing::warn!(
             %epoch,
-            "this disk is ahead of the archive, from an abandoned history or many hours old, and \
+            "this disk is ahead of the checkpoint store, from an abandoned history or many hours old, and \
              is restored from nothing"
         );
         persist(STEP, || write(writer, Writer::disown)).await?;
     }
     persist(STEP, || write(writer, move |writer| writer.begin(stamp))).await?;
-    if store.epoch() != Some(epoch) {
-        let plan = persist(STEP, || archive.plan(store.slots(), store.epoch(), target)).await?;
+    if state_store.epoch() != Some(epoch) {
+        let plan = persist(STEP, || {
+            checkpoint_store.plan(state_store.slots(), state_store.epoch(), target)
+        })
+        .await?;
         let cancelled = CancellationToken::new();
         let _cancel_on_drop = cancelled.clone().drop_guard();
-        let resources = store.resources();
+        let resources = state_store.resources();
         let threads =
             resources.cores.min((resources.memory_bytes / MEMORY_PARTS / THREAD_BYTES) as usize);
-        let (writer, archive) = (writer.clone(), archive.clone());
+        let (writer, checkpoint_store) = (writer.clone(), checkpoint_store.clone());
         let load_all = move || {
             let plan = plan;
-            let load = |piece| load_patiently(&writer, &archive, piece, &cancelled);
+            let load = |piece| load_patiently(&writer, &checkpoint_store, piece, &cancelled);
             background::share(threads.min(plan.pieces.len()), &plan.pieces, load)
         };
         background::run("restore", load_all).await?;
@@ -138,8 +152,8 @@ async fn reach(writer: &Writer, archive: &Archive, target: &Manifest) -> Result<
 
 async fn write(
     writer: &Writer,
-    write: impl FnOnce(&Writer) -> Result<(), StoreError> + Send + 'static,
-) -> Result<(), StoreError> {
+    write: impl FnOnce(&Writer) -> Result<(), StateStoreError> + Send + 'static,
+) -> Result<(), StateStoreError> {
     let writer = writer.clone();
     background::run("restore", move || write(&writer)).await
 }
@@ -147,22 +161,22 @@ async fn write(
 /// Each piece is retried on its own, so that an outage does not cost the pieces that are done.
 fn load_patiently(
     writer: &Writer,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     piece: &Piece,
     cancelled: &CancellationToken,
 ) -> Result<(), Failure> {
     let mut backoff = Backoff::new(STEP);
     while !cancelled.is_cancelled() {
-        match load(writer, archive, piece) {
+        match load(writer, checkpoint_store, piece) {
             Ok(()) => return Ok(()),
             Err(failure) => std::thread::sleep(backoff.after(failure)?),
         }
     }
-    Err(StoreError::Superseded.into())
+    Err(StateStoreError::Superseded.into())
 }
 
-fn load(writer: &Writer, archive: &Archive, piece: &Piece) -> Result<(), Failure> {
-    let mut rows = archive.read(piece);
+fn load(writer: &Writer, checkpoint_store: &CheckpointStore, piece: &Piece) -> Result<(), Failure> {
+    let mut rows = checkpoint_store.read(piece);
     if !piece.replaces && piece.bytes <= SMALL_PIECE_BYTES {
         let mut changes = Vec::new();
         while let Some((key, value)) = rows.next_row()? {

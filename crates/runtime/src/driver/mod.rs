@@ -13,14 +13,14 @@ use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Select, TryRecvError};
 use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop};
 use ledgerline_mesh::Mesh;
-use ledgerline_state::Store;
+use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use tokio::sync::oneshot;
 
 use self::pool::Pool;
 use crate::MemoryGauge;
 use crate::checkpoint::Checkpointer;
-use crate::desk::Desk;
+use crate::gateway::Gateway;
 use crate::log::Log;
 use crate::poison::Sentry;
 
@@ -33,7 +33,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
 /// Where a replica's outputs go.
 pub(crate) struct Shell {
-    pub desk: Arc<Desk>,
+    pub gateway: Arc<Gateway>,
     pub log: Arc<dyn Log>,
     /// `None` for an embedded ledger.
     pub mesh: Option<Arc<Mesh>>,
@@ -53,7 +53,7 @@ pub(crate) struct Workers {
 impl Workers {
     pub fn start(
         cores: usize,
-        store: Arc<Store>,
+        state_store: Arc<StateStore>,
         memory: MemoryGauge,
         sentry: Arc<Sentry>,
         inputs: &Inputs,
@@ -61,7 +61,7 @@ impl Workers {
         let guard = sentry.clone();
         let run = move |job: Job| Ok(guard.run(job).map(Input::Finished));
         let fetch = move |fetch: Fetch| {
-            let fetched = store.fetch(&fetch)?;
+            let fetched = state_store.fetch(&fetch)?;
             if fetched.bytes() >= LARGE_FETCH_BYTES {
                 memory.note_large_rows();
             }
@@ -82,7 +82,7 @@ pub(crate) enum Ending {
     /// Nobody is left to ask for its reports: the node is shutting down.
     Dismissed,
     /// It is too far behind, and must start again from the newest checkpoint.
-    Jump,
+    StateSync,
     /// It can't go on.
     Stop(Stop),
 }
@@ -145,7 +145,7 @@ impl Driver {
             }
             if !has_caught_up && self.replica.is_caught_up() {
                 has_caught_up = true;
-                self.shell.desk.note_caught_up();
+                self.shell.gateway.note_caught_up();
             }
             match self.questions.try_recv() {
                 Ok(asker) => drop(asker.send(self.replica.report())),
@@ -180,23 +180,23 @@ impl Shell {
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) => self.workers.other_jobs.run(job),
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),
-            Output::Replies(replies) => self.desk.tickets.deliver(replies),
-            Output::Posted(replies) => self.desk.posts.deliver(replies),
+            Output::Replies(replies) => self.gateway.tickets.deliver(replies),
+            Output::Posted(replies) => self.gateway.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),
             Output::Complete(epoch) => {
                 self.checkpointer.completed(epoch);
                 self.log.completed(epoch);
-                self.desk.note_complete(epoch);
+                self.gateway.note_complete(epoch);
             }
             Output::Done(mut trace) => {
-                self.desk.note_logged(trace.epoch);
+                self.gateway.note_logged(trace.epoch);
                 self.log.answered(std::mem::take(&mut trace.sources));
                 // Keys are clients' data, and stay out of the log.
-                self.desk.metrics.record_sample(std::mem::take(&mut trace.sample));
+                self.gateway.metrics.record_sample(std::mem::take(&mut trace.sample));
                 tracing::trace!(?trace);
-                self.desk.metrics.record_epoch(&trace);
+                self.gateway.metrics.record_epoch(&trace);
             }
-            Output::Jump => return ControlFlow::Break(Ending::Jump),
+            Output::StateSync => return ControlFlow::Break(Ending::StateSync),
             Output::Stop(stop) => return ControlFlow::Break(Ending::Stop(stop)),
         }
         ControlFlow::Continue(())

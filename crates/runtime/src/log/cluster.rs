@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, Config};
 use ledgerline_engine::{Checkpoint, Epoch, Input, LogCommand, Results, ShardId, SourceState};
@@ -55,11 +55,12 @@ impl ClusterLog {
         identity: &Identity,
         shard: ShardId,
         checkpoint: &Checkpoint,
-        archive: &Archive,
+        checkpoint_store: &CheckpointStore,
         inputs: &Inputs,
     ) -> Result<ClusterLog> {
         let mut tasks = Tasks::new();
-        let order = OrderLog::start(config, identity, shard, archive, inputs, &mut tasks).await?;
+        let order =
+            OrderLog::start(config, identity, shard, checkpoint_store, inputs, &mut tasks).await?;
         let kafka = config.kafka.clone().map(|config| {
             let kafka = Arc::new(Kafka {
                 started: OnceLock::new(),
@@ -68,7 +69,7 @@ impl ClusterLog {
                 inputs: inputs.clone(),
             });
             let (application, identity) = (application.clone(), identity.clone());
-            let (checkpoint, archive) = (checkpoint.clone(), archive.clone());
+            let (checkpoint, checkpoint_store) = (checkpoint.clone(), checkpoint_store.clone());
             let shard = (shard, order.caught_up());
             let (waiting, inputs) = (Arc::downgrade(&kafka), inputs.clone());
             tasks.spawn(async move {
@@ -78,7 +79,7 @@ impl ClusterLog {
                     &identity,
                     shard,
                     &checkpoint,
-                    &archive,
+                    &checkpoint_store,
                     &inputs,
                 )
                 .await?;

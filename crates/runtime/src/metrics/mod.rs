@@ -34,7 +34,7 @@ pub struct Metrics {
     tallies: Mutex<Tallies>,
     events: Counter,
     rejected_events: Counter,
-    jumps: Counter,
+    state_syncs: Counter,
     later_slices: Counter,
     unplanned_epochs: Counter,
     epoch_events: Histogram,
@@ -80,7 +80,7 @@ impl Metrics {
         register! {
             events: Counter::<u64>::default(), "Events of this shard's lanes that got a result";
             rejected_events: Counter::<u64>::default(), "Those of them that were rejected";
-            jumps: Counter::<u64>::default(), "Restarts from a checkpoint, for being too far behind";
+            state_syncs: Counter::<u64>::default(), "Restarts from a checkpoint, for being too far behind";
             later_slices: Counter::<u64>::default(),
                 "Times that this shard lent rows again within an epoch, which was too large for one slice";
             unplanned_epochs: Counter::<u64>::default(),
@@ -129,8 +129,8 @@ impl Metrics {
         self.request_seconds.get_or_create(&labels).observe(took.as_secs_f64());
     }
 
-    pub(crate) fn record_jump(&self) {
-        self.jumps.inc();
+    pub(crate) fn record_state_sync(&self) {
+        self.state_syncs.inc();
     }
 
     pub(crate) fn record_checkpoint(&self) {

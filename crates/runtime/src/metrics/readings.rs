@@ -41,25 +41,33 @@ fn add_state(status: &Status, registry: &mut Registry) {
         gauge("waiting_seconds", "How long the oldest of them is open", engine.waiting_ms / 1000);
         gauge("complete_epoch", "The newest complete checkpoint", engine.complete.0);
         gauge("checkpoint_age_seconds", "The time since the node learned of it", age_seconds);
-        gauge("stored_epoch", "The checkpoint that the local store holds", engine.stored.0);
-        gauge("holding", "Whether new events are held back", engine.holding.into());
+        gauge("stored_epoch", "The checkpoint that the state store holds", engine.stored.0);
+        gauge("backpressure", "Whether new events are held back", engine.backpressure.into());
         gauge("unsaved_bytes", "What is kept for want of a checkpoint", engine.unsaved_bytes);
         gauge("queued_events", "Events read but not yet ordered", engine.queued_events);
         gauge("remembered_keys", "Keys of posted requests in memory", engine.remembered_keys);
         gauge("unpublished_posted", "Posted events not yet in Kafka", engine.unpublished_posted);
     }
-    if let Some(store) = &status.store {
-        let tables = || store.tables.iter();
-        gauge("store_disk_bytes", "The tables on disk", tables().map(|it| it.disk_bytes).sum());
-        gauge("store_cache_bytes", "The read cache", tables().map(|it| it.cache_bytes).sum());
-        gauge("store_fetched_keys", "Keys fetched since the start", store.fetched_keys);
-        gauge("store_missed_keys", "Those of them that the cache lacked", store.missed_keys);
+    if let Some(state_store) = &status.state_store {
+        let tables = || state_store.tables.iter();
+        gauge(
+            "state_store_disk_bytes",
+            "The tables on disk",
+            tables().map(|it| it.disk_bytes).sum(),
+        );
+        gauge("state_store_cache_bytes", "The read cache", tables().map(|it| it.cache_bytes).sum());
+        gauge("state_store_fetched_keys", "Keys fetched since the start", state_store.fetched_keys);
+        gauge(
+            "state_store_missed_keys",
+            "Those of them that the cache lacked",
+            state_store.missed_keys,
+        );
     }
     if let Some(mesh) = &status.mesh {
         gauge("unreachable_peers", "Peers with no connection", mesh.unreachable.len() as u64);
         gauge("mesh_queued_bytes", "What waits to be sent to peers", mesh.queued_bytes);
-        gauge("mesh_kept_bytes", "Data kept in memory for peers", mesh.kept_bytes);
-        gauge("mesh_spilled_bytes", "Data kept on disk for peers", mesh.spilled_bytes);
+        gauge("mesh_kept_bytes", "Payloads kept in memory for peers", mesh.kept_bytes);
+        gauge("mesh_spilled_bytes", "Payloads kept on disk for peers", mesh.spilled_bytes);
     }
 }
 

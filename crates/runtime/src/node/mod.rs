@@ -2,11 +2,12 @@
 //!
 //! ```text
 //! listen -> check the identity -> restore -> drive a replica -> stop
-//!                   ^-------------- jump ------------------'
+//!                   ^----------- state sync ---------------'
 //! ```
 //!
-//! The identity is that of the newest checkpoint's era, so a jump is also how a node takes up its
-//! part in a new layout or version. One that has no part stands by, or retires if it had one.
+//! The identity is that of the newest checkpoint's configuration, so a state sync is also how a
+//! node takes up its part in a new layout or version. One that has no part stands by, or retires if
+//! it had one.
 
 mod start;
 mod warm_up;
@@ -17,47 +18,47 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{Archive, patiently};
+use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::{NodeId, Stop};
 use ledgerline_mesh as mesh;
-use ledgerline_state::{Resources, StoreError};
+use ledgerline_state::{Resources, StateStoreError};
 use ledgerline_support::Inputs;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use self::start::Role;
 use self::warm_up::warm_up_or_start_over;
-use crate::changes::Watch;
-use crate::desk::Desk;
 use crate::driver::Ending;
+use crate::gateway::Gateway;
+use crate::reconfiguration::Watch;
+use crate::state_stores::StateStores;
 use crate::status::Phase;
-use crate::stores::Stores;
 use crate::{MemoryGauge, checkpoint};
 
 /// Where an embedded ledger keeps its order log, within the node's folder.
 pub const ORDER_LOG_FOLDER: &str = "order-log";
-const KEPT_DATA_FOLDER: &str = "kept";
+const KEPT_PAYLOADS_FOLDER: &str = "kept";
 
 /// How long each step of a shutdown may take. Cutting one short loses nothing that had a result.
 const SHUTDOWN_STEP: Duration = Duration::from_secs(3);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 
-/// A node without its HTTP API. Clients reach it through its [`Desk`].
+/// A node without its HTTP API. Clients reach it through its [`Gateway`].
 pub struct Node {
     /// The newest version in this binary.
     application: Arc<Application>,
     config: Config,
     own: NodeConfig,
-    desk: Arc<Desk>,
+    gateway: Arc<Gateway>,
     memory: MemoryGauge,
 }
 
-/// What outlasts a jump.
+/// What outlasts a state sync.
 struct Ledger {
-    archive: Archive,
-    stores: Arc<Stores>,
+    checkpoint_store: CheckpointStore,
+    state_stores: Arc<StateStores>,
 }
 
 impl Node {
@@ -68,16 +69,16 @@ impl Node {
         let memory = MemoryGauge::new(config.memory_bytes());
         // The mesh starts only after a restore, which is late to learn of a mistake.
         own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
-        let desk = Arc::new(Desk::new(application.clone(), name, id));
-        Ok(Node { application, config, own, desk, memory })
+        let gateway = Arc::new(Gateway::new(application.clone(), name, id));
+        Ok(Node { application, config, own, gateway, memory })
     }
 
     /// Where clients' requests go.
-    pub fn desk(&self) -> Arc<Desk> {
-        self.desk.clone()
+    pub fn gateway(&self) -> Arc<Gateway> {
+        self.gateway.clone()
     }
 
-    /// The configuration, with this node's share of the memory filled in.
+    /// The configuration file's settings, with this node's share of the memory filled in.
     pub fn config(&self) -> &Config {
         &self.config
     }
@@ -102,7 +103,7 @@ impl Node {
             tracing::info!("shutting down");
             let _ = timeout(SHUTDOWN_STEP, drain()).await;
             stopping.cancel();
-            self.desk.close(Phase::Stopping);
+            self.gateway.close(Phase::Stopping);
             std::future::pending().await
         };
         tokio::select! {
@@ -120,48 +121,49 @@ impl Node {
             return Ok(());
         };
         let outcome = self.run_replicas(&ledger, stopping).await;
-        self.desk.close(Phase::Stopping);
-        self.desk.tickets.abandon_all();
-        self.desk.posts.abandon_all();
+        self.gateway.close(Phase::Stopping);
+        self.gateway.tickets.abandon_all();
+        self.gateway.posts.abandon_all();
         let _ = tokio::join!(
             timeout(SHUTDOWN_STEP, drain()),
-            timeout(SHUTDOWN_STEP, ledger.stores.close()),
-            timeout(SHUTDOWN_STEP, ledger.archive.save_marks()),
+            timeout(SHUTDOWN_STEP, ledger.state_stores.close()),
+            timeout(SHUTDOWN_STEP, ledger.checkpoint_store.save_marks()),
         );
         outcome
     }
 
     async fn open(&self) -> Result<Ledger> {
-        let archive = Archive::open(&self.config.store)?;
-        let first = patiently(|| archive.identity_in(0)).await?;
+        let checkpoint_store = CheckpointStore::open(&self.config.checkpoints)?;
+        let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
         let first_slots = first.slots_of(&self.own.name);
         // Once a change has been proposed, a file of another layout may just be old or early.
-        if first_slots.is_some() && !patiently(|| archive.has_proposals()).await? {
+        if first_slots.is_some() && !patiently(|| checkpoint_store.has_proposals()).await? {
             first.check_layout(&self.application, &self.config)?;
         }
         let resources = Resources {
-            memory_bytes: self.config.store_memory_bytes(),
+            memory_bytes: self.config.state_store_memory_bytes(),
             cores: self.config.cores(),
         };
         let (dir, application) = (self.own.dir.clone(), self.application.clone());
-        let stores = Stores::new(dir, first.ledger, first_slots, application, resources);
-        self.memory.govern(&stores);
-        Ok(Ledger { archive, stores })
+        let state_stores = StateStores::new(dir, first.ledger, first_slots, application, resources);
+        self.memory.govern(&state_stores);
+        Ok(Ledger { checkpoint_store, state_stores })
     }
 
     async fn run_replicas(&self, ledger: &Ledger, stopping: &CancellationToken) -> Result<()> {
-        // The era and the part that this process had last.
+        // The configuration and the part that this process had last.
         let mut before: Option<(u32, Option<NodeId>)> = None;
         let mut is_mending = false;
         loop {
-            let find = patiently(|| ledger.archive.current_identity());
+            let find = patiently(|| ledger.checkpoint_store.current_identity());
             let Some(identity) = stopping.run_until_cancelled(find).await.transpose()? else {
                 return Ok(());
             };
-            let (era, id) = (identity.era.number, identity.era.id_of(&self.own.name));
-            let before = before.replace((era, id));
-            self.note_era(&identity, before);
+            let (configuration, id) =
+                (identity.configuration.number, identity.configuration.id_of(&self.own.name));
+            let before = before.replace((configuration, id));
+            self.note_configuration(&identity, before);
             match id {
                 Some(id) => {
                     let is_cold = before.is_none() || is_mending;
@@ -180,47 +182,49 @@ impl Node {
         }
     }
 
-    /// Closes a store that has jammed, so that the next replica starts as after a restart, and says
-    /// whether it did. A disk that still fails then is waited out, and so is a cluster's disk that is
-    /// full at the start. Other errors are passed on.
+    /// Closes a state store that has jammed, so that the next replica starts as after a restart,
+    /// and says whether it did. A disk that still fails then is waited out, and so is a cluster's
+    /// disk that is full at the start. Other errors are passed on.
     async fn mend(&self, ledger: &Ledger, outcome: Result<()>, is_mending: bool) -> Result<bool> {
         let Err(error) = outcome else { return Ok(false) };
         match error.downcast_ref() {
-            Some(StoreError::Jammed { .. }) => {}
-            Some(StoreError::Disk { .. }) if is_mending => {}
+            Some(StateStoreError::Jammed { .. }) => {}
+            Some(StateStoreError::Disk { .. }) if is_mending => {}
             Some(cause) if cause.is_full_disk() && self.config.is_cluster() => {}
             _ => return Err(error),
         }
-        tracing::warn!("opening the store again: {error:#}");
-        self.desk.close(Phase::Restoring);
+        tracing::warn!("opening the state store again: {error:#}");
+        self.gateway.close(Phase::Restoring);
         // Reads that were queued in an embedded ledger's replica went with it.
-        self.desk.tickets.abandon_all();
-        tokio::join!(ledger.stores.clone().close(), sleep(REOPEN_AFTER));
+        self.gateway.tickets.abandon_all();
+        tokio::join!(ledger.state_stores.clone().close(), sleep(REOPEN_AFTER));
         Ok(true)
     }
 
-    fn note_era(&self, identity: &Identity, before: Option<(u32, Option<NodeId>)>) {
-        let era = &identity.era;
-        if before.is_some_and(|(number, _)| number == era.number) {
-            return self.desk.metrics.record_jump();
+    fn note_configuration(&self, identity: &Identity, before: Option<(u32, Option<NodeId>)>) {
+        let configuration = &identity.configuration;
+        if before.is_some_and(|(number, _)| number == configuration.number) {
+            return self.gateway.metrics.record_state_sync();
         }
-        if before.is_some_and(|(_, id)| id != era.id_of(&self.own.name)) {
+        if before.is_some_and(|(_, id)| id != configuration.id_of(&self.own.name)) {
             // Their replies would go to whoever has this node's old id now.
-            self.desk.tickets.abandon_all();
+            self.gateway.tickets.abandon_all();
         }
-        if era.number > 0 {
+        if configuration.number > 0 {
             let (shards, replicas) = (identity.layout.shards, identity.layout.replicas);
             tracing::info!(
-                era = era.number,
+                configuration = configuration.number,
                 shards,
                 replicas,
-                era.version,
+                configuration.version,
                 "the ledger has changed"
             );
         }
-        if before.is_none() && !era.with_members(&self.config).has_members_of(era) {
+        if before.is_none()
+            && !configuration.with_members(&self.config).has_members_of(configuration)
+        {
             tracing::warn!(
-                "the configuration lists other nodes than the ledger has; following the ledger"
+                "the configuration file lists other nodes than the ledger has; following the ledger"
             );
         }
     }
@@ -228,11 +232,12 @@ impl Node {
     async fn stand_by(&self, ledger: &Ledger, identity: &Identity) {
         let name = &self.own.name;
         tracing::info!("the ledger has no node `{name}`; standing by until `layout apply` adds it");
-        self.desk.close(Phase::Standby);
-        self.watch(ledger, identity, None).until_era_ends().await;
+        self.gateway.close(Phase::Standby);
+        self.watch(ledger, identity, None).until_configuration_ends().await;
     }
 
-    /// Runs one replica, until it jumps, its era ends or the node is stopping.
+    /// Runs one replica, until it needs a state sync, its configuration ends or the node is
+    /// stopping.
     async fn take_part(
         &self,
         ledger: &Ledger,
@@ -243,37 +248,37 @@ impl Node {
     ) -> Result<()> {
         let start = async {
             let application = identity.version_in(&self.application)?;
-            self.desk.close(Phase::Restoring);
+            self.gateway.close(Phase::Restoring);
             if is_cold {
                 warm_up_or_start_over(ledger, &self.config, identity, id).await?;
             }
-            let store = ledger.stores.of(identity, id.shard).await?;
-            let role = Role { identity, id, application, store };
-            self.start_replica(&role, &ledger.archive).await
+            let state_store = ledger.state_stores.of(identity, id.shard).await?;
+            let role = Role { identity, id, application, state_store };
+            self.start_replica(&role, &ledger.checkpoint_store).await
         };
         let started = stopping.run_until_cancelled(start).await.transpose()?;
         let Some((driver, inputs, sentry)) = started.flatten() else { return Ok(()) };
         let (mut driving, watch) = (pin!(driver.run()), self.watch(ledger, identity, Some(inputs)));
         let outdated = async {
             tokio::select! {
-                () = watch.until_era_ends() => {}
-                () = self.desk.quarantine.until_outdated(&sentry) => {}
+                () = watch.until_configuration_ends() => {}
+                () = self.gateway.quarantine.until_outdated(&sentry) => {}
             }
         };
         let ending = tokio::select! {
             ending = &mut driving => ending,
             () = outdated => {
-                self.desk.close(Phase::Restoring);
+                self.gateway.close(Phase::Restoring);
                 driving.await
             }
         };
-        self.desk.close(Phase::Restoring);
+        self.gateway.close(Phase::Restoring);
         match ending? {
             Ending::Dismissed => {}
-            Ending::Jump => tracing::info!("jumping to the newest checkpoint"),
+            Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
             Ending::Stop(stop) => {
                 if let Stop::Diverged(_) = stop {
-                    checkpoint::halt(&ledger.archive, &stop.to_string()).await;
+                    checkpoint::halt(&ledger.checkpoint_store, &stop.to_string()).await;
                 }
                 return Err(stop.into());
             }
@@ -283,11 +288,20 @@ impl Node {
 
     fn watch<'a>(
         &'a self,
-        Ledger { archive, stores }: &'a Ledger,
+        Ledger { checkpoint_store, state_stores }: &'a Ledger,
         identity: &'a Identity,
         inputs: Option<Inputs>,
     ) -> Watch<'a> {
-        let Node { application, config, desk, own, .. } = self;
-        Watch { name: &own.name, config, application, identity, archive, stores, desk, inputs }
+        let Node { application, config, gateway, own, .. } = self;
+        Watch {
+            name: &own.name,
+            config,
+            application,
+            identity,
+            checkpoint_store,
+            state_stores,
+            gateway,
+            inputs,
+        }
     }
 }

@@ -1,4 +1,5 @@
-//! Connecting a new replica to its log, mesh, checkpointer and workers. They last until it jumps.
+//! Connecting a new replica to its log, mesh, checkpointer and workers. They last until its next
+//! state sync.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,19 +7,19 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
-use ledgerline_checkpoints::{Archive, Retention};
+use ledgerline_checkpoints::{CheckpointStore, Retention};
 use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Layout, NodeId, Partition, Replica, Setup};
 use ledgerline_mesh::Mesh;
-use ledgerline_state::Store;
+use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use tokio::task::spawn_blocking;
 
-use super::{KEPT_DATA_FOLDER, Node, ORDER_LOG_FOLDER};
+use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
 use crate::checkpoint::{self, Checkpointer};
-use crate::desk::Running;
 use crate::driver::{Driver, Shell, Workers};
+use crate::gateway::Running;
 use crate::log::Log;
 use crate::log::cluster::ClusterLog;
 use crate::log::embedded::EmbeddedLog;
@@ -28,49 +29,56 @@ use crate::spill::spill_into;
 /// How many requests for a report may wait for the engine's thread.
 const MAX_QUESTIONS: usize = 256;
 
-/// This node's part in one era.
+/// This node's part in one configuration.
 pub(super) struct Role<'a> {
     pub identity: &'a Identity,
     pub id: NodeId,
-    /// The era's version.
+    /// The configuration's version.
     pub application: &'a Arc<Application>,
-    pub store: Arc<Store>,
+    pub state_store: Arc<StateStore>,
 }
 
 impl Node {
-    /// Restores the store, and connects a new replica to everything around it. `None` if the era
-    /// has ended meanwhile, or the checkpoint is no longer kept.
+    /// Restores the state store, and connects a new replica to everything around it. `None` if the
+    /// configuration has ended meanwhile, or the checkpoint is no longer kept.
     pub(super) async fn start_replica(
         &self,
         role: &Role<'_>,
-        archive: &Archive,
+        checkpoint_store: &CheckpointStore,
     ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
-        let Role { identity, id: node, application, ref store } = *role;
-        let era = identity.era.number;
-        let Some(checkpoint) = checkpoint::restore(store, archive, era).await? else {
+        let Role { identity, id: node, application, ref state_store } = *role;
+        let configuration = identity.configuration.number;
+        let Some(checkpoint) =
+            checkpoint::restore(state_store, checkpoint_store, configuration).await?
+        else {
             return Ok(None);
         };
-        let keys = checkpoint::restore_keys(archive, &checkpoint, &identity.layout, node.shard);
+        let keys =
+            checkpoint::restore_keys(checkpoint_store, &checkpoint, &identity.layout, node.shard);
         let Some(keys) = keys.await? else { return Ok(None) };
-        self.desk.note_complete(checkpoint.epoch);
+        self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
-        let tenure =
-            Tenure { ledger, era, application: application.clone(), archive: archive.clone() };
+        let tenure = Tenure {
+            ledger,
+            configuration,
+            application: application.clone(),
+            checkpoint_store: checkpoint_store.clone(),
+        };
         let own = (&*self.own.name, &*self.own.dir);
-        let sentry = self.desk.quarantine.sentry(own, tenure, checkpoint.epoch).await?;
+        let sentry = self.gateway.quarantine.sentry(own, tenure, checkpoint.epoch).await?;
 
         let (inputs, input_queue) = Inputs::new();
-        let log = self.start_log(role, archive, &checkpoint, &inputs).await?;
+        let log = self.start_log(role, checkpoint_store, &checkpoint, &inputs).await?;
         let mesh = self.start_mesh(role, sentry.cases, &inputs)?;
         let shell = Shell {
-            desk: self.desk.clone(),
+            gateway: self.gateway.clone(),
             log: log.clone(),
             mesh: mesh.clone(),
             memory: self.memory(),
-            checkpointer: start_checkpointer(role, archive, &log, &inputs),
+            checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),
-                store.clone(),
+                state_store.clone(),
                 self.memory(),
                 sentry.clone(),
                 &inputs,
@@ -79,24 +87,24 @@ impl Node {
         let setup = Setup {
             application: application.clone(),
             ledger,
-            era,
+            configuration,
             layout: identity.layout.clone(),
             node,
             settings: self.config.settings(self.budget(role)),
             spill: spill_into(
-                self.own.dir.join(KEPT_DATA_FOLDER),
+                self.own.dir.join(KEPT_PAYLOADS_FOLDER),
                 self.budget(role).spill_bytes(),
                 self.memory(),
             ),
         };
         if !setup.settings.publishes {
-            release_posted_results(archive, &identity.layout);
+            release_posted_results(checkpoint_store, &identity.layout);
         }
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
-        let (store, own_inputs) = (store.clone(), inputs.clone());
+        let (state_store, own_inputs) = (state_store.clone(), inputs.clone());
         let members = identity.configure(&self.config).nodes;
-        self.desk.open(Running {
-            era,
+        self.gateway.open(Running {
+            configuration,
             node,
             members,
             application,
@@ -104,8 +112,8 @@ impl Node {
             questions,
             log,
             mesh,
-            store,
-            archive: archive.clone(),
+            state_store,
+            checkpoint_store: checkpoint_store.clone(),
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
         let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO);
@@ -119,7 +127,7 @@ impl Node {
     async fn start_log(
         &self,
         role @ Role { identity, id, application, .. }: &Role<'_>,
-        archive: &Archive,
+        checkpoint_store: &CheckpointStore,
         checkpoint: &Checkpoint,
         inputs: &Inputs,
     ) -> Result<Arc<dyn Log>> {
@@ -132,7 +140,7 @@ impl Node {
                 identity,
                 shard,
                 checkpoint,
-                archive,
+                checkpoint_store,
                 inputs,
             );
             return Ok(Arc::new(log.await?));
@@ -144,7 +152,7 @@ impl Node {
     }
 
     fn start_mesh(&self, role: &Role, cases: usize, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
-        let folder = self.own.dir.join(KEPT_DATA_FOLDER);
+        let folder = self.own.dir.join(KEPT_PAYLOADS_FOLDER);
         let config = role.identity.configure(&self.config);
         let start =
             || Mesh::start(&config, (role.identity, cases), role.id, &folder, inputs.clone());
@@ -153,25 +161,25 @@ impl Node {
 }
 
 /// With no Kafka to wait for, results are kept only for as long as their requests' keys.
-fn release_posted_results(archive: &Archive, layout: &Layout) {
+fn release_posted_results(checkpoint_store: &CheckpointStore, layout: &Layout) {
     for stream in (0..).map(StreamId).take(layout.first_lanes.len()) {
         for lane in layout.all_lanes() {
-            archive.release_results(Partition::posted(stream, lane), u64::MAX);
+            checkpoint_store.release_results(Partition::posted(stream, lane), u64::MAX);
         }
     }
 }
 
 fn start_checkpointer(
     role: &Role,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
     log: &Arc<dyn Log>,
     inputs: &Inputs,
 ) -> Checkpointer {
     // The checkpointer's tasks end a moment after the replica, and the log must not linger.
     let log = Arc::downgrade(log);
     Checkpointer::start(checkpoint::Setup {
-        store: role.store.clone(),
-        archive: archive.clone(),
+        state_store: role.state_store.clone(),
+        checkpoint_store: checkpoint_store.clone(),
         layout: role.identity.layout.clone(),
         node: role.id,
         retention: Retention::default(),

@@ -1,14 +1,14 @@
-//! Restoring the store and letting its cache load, before a process runs its first replica.
+//! Restoring the state store and letting its cache load, before a process runs its first replica.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Epoch, NodeId};
-use ledgerline_state::Store;
+use ledgerline_state::StateStore;
 use tokio::time::{sleep, timeout};
 
 use super::Ledger;
@@ -18,7 +18,7 @@ use crate::status::Surveyor;
 const WARMING_PATIENCE: Duration = Duration::from_secs(8);
 /// A new ledger has no clients to keep waiting, and its first ones should find it at full speed.
 const FIRST_WARMING_PATIENCE: Duration = Duration::from_secs(40);
-const STORE_POLL: Duration = Duration::from_millis(10);
+const STATE_STORE_POLL: Duration = Duration::from_millis(10);
 /// While a sibling serves, nobody waits for this node. But the shard has no spare either.
 const PATIENCE_BESIDE_A_SIBLING: Duration = Duration::from_secs(90);
 const SIBLING_POLL: Duration = Duration::from_millis(250);
@@ -30,36 +30,36 @@ pub(super) async fn warm_up_or_start_over(
     identity: &Identity,
     id: NodeId,
 ) -> Result<()> {
-    let Ledger { archive, stores } = ledger;
-    let warm_up = async |store: &Arc<Store>| {
-        warm_small_tables(store, identity, archive).await?;
-        let rest = warm_beside_sibling(store, config, identity, id, archive);
+    let Ledger { checkpoint_store, state_stores } = ledger;
+    let warm_up = async |state_store: &Arc<StateStore>| {
+        warm_small_tables(state_store, identity, checkpoint_store).await?;
+        let rest = warm_beside_sibling(state_store, config, identity, id, checkpoint_store);
         timeout(PATIENCE_BESIDE_A_SIBLING, rest).await.unwrap_or(Ok(()))
     };
-    let store = stores.of(identity, id.shard).await?;
-    let warmed = warm_up(&store).await;
-    if !store.is_corrupt() || !identity.is_cluster() {
+    let state_store = state_stores.of(identity, id.shard).await?;
+    let warmed = warm_up(&state_store).await;
+    if !state_store.is_corrupt() || !identity.is_cluster() {
         return warmed;
     }
-    drop(store);
-    stores.clone().close().await;
-    warm_up(&stores.of(identity, id.shard).await?).await
+    drop(state_store);
+    state_stores.clone().close().await;
+    warm_up(&state_stores.of(identity, id.shard).await?).await
 }
 
 /// A replay on a cold cache reads rows from RocksDB one by one, and starves the scans that load
 /// them far more cheaply. The smallest tables are loaded first, so a short wait gains most.
 async fn warm_small_tables(
-    store: &Arc<Store>,
+    state_store: &Arc<StateStore>,
     identity: &Identity,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
-    checkpoint::restore(store, archive, identity.era.number).await?;
+    checkpoint::restore(state_store, checkpoint_store, identity.configuration.number).await?;
     let warm = async {
-        while store.is_worth_waiting_for() {
-            sleep(STORE_POLL).await;
+        while state_store.is_worth_waiting_for() {
+            sleep(STATE_STORE_POLL).await;
         }
     };
-    let is_new = store.epoch() == Some(Epoch(0));
+    let is_new = state_store.epoch() == Some(Epoch(0));
     let _ = timeout(if is_new { FIRST_WARMING_PATIENCE } else { WARMING_PATIENCE }, warm).await;
     Ok(())
 }
@@ -67,26 +67,28 @@ async fn warm_small_tables(
 /// A replica that lacks its filters is slow, and its peers give each of its copies a moment before
 /// they take its sibling's. So while a sibling serves, it stays out and follows the checkpoints.
 async fn warm_beside_sibling(
-    store: &Arc<Store>,
+    state_store: &Arc<StateStore>,
     config: &Config,
     identity: &Identity,
     id: NodeId,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
     let config = identity.configure(config);
     let siblings = config.members().filter(|(other, _)| other.shard == id.shard && *other != id);
     let siblings: Vec<_> = siblings.map(|(_, node)| node.clone()).collect();
     // This machine need not have the token that asking takes.
     let Ok(surveyor) = Surveyor::new(&config) else { return Ok(()) };
-    while store.report().warming {
+    while state_store.report().warming {
         let Ok(overview) = timeout(SIBLING_POLL * 2, surveyor.survey(&siblings)).await else {
             break;
         };
         let ready = overview.nodes.into_iter().filter(|node| node.ready);
         let engines = ready.filter_map(|node| node.status?.engine);
         let Some(complete) = engines.map(|engine| engine.complete).max() else { break };
-        if store.epoch() < Some(complete)
-            && checkpoint::restore(store, archive, identity.era.number).await?.is_none()
+        if state_store.epoch() < Some(complete)
+            && checkpoint::restore(state_store, checkpoint_store, identity.configuration.number)
+                .await?
+                .is_none()
         {
             break;
         }

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ledgerline_checkpoints::{Archive, ArchiveError, Case, Finding, patiently};
+use ledgerline_checkpoints::{Case, CheckpointStore, CheckpointStoreError, Finding, patiently};
 use ledgerline_engine::{CallId, Epoch, LaneId, Report, Ruling};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
@@ -157,13 +157,13 @@ impl Quarantine {
         tenure: Tenure,
         checkpoint: Epoch,
     ) -> Result<Arc<Sentry>> {
-        let (build, archive) = (build().await?, &tenure.archive);
+        let (build, checkpoint_store) = (build().await?, &tenure.checkpoint_store);
         if self.state.lock().build.is_none() {
-            patiently(|| archive.note_build(node, build, checkpoint)).await?;
+            patiently(|| checkpoint_store.note_build(node, build, checkpoint)).await?;
         }
-        patiently(|| self.read_cases(archive)).await?;
+        patiently(|| self.read_cases(checkpoint_store)).await?;
         let state = &mut *self.state.lock();
-        let scope = (tenure.ledger, tenure.era, build);
+        let scope = (tenure.ledger, tenure.configuration, build);
         let is_open = |suspect: &Suspect| {
             suspect.scope == scope
                 && suspect.call().epoch > checkpoint
@@ -194,24 +194,27 @@ impl Quarantine {
         };
         tokio::select! {
             () = watchdog => tracing::info!("replaying from the last checkpoint, for a poison event"),
-            never = self.follow_cases(sentry.archive()) => match never {},
+            never = self.follow_cases(sentry.checkpoint_store()) => match never {},
         }
     }
 
-    async fn follow_cases(&self, archive: &Archive) -> Infallible {
+    async fn follow_cases(&self, checkpoint_store: &CheckpointStore) -> Infallible {
         loop {
             let is_open = self.state.lock().open_case().is_some();
             let _ =
                 timeout(if is_open { OPEN_POLL } else { IDLE_POLL }, self.prompt.notified()).await;
-            if let Err(error) = self.read_cases(archive).await {
+            if let Err(error) = self.read_cases(checkpoint_store).await {
                 tracing::debug!(%error, "cannot look for verdicts on poison events");
             }
         }
     }
 
-    async fn read_cases(&self, archive: &Archive) -> Result<(), ArchiveError> {
+    async fn read_cases(
+        &self,
+        checkpoint_store: &CheckpointStore,
+    ) -> Result<(), CheckpointStoreError> {
         let known = self.state.lock().cases.clone();
-        let cases = archive.cases(&known).await?;
+        let cases = checkpoint_store.cases(&known).await?;
         self.state.lock().cases = cases;
         Ok(())
     }

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use anyhow::Result;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{self as archive, Archive};
+use ledgerline_checkpoints::{self as checkpoint_store, CheckpointStore};
 use ledgerline_engine::{Call, CallId, Finished, Guard, Job, Report, Ruling};
 use parking_lot::Mutex;
 
@@ -23,9 +23,9 @@ use super::{PATIENCE_TICKS, Quarantine, TICK};
 /// What a replica runs, and where its cases are.
 pub struct Tenure {
     pub ledger: u64,
-    pub era: u32,
+    pub configuration: u32,
     pub application: Arc<Application>,
-    pub archive: Archive,
+    pub checkpoint_store: CheckpointStore,
 }
 
 pub struct Sentry {
@@ -134,8 +134,8 @@ impl Sentry {
         self.quarantine.state.lock().before.extend(report);
     }
 
-    pub(super) fn archive(&self) -> &Archive {
-        &self.tenure.archive
+    pub(super) fn checkpoint_store(&self) -> &CheckpointStore {
+        &self.tenure.checkpoint_store
     }
 
     /// Whether there is a new case, or a call that this replica holds may go on.
@@ -187,11 +187,11 @@ impl Sentry {
     fn note_finished(&self, call: CallId) -> bool {
         tracing::info!("the application has returned from event {call} after all");
         let note = async || {
-            self.archive().note_finished(call).await?;
-            self.archive().cases(&[]).await
+            self.checkpoint_store().note_finished(call).await?;
+            self.checkpoint_store().cases(&[]).await
         };
         loop {
-            match archive::block_on(note()) {
+            match checkpoint_store::block_on(note()) {
                 Ok(cases) => return cases.len() != self.cases,
                 Err(error) => tracing::warn!("event {call} waits until that is recorded: {error}"),
             }

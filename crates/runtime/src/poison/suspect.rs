@@ -4,12 +4,13 @@ use std::borrow::Cow;
 use std::fmt;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{Declaration, Effects, Payload, StreamId};
+use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId};
 use ledgerline_checkpoints::{Case, Finding};
 use ledgerline_engine::{Call, CallId, CallKind, Epoch, Partition};
 use serde::{Deserialize, Serialize};
 
-/// The ledger, era and build under which a call was made. A suspicion holds for no others.
+/// The ledger, configuration and build under which a call was made. A suspicion holds for no
+/// others.
 pub(super) type Scope = (u64, u32, u64);
 
 const FIELDS: usize = 6;
@@ -157,7 +158,11 @@ impl Exhibit {
         let Exhibit { stream, event, rows, .. } = self;
         match self.kind {
             CallKind::Declare { .. } => {
-                application.declare(*stream, Payload::Value(event), &mut Declaration::default());
+                application.declare(
+                    *stream,
+                    EventPayload::Value(event),
+                    &mut Declaration::default(),
+                );
             }
             CallKind::Apply => {
                 let row = |key: usize| rows[key].as_deref();

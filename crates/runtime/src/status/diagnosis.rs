@@ -25,7 +25,7 @@ pub fn stall(report: &Report) -> Option<String> {
 fn cure(wait: Wait) -> &'static str {
     match wait {
         Wait::Batch(_) => "check the log servers of that lane, and their disks",
-        Wait::Data(..) => "see that one of that shard's nodes runs, and what it waits for",
+        Wait::Payload(..) => "see that one of that shard's nodes runs, and what it waits for",
         Wait::Ingestion | Wait::Rows => "check this node's disk, and its log",
     }
 }
@@ -41,18 +41,18 @@ pub(super) fn findings(nodes: &[NodeOverview]) -> Vec<String> {
         let (shard, names) = (nodes[0].shard, names.join(" or "));
         format!("No node of shard {shard} answers, and the ledger needs one: start {names}.")
     });
-    causes.chain(archive_outage(nodes)).chain(merged_remarks(nodes)).collect()
+    causes.chain(checkpoint_store_outage(nodes)).chain(merged_remarks(nodes)).collect()
 }
 
 /// Each node words the same outage a little differently, so one speaks for all.
-fn archive_outage(nodes: &[NodeOverview]) -> Option<String> {
+fn checkpoint_store_outage(nodes: &[NodeOverview]) -> Option<String> {
     let failing = nodes
         .iter()
-        .filter_map(|it| Some((&*it.name, it.status.as_ref()?.archive_error.as_ref()?)));
+        .filter_map(|it| Some((&*it.name, it.status.as_ref()?.checkpoint_store_error.as_ref()?)));
     let (names, errors): (Vec<_>, Vec<_>) = failing.unzip();
     let error = errors.first()?;
     Some(format!(
-        "{}: cannot use the archive. Without checkpoints, events go on only until memory is full: \
+        "{}: cannot use the checkpoint store. Without checkpoints, events go on only until memory is full: \
          {error}",
         listed(&names)
     ))
@@ -85,13 +85,13 @@ fn remarks(node: &NodeOverview) -> Vec<String> {
     remarks.extend(status.problems.iter().cloned());
     remarks.extend(status.alerts.iter().map(|alert| alert.message.clone()));
     if let Some(Preparation { stage, .. }) = &status.preparation {
-        remarks.push(format!("a change of the layout or version is proposed: {stage}"));
+        remarks.push(format!("a reconfiguration is proposed: {stage}"));
     }
-    if status.engine.as_ref().is_some_and(|engine| engine.holding) {
+    if status.engine.as_ref().is_some_and(|engine| engine.backpressure) {
         let age_seconds = status.activity.checkpoint_age_ms / 1000;
         remarks.push(format!(
             "holds new events back until a checkpoint is complete or results are published. The \
-             last checkpoint was {age_seconds} s ago; if that grows, check the object store, and \
+             last checkpoint was {age_seconds} s ago; if that grows, check the checkpoint store, and \
              otherwise the brokers of the results topics"
         ));
     }

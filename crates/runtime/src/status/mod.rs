@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ledgerline_api::Application;
 use ledgerline_engine::{Epoch, NodeId, Report};
 use ledgerline_mesh::MeshReport;
-use ledgerline_state::StoreReport;
+use ledgerline_state::StateStoreReport;
 use ledgerline_support::{Alert, HeldResults, SourceLag};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -25,7 +25,7 @@ pub use self::overview::{NodeOverview, Overview, Surveyor};
 /// One node's state at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Status {
-    /// The node's name in the configuration.
+    /// The node's name in the configuration file.
     pub name: String,
     /// The shard that it holds.
     pub shard: u16,
@@ -37,9 +37,10 @@ pub struct Status {
     pub versions: Vec<u32>,
     /// The version that its replica runs, while there is one.
     pub version: Option<u32>,
-    /// That replica's era, which rises with each change of the layout or the version.
-    pub era: Option<u32>,
-    /// How far it is with a proposed era that has a part for it.
+    /// That replica's configuration, which rises with each reconfiguration.
+    #[serde(rename = "era")]
+    pub configuration: Option<u32>,
+    /// How far it is with a proposed configuration that has a part for it.
     #[schema(value_type = Option<Object>)]
     pub preparation: Option<Preparation>,
     /// What it is doing.
@@ -62,14 +63,17 @@ pub struct Status {
     /// The results partitions that wait for `results release`.
     #[serde(default)]
     pub held_results: Vec<HeldResults>,
-    /// Why its last look at the archive failed. It stays ready, as events do not wait for that.
-    pub archive_error: Option<String>,
+    /// Why its last look at the checkpoint store failed. It stays ready, as events do not wait for
+    /// that.
+    #[serde(rename = "archive_error")]
+    pub checkpoint_store_error: Option<String>,
     /// The replica's progress, while there is one.
     #[schema(value_type = Option<Object>)]
     pub engine: Option<Report>,
     /// The local tables and their cache.
     #[schema(value_type = Option<Object>)]
-    pub store: Option<StoreReport>,
+    #[serde(rename = "store")]
+    pub state_store: Option<StateStoreReport>,
     /// The connections to peers, on a cluster.
     #[schema(value_type = Option<Object>)]
     pub mesh: Option<MeshReport>,
@@ -84,7 +88,7 @@ impl Status {
             application: application.name().into(),
             versions: application.versions().map(|it| it.version()).collect(),
             version: None,
-            era: None,
+            configuration: None,
             preparation: None,
             phase: Phase::Starting,
             uptime_ms: 0,
@@ -95,9 +99,9 @@ impl Status {
             problems: Vec::new(),
             alerts: Vec::new(),
             held_results: Vec::new(),
-            archive_error: None,
+            checkpoint_store_error: None,
             engine: None,
-            store: None,
+            state_store: None,
             mesh: None,
         }
     }
@@ -108,16 +112,17 @@ impl Status {
     }
 }
 
-/// How far a node is with a proposed era.
+/// How far a node is with a proposed configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preparation {
-    /// The era's number.
-    pub era: u32,
+    /// The configuration's number.
+    #[serde(rename = "era")]
+    pub configuration: u32,
     /// How far it is.
     pub stage: Stage,
 }
 
-/// A step in getting ready for an era.
+/// A step in getting ready for a configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 /// One log server's answer, or its lack.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct LogServerOverview {
-    /// Its name in the configuration.
+    /// Its name in the configuration file.
     pub name: String,
     /// Where it was asked.
     pub http: String,

@@ -27,7 +27,7 @@ pub struct Overview {
     pub epoch: Option<u64>,
     /// What needs attention and what to do, with causes before their symptoms.
     pub findings: Vec<String>,
-    /// The nodes, in the order of the configuration.
+    /// The nodes, in the order of the configuration file.
     pub nodes: Vec<NodeOverview>,
     /// The log servers, likewise.
     pub log_servers: Vec<LogServerOverview>,
@@ -38,7 +38,7 @@ pub struct Overview {
 /// One node's answer, or its lack.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct NodeOverview {
-    /// Its name in the configuration.
+    /// Its name in the configuration file.
     pub name: String,
     /// Its shard there.
     pub shard: u16,

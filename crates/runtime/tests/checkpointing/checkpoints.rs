@@ -1,4 +1,4 @@
-//! The way of the engine's parts into the archive and the store.
+//! The way of the engine's parts into the checkpoint store and the state store.
 
 use ledgerline_checkpoints::SortedPart;
 use ledgerline_engine::{Epoch, Input, Part, ShardId};
@@ -23,11 +23,11 @@ async fn both_replicas_store_every_checkpoint_in_order_and_old_ones_are_retired(
         for replica in &replicas {
             assert_eq!(replica.stored().await.unwrap(), epoch);
             assert_eq!(replica.stored().await.unwrap(), epoch + 1);
-            check_holds(&replica.store, epoch + 1);
+            check_holds(&replica.state_store, epoch + 1);
         }
         retired = replicas[0].retired.try_iter().last().unwrap_or(retired);
         assert!(retired < epoch.max(2), "the three newest checkpoints keep their order log");
-        let has_first_delta = std::fs::read_dir(folder.path().join("archive/parts"))
+        let has_first_delta = std::fs::read_dir(folder.path().join("checkpoints/parts"))
             .unwrap()
             .any(|entry| entry.unwrap().file_name().to_str().unwrap().contains("00001_0_"));
         if retired > 10 && !has_first_delta {
@@ -48,12 +48,12 @@ async fn one_of_many_shards_still_gets_its_turns_to_merge_collect_and_retire() {
     for epoch in 1..200 {
         let empty = SortedPart::new(&Part::of(Epoch(epoch - 1), Epoch(epoch), Vec::new(), []));
         for shard in (1..SHARDS).map(ShardId) {
-            ledger.archive.upload_part(shard, &empty).await.unwrap();
+            ledger.checkpoint_store.upload_part(shard, &empty).await.unwrap();
         }
         replica.checkpointer.save(ledger.part(epoch, &Changes::new()));
         assert_eq!(replica.stored().await.unwrap(), epoch);
         retired = replica.retired.try_iter().last().unwrap_or(retired);
-        let has_first_delta = std::fs::read_dir(folder.path().join("archive/parts"))
+        let has_first_delta = std::fs::read_dir(folder.path().join("checkpoints/parts"))
             .unwrap()
             .any(|entry| entry.unwrap().file_name().to_str().unwrap().contains("00001_0_0000-"));
         if retired > 10 && !has_first_delta {
@@ -64,26 +64,26 @@ async fn one_of_many_shards_still_gets_its_turns_to_merge_collect_and_retire() {
 }
 
 #[tokio::test]
-async fn a_part_enters_the_store_only_once_every_shard_has_uploaded() {
+async fn a_part_enters_the_state_store_only_once_every_shard_has_uploaded() {
     let folder = tempdir().unwrap();
     let ledger = Ledger::create(folder.path(), 2).await;
     let replica = ledger.replica(0).await;
     replica.checkpointer.save(ledger.part(1, &changes_at(1)));
-    let parts = folder.path().join("archive/parts");
+    let parts = folder.path().join("checkpoints/parts");
     while std::fs::read_dir(&parts).map_or(0, Iterator::count) == 0 {
         tokio::task::yield_now().await;
     }
     // Long enough for a checkpointer that did not wait to give itself away.
     tokio::time::sleep(std::time::Duration::from_millis(700)).await;
     assert!(replica.received.is_empty());
-    check_holds(&replica.store, 0);
+    check_holds(&replica.state_store, 0);
 
     // Nobody tells the replica, so it has to find out by polling.
     let other = SortedPart::new(&Part::of(Epoch(0), Epoch(1), Vec::new(), []));
-    assert!(ledger.archive.upload_part(ShardId(1), &other).await.unwrap());
+    assert!(ledger.checkpoint_store.upload_part(ShardId(1), &other).await.unwrap());
     assert!(matches!(next(&replica.received).await, Ok(Input::CheckpointComplete(Epoch(1)))));
     assert_eq!(replica.stored().await.unwrap(), 1);
-    check_holds(&replica.store, 1);
+    check_holds(&replica.state_store, 1);
 }
 
 #[tokio::test]
@@ -92,12 +92,12 @@ async fn a_replaying_replica_stores_checkpoints_that_were_complete_long_ago() {
     let ledger = Ledger::create(folder.path(), 1).await;
     let replica = ledger.replica(1).await;
     ledger.upload(1..=12).await;
-    ledger.tidy().await;
+    ledger.compact_and_collect().await;
     replica.checkpointer.completed(Epoch(12));
     for epoch in 1..=12 {
         replica.checkpointer.save(ledger.part(epoch, &changes_at(epoch)));
         assert_eq!(replica.stored().await.unwrap(), epoch);
-        check_holds(&replica.store, epoch);
+        check_holds(&replica.state_store, epoch);
     }
 }
 
@@ -114,27 +114,27 @@ async fn a_replica_that_diverges_stores_nothing_and_halts_the_whole_ledger() {
     faulty.checkpointer.completed(Epoch(1));
     faulty.checkpointer.save(ledger.part(1, &changes));
     assert!(faulty.stored().await.unwrap_err().to_string().contains("disagree"));
-    check_holds(&faulty.store, 0);
+    check_holds(&faulty.state_store, 0);
 
     sound.checkpointer.save(ledger.part(2, &changes_at(2)));
     assert!(sound.stored().await.unwrap_err().to_string().contains("halted"));
-    let refusal = restore(&faulty.store, &ledger.archive, 0).await.unwrap_err();
+    let refusal = restore(&faulty.state_store, &ledger.checkpoint_store, 0).await.unwrap_err();
     assert!(format!("{refusal:#}").contains("halted"));
 }
 
 #[tokio::test]
-async fn an_archive_or_a_disk_that_takes_no_writes_only_delays_a_checkpoint() {
+async fn a_checkpoint_store_or_a_disk_that_takes_no_writes_only_delays_a_checkpoint() {
     let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
     let ledger = Ledger::create(folder.path(), 1).await;
     let replica = ledger.replica(0).await;
-    let faults = [("archive/data", "uploading"), ("replica-0/staging", "storing")];
+    let faults = [("checkpoints/data", "uploading"), ("replica-0/staging", "storing")];
     for (epoch, (blocked, step)) in (1..).zip(faults) {
         let obstacle = Obstacle::at(folder.path().join(blocked));
         replica.checkpointer.save(ledger.part(epoch, &changes_at(epoch)));
         warnings.wait_for(&format!("{step} a checkpoint is delayed")).await;
-        check_holds(&replica.store, epoch - 1);
+        check_holds(&replica.state_store, epoch - 1);
         drop(obstacle);
         assert_eq!(replica.stored().await.unwrap(), epoch);
-        check_holds(&replica.store, epoch);
+        check_holds(&replica.state_store, epoch);
     }
 }

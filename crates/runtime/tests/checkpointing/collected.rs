@@ -16,7 +16,7 @@ const EPOCHS: u64 = 9;
 
 async fn merge_and_collect(ledger: &Ledger) {
     let planned = row_files(&ledger.folder);
-    ledger.tidy().await;
+    ledger.compact_and_collect().await;
     assert!(planned.iter().any(|file| !file.exists()), "nothing was collected");
 }
 
@@ -25,7 +25,7 @@ async fn a_restore_plans_again_when_a_merge_replaces_its_layers() {
     let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
     let ledger = Ledger::create(folder.path(), 1).await;
     ledger.upload(1..=EPOCHS).await;
-    let (store, own) = (ledger.store("own"), folder.path().join("own"));
+    let (state_store, own) = (ledger.store("own"), folder.path().join("own"));
     // This holds the restore up once it has planned, and before it has stored any piece.
     let obstacle = Obstacle::at(own.join("staging"));
     let interfere = async {
@@ -33,9 +33,9 @@ async fn a_restore_plans_again_when_a_merge_replaces_its_layers() {
         merge_and_collect(&ledger).await;
         drop(obstacle);
     };
-    tokio::join!(ledger.restore(&store), interfere);
+    tokio::join!(ledger.restore(&state_store), interfere);
     warnings.wait_for("is missing").await;
-    check_holds(&store, EPOCHS);
+    check_holds(&state_store, EPOCHS);
 }
 
 #[tokio::test]
@@ -50,9 +50,10 @@ async fn an_export_plans_again_when_a_merge_replaces_its_layers() {
     let out = tempdir().unwrap();
     let [seal, table] = ["snapshot.json", "first.csv"].map(|it| out.path().join(it));
     mknodat(CWD, &seal, FileType::Fifo, Mode::RWXU, 0).unwrap();
-    let (archive, into) = (ledger.archive.clone(), out.path().to_owned());
-    let manifest = archive.newest_manifest().await.unwrap();
-    let export = move || tables::export(&application, &archive, &manifest, &into, Format::Csv);
+    let (checkpoint_store, into) = (ledger.checkpoint_store.clone(), out.path().to_owned());
+    let manifest = checkpoint_store.newest_manifest().await.unwrap();
+    let export =
+        move || tables::export(&application, &checkpoint_store, &manifest, &into, Format::Csv);
     let export = std::thread::spawn(export);
 
     let pipe = File::options().write(true).open(&seal).unwrap();
@@ -79,7 +80,7 @@ async fn a_copy_plans_again_when_a_merge_replaces_its_layers() {
         apply(&mut model, &changes);
     }
     // The merge is made beforehand, and kept out of sight until the copy has planned.
-    let (planned, layers) = (row_files(&ledger.folder), folder.path().join("archive/layers"));
+    let (planned, layers) = (row_files(&ledger.folder), folder.path().join("checkpoints/layers"));
     let [unmerged, merged] = ["unmerged", "merged"].map(|name| folder.path().join(name));
     fs::create_dir(&unmerged).unwrap();
     for index in fs::read_dir(&layers).unwrap().flatten() {
@@ -89,11 +90,11 @@ async fn a_copy_plans_again_when_a_merge_replaces_its_layers() {
     fs::rename(&layers, &merged).and_then(|()| fs::rename(unmerged, &layers)).unwrap();
 
     let target = Ledger::open(elsewhere.path(), 1);
-    let (from, to) = (ledger.archive.clone(), target.archive.clone());
+    let (from, to) = (ledger.checkpoint_store.clone(), target.checkpoint_store.clone());
     let layout = target.identity.layout.clone();
     let copy = move || tables::copy_checkpoint(&application("sample"), &layout, &from, None, &to);
     let copy = std::thread::spawn(copy);
-    wait_until(|| elsewhere.path().join("archive/data").exists()).await;
+    wait_until(|| elsewhere.path().join("checkpoints/data").exists()).await;
     for index in fs::read_dir(merged).unwrap().flatten() {
         fs::rename(index.path(), layers.join(index.file_name())).unwrap();
     }
@@ -101,10 +102,10 @@ async fn a_copy_plans_again_when_a_merge_replaces_its_layers() {
 
     let (tables, _) = copy.join().unwrap().unwrap();
     let genesis = Checkpoint::genesis(&target.identity.layout, []);
-    target.archive.create_ledger(&target.identity, &genesis, &tables).await.unwrap();
-    let store = target.store("copied");
-    target.restore(&store).await;
-    check(&store, &model, &Vec::from_iter(model.keys().cloned()));
+    target.checkpoint_store.create_ledger(&target.identity, &genesis, &tables).await.unwrap();
+    let state_store = target.store("copied");
+    target.restore(&state_store).await;
+    check(&state_store, &model, &Vec::from_iter(model.keys().cloned()));
 }
 
 fn noise(bytes: usize) -> Vec<u8> {

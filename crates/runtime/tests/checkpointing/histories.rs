@@ -1,4 +1,5 @@
-//! Disks from a history that the archive has abandoned, because it was put back from a backup.
+//! Disks from a history that the checkpoint store has abandoned, because it was put back from a
+//! backup.
 
 use std::fs;
 use std::path::Path;
@@ -15,9 +16,10 @@ fn abandoned_changes() -> Changes {
     changes_at(1000)
 }
 
-/// Leaves the archive in `folder` with the usual checkpoints up to `epoch`, and no trace of others.
+/// Leaves the checkpoint store in `folder` with the usual checkpoints up to `epoch`, and no trace
+/// of others.
 async fn roll_back(folder: &Path, epoch: u64) -> Ledger {
-    fs::remove_dir_all(folder.join("archive")).unwrap();
+    fs::remove_dir_all(folder.join("checkpoints")).unwrap();
     let ledger = Ledger::create(folder, 1).await;
     ledger.upload(1..=epoch).await;
     ledger
@@ -37,10 +39,10 @@ async fn a_disk_of_an_abandoned_history_is_restored_from_nothing_however_far_the
         drop((restored, replica.checkpointer));
 
         let ledger = roll_back(folder.path(), newest).await;
-        ledger.tidy().await;
-        for store in [replica.store, ledger.store("restored")] {
-            ledger.restore(&store).await;
-            check_holds(&store, newest);
+        ledger.compact_and_collect().await;
+        for state_store in [replica.state_store, ledger.store("restored")] {
+            ledger.restore(&state_store).await;
+            check_holds(&state_store, newest);
         }
     }
 }
@@ -50,18 +52,20 @@ async fn rows_of_an_abandoned_checkpoint_that_was_stored_in_part_do_not_survive(
     let folder = tempdir().unwrap();
     let ledger = Ledger::create(folder.path(), 1).await;
     ledger.upload(1..=2).await;
-    let store = ledger.store("own");
-    ledger.restore(&store).await;
-    let (changes, table, writer) = (abandoned_changes(), TableId(1), store.writer());
+    let state_store = ledger.store("own");
+    ledger.restore(&state_store).await;
+    let (changes, table, writer) = (abandoned_changes(), TableId(1), state_store.writer());
     ledger.upload_changes(3, &changes).await;
-    writer.begin(ledger.archive.newest_manifest().await.unwrap().lineage.stamp(Epoch(3))).unwrap();
+    writer
+        .begin(ledger.checkpoint_store.newest_manifest().await.unwrap().lineage.stamp(Epoch(3)))
+        .unwrap();
     writer.change(table, || rows(&changes).filter(|row| table_of(row.0) == table)).unwrap();
-    drop((writer, store));
+    drop((writer, state_store));
 
     let ledger = roll_back(folder.path(), 2).await;
-    let store = ledger.store("own");
-    ledger.restore(&store).await;
-    check_holds(&store, 2);
+    let state_store = ledger.store("own");
+    ledger.restore(&state_store).await;
+    check_holds(&state_store, 2);
 }
 
 #[tokio::test]
@@ -74,6 +78,6 @@ async fn a_disk_that_saved_its_own_checkpoints_is_trusted() {
     drop(replica.checkpointer);
     row_files(folder.path()).into_iter().for_each(|file| fs::remove_file(file).unwrap());
     ledger.upload([2]).await;
-    ledger.restore(&replica.store).await;
-    check_holds(&replica.store, 2);
+    ledger.restore(&replica.state_store).await;
+    check_holds(&replica.state_store, 2);
 }

@@ -1,4 +1,4 @@
-//! An archive in a folder, and replicas whose engine is played by the test.
+//! A checkpoint store in a folder, and replicas whose engine is played by the test.
 
 use std::io::Write;
 use std::ops::ControlFlow;
@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Once};
 
 use crossbeam_channel::{Receiver, Sender};
-use ledgerline_checkpoints::{Archive, Retention, SortedPart, StartingTables};
-use ledgerline_config::StoreConfig;
+use ledgerline_checkpoints::{CheckpointStore, Retention, SortedPart, StartingTables};
+use ledgerline_config::CheckpointsConfig;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Epoch, Input, NodeId, Part, ShardId};
 use ledgerline_runtime::checkpoint::{Checkpointer, Setup, restore};
-use ledgerline_state::Store;
+use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 
 use crate::fixture::*;
@@ -23,31 +23,33 @@ pub fn changes_at(epoch: u64) -> Changes {
     random_changes(epoch, NUMBERS, 1500)
 }
 
-/// Checks that a store holds exactly the checkpoint at `epoch`.
-pub fn check_holds(store: &Store, epoch: u64) {
-    assert_eq!(store.epoch(), Some(Epoch(epoch)));
+/// Checks that a state store holds exactly the checkpoint at `epoch`.
+pub fn check_holds(state_store: &StateStore, epoch: u64) {
+    assert_eq!(state_store.epoch(), Some(Epoch(epoch)));
     let mut model = Model::new();
     (1..=epoch).for_each(|epoch| apply(&mut model, &changes_at(epoch)));
-    check(store, &model, &all_keys(NUMBERS));
+    check(state_store, &model, &all_keys(NUMBERS));
 }
 
-/// The archive's row files, if the ledger has one shard.
+/// The checkpoint store's row files, if the ledger has one shard.
 pub fn row_files(folder: &Path) -> Vec<PathBuf> {
-    let files = std::fs::read_dir(folder.join("archive/data/0000-4096")).unwrap();
+    let files = std::fs::read_dir(folder.join("checkpoints/data/0000-4096")).unwrap();
     files.map(|entry| entry.unwrap().path()).collect()
 }
 
 pub struct Ledger {
     pub folder: PathBuf,
     pub identity: Identity,
-    pub archive: Archive,
+    pub checkpoint_store: CheckpointStore,
 }
 
 impl Ledger {
     pub fn open(folder: &Path, shards: u16) -> Ledger {
-        let url = folder.join("archive").to_str().unwrap().into();
-        let archive = Archive::open(&StoreConfig { url, ..StoreConfig::default() }).unwrap();
-        Ledger { folder: folder.into(), identity: identity(shards), archive }
+        let url = folder.join("checkpoints").to_str().unwrap().into();
+        let checkpoint_store =
+            CheckpointStore::open(&CheckpointsConfig { url, ..CheckpointsConfig::default() })
+                .unwrap();
+        Ledger { folder: folder.into(), identity: identity(shards), checkpoint_store }
     }
 
     pub async fn create(folder: &Path, shards: u16) -> Ledger {
@@ -55,7 +57,7 @@ impl Ledger {
         let layout = &ledger.identity.layout;
         let tables = StartingTables::empty(["first", "second", "third"], layout);
         let genesis = Checkpoint::genesis(layout, []);
-        ledger.archive.create_ledger(&ledger.identity, &genesis, &tables).await.unwrap();
+        ledger.checkpoint_store.create_ledger(&ledger.identity, &genesis, &tables).await.unwrap();
         ledger
     }
 
@@ -74,53 +76,55 @@ impl Ledger {
     /// Uploads these changes as the checkpoint at `epoch`.
     pub async fn upload_changes(&self, epoch: u64, changes: &Changes) {
         let part = SortedPart::new(&self.part(epoch, changes));
-        self.archive.upload_part(ShardId(0), &part).await.unwrap();
+        self.checkpoint_store.upload_part(ShardId(0), &part).await.unwrap();
     }
 
     /// Merges what is due for shard 0.
     pub async fn merge(&self) {
-        let (archive, node) = (self.archive.clone(), NodeId { shard: ShardId(0), replica: 0 });
-        let newest = archive.newest_manifest().await.unwrap();
-        let merge = move || archive.merge_layers(node, &newest, |_| ControlFlow::Continue(()));
+        let (checkpoint_store, node) =
+            (self.checkpoint_store.clone(), NodeId { shard: ShardId(0), replica: 0 });
+        let newest = checkpoint_store.newest_manifest().await.unwrap();
+        let merge =
+            move || checkpoint_store.merge_layers(node, &newest, |_| ControlFlow::Continue(()));
         tokio::task::spawn_blocking(merge).await.unwrap().unwrap();
     }
 
     /// Merges what is due, and collects all but the newest checkpoint.
-    pub async fn tidy(&self) {
+    pub async fn compact_and_collect(&self) {
         self.merge().await;
         let retention = Retention { checkpoints: 1, ..Retention::default() };
-        self.archive.collect_garbage(ShardId(0), retention).await.unwrap();
+        self.checkpoint_store.collect_garbage(ShardId(0), retention).await.unwrap();
     }
 
-    pub fn store(&self, name: &str) -> Arc<Store> {
+    pub fn store(&self, name: &str) -> Arc<StateStore> {
         open(&self.folder.join(name), &self.identity, AMPLE_BYTES).unwrap()
     }
 
-    pub async fn restore(&self, store: &Arc<Store>) -> u64 {
-        restore(store, &self.archive, 0).await.unwrap().unwrap().epoch.0
+    pub async fn restore(&self, state_store: &Arc<StateStore>) -> u64 {
+        restore(state_store, &self.checkpoint_store, 0).await.unwrap().unwrap().epoch.0
     }
 
     /// Restores and starts a replica of shard 0.
     pub async fn replica(&self, replica: u8) -> Replica {
-        let store = self.store(&format!("replica-{replica}"));
-        self.restore(&store).await;
+        let state_store = self.store(&format!("replica-{replica}"));
+        self.restore(&state_store).await;
         let ((inputs, received), (retire, retired)) =
             (Inputs::new(), crossbeam_channel::unbounded());
         let checkpointer = Checkpointer::start(Setup {
-            store: store.clone(),
-            archive: self.archive.clone(),
+            state_store: state_store.clone(),
+            checkpoint_store: self.checkpoint_store.clone(),
             layout: self.identity.layout.clone(),
             node: NodeId { shard: ShardId(0), replica },
             retention: Retention::default(),
             inputs,
             retire: Box::new(move |oldest| retire.send(oldest.epoch.0).unwrap_or(())),
         });
-        Replica { store, checkpointer, received, retired }
+        Replica { state_store, checkpointer, received, retired }
     }
 }
 
 pub struct Replica {
-    pub store: Arc<Store>,
+    pub state_store: Arc<StateStore>,
     pub checkpointer: Checkpointer,
     pub received: Receiver<anyhow::Result<Input>>,
     pub retired: Receiver<u64>,

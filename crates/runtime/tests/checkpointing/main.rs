@@ -1,9 +1,9 @@
-//! Checkpoints on their way out of a node's store and back into it, against a model.
+//! Checkpoints on their way out of a node's state store and back into it, against a model.
 
 mod checkpoints;
 mod collected;
-#[expect(dead_code, reason = "the store's own tests use the rest")]
-#[path = "../../../state/tests/store/fixture.rs"]
+#[expect(dead_code, reason = "the state store's own tests use the rest")]
+#[path = "../../../state/tests/state_store/fixture.rs"]
 mod fixture;
 mod histories;
 mod ledger;

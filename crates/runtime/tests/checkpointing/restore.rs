@@ -1,4 +1,4 @@
-//! Getting a store to the newest checkpoint, from every state that it can be left in.
+//! Getting a state store to the newest checkpoint, from every state that it can be left in.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -17,15 +17,15 @@ use crate::ledger::*;
 async fn a_disk_of_any_age_reaches_the_newest_checkpoint_also_while_it_is_open() {
     let folder = tempdir().unwrap();
     let ledger = Ledger::create(folder.path(), 1).await;
-    let stores = [1, 2, 5, 13, 26].map(|lag| (lag, ledger.store(&format!("every-{lag}"))));
+    let state_stores = [1, 2, 5, 13, 26].map(|lag| (lag, ledger.store(&format!("every-{lag}"))));
     for epoch in 1..=26 {
         ledger.upload([epoch]).await;
-        ledger.tidy().await;
-        for (_, store) in stores.iter().filter(|(lag, _)| epoch % lag == 0) {
-            assert_eq!(ledger.restore(store).await, epoch);
-            check_holds(store, epoch);
-            store.wait_until_warm();
-            check_holds(store, epoch);
+        ledger.compact_and_collect().await;
+        for (_, state_store) in state_stores.iter().filter(|(lag, _)| epoch % lag == 0) {
+            assert_eq!(ledger.restore(state_store).await, epoch);
+            check_holds(state_store, epoch);
+            state_store.wait_until_warm();
+            check_holds(state_store, epoch);
         }
     }
 }
@@ -38,11 +38,11 @@ async fn a_restart_reads_only_what_the_disk_lacks() {
     ledger.restore(&ledger.store("own")).await;
     row_files(folder.path()).into_iter().for_each(|file| fs::remove_file(file).unwrap());
     ledger.upload(4..=5).await;
-    let store = ledger.store("own");
-    ledger.restore(&store).await;
-    check_holds(&store, 5);
+    let state_store = ledger.store("own");
+    ledger.restore(&state_store).await;
+    check_holds(&state_store, 5);
 
-    let refusal = restore(&ledger.store("empty"), &ledger.archive, 0).await.unwrap_err();
+    let refusal = restore(&ledger.store("empty"), &ledger.checkpoint_store, 0).await.unwrap_err();
     assert!(format!("{refusal:#}").contains("is missing"));
 }
 
@@ -51,31 +51,34 @@ async fn a_checkpoint_that_was_stored_in_part_is_finished() {
     let folder = tempdir().unwrap();
     let ledger = Ledger::create(folder.path(), 1).await;
     ledger.upload(1..=2).await;
-    let store = ledger.store("own");
-    ledger.restore(&store).await;
+    let state_store = ledger.store("own");
+    ledger.restore(&state_store).await;
     ledger.upload(3..=4).await;
     let (changes, table) = (changes_at(3), TableId(1));
-    store.writer().change(table, || rows(&changes).filter(|row| table_of(row.0) == table)).unwrap();
-    drop(store);
-    let store = ledger.store("own");
-    ledger.restore(&store).await;
-    check_holds(&store, 4);
+    state_store
+        .writer()
+        .change(table, || rows(&changes).filter(|row| table_of(row.0) == table))
+        .unwrap();
+    drop(state_store);
+    let state_store = ledger.store("own");
+    ledger.restore(&state_store).await;
+    check_holds(&state_store, 4);
 }
 
 #[tokio::test]
-async fn a_disk_that_is_ahead_of_the_archive_goes_back_to_it() {
+async fn a_disk_that_is_ahead_of_the_checkpoint_store_goes_back_to_it() {
     let folder = tempdir().unwrap();
     let ledger = Ledger::create(folder.path(), 1).await;
     ledger.upload(1..=2).await;
-    let store = ledger.store("own");
-    ledger.restore(&store).await;
-    write(&store.writer(), 3, &changes_at(3));
-    ledger.restore(&store).await;
-    check_holds(&store, 2);
+    let state_store = ledger.store("own");
+    ledger.restore(&state_store).await;
+    write(&state_store.writer(), 3, &changes_at(3));
+    ledger.restore(&state_store).await;
+    check_holds(&state_store, 2);
 }
 
 #[tokio::test]
-async fn a_damaged_file_in_the_archive_fails_the_restore_and_is_named() {
+async fn a_damaged_file_in_the_checkpoint_store_fails_the_restore_and_is_named() {
     let folder = tempdir().unwrap();
     let ledger = Ledger::create(folder.path(), 1).await;
     ledger.upload([1]).await;
@@ -83,24 +86,26 @@ async fn a_damaged_file_in_the_archive_fails_the_restore_and_is_named() {
     let mut bytes = fs::read(&file).unwrap();
     bytes[10] ^= 1;
     fs::write(&file, bytes).unwrap();
-    let store = ledger.store("own");
-    let refusal = format!("{:#}", restore(&store, &ledger.archive, 0).await.unwrap_err());
+    let state_store = ledger.store("own");
+    let refusal =
+        format!("{:#}", restore(&state_store, &ledger.checkpoint_store, 0).await.unwrap_err());
     assert!(refusal.contains(file.to_str().unwrap()), "{refusal}");
-    assert_eq!(store.epoch(), None);
+    assert_eq!(state_store.epoch(), None);
 }
 
 #[tokio::test]
-async fn a_restore_waits_out_an_outage_of_the_archive() {
+async fn a_restore_waits_out_an_outage_of_the_checkpoint_store() {
     let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
     let ledger = Ledger::create(folder.path(), 1).await;
     ledger.upload(1..=2).await;
-    let (store, obstacle) = (ledger.store("own"), Obstacle::at(folder.path().join("archive")));
+    let (state_store, obstacle) =
+        (ledger.store("own"), Obstacle::at(folder.path().join("checkpoints")));
     let mend = async {
         warnings.wait_for("restoring the tables is delayed").await;
         drop(obstacle);
     };
-    tokio::join!(ledger.restore(&store), mend);
-    check_holds(&store, 2);
+    tokio::join!(ledger.restore(&state_store), mend);
+    check_holds(&state_store, 2);
 }
 
 /// Set in the process that the test below starts and kills.
@@ -116,7 +121,7 @@ impl Drop for Victim {
 }
 
 #[tokio::test]
-async fn a_kill_at_any_moment_leaves_a_store_that_restores() {
+async fn a_kill_at_any_moment_leaves_a_state_store_that_restores() {
     if let Some(folder) = std::env::var_os(VICTIM_FOLDER) {
         return save_until_killed(folder.as_ref()).await;
     }
@@ -139,11 +144,11 @@ async fn a_kill_at_any_moment_leaves_a_store_that_restores() {
             0 => _ = fs::remove_dir_all(folder.path().join("replica-0")),
             1 | 2 => {}
             _ => {
-                let store = ledger.store("replica-0");
-                check_holds(&store, ledger.restore(&store).await);
+                let state_store = ledger.store("replica-0");
+                check_holds(&state_store, ledger.restore(&state_store).await);
             }
         }
-        let newest = ledger.archive.newest_manifest().await.unwrap().epoch().0;
+        let newest = ledger.checkpoint_store.newest_manifest().await.unwrap().epoch().0;
         ledger.upload(newest + 1..=newest + 2).await;
     }
 }
@@ -154,7 +159,7 @@ async fn save_until_killed(folder: &Path) {
     drop(ledger.store("replica-0"));
     println!("restoring");
     let replica = ledger.replica(0).await;
-    let first = replica.store.epoch().unwrap().0 + 1;
+    let first = replica.state_store.epoch().unwrap().0 + 1;
     // Said ahead, so that the replica waits for no sibling.
     replica.checkpointer.completed(ledgerline_engine::Epoch(u64::MAX));
     for epoch in first.. {

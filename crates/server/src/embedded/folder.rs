@@ -10,7 +10,7 @@ use ledgerline_config::Config;
 use ledgerline_runtime::ORDER_LOG_FOLDER;
 use ledgerline_support::folders::{create_durably, lock_patiently};
 
-pub(super) const ARCHIVE_FOLDER: &str = "checkpoints";
+pub(super) const CHECKPOINTS_FOLDER: &str = "checkpoints";
 /// Exists while starting tables are loaded, so that a restart does not make an empty ledger instead.
 pub(super) const LOADING_FILE: &str = "loading";
 const CONFIG_FILE: &str = "ledgerline.toml";
@@ -86,7 +86,7 @@ impl Folder {
         if self.held_a_config {
             return;
         }
-        for name in [ARCHIVE_FOLDER, ORDER_LOG_FOLDER] {
+        for name in [CHECKPOINTS_FOLDER, ORDER_LOG_FOLDER] {
             let _ = remove(&self.path.join(name));
         }
         for name in [LOADING_FILE, NEXT_CONFIG_FILE, CONFIG_FILE] {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! ledgerline.toml   the configuration, for `status` and `snapshot export`, and for tuning
-//! checkpoints/      the archive; the ledger exists once its identity is there
+//! checkpoints/      the checkpoint store; the ledger exists once its identity is there
 //! order-log/        every event since the oldest kept checkpoint
 //! store/            the tables, which are only a copy of the newest checkpoint
 //! ```
@@ -16,17 +16,17 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use ledgerline_api::Application;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::SecurityConfig;
-use ledgerline_config::{Config, NodeConfig, StoreConfig, Tuning};
+use ledgerline_config::{CheckpointsConfig, Config, NodeConfig, Tuning};
 use ledgerline_engine::Checkpoint;
 use ledgerline_runtime::log::embedded::Segments;
-use ledgerline_runtime::{ORDER_LOG_FOLDER, STORE_FOLDER};
+use ledgerline_runtime::{ORDER_LOG_FOLDER, STATE_STORE_FOLDER};
 use ledgerline_tables as tables;
 use tokio::task::spawn_blocking;
 
-use self::folder::{ARCHIVE_FOLDER, Folder, LOADING_FILE, remove};
+use self::folder::{CHECKPOINTS_FOLDER, Folder, LOADING_FILE, remove};
 use crate::{Server, listen};
 
 /// Where an embedded ledger listens unless told otherwise.
@@ -120,9 +120,9 @@ impl EmbeddedLedger {
         let config = Config::load(&folder.config_file())?;
         let node =
             Server::new(application.clone(), config.clone(), &config.nodes[0].name, listener)?;
-        let archive = Archive::open(&config.store)?;
-        if archive.identity().await?.is_none() {
-            create(application, &config, archive, options.from.clone()).await?;
+        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+        if checkpoint_store.identity().await?.is_none() {
+            create(application, &config, checkpoint_store, options.from.clone()).await?;
         } else if let Some(from) = &options.from {
             tracing::info!("the ledger exists already, so {} is not loaded", from.display());
         }
@@ -133,7 +133,10 @@ impl EmbeddedLedger {
 fn first_config() -> Config {
     let (name, dir, http) = (NODE_NAME.into(), ".".into(), DEFAULT_ADDRESS.into());
     Config {
-        store: StoreConfig { url: ARCHIVE_FOLDER.into(), ..StoreConfig::default() },
+        checkpoints: CheckpointsConfig {
+            url: CHECKPOINTS_FOLDER.into(),
+            ..CheckpointsConfig::default()
+        },
         kafka: None,
         order_log: Default::default(),
         log_servers: Vec::new(),
@@ -147,17 +150,17 @@ fn first_config() -> Config {
 async fn create(
     application: Arc<Application>,
     config: &Config,
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     from: Option<PathBuf>,
 ) -> Result<()> {
     let folder = &config.nodes[0].dir;
     let order_log = folder.join(ORDER_LOG_FOLDER);
     ensure!(
-        !folder.join(STORE_FOLDER).exists() && !Segments::was_opened(&order_log),
+        !folder.join(STATE_STORE_FOLDER).exists() && !Segments::was_opened(&order_log),
         "{} held a ledger, but its checkpoints at {} are missing. Restore the folder from a \
          backup, or name another",
         folder.display(),
-        archive.url(),
+        checkpoint_store.url(),
     );
     let loading = folder.join(LOADING_FILE);
     match &from {
@@ -171,11 +174,11 @@ async fn create(
     let identity = Identity::draw(&application, config, None);
     remove(&order_log)?;
     Segments::create(&order_log, identity.ledger)?;
-    let (layout, target) = (identity.layout.clone(), archive.clone());
+    let (layout, target) = (identity.layout.clone(), checkpoint_store.clone());
     let import = move || tables::import(&application, &layout, from.as_deref(), &target);
     let tables = spawn_blocking(import).await??;
     let genesis = Checkpoint::genesis(&identity.layout, []);
-    archive.create_ledger(&identity, &genesis, &tables).await?;
+    checkpoint_store.create_ledger(&identity, &genesis, &tables).await?;
     // Once the ledger exists, nothing looks at this file.
     let _ = fs::remove_file(loading);
     Ok(())

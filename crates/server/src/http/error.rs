@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use ledgerline_runtime::desk::Failure;
+use ledgerline_runtime::gateway::Failure;
 use serde::Serialize;
 use utoipa::ToSchema;
 

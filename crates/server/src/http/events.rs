@@ -8,7 +8,7 @@ use axum::extract::{Path, Request, State};
 use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
 use ledgerline_api::erased::StreamId;
-use ledgerline_runtime::desk::Submission;
+use ledgerline_runtime::gateway::Submission;
 use utoipa::ToSchema;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -118,11 +118,11 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     let allowance = api.admission.allow(&mut room, ranges.len() * EVENT_BYTES);
     let fingerprint = xxh3_64_with_seed(&body, u64::from(stream.0) << 8 | route as u64);
     let events = Submission { stream, key, sent_ms, fingerprint, received_at, body, ranges };
-    Ok(answer(content_type, room, api.desk.post(events, &allowance).await?))
+    Ok(answer(content_type, room, api.gateway.post(events, &allowance).await?))
 }
 
 async fn find_stream(api: &Api, name: &str) -> Result<StreamId, Error> {
-    let application = api.desk.application().await?;
+    let application = api.gateway.application().await?;
     application.stream_named(name).ok_or_else(|| {
         let names: Vec<&str> = application.streams().iter().map(|it| &*it.name).collect();
         Kind::NotFound.because(format!("there is no stream `{name}`; try {}", names.join(", ")))

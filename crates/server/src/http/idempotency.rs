@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::http::HeaderMap;
 use ledgerline_engine::RequestKey;
-use ledgerline_runtime::desk::Failure;
+use ledgerline_runtime::gateway::Failure;
 
 use super::error::{Error, Kind};
 

@@ -1,7 +1,7 @@
 //! The HTTP API. It is the same on an embedded ledger and on every node of a cluster.
 //!
-//! Handlers turn requests into calls to the [`Desk`]. The router and the OpenAPI document are built
-//! from the same attributes, so neither can have a route that the other lacks.
+//! Handlers turn requests into calls to the [`Gateway`]. The router and the OpenAPI document are
+//! built from the same attributes, so neither can have a route that the other lacks.
 
 mod access;
 mod admission;
@@ -27,7 +27,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use ledgerline_config::Config;
 use ledgerline_config::security::Tokens;
-use ledgerline_runtime::desk::Desk;
+use ledgerline_runtime::gateway::Gateway;
 use ledgerline_security::TlsFiles;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -51,7 +51,7 @@ const JSON: &str = "application/json";
 struct Document;
 
 struct Api {
-    desk: Arc<Desk>,
+    gateway: Arc<Gateway>,
     admission: Admission,
     survey: Survey,
     idempotency_window: Duration,
@@ -62,13 +62,13 @@ type Shared = State<Arc<Api>>;
 /// Serves until `closing`, and then until the requests in progress are answered.
 pub(crate) fn serve(
     listener: TcpListener,
-    desk: Arc<Desk>,
+    gateway: Arc<Gateway>,
     config: &Config,
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let admission = Admission::for_memory(config.memory_bytes());
     let api = Arc::new(Api {
-        desk,
+        gateway,
         admission,
         survey: Survey::new(config),
         idempotency_window: config.idempotency_window(),
@@ -122,7 +122,7 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(operations::take_checkpoint))
         .routes(routes!(operations::ask_for_bases))
         .routes(routes!(operations::decide))
-        .routes(routes!(operations::look_for_change))
+        .routes(routes!(operations::look_for_reconfiguration))
         .routes(routes!(operations::testify))
         .routes(routes!(operations::status))
         .routes(routes!(operations::overview))
@@ -144,7 +144,11 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
 async fn measure(State(api): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
     let started = Instant::now();
     let response = next.run(request).await;
-    api.desk.metrics.record_request(route.as_str(), response.status().as_u16(), started.elapsed());
+    api.gateway.metrics.record_request(
+        route.as_str(),
+        response.status().as_u16(),
+        started.elapsed(),
+    );
     response
 }
 

@@ -60,13 +60,13 @@ pub(super) struct CompleteCheckpoint {
     post,
     path = "/v1/checkpoints",
     responses(
-        (status = 200, body = CompleteCheckpoint, description = "It is in the object store"),
+        (status = 200, body = CompleteCheckpoint, description = "It is in the checkpoint store"),
         (status = "default", body = Error),
     ),
 )]
 pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteCheckpoint>, Error> {
     let _room = api.admission.enter()?;
-    Ok(Json(CompleteCheckpoint { epoch: api.desk.checkpoint().await?.0 }))
+    Ok(Json(CompleteCheckpoint { epoch: api.gateway.checkpoint().await?.0 }))
 }
 
 /// Write new bases of this shard's tables
@@ -82,7 +82,7 @@ pub(super) async fn take_checkpoint(State(api): Shared) -> Result<Json<CompleteC
     ),
 )]
 pub(super) async fn ask_for_bases(State(api): Shared) -> Result<&'static str, Error> {
-    api.desk.ask_for_bases().await?;
+    api.gateway.ask_for_bases().await?;
     Ok("they will be written\n")
 }
 
@@ -105,22 +105,22 @@ pub(super) async fn decide(
 ) -> Result<&'static str, Error> {
     let _room = api.admission.enter()?;
     let Json(decision) = decision.map_err(|error| Kind::BadRequest.because(error.body_text()))?;
-    api.desk.decide(decision).await?;
+    api.gateway.decide(decision).await?;
     Ok("it is recorded\n")
 }
 
-/// Look for a change of the layout or version now
+/// Look for a reconfiguration now
 ///
-/// A change is proposed and approved in the object store. This only spares the wait until the node
-/// would look there by itself.
+/// A reconfiguration is proposed and approved in the checkpoint store. This only spares the wait
+/// until the node would look there by itself.
 #[utoipa::path(
     post,
     path = "/v1/changes/look",
     responses((status = 200, body = Status, description = "The node's state before it looked")),
 )]
-pub(super) async fn look_for_change(State(api): Shared) -> Json<Status> {
-    api.desk.prompt();
-    Json(api.desk.status().await)
+pub(super) async fn look_for_reconfiguration(State(api): Shared) -> Json<Status> {
+    api.gateway.prompt();
+    Json(api.gateway.status().await)
 }
 
 /// Look for a case against a poison event now
@@ -132,7 +132,7 @@ pub(super) async fn look_for_change(State(api): Shared) -> Json<Status> {
     responses((status = 200, body = Object, description = "What the node knew before it looked")),
 )]
 pub(super) async fn testify(State(api): Shared) -> Json<Testimony> {
-    Json(api.desk.testify().await)
+    Json(api.gateway.testify().await)
 }
 
 /// Describe this node
@@ -142,7 +142,7 @@ pub(super) async fn testify(State(api): Shared) -> Json<Testimony> {
     responses((status = 200, body = Status, description = "Its state, in whatever phase")),
 )]
 pub(super) async fn status(State(api): Shared) -> Json<Status> {
-    Json(api.desk.status().await)
+    Json(api.gateway.status().await)
 }
 
 /// Describe every node
@@ -159,10 +159,10 @@ pub(super) async fn status(State(api): Shared) -> Json<Status> {
 pub(super) async fn overview(State(api): Shared) -> Result<Json<Overview>, Error> {
     let config = &api.survey.config;
     if !config.is_cluster() {
-        return Ok(Json(Overview::of_embedded(&config.nodes[0], api.desk.status().await)));
+        return Ok(Json(Overview::of_embedded(&config.nodes[0], api.gateway.status().await)));
     }
     let failed = |error| Kind::Internal.because(format!("cannot ask the other nodes: {error:#}"));
-    let nodes = api.desk.members().unwrap_or_else(|| config.nodes.clone());
+    let nodes = api.gateway.members().unwrap_or_else(|| config.nodes.clone());
     api.survey.overview(&nodes).await.map(Json).map_err(failed)
 }
 
@@ -182,7 +182,7 @@ pub(super) async fn health() -> &'static str {
     ),
 )]
 pub(super) async fn readiness(State(api): Shared) -> Result<&'static str, Error> {
-    let mut status = api.desk.status().await;
+    let mut status = api.gateway.status().await;
     if status.is_ready() {
         return Ok("ready\n");
     }
@@ -200,6 +200,6 @@ pub(super) async fn readiness(State(api): Shared) -> Result<&'static str, Error>
     responses((status = 200, body = String, content_type = OPEN_METRICS, description = "All of them")),
 )]
 pub(super) async fn metrics(State(api): Shared) -> impl IntoResponse {
-    let text = api.desk.metrics.encode(&api.desk.status().await);
+    let text = api.gateway.metrics.encode(&api.gateway.status().await);
     ([(header::CONTENT_TYPE, OPEN_METRICS)], text)
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_config::LONGEST_PAUSE;
-use ledgerline_runtime::desk::Moment;
+use ledgerline_runtime::gateway::Moment;
 use parking_lot::Mutex;
 
 /// How often the process shows that it runs.

@@ -67,16 +67,16 @@ pub(super) async fn read_row(
 ) -> Result<Response, Error> {
     let Path((table, key)) = path?;
     let mut room = api.admission.enter()?;
-    let application = &api.desk.application().await?;
+    let application = &api.gateway.application().await?;
     let absent = format!("{table} has no row `{key}`");
     let keys = [find_table(application, &table)?
         .key_from_text(&key)
         .map_err(|error| Kind::NotFound.because(format!("{absent}: {error}")))?];
-    let found = api.desk.read(&keys).await?;
+    let found = api.gateway.read(&keys).await?;
     let row = found.rows[0].as_ref().ok_or_else(|| Kind::NotFound.because(absent))?;
     let mut json = Vec::new();
     // The read may have run in a later version, whose rows have more columns.
-    let application = &api.desk.application().await?;
+    let application = &api.gateway.application().await?;
     write_row(application, &keys[0], row, &mut json)?;
     json.push(b'\n');
     api.admission.check(&api.admission.allow(&mut room, ROW_BYTES), json.len())?;
@@ -99,11 +99,11 @@ pub(super) async fn read_rows(State(api): Shared, body: Body) -> Result<Response
         return Err(Kind::TooLarge.because(format!("a read may have {MAX_READ_BYTES} bytes")));
     }
     room.grow(body.len() * PARSED_JSON_FACTOR)?;
-    let application = &api.desk.application().await?;
+    let application = &api.gateway.application().await?;
     let keys = parse_keys(application, &body)?;
     room.grow(keys.len() * ROW_BYTES)?;
-    let found = api.desk.read(&keys).await?;
-    let application = &api.desk.application().await?;
+    let found = api.gateway.read(&keys).await?;
+    let application = &api.gateway.application().await?;
     let allowance = api.admission.allow(&mut room, keys.len() * ROW_BYTES);
     let check = |bytes| api.admission.check(&allowance, bytes);
     Ok(answer(JSON, room, write_rows(application, &keys, &found, check)?))

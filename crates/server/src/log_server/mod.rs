@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Config, LogServerConfig};
 use ledgerline_mesh as mesh;
 use ledgerline_order_log::{Server, ServerConfig, Tls};
@@ -78,15 +78,17 @@ pub async fn run(
 
 /// Waits until `init` has created the ledger, and returns its id.
 async fn find_ledger(config: &Config, own: &LogServerConfig) -> Result<u64> {
-    let archive = Archive::open(&config.store)?;
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
     let copy = std::fs::read_to_string(own.dir.join(LEDGER_ID_FILE)).ok();
     let copy = copy.and_then(|text| text.strip_suffix('\n')?.parse().ok());
     let mut last_reason = String::new();
     loop {
         let patience = if copy.is_some() { STORE_PATIENCE } else { Duration::MAX };
-        let (reason, is_outage) = match timeout(patience, archive.identity()).await {
+        let (reason, is_outage) = match timeout(patience, checkpoint_store.identity()).await {
             Ok(Ok(Some(identity))) => return Ok(identity.ledger),
-            Ok(Ok(None)) => (format!("`init` to create a ledger in {}", archive.url()), false),
+            Ok(Ok(None)) => {
+                (format!("`init` to create a ledger in {}", checkpoint_store.url()), false)
+            }
             Ok(Err(error)) if error.is_retryable() => {
                 (format!("the checkpoint store: {error}"), true)
             }

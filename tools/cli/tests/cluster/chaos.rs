@@ -35,11 +35,12 @@ fn every_promise_holds_through_faults_of_log_servers() {
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
-/// At the usual tuning, only epochs of thousands of events are guessed at, offered or forwarded.
+/// At the usual tuning, only epochs of thousands of events use speculation, offers or row
+/// forwarding.
 #[test]
 fn every_promise_holds_through_faults_when_every_epoch_is_treated_as_large() {
     let faults = "kill-node,pause-node,twin,cut-kafka,cut-links,wipe-shard,kill-nodes";
-    let tuning = ["events_per_executor=1", "guess_from_events=0", "offer_from_bytes=0"];
+    let tuning = ["events_per_executor=1", "speculate_from_events=0", "offer_from_bytes=0"];
     let dir = TempDir::new().unwrap();
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --shards 3 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));

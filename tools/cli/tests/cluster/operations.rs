@@ -53,7 +53,7 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
     let headroom = source("retention_headroom_seconds").unwrap();
     assert!((WEEK_SECONDS - 600.0..WEEK_SECONDS).contains(&headroom), "{headroom}");
     eventually("status says what is awaited", || {
-        ledger.succeeds(&["status"]).contains("data from shard 1; see that one of that shard's")
+        ledger.succeeds(&["status"]).contains("payload from shard 1; see that one of that shard's")
     });
     let status = ledger.succeeds(&["status"]);
     assert!(status.contains("the ledger needs one: start node-1."), "{status}");

@@ -118,7 +118,9 @@ fn a_node_mends_itself_after_rocksdb_could_not_write_its_manifest() {
     let checkpoint = || json(&node.post("/v1/checkpoints", ""))["epoch"].as_u64();
     let get = |path| json(&node.request("GET", path, "").unwrap().1);
     let await_stored = |epoch| {
-        eventually("the store holds it", || get("/v1/status")["store"]["epoch"].as_u64() >= epoch);
+        eventually("the state store holds it", || {
+            get("/v1/status")["store"]["epoch"].as_u64() >= epoch
+        });
     };
 
     while manifest_bytes() < 30_000 {
@@ -132,7 +134,7 @@ fn a_node_mends_itself_after_rocksdb_could_not_write_its_manifest() {
     eventually("the write fails", || ledgerline_local::log_tail(node).contains("MANIFEST"));
     limit_files(getrlimit(Resource::Fsize).current);
 
-    eventually("the store catches up", || {
+    eventually("the state store catches up", || {
         let status = get("/v1/status");
         status["phase"] == "serving" && status["store"]["epoch"] == status["engine"]["complete"]
     });
@@ -162,7 +164,7 @@ fn a_node_that_starts_on_a_full_disk_waits_for_room() {
     ledger.kafka.reaper().adopt(&mut command);
     let mut process = command.spawn().unwrap();
     let log = BufReader::new(process.stderr.take().unwrap()).lines().map_while(Result::ok);
-    let tries = log.filter(|line| line.contains("opening the store again")).take(2);
+    let tries = log.filter(|line| line.contains("opening the state store again")).take(2);
     assert_eq!(tries.count(), 2, "it ended instead");
 
     prlimit(Some(Pid::from_child(&process)), Resource::Fsize, getrlimit(Resource::Fsize)).unwrap();

@@ -30,7 +30,7 @@ fn metrics_count_rejections_by_reason_and_name_the_hot_key() {
 }
 
 #[test]
-fn status_names_a_failing_archive_while_the_ledger_still_serves() {
+fn status_names_a_failing_checkpoint_store_while_the_ledger_still_serves() {
     let site = Site::with_vectors();
     let server = site.serve();
     let status = || {
@@ -39,13 +39,13 @@ fn status_names_a_failing_archive_while_the_ledger_still_serves() {
     };
     let obstacle = site.dir().join("checkpoints/eras");
     fs::write(&obstacle, "a file where a folder belongs").unwrap();
-    let said = eventually("the archive is named", || {
-        Some(status()).filter(|said| said.contains("embedded: cannot use the archive"))
+    let said = eventually("the checkpoint store is named", || {
+        Some(status()).filter(|said| said.contains("embedded: cannot use the checkpoint store"))
     });
     assert!(said.ends_with("Every node is ready.\n"), "{said}");
 
     fs::remove_file(obstacle).unwrap();
-    eventually("that is over", || (!status().contains("archive")).then_some(()));
+    eventually("that is over", || (!status().contains("checkpoint store")).then_some(()));
 }
 
 #[test]

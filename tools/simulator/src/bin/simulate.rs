@@ -25,8 +25,8 @@ struct Arguments {
     #[arg(long)]
     failover: bool,
     /// Changes the layout and the version a few times during the storm.
-    #[arg(long, conflicts_with = "failover")]
-    changes: bool,
+    #[arg(long, conflicts_with = "failover", alias = "changes")]
+    reconfigure: bool,
     /// Lets two of the three tables expire, and makes clocks leap.
     #[arg(long, conflicts_with = "failover")]
     expiry: bool,
@@ -75,8 +75,8 @@ fn main() -> ExitCode {
 fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     let mut scenario =
         if arguments.failover { Scenario::failover(seed, 4, 2) } else { Scenario::from_seed(seed) };
-    if arguments.changes {
-        scenario = scenario.with_changes();
+    if arguments.reconfigure {
+        scenario = scenario.with_reconfigurations();
     }
     if arguments.expiry {
         scenario = scenario.with_expiry();

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_engine::{Data, Limits, Message, Results, Step};
+use ledgerline_engine::{Limits, Message, Payload, Results, Step};
 
 use super::World;
 use crate::script::{self, Content, Key};
@@ -69,7 +69,7 @@ impl World<'_> {
         self.scenario.flaw.is_none() && self.scenario.forged_one_in.is_none()
     }
 
-    pub(super) fn check_data_size(&mut self, Data { name, body, .. }: &Data) -> Verdict {
+    pub(super) fn check_payload_size(&mut self, Payload { name, body, .. }: &Payload) -> Verdict {
         if !self.is_measured() {
             return Ok(());
         }
@@ -109,7 +109,7 @@ impl World<'_> {
         let limits = self.scenario.limits;
         let is_bounded = match message {
             Message::Bundle(bundle) if self.is_measured() => {
-                bundle.data.iter().all(|data| data.body.len() <= limits.bundled_bytes())
+                bundle.payloads.iter().all(|payload| payload.body.len() <= limits.bundled_bytes())
             }
             Message::Replies(replies) => {
                 let before_last = replies.iter().rev().skip(1).map(|reply| reply.body.len());

@@ -140,7 +140,7 @@ impl World<'_> {
     }
 
     fn ask_for_checkpoint(&mut self, epoch: Epoch) {
-        if self.archive.newest() >= epoch {
+        if self.checkpoint_store.newest() >= epoch {
             return;
         }
         if let Some(id) = self.any_process() {

@@ -33,8 +33,9 @@ impl World<'_> {
 
     /// A row on a disk that holds this checkpoint. If it had expired by then, it may be gone.
     pub(super) fn row_on_disk(&mut self, disk: Epoch, key: &[u8]) -> Option<Bytes> {
-        let row = self.archive.tables(disk).get(key)?.clone();
-        if has_expired(&self.application, key, &row, self.archive.checkpoint(disk).time()) {
+        let row = self.checkpoint_store.tables(disk).get(key)?.clone();
+        if has_expired(&self.application, key, &row, self.checkpoint_store.checkpoint(disk).time())
+        {
             if self.dice.one_in(2) {
                 self.coverage.note("expired rows dropped");
                 return None;
@@ -49,7 +50,9 @@ impl World<'_> {
         if self.scenario.lifetime.is_none() {
             return Ok(());
         }
-        let time = |world: &World| world.archive.checkpoint(world.archive.newest()).time();
+        let time = |world: &World| {
+            world.checkpoint_store.checkpoint(world.checkpoint_store.newest()).time()
+        };
         let before = time(self);
         self.pass(IDLE)?;
         let after = time(self);

@@ -31,7 +31,7 @@ impl Tally {
     /// A message that names no epoch counts for the one that its sender is working on.
     pub fn count(&mut self, ends: [NodeId; 2], message: &Message, working_on: Epoch) {
         let epoch = match message {
-            Message::Data(data) | Message::Guess(data) => data.name.epoch,
+            Message::Payload(payload) | Message::Speculation(payload) => payload.name.epoch,
             Message::Bundle(bundle) => bundle.epoch,
             Message::Offer(name, ..) => name.epoch,
             Message::Begun(epoch) | Message::Appending(_, epoch) => *epoch,
@@ -53,7 +53,7 @@ impl Tally {
 }
 
 impl World<'_> {
-    /// A replica that is lost is one of lane 0's home, and dies once counting has begun.
+    /// A replica that is lost is one of lane 0's sequencer, and dies once counting has begun.
     pub(super) fn count_fan_out(&mut self, groups: usize) -> Verdict {
         self.reach("starting", World::catching_up_left)?;
         let cells = self.cells_on_every_shard(groups);

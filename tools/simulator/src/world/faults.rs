@@ -86,7 +86,7 @@ impl World<'_> {
             Fault::KafkaCut => return vec![self.cut_from_kafka(machine)],
             Fault::StoreOutage if self.dice.one_in(3) => return vec![self.cut_from_store(machine)],
             Fault::StoreOutage => {
-                self.archive.outages += 1;
+                self.checkpoint_store.outages += 1;
                 return vec![Remedy::RestoreStore];
             }
             Fault::LaneStall => {
@@ -112,9 +112,12 @@ impl World<'_> {
     }
 
     /// Puts replicas out of action in any way, but leaves every shard one that is healthy, in
-    /// this era and in those to come.
+    /// this configuration and in those to come.
     pub(super) fn lose_replicas(&mut self) -> Vec<Remedy> {
-        let fewest = self.eras[self.era()..].iter().map(|era| era.layout.replicas).min();
+        let fewest = self.configurations[self.configuration()..]
+            .iter()
+            .map(|configuration| configuration.layout.replicas)
+            .min();
         let (replicas, mut remedies) = (usize::from(fewest.unwrap_or(1)), Vec::new());
         let percent = self.dice.pick(&[30, 100]);
         let listeners: Vec<_> = self.listeners.clone().into_iter().collect();
@@ -149,8 +152,8 @@ impl World<'_> {
         self.coverage.note("crashes");
         self.end_process(machine);
         self.machines[machine].downs += 1;
-        let older = self.dice.index(self.archive.all_tables().count());
-        let older = self.archive.all_tables().nth(older).map(|(epoch, _)| epoch);
+        let older = self.dice.index(self.checkpoint_store.all_tables().count());
+        let older = self.checkpoint_store.all_tables().nth(older).map(|(epoch, _)| epoch);
         let disk = &mut self.machines[machine].disk;
         *disk = self.dice.pick(&[*disk, *disk, older.min(*disk), None]);
         Remedy::SwitchOn(machine)
@@ -194,7 +197,7 @@ impl World<'_> {
     }
 
     fn cut_from_store(&mut self, machine: MachineId) -> Remedy {
-        self.trace.note(self.now, machine, "is cut off from the store");
+        self.trace.note(self.now, machine, "is cut off from the checkpoint store");
         self.machines[machine].store_cuts += 1;
         Remedy::ReachStore(machine)
     }
@@ -217,7 +220,7 @@ impl World<'_> {
             Remedy::Heal(split) => self.heal(split),
             Remedy::ReachKafka(machine) => self.machines[machine].kafka_cuts -= 1,
             Remedy::ReachStore(machine) => self.machines[machine].store_cuts -= 1,
-            Remedy::RestoreStore => self.archive.outages -= 1,
+            Remedy::RestoreStore => self.checkpoint_store.outages -= 1,
         }
     }
 }

@@ -3,7 +3,7 @@
 //! No promise survives them. The engine may stop or stall, and must only never panic.
 
 use bytes::Bytes;
-use ledgerline_engine::{Data, Message};
+use ledgerline_engine::{Message, Payload};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::World;
@@ -22,8 +22,12 @@ impl World<'_> {
         bytes.extend_from_slice(&body);
         garble(&mut self.dice, &mut bytes, 0);
         match Message::decode(&bytes.into()) {
-            Ok(Message::Data(data)) => Message::Data(Data::new(data.name, data.body)),
-            Ok(Message::Guess(data)) => Message::Guess(Data::new(data.name, data.body)),
+            Ok(Message::Payload(payload)) => {
+                Message::Payload(Payload::new(payload.name, payload.body))
+            }
+            Ok(Message::Speculation(payload)) => {
+                Message::Speculation(Payload::new(payload.name, payload.body))
+            }
             forged => forged.unwrap_or(message),
         }
     }

@@ -50,9 +50,9 @@ impl World<'_> {
 
     /// Brings the disk to the newest complete checkpoint, and starts from there. Newer ones may
     /// be completed meanwhile, the more so the more the disk lacks. A machine that has no part in
-    /// that checkpoint's era stands by.
+    /// that checkpoint's configuration stands by.
     pub(super) fn start_process(&mut self, machine: MachineId) {
-        let (boots, epoch) = (self.machines[machine].boots, self.archive.newest());
+        let (boots, epoch) = (self.machines[machine].boots, self.checkpoint_store.newest());
         let lacking = match self.machines[machine].disk {
             Some(disk) if disk == epoch => 1,
             Some(_) => 2,
@@ -73,13 +73,13 @@ impl World<'_> {
                 return Ok(());
             }
             world.machines[machine].disk = Some(epoch);
-            world.launch(machine, &world.archive.checkpoint(epoch).clone())
+            world.launch(machine, &world.checkpoint_store.checkpoint(epoch).clone())
         });
     }
 
-    pub(super) fn jump(&mut self, id: ProcessId) {
+    pub(super) fn state_sync(&mut self, id: ProcessId) {
         let machine = self.process(id).machine;
-        self.coverage.note("jumps");
+        self.coverage.note("state syncs");
         self.end_process(machine);
         self.start_process(machine);
     }

@@ -4,10 +4,10 @@
 //! part's contract in the engine's `io.rs` demands. `story.rs` has the course of a run.
 
 mod agenda;
-mod archive;
 mod bounds;
+mod checkpoint_store;
 mod clients;
-mod eras;
+mod configurations;
 mod expiry;
 mod fan_out;
 mod faults;
@@ -32,10 +32,10 @@ use ledgerline_api::Application;
 use ledgerline_engine::{Layout, NodeId, Partition};
 
 use self::agenda::Agenda;
-use self::archive::Archive;
 use self::bounds::Sizes;
+use self::checkpoint_store::CheckpointStore;
 use self::clients::Clients;
-use self::eras::{Era, all_eras};
+use self::configurations::{Configuration, all_configurations};
 use self::fan_out::Tally;
 use self::machine::{Machine, MachineId};
 use self::network::Network;
@@ -66,8 +66,8 @@ pub struct World<'a> {
     application: Arc<Application>,
     /// The layout of the newest complete checkpoint.
     layout: Layout,
-    eras: Vec<Era>,
-    approved_era: usize,
+    configurations: Vec<Configuration>,
+    approved_configuration: usize,
     starting_rows: Vec<(Key, Row)>,
 
     dice: Dice,
@@ -76,7 +76,7 @@ pub struct World<'a> {
     /// Until then things get lost, doubled and late.
     storm_ends_at: Duration,
 
-    /// One for each node of any era, and then those of twins.
+    /// One for each node of any configuration, and then those of twins.
     machines: Vec<Machine>,
     /// The machine that peers dial for each node.
     listeners: BTreeMap<NodeId, MachineId>,
@@ -86,7 +86,7 @@ pub struct World<'a> {
     sources: BTreeMap<Partition, Source>,
     lanes: Vec<Lane>,
     results: ResultsTopic,
-    archive: Archive,
+    checkpoint_store: CheckpointStore,
     clients: Clients,
     posting: Posting,
 
@@ -100,9 +100,13 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario) -> World<'a> {
         let mut dice = Dice::new(scenario.seed);
-        let eras = all_eras(scenario);
-        let (application, layout) = (eras[0].application.clone(), eras[0].layout.clone());
-        let nodes: BTreeSet<NodeId> = eras.iter().flat_map(|era| era.layout.all_nodes()).collect();
+        let configurations = all_configurations(scenario);
+        let (application, layout) =
+            (configurations[0].application.clone(), configurations[0].layout.clone());
+        let nodes: BTreeSet<NodeId> = configurations
+            .iter()
+            .flat_map(|configuration| configuration.layout.all_nodes())
+            .collect();
         World {
             scenario,
             starting_rows: scenario.workload.starting_rows(&mut dice),
@@ -117,7 +121,7 @@ impl<'a> World<'a> {
             sources: BTreeMap::new(),
             lanes: layout.all_lanes().map(|_| Lane::default()).collect(),
             results: ResultsTopic::new(scenario.brokers),
-            archive: Archive::default(),
+            checkpoint_store: CheckpointStore::default(),
             clients: Clients::default(),
             posting: Posting::default(),
             history: History::default(),
@@ -127,8 +131,8 @@ impl<'a> World<'a> {
             trace: Trace::new(scenario.prints_trace),
             application,
             layout,
-            eras,
-            approved_era: 0,
+            configurations,
+            approved_configuration: 0,
         }
     }
 

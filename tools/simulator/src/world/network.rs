@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Data, Input, MeshCommand, Message, Name, NodeId, Step};
+use ledgerline_engine::{Input, MeshCommand, Message, Name, NodeId, Payload, Step};
 
 use super::World;
 use super::machine::MachineId;
@@ -12,8 +12,8 @@ use super::process::ProcessId;
 use crate::dice::millis;
 use crate::verdict::{Verdict, broken, check};
 
-/// The data that a process keeps for its peers.
-pub type Kept = BTreeMap<Name, Data>;
+/// The payloads that a process keeps for its peers.
+pub type Kept = BTreeMap<Name, Payload>;
 
 #[derive(Default)]
 pub struct Network {
@@ -67,7 +67,10 @@ impl World<'_> {
             let (near, far) = (&self.machines[machine], &self.machines[other]);
             let (Some(near_id), Some(far_id)) = (near.process, far.process) else { continue };
             let (near, far) = (near.node, far.node);
-            if reaches && near != far && self.process(near_id).era == self.process(far_id).era {
+            if reaches
+                && near != far
+                && self.process(near_id).configuration == self.process(far_id).configuration
+            {
                 for (id, peer) in [(near_id, far), (far_id, near)] {
                     let delay = self.delay(self.scenario.latencies.mesh * 4);
                     self.give_later(id, delay, Input::Connected(peer));
@@ -79,22 +82,22 @@ impl World<'_> {
     pub(super) fn carry_out_for_mesh(&mut self, id: ProcessId, command: MeshCommand) -> Verdict {
         match command {
             MeshCommand::Send(peer, message) => self.send(id, peer, &message)?,
-            MeshCommand::Keep(data) => {
-                self.check_data_size(&data)?;
-                if data.name.step == Step::Forward {
+            MeshCommand::Keep(payload) => {
+                self.check_payload_size(&payload)?;
+                if payload.name.step == Step::Forward {
                     self.coverage.note("rows forwarded");
                 }
-                self.process(id).kept.insert(data.name, data);
+                self.process(id).kept.insert(payload.name, payload);
             }
             MeshCommand::Resend(peer, names) => {
                 for name in names {
-                    if let Some(data) = self.process(id).kept.get(&name).cloned() {
-                        self.coverage.note("data resent");
-                        self.send(id, peer, &Message::Data(data))?;
+                    if let Some(payload) = self.process(id).kept.get(&name).cloned() {
+                        self.coverage.note("payloads resent");
+                        self.send(id, peer, &Message::Payload(payload))?;
                     }
                 }
             }
-            // The real mesh lets retired data linger, but the engine must not count on that.
+            // The real mesh lets retired payloads linger, but the engine must not count on that.
             MeshCommand::Retire(epoch) => {
                 let lingers = self.dice.pick(&[Duration::ZERO, millis(3_000)]);
                 self.later(id, lingers, move |world| {
@@ -107,12 +110,13 @@ impl World<'_> {
     }
 
     /// The process that listens under a name gets the message, and so may that name's twins.
-    /// Processes of different eras refuse each other.
+    /// Processes of different configurations refuse each other.
     fn send(&mut self, id: ProcessId, peer: NodeId, message: &Message) -> Verdict {
         let (from, node) = (self.process(id).machine, self.process(id).node);
         check!(peer != node && self.layout_of(id).contains(peer), Conduct, "{node} sent to {peer}");
-        if matches!(message, Message::Guess(guess) if guess.name.step == Step::Plan) {
-            self.coverage.note("plans guessed");
+        if matches!(message, Message::Speculation(speculation) if speculation.name.step == Step::Plan)
+        {
+            self.coverage.note("speculative plans");
         }
         self.check_message_size(message)?;
         let working_on = self.process(id).done.next();
@@ -123,7 +127,7 @@ impl World<'_> {
             let Some(receiver) = machine.process.filter(|_| machine.node == peer) else {
                 continue;
             };
-            if self.process(receiver).era != self.process(id).era {
+            if self.process(receiver).configuration != self.process(id).configuration {
                 continue;
             }
             for _ in 0..if self.network.carries(from, to) { self.copies() } else { 0 } {
@@ -156,7 +160,8 @@ impl World<'_> {
 fn on_wire(message: &Message) -> Verdict<Message> {
     let mut bytes = Vec::new();
     let body = message.encode(&mut bytes);
-    let is_checked = body.is_empty() || matches!(message, Message::Data(_) | Message::Guess(_));
+    let is_checked =
+        body.is_empty() || matches!(message, Message::Payload(_) | Message::Speculation(_));
     check!(is_checked, Conduct, "{message:?} has a body that no digest covers");
     bytes.extend_from_slice(&body);
     Message::decode(&Bytes::from(bytes)).or_else(|error| broken!(Conduct, "{message:?}: {error}"))

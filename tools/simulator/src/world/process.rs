@@ -10,7 +10,7 @@ use ledgerline_publisher::{self as publisher, Publisher};
 
 use super::World;
 use super::agenda::Action;
-use super::archive::Checkpointer;
+use super::checkpoint_store::Checkpointer;
 use super::machine::{Machine, MachineId};
 use super::network::Kept;
 use super::sources::Reader;
@@ -25,11 +25,11 @@ const MOST_SPINS: u32 = 100;
 
 pub type ProcessId = usize;
 
-/// One replica with the shell's state for it. A jump makes a new one, as a crash does.
+/// One replica with the shell's state for it. A state sync makes a new one, as a crash does.
 pub struct Process {
     pub machine: MachineId,
     pub node: NodeId,
-    pub era: usize,
+    pub configuration: usize,
     pub replica: Replica,
     pub publisher: Option<Publisher>,
     pub holds: BTreeMap<Partition, publisher::Hold>,
@@ -104,23 +104,24 @@ impl World<'_> {
             scenario.settings[self.dice.index(scenario.settings.len())].clone();
         settings.publishes = self.publishes();
         if scenario.flaw.is_some() {
-            // A replica that jumped over the flawed event would have nothing to disagree about.
-            settings.jump_after = Duration::from_secs(3_600);
+            // A replica whose state sync skipped the flawed event would have nothing to disagree
+            // about.
+            settings.state_sync_after = Duration::from_secs(3_600);
         }
-        let era = self.era_after(checkpoint.epoch);
+        let configuration = self.configuration_after(checkpoint.epoch);
         let application = match scenario.flaw.filter(|_| node.replica + 1 == scenario.replicas) {
             Some(flaw) => Arc::new(application::build(1, &scenario.partitions, None, Some(flaw))),
-            None => self.eras[era].application.clone(),
+            None => self.configurations[configuration].application.clone(),
         };
-        let layout = self.eras[era].layout.clone();
+        let layout = self.configurations[configuration].layout.clone();
         let publishes = settings.publishes && layout.lanes_of(node.shard).next().is_some();
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
-        let keys = self.archive.keys_at(checkpoint, &layout, node.shard)?;
+        let keys = self.checkpoint_store.keys_at(checkpoint, &layout, node.shard)?;
         let setup = Setup {
             application,
             ledger: LEDGER,
-            era: era as u32,
+            configuration: configuration as u32,
             layout,
             node,
             settings,
@@ -130,7 +131,7 @@ impl World<'_> {
         self.processes.push(Some(Box::new(Process {
             machine,
             node,
-            era,
+            configuration,
             replica: Replica::resume(setup, checkpoint, keys, self.now + clock_lead),
             publisher,
             holds: BTreeMap::new(),
@@ -148,7 +149,7 @@ impl World<'_> {
         })));
         self.machines[machine].process = Some(id);
         self.connect_to_all(machine);
-        self.watch_eras(id);
+        self.watch_configurations(id);
         self.load_marks(id);
         self.hand_over_posts(id);
         for partition in self.sources.keys().copied().collect::<Vec<_>>() {
@@ -274,8 +275,12 @@ impl World<'_> {
                 self.history.times.note(trace.epoch, trace.time, self.now)?;
                 self.posting.done_at.entry(trace.epoch).or_insert(self.now);
                 let last = std::mem::replace(&mut self.process(id).done, trace.epoch);
-                let era = self.era_after(last);
-                check!(era == self.process(id).era, Conduct, "{node} did an epoch of era {era}");
+                let configuration = self.configuration_after(last);
+                check!(
+                    configuration == self.process(id).configuration,
+                    Conduct,
+                    "{node} did an epoch of configuration {configuration}"
+                );
                 check!(
                     trace.epoch == last.next(),
                     Conduct,
@@ -283,7 +288,7 @@ impl World<'_> {
                     trace.epoch
                 );
             }
-            Output::Jump => self.jump(id),
+            Output::StateSync => self.state_sync(id),
             Output::Stop(Stop::Diverged(_)) if self.scenario.flaw.is_some() => {
                 self.machines[machine].halted = true;
                 self.end_process(machine);

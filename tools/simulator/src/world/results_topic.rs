@@ -127,7 +127,7 @@ impl World<'_> {
     /// Gives a new publisher what the checkpoint store keeps about its partitions.
     pub(super) fn load_marks(&mut self, id: ProcessId) {
         let (shard, layout) = (self.process(id).node.shard, self.layout_of(id));
-        let is_ours = |it| self.knows(id, it) && layout.home_of(layout.lane_of(it)) == shard;
+        let is_ours = |it| self.knows(id, it) && layout.sequencer_of(layout.lane_of(it)) == shard;
         let marks = self.results.marks.clone().into_iter().filter(|&(it, _)| is_ours(it));
         self.give_publisher(id, Input::Remembered(marks.collect()));
     }
@@ -142,7 +142,7 @@ impl World<'_> {
     fn find_leaders(&mut self, id: ProcessId) {
         let shard = self.process(id).node.shard;
         let layout = self.layout_of(id);
-        let is_ours = |it| self.knows(id, it) && layout.home_of(layout.lane_of(it)) == shard;
+        let is_ours = |it| self.knows(id, it) && layout.sequencer_of(layout.lane_of(it)) == shard;
         let leaders =
             self.results.partitions.iter().map(|(&partition, log)| (partition, log.leader));
         let leaders = leaders.filter(|&(partition, _)| is_ours(partition)).collect();

@@ -1,6 +1,7 @@
 //! The course of a run.
 //!
-//! 1. A storm: traffic under faults, and perhaps changes. The ledger may stall, but never err.
+//! 1. A storm: traffic under faults, and perhaps reconfigurations. The ledger may stall, but never
+//!    err.
 //! 2. Some replicas stay out of action. The others must finish the storm's work, and more.
 //! 3. All come back. They must catch up, answer every request, take a snapshot and come to rest.
 //! 4. All that was ever answered is compared with the serial run.
@@ -69,7 +70,7 @@ impl World<'_> {
         }
         let starts = self.sources.iter().map(|(&partition, source)| (partition, source.start));
         let starts = starts.filter(|(_, start)| *start != Position::START);
-        self.archive
+        self.checkpoint_store
             .begin(Checkpoint::genesis(&self.layout, starts), self.starting_model().checkpoint());
         (0..self.machines.len()).for_each(|machine| self.start_process(machine));
     }
@@ -78,7 +79,7 @@ impl World<'_> {
         let (storm, events) = (self.scenario.storm, self.scenario.storm_events);
         self.plan_traffic(events, storm);
         self.plan_faults();
-        self.plan_changes();
+        self.plan_reconfigurations();
         self.plan_leaps();
         self.pass(storm)?;
 
@@ -131,9 +132,10 @@ impl World<'_> {
             self.history.check_all_published()?;
         }
         self.check_refusals()?;
-        let (model, checkpoints) = (self.starting_model(), self.archive.all_tables());
-        let version_of =
-            |epoch: Epoch| self.eras[self.era_after(epoch.minus(1))].application.clone();
+        let (model, checkpoints) = (self.starting_model(), self.checkpoint_store.all_tables());
+        let version_of = |epoch: Epoch| {
+            self.configurations[self.configuration_after(epoch.minus(1))].application.clone()
+        };
         let mut outcomes = Coverage::default();
         self.history.check_serial(model, checkpoints, version_of, &mut outcomes)?;
         self.coverage.add(&outcomes);
@@ -197,7 +199,10 @@ impl World<'_> {
         let (mut least, mut since) = (u64::MAX, self.now);
         loop {
             self.pass(GLANCE)?;
-            if self.live_processes().into_iter().any(|id| self.process(id).replica.report().holding)
+            if self
+                .live_processes()
+                .into_iter()
+                .any(|id| self.process(id).replica.report().backpressure)
             {
                 self.coverage.note("holds");
             }
@@ -216,14 +221,14 @@ impl World<'_> {
     }
 
     pub(super) fn work_left(&self) -> u64 {
-        let snapshots = u64::from(self.archive.newest() < self.clients.wanted_checkpoint);
+        let snapshots = u64::from(self.checkpoint_store.newest() < self.clients.wanted_checkpoint);
         // An event that gets its result is then unpublished, and that must count as a step.
         2 * self.history.unanswered as u64
             + self.unpublished()
             + self.clients.readers.len() as u64
             + self.open_requests()
             + snapshots
-            + self.changes_left()
+            + self.reconfigurations_left()
     }
 
     fn unpublished(&self) -> u64 {
@@ -237,7 +242,7 @@ impl World<'_> {
     }
 
     pub(super) fn catching_up_left(&self) -> u64 {
-        let (epoch, checkpoint) = (self.history.newest_epoch(), self.archive.newest());
+        let (epoch, checkpoint) = (self.history.newest_epoch(), self.checkpoint_store.newest());
         let left = self.machines.iter().filter(|machine| machine.downs == 0).map(|machine| {
             let Some(process) = machine.process.and_then(|id| self.processes[id].as_ref()) else {
                 return if self.layout.contains(machine.node) { epoch.0 + 3 } else { 0 };
@@ -245,10 +250,10 @@ impl World<'_> {
             let report = process.replica.report();
             epoch.minus(report.done.0).0
                 + u64::from(!report.caught_up)
-                + u64::from(process.era < self.era())
+                + u64::from(process.configuration < self.configuration())
                 + u64::from(report.stored < checkpoint)
         });
-        left.sum::<u64>() + self.changes_left()
+        left.sum::<u64>() + self.reconfigurations_left()
     }
 
     fn describe(&self) -> String {
@@ -260,7 +265,7 @@ impl World<'_> {
             self.clients.readers.len(),
             self.open_requests(),
             self.replies_left(),
-            self.archive.newest(),
+            self.checkpoint_store.newest(),
             self.clients.wanted_checkpoint,
         );
         for (number, machine) in self.machines.iter().enumerate() {

@@ -52,8 +52,8 @@ impl Trace {
     pub fn output(&mut self, now: Duration, machine: MachineId, output: &Output) {
         (now, machine, discriminant(output)).hash(&mut self.hasher);
         match output {
-            Output::Mesh(MeshCommand::Keep(data)) => {
-                (data.name, data.digest).hash(&mut self.hasher)
+            Output::Mesh(MeshCommand::Keep(payload)) => {
+                (payload.name, payload.digest).hash(&mut self.hasher)
             }
             Output::Mesh(MeshCommand::Send(to, what)) => {
                 (to, discriminant(what)).hash(&mut self.hasher)
@@ -100,7 +100,7 @@ fn describe_input(input: &Input) -> String {
         Input::Post { post, is_new } => format!("Post, new {is_new}, {:?}", post.request),
         Input::Withdraw(number) => format!("Withdraw {number}"),
         Input::Propose(proposal) => format!("{proposal:?}"),
-        Input::EndEra => "EndEra".into(),
+        Input::EndConfiguration => "EndConfiguration".into(),
         Input::CheckpointComplete(epoch) => format!("CheckpointComplete {epoch}"),
         Input::CheckpointStored(epoch) => format!("CheckpointStored {epoch}"),
         Input::Published(counts) => format!("Published {counts:?}"),
@@ -117,7 +117,7 @@ fn describe_output(output: &Output) -> String {
         Output::Mesh(MeshCommand::Send(peer, message)) => {
             format!("{peer}: {}", describe_message(message))
         }
-        Output::Mesh(MeshCommand::Keep(data)) => format!("Keep {}", data.name),
+        Output::Mesh(MeshCommand::Keep(payload)) => format!("Keep {}", payload.name),
         Output::Mesh(command) => format!("{command:?}"),
         Output::Job(_) => "Job".into(),
         Output::Fetch(fetch) => format!("Fetch {} rows", fetch.keys().len()),
@@ -126,15 +126,17 @@ fn describe_output(output: &Output) -> String {
         Output::Save(part) => format!("Save {} after {}", part.epoch, part.previous),
         Output::Complete(epoch) => format!("Complete {epoch}"),
         Output::Done(trace) => format!("Done {}, {} events", trace.epoch, trace.all_events),
-        Output::Jump => "Jump".into(),
+        Output::StateSync => "StateSync".into(),
         Output::Stop(stop) => format!("Stop: {stop}"),
     }
 }
 
 fn describe_message(message: &Message) -> String {
     match message {
-        Message::Guess(data) => format!("a guess at {}, {} bytes", data.name, data.body.len()),
-        Message::Data(data) => format!("{}, {} bytes", data.name, data.body.len()),
+        Message::Speculation(payload) => {
+            format!("a speculation on {}, {} bytes", payload.name, payload.body.len())
+        }
+        Message::Payload(payload) => format!("{}, {} bytes", payload.name, payload.body.len()),
         other => format!("{other:?}"),
     }
 }

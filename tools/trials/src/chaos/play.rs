@@ -14,8 +14,8 @@ const WARMUP: Duration = Duration::from_secs(3);
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
 /// The disks are copied every so many rounds, so an old disk may be of any age up to that.
 const ROUNDS_PER_DISK_COPY: usize = 8;
-/// About how long an undisturbed change of small tables takes.
-const LATEST_FAULT_IN_CHANGE_MS: u64 = 3_000;
+/// About how long an undisturbed reconfiguration of small tables takes.
+const LATEST_FAULT_IN_RECONFIGURATION_MS: u64 = 3_000;
 
 pub(super) struct Play<'a> {
     pub trial: &'a Trial,
@@ -44,10 +44,10 @@ impl Play<'_> {
     /// A fault need be masked only if it is alone, and finds the cluster `recovered`.
     fn round(&mut self, round: &Round, recovered: bool) -> Result<()> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(round.seed);
-        if self.shape.changes {
-            self.stage.begin_change()?;
+        if self.shape.reconfigure {
+            self.stage.begin_reconfiguration()?;
             self.tell("changing the layout".into());
-            self.wait(Duration::from_millis(round.seed % LATEST_FAULT_IN_CHANGE_MS))?;
+            self.wait(Duration::from_millis(round.seed % LATEST_FAULT_IN_RECONFIGURATION_MS))?;
         }
         for (index, &fault) in round.faults.iter().enumerate() {
             let victim = self.stage.strike(fault, &mut random)?;
@@ -67,7 +67,7 @@ impl Play<'_> {
 
     fn recover(&mut self) -> Result<()> {
         self.expect_results("after all was mended")?;
-        self.stage.finish_change()?;
+        self.stage.finish_reconfiguration()?;
         self.stage.await_recovery()?;
         self.tell(format!("recovered; {}", self.clients));
         Ok(())

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ledgerline_config::security::SecurityConfig;
 use ledgerline_config::{
-    Config, KafkaConfig, Mechanism, OrderLogConfig, SaslConfig, StoreConfig, Tuning,
+    CheckpointsConfig, Config, KafkaConfig, Mechanism, OrderLogConfig, SaslConfig, Tuning,
     machine_memory_bytes,
 };
 use ledgerline_local::{
@@ -204,11 +204,11 @@ impl Cluster {
         }
         let secured = self.shape.secure.then(|| TestFiles::at(SECRETS_FOLDER));
         let config = Config {
-            store: StoreConfig {
+            checkpoints: CheckpointsConfig {
                 url: format!("s3://{BUCKET}/ledger"),
                 endpoint: Some(self.servers.s3_endpoint()),
                 anonymous: true,
-                ..StoreConfig::default()
+                ..CheckpointsConfig::default()
             },
             kafka: (self.shape.brokers > 0).then(|| KafkaConfig {
                 brokers: self.servers.brokers.iter().map(|broker| broker.address()).collect(),

@@ -7,15 +7,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use ledgerline_checkpoints::{Archive, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::Config;
 use ledgerline_local::{Lifetime, bring_up, shut_down};
 use tokio::runtime::Handle;
 
 use super::cluster::{Cluster, START_PATIENCE, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::Node;
-use crate::commands::change::show_progress;
-use crate::{Application, change};
+use crate::commands::reconfiguration::show_progress;
+use crate::{Application, reconfiguration};
 
 #[derive(Debug, clap::Args)]
 pub struct Resize {
@@ -64,7 +64,11 @@ pub fn finish(old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
     start_without_waiting(&new.nodes)?;
     new.write_listing()?;
     let config = Config::load(&new.config_file())?;
-    Handle::current().block_on(change::apply_layout(application, &config, show_progress()))?;
+    Handle::current().block_on(reconfiguration::apply_layout(
+        application,
+        &config,
+        show_progress(),
+    ))?;
     settle_on(new, &old)
 }
 
@@ -74,7 +78,8 @@ fn give_up(mut old: Cluster, application: &Arc<Application>) -> Result<Cluster> 
     if is_approved(&new, application)? {
         return finish(old, application);
     }
-    Handle::current().block_on(change::cancel(application, &Config::load(&old.config_file())?))?;
+    Handle::current()
+        .block_on(reconfiguration::cancel(application, &Config::load(&old.config_file())?))?;
     (old.shape.next, old.shape.ports) = (None, new.shape.ports.clone());
     old.write_members()?;
     settle_on(old, &new)
@@ -83,12 +88,12 @@ fn give_up(mut old: Cluster, application: &Arc<Application>) -> Result<Cluster> 
 /// Whether the ledger has this cluster's layout, or is certain to get it.
 fn is_approved(new: &Cluster, application: &Application) -> Result<bool> {
     let config = Config::load(&new.config_file())?;
-    let archive = Archive::open(&config.store)?;
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
     Handle::current().block_on(async {
-        let mut identity = archive.current_identity().await?;
+        let mut identity = checkpoint_store.current_identity().await?;
         identity.check(application, &config)?;
-        if let Some(next) = archive.proposal_after(identity.era.number).await?
-            && archive.verdict(next.era()).await? == Some(Verdict::Approved)
+        if let Some(next) = checkpoint_store.proposal_after(identity.configuration.number).await?
+            && checkpoint_store.verdict(next.configuration()).await? == Some(Verdict::Approved)
         {
             identity = next.identity;
         }

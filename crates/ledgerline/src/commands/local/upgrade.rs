@@ -3,7 +3,7 @@
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_local::Child;
 use tokio::runtime::Handle;
@@ -30,10 +30,11 @@ pub fn add_log_servers(old: Cluster, count: u16) -> Result<Cluster> {
 
 /// Moves the order log of a cluster whose servers run, if it is still in Kafka.
 pub fn finish(cluster: &Cluster) -> Result<()> {
-    let archive = Archive::open(&Config::load(&cluster.config_file())?.store)?;
+    let checkpoint_store =
+        CheckpointStore::open(&Config::load(&cluster.config_file())?.checkpoints)?;
     let runtime = Handle::current();
-    let is_old = runtime.block_on(archive.identity_in(0))?.order_log_topic().is_some();
-    if !is_old || runtime.block_on(archive.order_log_origin())?.is_some() {
+    let is_old = runtime.block_on(checkpoint_store.identity_in(0))?.order_log_topic().is_some();
+    if !is_old || runtime.block_on(checkpoint_store.order_log_origin())?.is_some() {
         return Ok(());
     }
     let mut init = this_executable()?;

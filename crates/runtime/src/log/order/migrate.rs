@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::future::try_join_all;
-use ledgerline_checkpoints::{Archive, OrderLogOrigin};
+use ledgerline_checkpoints::{CheckpointStore, OrderLogOrigin};
 use ledgerline_config::Config;
 use ledgerline_engine::{Chain, Checkpoint, LaneId};
 use ledgerline_kafka::{
@@ -30,9 +30,13 @@ const FETCH: FetchLimits = FetchLimits {
 };
 
 /// Returns the Kafka topic that is no longer needed, or `None` if there was nothing to move.
-pub async fn migrate(config: &Config, archive: &Archive) -> Result<Option<String>> {
-    let identity = archive.current_identity().await?;
-    let (Some(topic), None) = (identity.order_log_topic(), archive.order_log_origin().await?)
+pub async fn migrate(
+    config: &Config,
+    checkpoint_store: &CheckpointStore,
+) -> Result<Option<String>> {
+    let identity = checkpoint_store.current_identity().await?;
+    let (Some(topic), None) =
+        (identity.order_log_topic(), checkpoint_store.order_log_origin().await?)
     else {
         return Ok(None);
     };
@@ -46,7 +50,7 @@ pub async fn migrate(config: &Config, archive: &Archive) -> Result<Option<String
     let plan = Plan { group_size: config.log_replication(), lanes: identity.layout.lanes };
     client.create(&plan, PATIENCE).await?;
 
-    let checkpoint = archive.newest_manifest().await?.checkpoint;
+    let checkpoint = checkpoint_store.newest_manifest().await?.checkpoint;
     let lanes = identity.layout.all_lanes().map(async |lane| {
         let partition = TopicPartition::new(topic, lane.0.into());
         let mut copy = Copy::new(&client, identity.ledger, &checkpoint, lane);
@@ -56,7 +60,7 @@ pub async fn migrate(config: &Config, archive: &Archive) -> Result<Option<String
     });
     // No checkpoint of the old nodes is past a fence, so each names an offset below its lane's base.
     let base_offsets = try_join_all(lanes).await?.into_iter().map(|fence| fence + 1).collect();
-    archive.mark_order_log(&OrderLogOrigin { base_offsets }).await?;
+    checkpoint_store.mark_order_log(&OrderLogOrigin { base_offsets }).await?;
     Ok(Some(topic.into()))
 }
 

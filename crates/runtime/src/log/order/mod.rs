@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_checkpoints::{Archive, OrderLogOrigin, patiently};
+use ledgerline_checkpoints::{CheckpointStore, OrderLogOrigin, patiently};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, LaneId, ShardId};
@@ -59,12 +59,12 @@ impl OrderLog {
         config: &Config,
         identity: &Identity,
         shard: ShardId,
-        archive: &Archive,
+        checkpoint_store: &CheckpointStore,
         inputs: &Inputs,
         tasks: &mut Tasks,
     ) -> Result<OrderLog> {
         let client = config.log_client(identity.ledger)?;
-        let origin = find_or_create(&client, config, identity, archive).await?;
+        let origin = find_or_create(&client, config, identity, checkpoint_store).await?;
         let caught_up = CaughtUp::new(identity.layout.lanes);
         let lanes = identity.layout.lanes_of(shard).map(|id| {
             let base_offset = origin.base_offsets[usize::from(id.0)];
@@ -114,11 +114,11 @@ async fn find_or_create(
     client: &Client,
     config: &Config,
     identity: &Identity,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> Result<OrderLogOrigin> {
     let lanes = identity.layout.lanes;
     loop {
-        if let Some(origin) = patiently(|| archive.order_log_origin()).await? {
+        if let Some(origin) = patiently(|| checkpoint_store.order_log_origin()).await? {
             return Ok(origin);
         }
         if let Some(topic) = identity.order_log_topic() {
@@ -131,7 +131,7 @@ async fn find_or_create(
         match client.create(&plan, CREATE_PATIENCE).await {
             Ok(()) => {
                 let origin = OrderLogOrigin { base_offsets: vec![0; lanes.into()] };
-                return patiently(|| archive.mark_order_log(&origin)).await;
+                return patiently(|| checkpoint_store.mark_order_log(&origin)).await;
             }
             Err(error) => tracing::warn!("waiting to create the order log: {error}"),
         }

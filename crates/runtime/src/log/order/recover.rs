@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::Archive;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Chain, Checkpoint, Epoch, LaneId};
@@ -37,16 +37,17 @@ pub struct Recovery {
 pub async fn recover(
     config: &Config,
     application: &Application,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> Result<Recovery> {
-    let identity = archive.current_identity().await?;
-    let origin = archive.order_log_origin().await?.context("the order log was never created")?;
+    let identity = checkpoint_store.current_identity().await?;
+    let origin =
+        checkpoint_store.order_log_origin().await?.context("the order log was never created")?;
     let client = config.log_client(identity.ledger)?;
     require_stopped_nodes(&identity.configure(config)).await?;
-    archive.halt(HALT_REASON).await?;
+    checkpoint_store.halt(HALT_REASON).await?;
     let lanes = client.recover_accepting_data_loss(PATIENCE).await?;
 
-    let checkpoint = archive.newest_manifest().await?.checkpoint;
+    let checkpoint = checkpoint_store.newest_manifest().await?.checkpoint;
     let ends = identity.layout.all_lanes().zip(origin.base_offsets).map(|(lane, base_offset)| {
         last_epoch(
             &client,
@@ -57,7 +58,7 @@ pub async fn recover(
     });
     let ends = timeout(PATIENCE, try_join_all(ends)).await.context("a lane cannot be read")??;
     let epoch = ends.into_iter().min().expect("there is a lane");
-    let needed = newest_epoch_out(config, application, &identity, archive).await?;
+    let needed = newest_epoch_out(config, application, &identity, checkpoint_store).await?;
     ensure!(
         needed <= epoch,
         "the recovered order log is whole only up to epoch {epoch}, and results or tables of epoch \
@@ -65,7 +66,7 @@ pub async fn recover(
          of epoch {} are safe: follow \"Starting over\" in docs/operations.md",
         checkpoint.epoch,
     );
-    archive.lift_halt(HALT_REASON).await?;
+    checkpoint_store.lift_halt(HALT_REASON).await?;
     Ok(Recovery { lanes, epoch })
 }
 
@@ -101,9 +102,10 @@ async fn newest_epoch_out(
     config: &Config,
     application: &Application,
     identity: &Identity,
-    archive: &Archive,
+    checkpoint_store: &CheckpointStore,
 ) -> Result<Epoch> {
-    let mut epochs: Vec<_> = archive.uploaded_parts().await?.into_iter().map(|it| it.1).collect();
+    let mut epochs: Vec<_> =
+        checkpoint_store.uploaded_parts().await?.into_iter().map(|it| it.1).collect();
     if let Some(kafka) = &config.kafka {
         let published = timeout(PATIENCE, published_epochs(kafka, application, identity)).await;
         epochs.extend(published.context("Kafka does not say what is published")??.into_values());

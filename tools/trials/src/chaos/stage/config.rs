@@ -48,7 +48,7 @@ impl Stage {
             loopback(links.map_or(broker.port, |node| node.to_brokers[index].port))
         });
         let mut text = format!(
-            "[store]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
+            "[checkpoints]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
              [kafka]\nbrokers = {:?}\nreplication = {}\nallow_event_loss_on_power_cut = {}\n\
              [tuning]\n{}\n",
             brokers.collect::<Vec<_>>(),

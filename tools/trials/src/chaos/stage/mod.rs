@@ -3,7 +3,6 @@
 //! Each node has a configuration file of its own, in which every other address is that of a
 //! [`Link`]. No process outlives the stage, however the trial ends.
 
-mod changes;
 mod config;
 mod disks;
 mod faults;
@@ -11,6 +10,7 @@ mod log_servers;
 mod network;
 mod node;
 mod reads;
+mod reconfiguration;
 mod stranger;
 
 use std::fs;
@@ -23,10 +23,10 @@ use ledgerline_local::{Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, s
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::changes::Applying;
 use self::log_servers::{LOG_SERVERS, LogServer};
 use self::network::{Condition, Link};
 use self::node::{Node, Process};
+use self::reconfiguration::Applying;
 use super::{Ledger, Trial};
 use crate::Stream;
 use crate::verify::Promise;
@@ -50,8 +50,8 @@ pub struct Shape {
     pub unsynced_sources: bool,
     /// Lines for the `[tuning]` section.
     pub tuning: Vec<String>,
-    /// Whether each round of faults strikes during a change of the layout.
-    pub changes: bool,
+    /// Whether each round of faults strikes during a reconfiguration.
+    pub reconfigure: bool,
 }
 
 pub(super) struct Stage {
@@ -63,7 +63,7 @@ pub(super) struct Stage {
     nodes: Vec<Node>,
     twin: Option<Process>,
     stranger: Option<AbortOnDropHandle<()>>,
-    /// How far the newest change moves each node's shard from its first.
+    /// How far the newest reconfiguration moves each node's shard from its first.
     shard_shift: u16,
     applying: Option<Applying>,
     /// After the servers' ports come two for each node, two for a twin, and two for each log server.

@@ -1,0 +1,171 @@
+//! Reconfiguration, of a ledger's layout or version: three conditional writes, and nobody in
+//! charge.
+//!
+//! 1. A *proposal* takes the next free configuration number. Nodes prepare for it, and nothing else
+//!    changes.
+//! 2. Its *verdict* approves or cancels it, for good.
+//! 3. Once it is approved, the running configuration ends at its next checkpoint, whose manifest
+//!    names it.
+//!
+//! A number is taken only when all since the running configuration's are cancelled. So a
+//! configuration has at most one approved successor, and that was proposed with this configuration
+//! in view.
+
+use std::collections::BTreeMap;
+
+use ledgerline_api::erased::{SLOTS, TableId};
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Epoch, Partition, Position};
+use serde::{Deserialize, Serialize};
+
+use super::layer::LayerName;
+use super::row_file::RowFile;
+use super::{
+    ADDED_TOPICS, CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document,
+};
+
+/// A configuration that may follow the running one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The ledger's identity in that configuration.
+    pub identity: Identity,
+    /// The tables' names, by id.
+    pub tables: Vec<String>,
+    /// The tables whose rows end in a deadline.
+    #[serde(default)]
+    pub expiring: Vec<TableId>,
+    /// Where the partitions of added streams begin.
+    pub starts: Vec<(Partition, Position)>,
+}
+
+impl Proposal {
+    /// The number of the proposed configuration.
+    pub fn configuration(&self) -> u32 {
+        self.identity.configuration.number
+    }
+}
+
+/// What was decided about a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// The configuration will begin, or has begun.
+    Approved,
+    /// It never will.
+    Cancelled,
+}
+
+fn proposal_path(configuration: u32) -> String {
+    format!("{CONFIGURATIONS}/{configuration:010}.proposal.json")
+}
+
+fn verdict_path(configuration: u32) -> String {
+    format!("{CONFIGURATIONS}/{configuration:010}.verdict.json")
+}
+
+impl CheckpointStore {
+    /// The ledger's identity in a configuration that a manifest names.
+    pub async fn identity_in(&self, configuration: u32) -> Result<Identity> {
+        let mut identity = match configuration {
+            0 => self.identity().await?.ok_or_else(|| self.holds_no_ledger())?,
+            _ => self.objects.read::<Proposal>(&proposal_path(configuration)).await?.identity,
+        };
+        if let Some(kafka) = &mut identity.kafka {
+            let added: Option<BTreeMap<String, String>> = self.objects.find(ADDED_TOPICS).await?;
+            kafka.topic_ids.extend(added.unwrap_or_default());
+        }
+        Ok(identity)
+    }
+
+    /// Records the ids of topics that the ledger was created without. Only the first call counts.
+    pub async fn add_topics(&self, ids: &BTreeMap<String, String>) -> Result<()> {
+        self.objects.create(ADDED_TOPICS, document::encode(ids)).await.map(drop)
+    }
+
+    /// The ledger's identity after its newest complete checkpoint.
+    pub async fn current_identity(&self) -> Result<Identity> {
+        self.identity_in(self.newest_manifest().await?.configuration).await
+    }
+
+    /// The open or approved proposal that follows `configuration`, if there is one.
+    pub async fn proposal_after(&self, configuration: u32) -> Result<Option<Proposal>> {
+        Ok(self.find_proposal(configuration).await?.1)
+    }
+
+    /// Whether anybody has ever proposed a reconfiguration.
+    pub async fn has_proposals(&self) -> Result<bool> {
+        Ok(self.objects.get(&proposal_path(1)).await?.is_some())
+    }
+
+    /// Proposes a successor to `configuration`, under the next free number. Returns the proposal
+    /// that then follows `configuration`, which may be somebody else's.
+    pub async fn propose(&self, configuration: u32, mut proposal: Proposal) -> Result<Proposal> {
+        let (number, found) = self.find_proposal(configuration).await?;
+        if let Some(found) = found {
+            return Ok(found);
+        }
+        proposal.identity.configuration.number = number;
+        let path = proposal_path(number);
+        self.objects.decode(&path, &self.objects.create(&path, document::encode(&proposal)).await?)
+    }
+
+    /// What was decided about a proposed configuration, if anything.
+    pub async fn verdict(&self, configuration: u32) -> Result<Option<Verdict>> {
+        let verdict = self.objects.find(&verdict_path(configuration)).await?;
+        if verdict.is_some() {
+            self.objects.settle(CONFIGURATIONS).await?;
+        }
+        Ok(verdict)
+    }
+
+    /// Decides about a proposed configuration unless somebody has, and returns the verdict that
+    /// stands.
+    pub async fn decide(&self, configuration: u32, verdict: Verdict) -> Result<Verdict> {
+        let path = verdict_path(configuration);
+        self.objects.decode(&path, &self.objects.create(&path, document::encode(&verdict)).await?)
+    }
+
+    /// The first number after `configuration` that is not cancelled, with its proposal if it is
+    /// taken.
+    async fn find_proposal(&self, configuration: u32) -> Result<(u32, Option<Proposal>)> {
+        let mut number = configuration + 1;
+        loop {
+            let proposal = self.objects.find(&proposal_path(number)).await?;
+            if proposal.is_none() || self.verdict(number).await? != Some(Verdict::Cancelled) {
+                return Ok((number, proposal));
+            }
+            number += 1;
+        }
+    }
+
+    /// Turns the manifest of a configuration's last checkpoint into the next configuration's first.
+    pub(super) async fn open_next_configuration(&self, last: Manifest) -> Result<Manifest> {
+        let Manifest { mut checkpoint, configuration, tables: earlier_tables, lineage, .. } = last;
+        let (number, proposal) = self.find_proposal(configuration).await?;
+        let is_approved = self.verdict(number).await? == Some(Verdict::Approved);
+        let Some(Proposal { identity, tables, expiring, starts }) =
+            proposal.filter(|_| is_approved)
+        else {
+            return Err(CheckpointStoreError::Missing {
+                what: self.objects.locate(&verdict_path(number)),
+            });
+        };
+        for table in (0..=u8::MAX).take(tables.len()).skip(earlier_tables.len()) {
+            self.write_empty_base(table, checkpoint.epoch).await?;
+        }
+        checkpoint.add_sources(&identity.layout, starts);
+        Ok(Manifest {
+            checkpoint,
+            configuration: number,
+            layout: identity.layout,
+            tables,
+            expiring,
+            lineage,
+        })
+    }
+
+    async fn write_empty_base(&self, table: u8, to: Epoch) -> Result<()> {
+        let name = LayerName { from: None, to, slots: 0..SLOTS, table: Some(table), attempt: 0 };
+        self.objects.put(&name.index_path(), document::encode(&Vec::<RowFile>::new())).await
+    }
+}

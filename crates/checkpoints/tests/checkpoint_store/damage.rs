@@ -1,0 +1,97 @@
+//! A damaged checkpoint store gives errors that name the object, and never wrong data.
+
+use std::fs;
+
+use ledgerline_api::erased::SLOTS;
+use ledgerline_checkpoints::{CheckpointStoreError, Result};
+use rand::RngExt;
+
+use crate::ledger::*;
+
+/// Reads every byte that the ledger depends on, and checks what it gets.
+fn read_everything(ledger: &Ledger) -> Result<()> {
+    assert_eq!(wait(ledger.checkpoint_store.identity())?, Some(identity(1, 1)));
+    for (&epoch, tables) in &ledger.history {
+        assert_eq!(wait(ledger.checkpoint_store.manifest(epoch))?.layout, ledger.layout);
+        assert!(ledger.restore(0..SLOTS, None, epoch)? == *tables);
+    }
+    for count in (0..ledger.result_count()).step_by(RESULTS_PER_CHECKPOINT as usize) {
+        let results = wait(ledger.checkpoint_store.results_from(PARTITION, count))?;
+        assert_eq!(results[0].iter().next().unwrap().1, count.to_string().as_bytes());
+    }
+    Ok(())
+}
+
+#[test]
+fn every_flipped_truncated_replaced_or_missing_file_is_noticed() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    ledger.run(2);
+    let mut files = files_under(ledger.folder());
+    files.retain(|file| !file.starts_with(ledger.folder().join("genesis")));
+    for file in files {
+        let (original, name) = (fs::read(&file).unwrap(), file.file_name().unwrap());
+        for trial in 0..30 {
+            let (mut bytes, at) = (original.clone(), ledger.random.random_range(0..original.len()));
+            match trial % 3 {
+                0 => bytes[at] ^= 1 << ledger.random.random_range(0..8),
+                1 => bytes.truncate(at.max(1)),
+                _ => {
+                    bytes[at..].iter_mut().for_each(|it| *it ^= ledger.random.random_range(1..255))
+                }
+            }
+            fs::write(&file, bytes).unwrap();
+            let error = read_everything(&ledger).expect_err(name.to_str().unwrap());
+            assert!(
+                matches!(
+                    error,
+                    CheckpointStoreError::Corrupt { .. } | CheckpointStoreError::Refused(_)
+                ),
+                "{error}"
+            );
+            assert!(error.to_string().contains(name.to_str().unwrap()), "{error}");
+        }
+        fs::remove_file(&file).unwrap();
+        let error = read_everything(&ledger).expect_err(name.to_str().unwrap());
+        assert!(error.is_missing(), "{error}");
+        fs::write(&file, original).unwrap();
+    }
+    read_everything(&ledger).unwrap();
+}
+
+#[test]
+fn a_ledger_that_lost_its_manifests_does_not_start_again_from_epoch_0() {
+    let mut ledger = Ledger::in_folder(1, 2);
+    ledger.run(2);
+    fs::remove_dir_all(ledger.folder().join("manifests")).unwrap();
+    assert!(wait(ledger.checkpoint_store.newest_manifest()).unwrap_err().is_missing());
+}
+
+#[test]
+fn an_upload_that_the_disk_refuses_completes_nothing_and_can_be_repeated() {
+    let mut ledger = Ledger::in_folder(1, 3);
+    let changes = ledger.random_changes(30, 20);
+    let (shard, part) = ledger.parts(&changes).remove(0);
+    let obstacle = ledger.folder().join("data");
+    fs::write(&obstacle, "a file where a folder must go").unwrap();
+    assert!(wait(ledger.checkpoint_store.upload_part(shard, &part)).unwrap_err().is_retryable());
+    ledger.assert_kept_checkpoints_restore();
+    fs::remove_file(obstacle).unwrap();
+    ledger.checkpoint(changes);
+    ledger.assert_kept_checkpoints_restore();
+}
+
+/// S3Proxy lists an upload under such a name while it lasts, and for ever if it is killed meanwhile.
+#[test]
+fn uploads_that_the_store_lists_unfinished_count_for_nothing() {
+    let mut ledger = Ledger::in_folder(1, 20);
+    ledger.run(5);
+    let (oldest, next) = (ledger.newest().0 - 20, ledger.newest().0 + 10);
+    let base = |table| format!("layers/{oldest:020}_base_0000-4096_{table}_{:016x}", 1);
+    for name in [base(0), base(1), format!("manifests/{next:020}")] {
+        let unfinished = format!("{name}.json-7201c621-f9dc-4dd5-96fb-e23a0d850dd8");
+        std::fs::write(ledger.folder().join(unfinished), "{\"vers").unwrap();
+    }
+    assert_eq!(wait(ledger.checkpoint_store.newest_manifest()).unwrap().epoch(), ledger.newest());
+    wait(ledger.checkpoint_store.collect_garbage(ledgerline_engine::ShardId(0), PATIENT)).unwrap();
+    ledger.assert_kept_checkpoints_restore();
+}

@@ -1,0 +1,259 @@
+//! Collection keeps the checkpoint store bounded, and never takes what is still needed.
+
+use std::fs::{self, File};
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
+
+use ledgerline_api::erased::SLOTS;
+use ledgerline_checkpoints::{Merged, Result, Retention};
+use ledgerline_engine::{NodeId, ShardId};
+
+use crate::ledger::*;
+
+const SHARD: ShardId = ShardId(0);
+const NODE: NodeId = NodeId { shard: SHARD, replica: 0 };
+
+fn backdate(files: impl IntoIterator<Item = PathBuf>) {
+    for file in files {
+        File::open(file).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    }
+}
+
+fn data_files(ledger: &Ledger) -> Vec<PathBuf> {
+    files_under(&ledger.folder().join("data"))
+}
+
+/// Merges, and calls `midway` once the merge has put a file in the checkpoint store that no index
+/// lists yet.
+fn merge_with_pause(
+    ledger: &Ledger,
+    midway: impl FnOnce(Vec<PathBuf>) -> ControlFlow<()>,
+) -> Result<Merged> {
+    let newest = wait(ledger.checkpoint_store.newest_manifest()).unwrap();
+    let (mut midway, mut merged_bytes) = (Some(midway), 0);
+    let merged = ledger.checkpoint_store.merge_layers(NODE, &newest, |bytes| {
+        merged_bytes += bytes;
+        // Files hold 16 MiB, and a writer finishes one before it hands over the next.
+        let Some(midway) = midway.take_if(|_| merged_bytes > 35 << 20) else {
+            return ControlFlow::Continue(());
+        };
+        loop {
+            let mut files = data_files(ledger);
+            files.retain(|file| file.to_string_lossy().contains("_base_0000-4096_1_"));
+            if files.len() == 2 && files.iter().all(|it| it.extension().unwrap() == "rows") {
+                return midway(files);
+            }
+            std::thread::yield_now();
+        }
+    });
+    assert!(midway.is_none());
+    merged
+}
+
+fn ledger_with_a_long_merge_due() -> Ledger {
+    let mut ledger = Ledger::in_folder(1, 1);
+    let changes = ledger.random_changes(2500, 16 << 10);
+    ledger.checkpoint(changes);
+    ledger.run(7);
+    ledger
+}
+
+#[test]
+fn the_number_of_files_stays_bounded() {
+    let mut ledger = Ledger::in_folder(2, 2);
+    let counts: Vec<_> = (0..80)
+        .map(|_| {
+            ledger.run(1);
+            ledger.compact_and_collect(PATIENT);
+            files_under(ledger.folder()).len()
+        })
+        .collect();
+    assert!(counts[40..].iter().max() <= counts[..40].iter().max(), "{counts:?}");
+    assert_eq!(wait(ledger.checkpoint_store.checkpoints()).unwrap().len(), PATIENT.checkpoints);
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn bases_that_are_asked_for_are_written_once_though_none_is_due() {
+    let mut ledger = Ledger::in_folder(1, 5);
+    ledger.run(2);
+    assert_eq!(ledger.merge(SHARD), Merged::default());
+    ledger.checkpoint_store.ask_for_bases();
+    let merged = ledger.merge(SHARD);
+    assert!(merged.bases > 0 && merged.bases == merged.layers, "{merged:?}");
+    ledger.run(2);
+    assert_eq!(ledger.merge(SHARD), Merged::default());
+    ledger.compact_and_collect(IMPATIENT);
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn results_stay_until_the_publisher_releases_them() {
+    let mut ledger = Ledger::in_folder(1, 3);
+    let unreleased = 2 * RESULTS_PER_CHECKPOINT - 1;
+    ledger.checkpoint_store.release_results(PARTITION, unreleased);
+    for _ in 0..20 {
+        ledger.run(1);
+        ledger.merge(SHARD);
+        wait(ledger.checkpoint_store.collect_garbage(SHARD, IMPATIENT)).unwrap();
+    }
+    assert!(wait(ledger.checkpoint_store.results_from(PARTITION, 0)).unwrap_err().is_missing());
+    for count in unreleased..ledger.result_count() {
+        assert!(!wait(ledger.checkpoint_store.results_from(PARTITION, count)).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn results_that_must_stay_do_not_keep_their_deltas() {
+    let mut ledger = Ledger::in_folder(1, 3);
+    let row_files = (0..60).map(|_| {
+        ledger.run(1);
+        ledger.merge(SHARD);
+        wait(ledger.checkpoint_store.collect_garbage(SHARD, IMPATIENT)).unwrap();
+        data_files(&ledger).iter().filter(|file| file.extension().unwrap() == "rows").count()
+    });
+    let counts: Vec<_> = row_files.collect();
+    assert!(counts[30..].iter().max() <= counts[..30].iter().max(), "{counts:?}");
+    assert!(!wait(ledger.checkpoint_store.results_from(PARTITION, 0)).unwrap().is_empty());
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_slow_reader_keeps_its_checkpoint_and_a_dead_one_does_not() {
+    let mut ledger = Ledger::in_folder(2, 4);
+    ledger.run(3);
+    let epoch = ledger.newest();
+    let [slow, dead] = [(); 2].map(|()| ledger.plan(0..SLOTS, None, epoch).unwrap());
+    for _ in 0..20 {
+        ledger.run(1);
+        ledger.compact_and_collect(PATIENT);
+    }
+    assert!(
+        follow(&ledger.checkpoint_store, slow, Tables::new()).unwrap() == ledger.history[&epoch]
+    );
+
+    // Twice, as the plan's pin may happen to be renewed during one of them.
+    for _ in 0..2 {
+        ledger.run(1);
+        ledger.compact_and_collect(IMPATIENT);
+    }
+    assert!(follow(&ledger.checkpoint_store, dead, Tables::new()).unwrap_err().is_missing());
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_node_that_wakes_with_an_old_part_or_manifest_does_no_harm() {
+    let mut ledger = Ledger::in_folder(1, 5);
+    ledger.run(8);
+    let old_manifest = wait(ledger.checkpoint_store.newest_manifest()).unwrap();
+    let changes = ledger.random_changes(30, 20);
+    let (shard, old_part) = ledger.parts(&changes).remove(0);
+    ledger.checkpoint(changes);
+    for _ in 0..20 {
+        ledger.run(1);
+        ledger.compact_and_collect(PATIENT);
+    }
+    let files = data_files(&ledger);
+    assert!(wait(ledger.checkpoint_store.upload_part(shard, &old_part)).unwrap());
+    let merged =
+        ledger.checkpoint_store.merge_layers(NODE, &old_manifest, |_| ControlFlow::Continue(()));
+    assert!(merged.is_ok() || merged.is_err_and(|error| error.is_missing()));
+    assert_eq!(data_files(&ledger), files);
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_paused_writer_whose_files_were_collected_cannot_make_its_base_count() {
+    let ledger = ledger_with_a_long_merge_due();
+    let merged = merge_with_pause(&ledger, |files| {
+        let collect = || wait(ledger.checkpoint_store.collect_garbage(SHARD, PATIENT)).unwrap();
+        collect();
+        assert!(files.iter().all(|file| file.exists()), "a live writer is left alone");
+        backdate(files.clone());
+        collect();
+        assert!(files.iter().all(|file| !file.exists()));
+        ControlFlow::Continue(())
+    });
+    assert_eq!(merged.unwrap().bases, 1, "only the small table's base counts");
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_sibling_does_not_repeat_a_merge_that_is_under_way() {
+    let ledger = ledger_with_a_long_merge_due();
+    let merged = merge_with_pause(&ledger, |_| {
+        assert_eq!(ledger.merge(SHARD), Merged::default());
+        ControlFlow::Continue(())
+    });
+    assert_eq!(merged.unwrap().bases, 2);
+}
+
+#[test]
+fn what_a_killed_writer_leaves_is_collected() {
+    let mut ledger = ledger_with_a_long_merge_due();
+    let mut left = Vec::new();
+    let merged = merge_with_pause(&ledger, |files| {
+        left = files;
+        ControlFlow::Break(())
+    });
+    merged.unwrap();
+    let half_written = PathBuf::from(format!("{}#1", left[0].display()));
+    fs::write(&half_written, "half").unwrap();
+    left.push(half_written);
+    backdate(left.clone());
+    for _ in 0..3 {
+        ledger.run(1);
+        ledger.compact_and_collect(PATIENT);
+    }
+    assert!(left.iter().all(|file| !file.exists()));
+    let indexes = files_under(&ledger.folder().join("layers"));
+    assert!(indexes.iter().all(|index| fs::metadata(index).unwrap().len() > 0));
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn racing_mergers_and_impatient_collectors_never_lose_a_row() {
+    let mut ledger = Ledger::in_folder(2, 6);
+    let (checkpoint_store, layout) = (ledger.checkpoint_store.clone(), ledger.layout.clone());
+    checkpoint_store.release_results(PARTITION, u64::MAX);
+    let retention = Retention { checkpoints: 1, ..IMPATIENT };
+    let is_done = AtomicBool::new(false);
+    let keep_doing = |work: &dyn Fn() -> Result<()>| {
+        while !is_done.load(Ordering::Relaxed) {
+            work().or_else(|error| if error.is_missing() { Ok(()) } else { Err(error) }).unwrap();
+        }
+    };
+    std::thread::scope(|scope| {
+        for NodeId { shard, .. } in layout.all_nodes() {
+            let (checkpoint_store, node) = (&checkpoint_store, NodeId { shard, replica: 0 });
+            let merge = move || {
+                let newest = wait(checkpoint_store.newest_manifest())?;
+                checkpoint_store
+                    .merge_layers(node, &newest, |_| ControlFlow::Continue(()))
+                    .map(drop)
+            };
+            let collect =
+                move || wait(checkpoint_store.collect_garbage(shard, retention)).map(drop);
+            scope.spawn(move || keep_doing(&merge));
+            scope.spawn(move || keep_doing(&collect));
+        }
+        let writer = scope.spawn(|| {
+            for _ in 0..100 {
+                ledger.run(1);
+                // A reader may lose a race too, but must never get wrong rows.
+                match ledger.restore(0..SLOTS, None, ledger.newest()) {
+                    Ok(tables) => assert!(tables == ledger.history[&ledger.newest()]),
+                    Err(error) => assert!(error.is_missing(), "{error}"),
+                }
+            }
+        });
+        let outcome = writer.join();
+        is_done.store(true, Ordering::Relaxed);
+        outcome.unwrap();
+    });
+    ledger.compact_and_collect(retention);
+    assert!(files_under(&ledger.folder().join("parts")).len() < 40);
+    ledger.assert_restores(0..SLOTS, None, ledger.newest());
+}

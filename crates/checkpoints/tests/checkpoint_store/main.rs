@@ -1,0 +1,12 @@
+//! The checkpoint store's promises, checked against a model that keeps every epoch's rows in
+//! memory.
+
+mod checkpoints;
+mod configurations;
+mod damage;
+mod forgery;
+mod garbage;
+mod ledger;
+mod locations;
+mod s3;
+mod sizes;

@@ -1,0 +1,89 @@
+//! The checkpoint store writes few bytes, and still gives back every row.
+
+use std::fs;
+
+use ledgerline_api::erased::SLOTS;
+use ledgerline_checkpoints::Merged;
+use ledgerline_engine::ShardId;
+use rand::RngExt;
+use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ledger::*;
+
+fn row_file_bytes(ledger: &Ledger) -> u64 {
+    let files = files_under(&ledger.folder().join("data")).into_iter();
+    let rows = files.filter(|file| file.extension().unwrap() == "rows");
+    rows.map(|file| file.metadata().unwrap().len()).sum()
+}
+
+#[test]
+fn rows_of_every_length_come_back_from_compressed_blocks() {
+    let mut ledger = Ledger::in_folder(1, 1);
+    for longest in [3, 45, 300] {
+        let random = &mut ledger.random;
+        let mut row = |number: u32| {
+            let mut key = key(0, number % 20_000);
+            key.resize(key.len() + number as usize % longest, b'k');
+            let value = (0..random.random_range(0..longest)).map(|_| random.random_range(0..4));
+            let value: Vec<u8> = value.collect();
+            (key, Some(value).filter(|_| random.random_bool(0.9)))
+        };
+        let changes: Changes = (0..20_000).map(&mut row).collect();
+        let raw_bytes: usize =
+            changes.iter().map(|(k, v)| k.len() + v.iter().flatten().count()).sum();
+        let (previous, bytes_before) = (ledger.newest(), row_file_bytes(&ledger));
+        let newest = ledger.checkpoint(changes);
+        assert!(row_file_bytes(&ledger) - bytes_before < raw_bytes as u64 / 2);
+        ledger.assert_restores(0..SLOTS, Some(previous), newest);
+    }
+}
+
+#[test]
+fn short_rows_take_little_more_than_their_random_bytes() {
+    const ROWS: u64 = 50_000;
+    let mut ledger = Ledger::in_folder(1, 2);
+    let mut row = |_| {
+        let [a, b, c, d, e, f, g, h] = ledger.random.random();
+        (vec![0, 0, a % 8, b, 7, c, 9, d, e], Some(vec![1, f, 2, g, 3, h, 4]))
+    };
+    let changes = (0..ROWS).map(&mut row).collect();
+    ledger.checkpoint(changes);
+    assert!(row_file_bytes(&ledger) < 8 * ROWS, "{}", row_file_bytes(&ledger));
+    ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn large_deltas_are_merged_after_32_checkpoints_and_not_before() {
+    let mut ledger = Ledger::in_folder(1, 3);
+    for _ in 0..32 {
+        assert_eq!(ledger.merge(ShardId(0)), Merged::default());
+        let (changes, previous) = (ledger.random_changes(200, 16 << 10), ledger.newest());
+        ledger.checkpoint(changes);
+        ledger.history.remove(&previous);
+    }
+    assert_eq!(ledger.merge(ShardId(0)).bases, 2);
+    ledger.assert_restores(0..SLOTS, None, ledger.newest());
+}
+
+#[test]
+fn a_row_file_of_version_1_is_still_read() {
+    let (mut ledger, key) = (Ledger::in_folder(1, 4), vec![0, 0, 5, b'k']);
+    ledger.checkpoint(Changes::from([(key.clone(), Some(vec![7; 100]))]));
+    let raw = [&[4, 101][..], &key, &[7; 100]].concat();
+    let block = lz4_flex::block::compress(&raw);
+    let lengths = [block.len() as u32, raw.len() as u32].map(u32::to_le_bytes).concat();
+    let checksum = xxh3_64(&block).to_le_bytes();
+    let index = [&[5, 0, 5, 0][..], &lengths, &checksum, b"LLROWS\x01\x00"].concat();
+
+    let path = files_under(&ledger.folder().join("parts")).pop().unwrap();
+    let mut part: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    let file = &mut part["content"]["files"][0][1];
+    (file["bytes"], file["index_checksum"]) =
+        (json!(block.len() + index.len()), json!(xxh3_64(&index)));
+    fs::write(ledger.folder().join(file["path"].as_str().unwrap()), [block, index].concat())
+        .unwrap();
+    part["checksum"] = json!(xxh3_64(part["content"].to_string().as_bytes()));
+    fs::write(path, part.to_string()).unwrap();
+    ledger.assert_kept_checkpoints_restore();
+}

@@ -1,0 +1,165 @@
+//! One replica whose checkpoint store is out, with its log and store in memory.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_api::Application;
+use ledgerline_config::{Budget, Config};
+use ledgerline_engine::{
+    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, NodeId, Output, Read, Replica, Results,
+    Settings, Setup, ShardId, Ticket,
+};
+
+const UNSAVED_BYTES: u64 = 4 << 20;
+const READS: usize = 300;
+const NODE: NodeId = NodeId { shard: ShardId(0), replica: 0 };
+
+struct Bench {
+    replica: Replica,
+    now: Duration,
+    unread: Vec<(i64, Bytes)>,
+    appended: i64,
+    is_reading: bool,
+    /// The numbers of the tickets that got a reply.
+    answered: Vec<u64>,
+    published: Vec<Results>,
+    /// The checkpoints that wait for the checkpoint store.
+    saved: Vec<Epoch>,
+}
+
+impl Bench {
+    fn new(settings: Settings) -> Bench {
+        let application = Arc::new(tallyway::application());
+        let layout = layout(&application);
+        let genesis = Checkpoint::genesis(&layout, []);
+        let settings = Settings { unsaved_bytes: UNSAVED_BYTES, batch_keys: 2000, ..settings };
+        let setup = Setup {
+            application,
+            ledger: 1,
+            configuration: 0,
+            layout,
+            node: NODE,
+            settings,
+            spill: Default::default(),
+        };
+        let (now, unread, appended, is_reading, answered, published, saved) = Default::default();
+        let replica = Replica::new(setup, &genesis, now);
+        let mut bench =
+            Bench { replica, now, unread, appended, is_reading, answered, published, saved };
+        bench.give(log_end(Vec::new()));
+        bench
+    }
+
+    /// Sends reads of a thousand rows, none of them twice.
+    fn send_reads(&mut self) {
+        let application = tallyway::application();
+        let wallets = application.table_named("wallets").unwrap();
+        for number in 0..READS as u64 {
+            let key = |id: u64| wallets.key_from_text(&(1 + 1000 * number + id).to_string());
+            let keys = (0..1000).map(|id| key(id).unwrap()).collect();
+            self.give(Input::Read(Read { ticket: Ticket { node: NODE, number }, keys }));
+        }
+    }
+
+    fn bring_checkpoint_store_back(&mut self) {
+        for _ in 0..10 * READS {
+            let complete = self.saved.last().copied().unwrap();
+            self.give(Input::CheckpointComplete(complete));
+            self.give(Input::CheckpointStored(complete));
+        }
+    }
+
+    /// Gives the replica an input, and lets 20 ms pass.
+    fn give(&mut self, input: Input) {
+        self.now += Duration::from_millis(20);
+        let mut inputs = VecDeque::from([input]);
+        while let Some(input) = inputs.pop_front() {
+            self.replica.handle(input, self.now);
+            while let Some(output) = self.replica.poll(self.now) {
+                inputs.extend(self.carry_out(output));
+            }
+            if !self.unread.is_empty() && std::mem::take(&mut self.is_reading) {
+                inputs.push_back(log_end(std::mem::take(&mut self.unread)));
+            }
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) -> Option<Input> {
+        match output {
+            Output::Job(job) => return Some(Input::Finished(job.run())),
+            Output::Fetch(fetch) => {
+                let mut fetched = fetch.answer();
+                fetch.keys().for_each(|_| fetched.push(None));
+                return Some(Input::Fetched(fetched));
+            }
+            Output::Log(LogCommand::ReadLog { .. }) => self.is_reading = true,
+            Output::Log(LogCommand::Append { batch, .. }) => {
+                self.unread.push((self.appended, batch));
+                self.appended += 1;
+            }
+            Output::Log(LogCommand::Publish { results, .. }) => self.published.extend(results),
+            Output::Replies(replies) => self.answered.extend(replies.iter().map(|it| it.number)),
+            Output::Save(part) => self.saved.push(part.epoch),
+            Output::Stop(stop) => panic!("{stop}"),
+            _ => {}
+        }
+        None
+    }
+}
+
+fn layout(application: &Application) -> Layout {
+    Layout::new(application, 1, 1, 1)
+}
+
+fn log_end(records: Vec<(i64, Bytes)>) -> Input {
+    Input::Log { lane: LaneId(0), records, at_end: true }
+}
+
+#[test]
+fn reads_cannot_fill_memory_while_the_checkpoint_store_is_out_and_are_answered_once_it_is_back() {
+    let mut bench = Bench::new(Settings::default());
+    bench.send_reads();
+    let unsaved_bytes = bench.replica.report().unsaved_bytes;
+    assert!((UNSAVED_BYTES..UNSAVED_BYTES * 3 / 2).contains(&unsaved_bytes), "{unsaved_bytes}");
+
+    bench.bring_checkpoint_store_back();
+    assert_eq!(bench.answered.len(), READS);
+}
+
+#[test]
+fn reads_that_wait_for_the_checkpoint_store_keep_to_their_share_of_memory_and_the_newest_are_answered()
+ {
+    const MEMORY_BYTES: usize = 256 << 20;
+    let application = tallyway::application();
+    let budget = Budget::new(MEMORY_BYTES as u64, &application, &layout(&application));
+    let config = "checkpoints.url = 'unused'\nnodes = []";
+    let mut bench = Bench::new(toml::from_str::<Config>(config).unwrap().settings(budget));
+    bench.send_reads();
+    bench.answered.clear();
+
+    bench.bring_checkpoint_store_back();
+    let kept_bytes = bench.answered.len() * Read::MAX_KEYS * size_of::<Vec<u8>>();
+    assert!(kept_bytes <= MEMORY_BYTES / 64, "{} reads were kept", bench.answered.len());
+    assert!(bench.answered.contains(&(READS as u64 - 1)));
+}
+
+/// The first release logged a posted event as a source record, with its ticket after the value.
+#[test]
+fn an_old_batch_replays_to_the_same_result_and_its_tickets_route_nothing() {
+    let ticket = Ticket { node: NODE, number: 7 }.to_bytes();
+    let record = [&[5, 4, 2][..], b"{}", &ticket].concat();
+    let header = [&[0, 0, 1][..], &[0; 8], &[0, 0, 0]].concat();
+    let run = [0, 3, 0, 6, 1, record.len() as u8];
+    let content = [&header[..], &[1], &run, &record, &[0]].concat();
+    let digest = xxhash_rust::xxh3::xxh3_64(&content).to_le_bytes();
+    let batch = [&b"LLB\x01"[..], &1_u64.to_le_bytes(), &digest, &content].concat();
+
+    let mut bench = Bench::new(Settings::default());
+    bench.give(log_end(vec![(0, batch.into())]));
+    let (_, result) = bench.published[0].iter().next().unwrap();
+    let expected = r#"{"offset":5,"epoch":1,"position":0,"status":"rejected","reason":"malformed""#;
+    assert!(result.starts_with(expected.as_bytes()), "{}", result.escape_ascii());
+    assert_eq!((bench.published[0].partition.index, bench.answered.len()), (3, 0));
+}

@@ -1,0 +1,114 @@
+//! `layout` and `version`: changing a ledger while it runs.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use ledgerline_config::Config;
+
+use crate::reconfiguration::Start;
+use crate::{Application, reconfiguration};
+
+/// The least time before a line that only counts nodes.
+const LINE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What to do with the layout.
+#[derive(Debug, clap::Subcommand)]
+pub enum Layout {
+    /// Adds or removes shards or replicas, or replaces nodes. Repeat it to resume.
+    ///
+    /// Start the nodes that are new with the same file, before or after; they stand by until the
+    /// switch. Nodes that it does not list stop by themselves.
+    Apply {
+        /// A configuration file that lists the nodes that the ledger is to have.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Cancels a reconfiguration that is still being prepared.
+    Cancel {
+        /// The ledger's configuration file, old or new.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+/// What to do with the application's version.
+#[derive(Debug, clap::Subcommand)]
+pub enum Version {
+    /// Switches to a later version, which every node's binary must hold. Repeat it to resume.
+    Activate {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The version. By default, the newest that this binary holds.
+        #[arg(long, value_name = "NUMBER")]
+        to: Option<u32>,
+        /// Where the streams that it adds begin. It is required if their sources hold records.
+        #[arg(long, value_name = "WHERE", value_parser = start_of_new_stream())]
+        start: Option<Start>,
+    },
+    /// Cancels a reconfiguration that is still being prepared.
+    Cancel {
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+impl Layout {
+    pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
+        let config = match self {
+            Layout::Apply { config } => Config::load(&config)?,
+            Layout::Cancel { config } => return cancel(&application, &config).await,
+        };
+        match reconfiguration::apply_layout(&application, &config, show_progress()).await? {
+            true => println!("The ledger runs on its new layout."),
+            false => println!("The ledger has this layout already."),
+        }
+        Ok(())
+    }
+}
+
+impl Version {
+    pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
+        let (config, to, start) = match self {
+            Version::Activate { config, to, start } => (Config::load(&config)?, to, start),
+            Version::Cancel { config } => return cancel(&application, &config).await,
+        };
+        match reconfiguration::activate_version(&application, &config, to, start, show_progress())
+            .await?
+        {
+            Some(version) => println!("The ledger runs version {version}."),
+            None => println!("The ledger runs this version already."),
+        }
+        Ok(())
+    }
+}
+
+fn start_of_new_stream() -> impl TypedValueParser<Value = Start> {
+    let start = |word: String| if word == "latest" { Start::Latest } else { Start::Earliest };
+    PossibleValuesParser::new(["earliest", "latest"]).map(start)
+}
+
+async fn cancel(application: &Arc<Application>, config: &Path) -> Result<()> {
+    match reconfiguration::cancel(application, &Config::load(config)?).await? {
+        Some(described) => println!("Cancelled the reconfiguration to {described}."),
+        None => println!("No reconfiguration is under way."),
+    }
+    Ok(())
+}
+
+/// Prints each step to standard error. Counts of nodes change quickly, so those are thinned out.
+pub(super) fn show_progress() -> impl FnMut(&str) {
+    let started = Instant::now();
+    let (mut last_line, mut last_at) = (String::new(), started);
+    move |line| {
+        let is_count = line.starts_with(|first: char| first.is_ascii_digit());
+        if line != last_line && (!is_count || last_at.elapsed() >= LINE_INTERVAL) {
+            eprintln!("[{:6.1} s] {line}", started.elapsed().as_secs_f64());
+            (last_line, last_at) = (line.to_owned(), Instant::now());
+        }
+    }
+}

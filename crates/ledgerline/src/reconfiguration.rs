@@ -1,0 +1,356 @@
+//! Reconfiguration: changing a running ledger's layout or version.
+//!
+//! A reconfiguration is proposed in the checkpoint store, approved there once every node that will
+//! have a part is ready for it, and then finished by the nodes alone. The caller holds no state, so
+//! calling again resumes a reconfiguration that was interrupted.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
+use ledgerline_config::identity::{Configuration, Identity};
+use ledgerline_config::security::Role;
+use ledgerline_config::{Config, NodeConfig};
+use ledgerline_engine::{Epoch, Layout};
+use ledgerline_kafka_connector as kafka;
+pub use ledgerline_kafka_connector::Start;
+use ledgerline_runtime::status::{Phase, Stage, Status};
+use tokio::time::sleep;
+
+use crate::{Application, snapshot};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const NODE_PATIENCE: Duration = Duration::from_secs(2);
+/// Events wait while the last delta is saved and loaded. It holds what happened during the last
+/// *round*, in which a checkpoint is taken and every node loads it. Each round has only the events
+/// of the one before to deal with, so they shrink, and are repeated until one is this short.
+const SHORT_ROUND: Duration = Duration::from_millis(500);
+/// On a slow checkpoint store none is. From the first of these on, any that is about the shortest
+/// will do.
+const ROUNDS: std::ops::RangeInclusive<usize> = 4..=12;
+
+/// Gives the ledger the shards, replicas and nodes that `config` lists, and returns once they
+/// serve. `progress` is told what it waits for. Returns whether there was anything to change.
+pub async fn apply_layout(
+    application: &Arc<Application>,
+    config: &Config,
+    progress: impl FnMut(&str),
+) -> Result<bool> {
+    let reconfiguration = Reconfiguration::open(application, config).await?;
+    let (running, version) =
+        (&reconfiguration.running, reconfiguration.running.version_in(application)?);
+    let (layout, configuration) =
+        (config.layout(version), running.configuration.with_members(config));
+    if layout == running.layout && configuration.has_members_of(&running.configuration) {
+        return reconfiguration.find_nothing_to_do().await;
+    }
+    ensure!(config.is_cluster(), "an embedded ledger's layout cannot be changed");
+    check_addresses(&running.configure(config), config)?;
+    let identity = Identity { layout, configuration, ..running.clone() };
+    reconfiguration.carry_out(proposal(identity, version), progress).await.map(|()| true)
+}
+
+/// Switches the ledger to a later version that `application` holds, by default its newest, and
+/// returns that version's number once the nodes serve it; `None` if they ran it already.
+/// `start` is required if the source of a stream that it adds holds records.
+pub async fn activate_version(
+    application: &Arc<Application>,
+    config: &Config,
+    version: Option<u32>,
+    start: Option<Start>,
+    progress: impl FnMut(&str),
+) -> Result<Option<u32>> {
+    let reconfiguration = Reconfiguration::open(application, config).await?;
+    let (running, version) = (&reconfiguration.running, version.unwrap_or(application.version()));
+    let current = running.version_in(application)?.version();
+    if version == current {
+        return reconfiguration.find_nothing_to_do().await.map(|_| None);
+    }
+    ensure!(
+        version > current,
+        "the ledger runs version {current}, whose rows version {version} may not be able to \
+         read; release the old logic as a new version instead"
+    );
+    let next = application.versions().find(|it| it.version() == version);
+    let next = next.with_context(|| format!("this binary does not hold version {version}"))?;
+    reconfiguration.check_nodes_hold(version).await?;
+
+    let first_lanes = Layout::new(next, 1, 1, running.layout.lanes).first_lanes;
+    let identity = Identity {
+        fingerprint: next.fingerprint(),
+        layout: Layout { first_lanes, ..running.layout.clone() },
+        configuration: Configuration { version, ..running.configuration.clone() },
+        ..running.clone()
+    };
+    let mut proposal = proposal(identity, next);
+    if let Some(brokers) = &config.kafka {
+        let prepared =
+            kafka::prepare_version(brokers, next, running, &reconfiguration.checkpoint_store)
+                .await?;
+        // A reconfiguration that is being resumed has its starts already, and producers may have
+        // begun.
+        if let Some(resumed) =
+            reconfiguration.checkpoint_store.proposal_after(running.configuration.number).await?
+        {
+            return reconfiguration
+                .carry_out_as(resumed, &proposal, progress)
+                .await
+                .map(|()| Some(version));
+        }
+        proposal.starts = prepared.starts_at(brokers, next, start, &Default::default()).await?;
+        proposal.identity.kafka = Some(prepared.identity);
+    }
+    reconfiguration.carry_out(proposal, progress).await.map(|()| Some(version))
+}
+
+/// Cancels the reconfiguration that is being prepared, and describes it; `None` if there is none.
+pub async fn cancel(application: &Arc<Application>, config: &Config) -> Result<Option<String>> {
+    let reconfiguration = Reconfiguration::open(application, config).await?;
+    let Some(proposal) = reconfiguration
+        .checkpoint_store
+        .proposal_after(reconfiguration.running.configuration.number)
+        .await?
+    else {
+        return Ok(None);
+    };
+    let described = describe(&proposal.identity);
+    ensure!(
+        reconfiguration
+            .checkpoint_store
+            .decide(proposal.configuration(), Verdict::Cancelled)
+            .await?
+            == Verdict::Cancelled,
+        "the reconfiguration to {described} is approved, and can no longer be cancelled. Keep its nodes \
+         running until they have finished it, and then make another reconfiguration"
+    );
+    reconfiguration.survey(&proposal.identity).await;
+    Ok(Some(described))
+}
+
+fn proposal(identity: Identity, version: &Application) -> Proposal {
+    let tables = version.tables().iter().map(|table| table.name().to_owned()).collect();
+    Proposal { identity, tables, expiring: version.expiring_tables().collect(), starts: Vec::new() }
+}
+
+fn describe(Identity { layout, configuration, .. }: &Identity) -> String {
+    let counted = |count: u16, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
+    let shards = counted(layout.shards, "shard");
+    format!(
+        "version {} on {shards} of {}",
+        configuration.version,
+        counted(layout.replicas.into(), "replica")
+    )
+}
+
+/// Old and new nodes run side by side for a while, so no two of them can share an address.
+fn check_addresses(old: &Config, new: &Config) -> Result<()> {
+    for node in &new.nodes {
+        let mut others = old.nodes.iter().chain(&new.nodes).filter(|it| it.name != node.name);
+        if let Some(other) = others.find(|it| it.mesh == node.mesh || it.http == node.http) {
+            bail!("`{}` has an address of `{}`; give it its own", node.name, other.name);
+        }
+    }
+    Ok(())
+}
+
+struct Reconfiguration<'a> {
+    config: &'a Config,
+    checkpoint_store: CheckpointStore,
+    running: Identity,
+    client: reqwest::Client,
+}
+
+impl<'a> Reconfiguration<'a> {
+    async fn open(application: &Application, config: &'a Config) -> Result<Reconfiguration<'a>> {
+        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+        let running = checkpoint_store.current_identity().await?;
+        running.check(application, config)?;
+        let client = config.security.client(Role::Admin)?;
+        Ok(Reconfiguration {
+            config,
+            checkpoint_store,
+            running,
+            client: client.timeout(NODE_PATIENCE).build()?,
+        })
+    }
+
+    /// It is not true that all is as asked for while a reconfiguration to something else is under
+    /// way.
+    async fn find_nothing_to_do(&self) -> Result<bool> {
+        match self.checkpoint_store.proposal_after(self.running.configuration.number).await? {
+            Some(other) => Err(in_the_way(&other)),
+            None => Ok(false),
+        }
+    }
+
+    async fn check_nodes_hold(&self, version: u32) -> Result<()> {
+        let mut lacking = String::new();
+        for (name, status) in self.survey(&self.running).await {
+            match status {
+                Ok(status) if status.versions.contains(&version) => {}
+                Ok(status) => lacking += &format!("\n  {name} holds only {:?}", status.versions),
+                Err(problem) => lacking += &format!("\n  {name} {problem}"),
+            }
+        }
+        ensure!(
+            lacking.is_empty(),
+            "first run a binary that holds version {version} on every node:{lacking}"
+        );
+        Ok(())
+    }
+
+    async fn carry_out(&self, wanted: Proposal, progress: impl FnMut(&str)) -> Result<()> {
+        let proposal = self
+            .checkpoint_store
+            .propose(self.running.configuration.number, wanted.clone())
+            .await?;
+        self.carry_out_as(proposal, &wanted, progress).await
+    }
+
+    /// Sees the stored `proposal` through, if it is the reconfiguration that is wanted.
+    async fn carry_out_as(
+        &self,
+        proposal: Proposal,
+        wanted: &Proposal,
+        mut progress: impl FnMut(&str),
+    ) -> Result<()> {
+        let (next, wanted) = (&proposal.identity, &wanted.identity);
+        if (next.fingerprint, &next.layout) != (wanted.fingerprint, &wanted.layout)
+            || !next.configuration.has_members_of(&wanted.configuration)
+        {
+            return Err(in_the_way(&proposal));
+        }
+        progress(&format!("changing from {} to {}", describe(&self.running), describe(next)));
+        self.prepare(next, &mut progress).await?;
+        ensure!(
+            self.checkpoint_store.decide(proposal.configuration(), Verdict::Approved).await?
+                == Verdict::Approved,
+            "the reconfiguration was cancelled, and the ledger stays as it was"
+        );
+        progress("approved; the nodes finish the reconfiguration even if this command ends");
+        let has_switched =
+            |status: &Status| match status.configuration >= Some(next.configuration.number) {
+                true if status.phase == Phase::Serving => None,
+                true => Some(status.phase.to_string()),
+                false => Some("switching".into()),
+            };
+        loop {
+            let (_, waits) =
+                tokio::join!(self.survey(&self.running), self.waits(next, has_switched));
+            let Some(waits) = waits else { return Ok(()) };
+            progress(&waits);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns once the next configuration's nodes are ready and close behind, or there is a
+    /// verdict.
+    async fn prepare(&self, next: &Identity, progress: &mut impl FnMut(&str)) -> Result<()> {
+        let (mut rounds, mut begun_at) = (Vec::new(), None::<Instant>);
+        let (mut previous, mut newest) = (Epoch(0), Epoch(0));
+        while self.checkpoint_store.verdict(next.configuration.number).await?.is_none() {
+            let lacks =
+                |status: &Status| lack_of(status, next.configuration.number, (previous, newest));
+            if let Some(waits) = self.waits(next, lacks).await {
+                progress(&waits);
+                let is_quick = begun_at.is_some_and(|at| at.elapsed() < 2 * SHORT_ROUND);
+                sleep(if is_quick { QUICK_POLL_INTERVAL } else { POLL_INTERVAL }).await;
+                continue;
+            }
+            rounds.extend(begun_at.replace(Instant::now()).map(|at| at.elapsed()));
+            if are_enough(&rounds) {
+                break;
+            }
+            progress(&format!("taking checkpoint {}", rounds.len() + 1));
+            let taken = snapshot::take_checkpoint(&self.running.configure(self.config)).await?;
+            previous = std::mem::replace(&mut newest, taken);
+        }
+        Ok(())
+    }
+
+    /// Says which of a configuration's nodes still lack something, if any do.
+    async fn waits(
+        &self,
+        configuration: &Identity,
+        lack: impl Fn(&Status) -> Option<String>,
+    ) -> Option<String> {
+        let statuses = self.survey(configuration).await;
+        let lacking = statuses.iter().filter_map(|(name, status)| {
+            Some((name, status.as_ref().map_or_else(|problem| Some(problem.clone()), &lack)?))
+        });
+        let lacking: Vec<_> = lacking.collect();
+        let ((name, lack), all) = (lacking.first()?, statuses.len());
+        Some(format!("{} of {all} nodes are ready; {name}: {lack}", all - lacking.len()))
+    }
+
+    /// Prompts a configuration's nodes to look at the checkpoint store, and returns what each says
+    /// of itself.
+    async fn survey(&self, configuration: &Identity) -> Vec<(String, Result<Status, String>)> {
+        let ask = async |NodeConfig { name, http, .. }| {
+            let answer = async {
+                let request = self
+                    .client
+                    .post(format!("{}/v1/changes/look", self.config.security.url(&http)));
+                let status: Status = request.send().await?.error_for_status()?.json().await?;
+                ensure!(status.name == name, "`{}` answers there instead", status.name);
+                Ok(status)
+            };
+            let silent = |error: anyhow::Error| {
+                format!("does not answer at {http} ({}); start it", error.root_cause())
+            };
+            let status = answer.await.map_err(silent);
+            (name, status)
+        };
+        join_all(configuration.configure(self.config).nodes.into_iter().map(ask)).await
+    }
+}
+
+/// The first round is never enough, as a node may still be storing the long checkpoint before it.
+fn are_enough(rounds: &[Duration]) -> bool {
+    let Some((last, earlier)) = rounds.split_last() else { return false };
+    let Some(shortest) = earlier.iter().min() else { return false };
+    let has_settled = rounds.len() >= *ROUNDS.start() && *last <= *shortest + *shortest / 4;
+    *last <= SHORT_ROUND || has_settled || rounds.len() >= *ROUNDS.end()
+}
+
+/// What keeps a node from being ready for a configuration, with its new slots as of the `newest`
+/// checkpoint. One that keeps its slots needs only the one before, as it hurries only once the next
+/// has come.
+fn lack_of(
+    status: &Status,
+    configuration: u32,
+    (previous, newest): (Epoch, Epoch),
+) -> Option<String> {
+    if !matches!(status.phase, Phase::Serving | Phase::Standby) {
+        return Some(status.phase.to_string());
+    }
+    match status
+        .preparation
+        .as_ref()
+        .filter(|it| it.configuration == configuration)
+        .map(|it| &it.stage)
+    {
+        None => Some("has yet to see the reconfiguration in the checkpoint store".into()),
+        Some(Stage::Ready(Some(loaded))) if *loaded < newest => {
+            Some("loading the newest checkpoint".into())
+        }
+        Some(Stage::Ready(None))
+            if status.engine.as_ref().is_some_and(|it| it.stored < previous) =>
+        {
+            Some("storing a checkpoint".into())
+        }
+        Some(Stage::Ready(_)) => None,
+        Some(stage) => Some(stage.to_string()),
+    }
+}
+
+fn in_the_way(other: &Proposal) -> anyhow::Error {
+    anyhow::anyhow!(
+        "another reconfiguration is under way, to {}. Finish it by repeating its command, or end it with \
+         `layout cancel` or `version cancel`",
+        describe(&other.identity)
+    )
+}

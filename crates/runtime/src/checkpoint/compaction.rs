@@ -1,0 +1,147 @@
+//! Keeping the checkpoint store and the order log small. After each stored checkpoint, layers that
+//! are due are merged into longer ones or new bases, and what nothing needs any more is deleted.
+//!
+//! The two run apart, as a base can take many checkpoints' time. Neither is ever waited for, so
+//! after an outage they simply try again at their next turn.
+
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention};
+use ledgerline_engine::{Checkpoint, NodeId};
+use ledgerline_support::background;
+use tokio::sync::watch::{self, error::RecvError};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::failure::Failure;
+
+/// A row is merged a few times in its life, so merging may run this much faster than rows change.
+const MERGE_SPEED_FACTOR: f64 = 4.0;
+const LEAST_MERGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+const LONGEST_SPREAD: Duration = Duration::from_secs(5);
+/// About how many shards compact and collect garbage after one checkpoint.
+const SHARDS_AT_ONCE: u16 = 8;
+/// A shard's chains, and the order log, grow by this many checkpoints at most while it waits.
+const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
+
+/// Called with the oldest checkpoint that is kept: nothing needs the order log before it. It runs
+/// on the runtime, and must not block.
+pub type Retire = Box<dyn Fn(&Checkpoint) + Send>;
+
+/// The last checkpoint that was stored: its rows' size, and the time since the one before.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Stored {
+    pub bytes: u64,
+    pub interval: Duration,
+}
+
+/// When a node compacts and collects garbage. That lists what every shard has written, so all nodes
+/// at once would swamp the checkpoint store, and so would many shards that each did it after every
+/// checkpoint.
+#[derive(Clone)]
+pub(super) struct Turns {
+    last_stored: watch::Receiver<Stored>,
+    checkpoints_per_turn: u16,
+    checkpoints_left: u16,
+    /// How long after a checkpoint the turn comes, in 256ths of the spread.
+    place: u8,
+}
+
+impl Turns {
+    pub fn new(last_stored: watch::Receiver<Stored>, node: NodeId, shards: u16) -> Turns {
+        let checkpoints_per_turn = shards.div_ceil(SHARDS_AT_ONCE).min(MOST_CHECKPOINTS_PER_TURN);
+        let checkpoints_left = node.shard.0 % checkpoints_per_turn;
+        let place = xxh3_64(node.to_string().as_bytes()) as u8;
+        Turns { last_stored, checkpoints_per_turn, checkpoints_left, place }
+    }
+
+    /// Waits for the next turn, or for the first checkpoint at which a turn `is_wanted`.
+    async fn next(&mut self, is_wanted: impl Fn() -> bool) -> Result<(), RecvError> {
+        self.last_stored.changed().await?;
+        while self.checkpoints_left > 0 && !is_wanted() {
+            self.checkpoints_left -= 1;
+            self.last_stored.changed().await?;
+        }
+        self.checkpoints_left = self.checkpoints_per_turn - 1;
+        let spread = (self.last_stored.borrow().interval / 2).min(LONGEST_SPREAD);
+        sleep(spread * u32::from(self.place) / 256).await;
+        Ok(())
+    }
+}
+
+pub(super) async fn merge(
+    checkpoint_store: CheckpointStore,
+    node: NodeId,
+    mut turns: Turns,
+) -> Result<(), Failure> {
+    let stopped = CancellationToken::new();
+    let _stop_on_drop = stopped.clone().drop_guard();
+    while turns.next(|| checkpoint_store.wants_bases()).await.is_ok() {
+        let Some(newest) = unless_passing(checkpoint_store.newest_manifest().await)? else {
+            continue;
+        };
+        let (checkpoint_store, pace) =
+            (checkpoint_store.clone(), pace(turns.last_stored.clone(), stopped.clone()));
+        let merged =
+            background::run("merge", move || checkpoint_store.merge_layers(node, &newest, pace));
+        if let Some(merged) = unless_passing(merged.await)?.filter(|merged| merged.layers > 0) {
+            tracing::debug!(merged.layers, merged.bases, merged.bytes, "merged layers");
+        }
+    }
+    Ok(())
+}
+
+/// Spreads a merge over time, so that it floods neither the network nor the disk.
+fn pace(
+    last_stored: watch::Receiver<Stored>,
+    stopped: CancellationToken,
+) -> impl FnMut(u64) -> ControlFlow<()> {
+    let mut resumed_at = Instant::now();
+    move |bytes| {
+        let stored = *last_stored.borrow();
+        let changing = stored.bytes as f64 / stored.interval.as_secs_f64().max(0.001);
+        let bytes_per_second = LEAST_MERGE_BYTES_PER_SECOND.max(changing * MERGE_SPEED_FACTOR);
+        let due = Duration::from_secs_f64(bytes as f64 / bytes_per_second);
+        std::thread::sleep(due.saturating_sub(resumed_at.elapsed()));
+        resumed_at = Instant::now();
+        if stopped.is_cancelled() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+}
+
+pub(super) async fn collect(
+    checkpoint_store: CheckpointStore,
+    node: NodeId,
+    retention: Retention,
+    retire: Retire,
+    mut turns: Turns,
+) -> Result<(), Failure> {
+    let mut retired = None;
+    while turns.next(|| false).await.is_ok() {
+        let collected =
+            unless_passing(checkpoint_store.collect_garbage(node.shard, retention).await)?;
+        if let Some(oldest) = collected.map(|collected| collected.oldest)
+            && retired < Some(oldest.epoch())
+        {
+            retired = Some(oldest.epoch());
+            retire(&oldest.checkpoint);
+        }
+    }
+    Ok(())
+}
+
+/// An outage passes, and a missing object is most likely another collector's doing.
+fn unless_passing<T>(
+    outcome: Result<T, CheckpointStoreError>,
+) -> Result<Option<T>, CheckpointStoreError> {
+    match outcome {
+        Err(error) if error.is_retryable() || error.is_missing() => {
+            tracing::warn!(
+                "compaction or garbage collection of the checkpoint store waits for a later checkpoint: {error}"
+            );
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
+}

@@ -1,0 +1,344 @@
+//! The gateway: where clients' requests meet whichever replica is running.
+//!
+//! A replica is replaced at every state sync, and there is none while the node restores. The
+//! gateway lasts as long as the process, and so do its tickets and metrics.
+
+mod allowance;
+mod posting;
+mod posts;
+mod stored;
+mod tickets;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_api::Application;
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::NodeConfig;
+use ledgerline_engine::{
+    Decision, Epoch, Input, NodeId, Proposal, Read, ReadAnswer, Report, Ticket,
+};
+use ledgerline_mesh::Mesh;
+use ledgerline_state::StateStore;
+use ledgerline_support::Inputs;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{sleep, timeout};
+
+pub use self::allowance::Allowance;
+pub use self::posting::{Moment, Submission};
+use self::posts::Posts;
+use self::stored::StoredAnswers;
+use self::tickets::Tickets;
+use crate::log::Log;
+use crate::metrics::Metrics;
+use crate::poison::{Quarantine, Reach, Testimony};
+use crate::status::{Phase, Preparation, Status, stall};
+
+/// A request that finds no replica waits this long for one, which rides out a short restore.
+const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
+const RESULT_PATIENCE: Duration = Duration::from_secs(30);
+const REPORT_PATIENCE: Duration = Duration::from_secs(1);
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(300);
+const DRAIN_POLL: Duration = Duration::from_millis(2);
+const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+/// How long to wait after each try of a read. An answer to any of the tries will do.
+const READ_WAITS_MS: [u64; 6] = [80, 500, 1000, 2000, 4000, 8000];
+/// A larger read skips the first of those waits, as it costs too much to be repeated on a doubt.
+const SMALL_READ_KEYS: usize = 32;
+const NO_ROOM_FOR_READS: &str = "too many large reads are waiting; send fewer at once";
+
+/// Why a request got no answer from the ledger.
+#[derive(Debug)]
+pub enum Failure {
+    /// It had no effect, and may succeed later.
+    Unavailable(String),
+    /// It had no effect, since its lane has more than it can take.
+    Busy,
+    /// It had no effect, since its key belongs to another request.
+    KeyReused,
+    /// It is too old for the ledger to know whether it has run.
+    Expired,
+    /// Its events may or may not take effect.
+    OutcomeUnknown(String),
+}
+
+/// The way to a running replica. It ends when this is dropped.
+pub(crate) struct Running {
+    pub configuration: u32,
+    pub node: NodeId,
+    /// The current configuration's nodes, which the file may not have caught up with.
+    pub members: Vec<NodeConfig>,
+    /// The version that it runs.
+    pub application: Arc<Application>,
+    pub inputs: Inputs,
+    pub questions: crossbeam_channel::Sender<oneshot::Sender<Report>>,
+    pub log: Arc<dyn Log>,
+    pub mesh: Option<Arc<Mesh>>,
+    pub state_store: Arc<StateStore>,
+    pub checkpoint_store: CheckpointStore,
+}
+
+enum State {
+    Waiting(Phase),
+    Running(Running),
+    /// Its configuration is ending, and new requests wait for the next replica.
+    Draining(Running),
+}
+
+/// Takes clients' requests to whichever replica is running, and brings their answers back.
+pub struct Gateway {
+    /// The newest version in this binary.
+    application: Arc<Application>,
+    pub(crate) tickets: Tickets,
+    pub(crate) posts: Posts,
+    stored: StoredAnswers,
+    /// The newest epoch that every lane is known to have logged.
+    logged: AtomicU64,
+    /// Whether the running replica has caught up since its start.
+    has_caught_up: watch::Sender<bool>,
+    /// The node's metrics, which outlast its replicas.
+    pub metrics: Metrics,
+    /// What the node knows of events that hang or crash the application.
+    pub quarantine: Arc<Quarantine>,
+    name: String,
+    /// Its part according to the configuration file, which is shown while it has no replica.
+    node: NodeId,
+    started: Instant,
+    state: watch::Sender<State>,
+    newest_complete: watch::Sender<Epoch>,
+    preparation: Mutex<Option<Preparation>>,
+    checkpoint_store_error: Mutex<Option<String>>,
+    prompt: Notify,
+}
+
+impl Gateway {
+    pub(crate) fn new(application: Arc<Application>, name: &str, node: NodeId) -> Gateway {
+        Gateway {
+            application,
+            tickets: Tickets::new(),
+            posts: Posts::new(),
+            stored: StoredAnswers::new(),
+            logged: AtomicU64::new(0),
+            has_caught_up: watch::Sender::new(false),
+            metrics: Metrics::new(),
+            quarantine: Arc::default(),
+            name: name.into(),
+            node,
+            started: Instant::now(),
+            state: watch::Sender::new(State::Waiting(Phase::Starting)),
+            newest_complete: watch::Sender::default(),
+            preparation: Mutex::default(),
+            checkpoint_store_error: Mutex::default(),
+            prompt: Notify::new(),
+        }
+    }
+
+    /// Sends requests to this replica from now on.
+    pub(crate) fn open(&self, running: Running) {
+        self.has_caught_up.send_replace(false);
+        self.posts.hand_over(running.node, &running.inputs);
+        self.state.send_replace(State::Running(running));
+    }
+
+    /// Lets go of the replica, if there is one.
+    pub(crate) fn close(&self, phase: Phase) {
+        self.state.send_replace(State::Waiting(phase));
+    }
+
+    /// Keeps new requests from the running replica, and returns once it has answered all others.
+    pub(crate) async fn drain(&self) {
+        self.state.send_modify(|state| {
+            *state = match std::mem::replace(state, State::Waiting(Phase::Restoring)) {
+                State::Running(running) => State::Draining(running),
+                other => other,
+            }
+        });
+        while !self.tickets.are_all_settled() || !self.posts.are_all_settled() {
+            sleep(DRAIN_POLL).await;
+        }
+    }
+
+    /// Has the node look for a proposed reconfiguration or its verdict now.
+    pub fn prompt(&self) {
+        self.prompt.notify_one();
+    }
+
+    pub(crate) async fn prompted(&self) {
+        self.prompt.notified().await;
+    }
+
+    pub(crate) fn note_preparation(&self, preparation: Option<Preparation>) {
+        *self.preparation.lock() = preparation;
+    }
+
+    pub(crate) fn note_checkpoint_store_error(&self, error: Option<String>) {
+        *self.checkpoint_store_error.lock() = error;
+    }
+
+    /// The version that runs now. A later one has all its tables and streams, and reads its rows.
+    pub async fn application(&self) -> Result<Arc<Application>, Failure> {
+        self.with_replica(|running| running.application.clone()).await
+    }
+
+    /// The ledger's nodes as the running replica knows them, if there is one.
+    pub fn members(&self) -> Option<Vec<NodeConfig>> {
+        match &*self.state.borrow() {
+            State::Running(running) | State::Draining(running) => Some(running.members.clone()),
+            State::Waiting(_) => None,
+        }
+    }
+
+    pub(crate) fn note_complete(&self, epoch: Epoch) {
+        self.note_logged(epoch);
+        let raise = |newest: &mut Epoch| std::mem::replace(newest, epoch.max(*newest)) < epoch;
+        if self.newest_complete.send_if_modified(raise) {
+            self.metrics.record_checkpoint();
+        }
+    }
+
+    /// Reads stored keys at one point of the serial order, later than any result already seen.
+    pub async fn read(&self, keys: &[Vec<u8>]) -> Result<ReadAnswer, Failure> {
+        let deadline = Instant::now() + RESULT_PATIENCE;
+        let request = |ticket| Input::Read(Read { ticket, keys: keys.to_vec() });
+        let waits_ms = &READ_WAITS_MS[usize::from(keys.len() > SMALL_READ_KEYS)..];
+        let mut reply = self.ask(waits_ms, request).await?;
+        while ReadAnswer::is_deferred(&reply) {
+            if Instant::now() > deadline {
+                return Err(Failure::Unavailable(NO_ROOM_FOR_READS.into()));
+            }
+            reply = self.ask(waits_ms, request).await?;
+        }
+        let answer = ReadAnswer::decode(&reply).ok().filter(|it| it.rows.len() == keys.len());
+        answer.ok_or_else(|| Failure::Unavailable("the answer to a read was malformed".into()))
+    }
+
+    /// Returns once the order log holds the decision.
+    pub async fn decide(&self, decision: Decision) -> Result<(), Failure> {
+        let propose = |ticket| Input::Propose(Proposal { ticket, decision: decision.clone() });
+        self.ask(&READ_WAITS_MS[1..], propose).await.map(drop).map_err(|failure| match failure {
+            Failure::Unavailable(reason) => Failure::OutcomeUnknown(reason),
+            other => other,
+        })
+    }
+
+    /// Gives the replica a request that is safe to repeat, with a new ticket each time, until any
+    /// of them is answered.
+    async fn ask(
+        &self,
+        waits_ms: &[u64],
+        request: impl Fn(Ticket) -> Input,
+    ) -> Result<Bytes, Failure> {
+        let mut tries = FuturesUnordered::new();
+        for &wait_ms in waits_ms {
+            let ask = |running: &Running| {
+                let claim = self.tickets.claim(running.node);
+                running.inputs.send(request(claim.ticket));
+                claim
+            };
+            tries.push(self.with_replica(ask).await?.reply());
+            let reply = timeout(Duration::from_millis(wait_ms), tries.next()).await;
+            if let Ok(Some(Some(reply))) = reply {
+                return Ok(reply);
+            }
+        }
+        Err(Failure::Unavailable("the ledger is stalled; `status` says what it waits for".into()))
+    }
+
+    /// Waits for a complete checkpoint that includes every result seen before the call.
+    pub async fn checkpoint(&self) -> Result<Epoch, Failure> {
+        let wanted = self.read(&[]).await?.epoch;
+        let deadline = Instant::now() + CHECKPOINT_PATIENCE;
+        let mut newest = self.newest_complete.subscribe();
+        while Instant::now() < deadline {
+            self.with_replica(|running| running.inputs.send(Input::WantCheckpoint(wanted))).await?;
+            let complete = newest.wait_for(|&epoch| epoch >= wanted);
+            if let Ok(Ok(epoch)) = timeout(WANT_CHECKPOINT_INTERVAL, complete).await {
+                return Ok(*epoch);
+            }
+        }
+        Err(Failure::Unavailable(format!(
+            "no checkpoint was completed within {CHECKPOINT_PATIENCE:?}; check the checkpoint store"
+        )))
+    }
+
+    /// Has this node write new bases of its shard's tables, after the next checkpoint.
+    pub async fn ask_for_bases(&self) -> Result<(), Failure> {
+        self.with_replica(|running| running.checkpoint_store.ask_for_bases()).await
+    }
+
+    /// Its progress is read last, so it is that of a replica behind the fence that it reports.
+    pub async fn testify(&self) -> Testimony {
+        let testimony = self.quarantine.testify();
+        let Status { name, engine, .. } = self.status().await;
+        Testimony { name, now: engine.as_ref().map(Reach::of), ..testimony }
+    }
+
+    /// The node's state at this moment.
+    pub async fn status(&self) -> Status {
+        let mut status = Status::new(&self.name, self.node, &self.application);
+        status.preparation = self.preparation.lock().clone();
+        status.checkpoint_store_error = self.checkpoint_store_error.lock().clone();
+        status.uptime_ms = self.started.elapsed().as_millis() as u64;
+        (status.events, status.rejected_events) = self.metrics.events();
+        status.activity = self.metrics.activity(&self.application);
+        status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
+        let (asker, report) = oneshot::channel();
+        match &*self.state.borrow() {
+            State::Waiting(phase) => {
+                status.phase = *phase;
+                return status;
+            }
+            State::Running(running) | State::Draining(running) => {
+                let Running {
+                    configuration,
+                    node,
+                    application,
+                    questions,
+                    log,
+                    mesh,
+                    state_store,
+                    ..
+                } = running;
+                (status.shard, status.replica) = (node.shard.0, node.replica);
+                (status.configuration, status.version) =
+                    (Some(*configuration), Some(application.version()));
+                let _ = questions.try_send(asker);
+                status.problems.extend(log.problem());
+                status.alerts.extend(log.alerts());
+                status.held_results = log.held_results();
+                status.sources = log.lag();
+                status.mesh = mesh.as_ref().map(|mesh| mesh.report());
+                status.state_store = Some(state_store.report());
+            }
+        }
+        status.engine = timeout(REPORT_PATIENCE, report).await.ok().and_then(Result::ok);
+        status.problems.extend(status.engine.as_ref().and_then(stall));
+        status.phase = match &status.engine {
+            Some(report) if report.caught_up => Phase::Serving,
+            Some(_) => Phase::CatchingUp,
+            None => Phase::Unresponsive,
+        };
+        status
+    }
+
+    /// `act` must not block, and must not keep any part of the replica alive.
+    async fn with_replica<T>(&self, act: impl FnOnce(&Running) -> T) -> Result<T, Failure> {
+        let mut changes = self.state.subscribe();
+        let settled = changes.wait_for(|state| {
+            matches!(state, State::Running(_) | State::Waiting(Phase::Stopping | Phase::Standby))
+        });
+        drop(timeout(REPLICA_PATIENCE, settled).await);
+        match &*self.state.borrow() {
+            State::Running(running) => Ok(act(running)),
+            State::Draining(_) => {
+                Err(Failure::Unavailable("the ledger is changing its layout or version".into()))
+            }
+            State::Waiting(phase) => Err(Failure::Unavailable(format!("the node is {phase}"))),
+        }
+    }
+}

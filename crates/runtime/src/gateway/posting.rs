@@ -1,0 +1,140 @@
+//! A posted request's way through its gateway.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant, SystemTime};
+
+use bytes::Bytes;
+use ledgerline_api::erased::StreamId;
+use ledgerline_config::LONGEST_RECEIPT;
+use ledgerline_engine::{Epoch, LineResults, Post, Request, RequestKey, Ticket};
+use tokio::time::timeout;
+
+use super::posts::{NO_ROOM_FOR_RESULTS, Pieces};
+use super::{Allowance, Failure, Gateway, RESULT_PATIENCE, Running};
+
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Events that one client posted to one stream.
+pub struct Submission {
+    /// The stream that they were posted to.
+    pub stream: StreamId,
+    /// The client's key, if it gave one.
+    pub key: Option<RequestKey>,
+    /// When the client says that it first sent the request, in milliseconds since 1970.
+    pub sent_ms: Option<u64>,
+    /// A hash of the body, stream and route, which tells a retry from another use of the key.
+    pub fingerprint: u64,
+    /// When this node received the request.
+    pub received_at: Moment,
+    /// The request's body.
+    pub body: Bytes,
+    /// Where in `body` each event is. There are 1 to [`Request::MAX_LINES`].
+    pub ranges: Vec<Range<usize>>,
+}
+
+/// A moment by two clocks, since the monotonic one may stand still with a suspended machine.
+#[derive(Clone, Copy)]
+pub struct Moment(Instant, SystemTime);
+
+impl Moment {
+    /// Reads both clocks.
+    pub fn now() -> Moment {
+        Moment(Instant::now(), SystemTime::now())
+    }
+
+    /// The longer of the two clocks' spans.
+    pub fn since(self, earlier: Moment) -> Duration {
+        (self.0 - earlier.0).max(self.1.duration_since(earlier.1).unwrap_or_default())
+    }
+}
+
+impl Gateway {
+    /// Runs the events in order, unless they have run, and returns their durable results as lines.
+    pub async fn post(
+        &self,
+        submission: Submission,
+        allowance: &Arc<Allowance>,
+    ) -> Result<Vec<u8>, Failure> {
+        let received_at = submission.received_at;
+        let mut post = self.copy_events(submission);
+        self.until_caught_up().await?;
+        let send = |running: &Running| {
+            if let Some(reason) = running.log.refusal() {
+                return Err(Failure::Unavailable(reason));
+            }
+            // The epoch is read first, so that it is from before any pause that the clocks miss.
+            post.request.after = Epoch(self.logged.load(Relaxed));
+            if Moment::now().since(received_at) > LONGEST_RECEIPT {
+                return Err(Failure::Unavailable("the node was held up; try again".into()));
+            }
+            Ok((self.posts.send(post, allowance.clone()), running.checkpoint_store.clone()))
+        };
+        let (claim, checkpoint_store) = self.with_replica(send).await??;
+        let answer = async { self.join(claim.answer().await?, &checkpoint_store, allowance).await };
+        timeout(RESULT_PATIENCE, answer).await.unwrap_or_else(|_| {
+            Err(Failure::OutcomeUnknown(format!("no result came within {RESULT_PATIENCE:?}")))
+        })
+    }
+
+    /// Says that every lane has logged this epoch.
+    pub fn note_logged(&self, epoch: Epoch) {
+        self.logged.fetch_max(epoch.0, Relaxed);
+    }
+
+    /// Says that the running replica has caught up for the first time.
+    pub fn note_caught_up(&self) {
+        self.has_caught_up.send_replace(true);
+    }
+
+    fn copy_events(&self, submission: Submission) -> Post {
+        let Submission { stream, key, sent_ms, fingerprint, body, ranges, .. } = submission;
+        let request = Request {
+            ticket: Ticket { node: self.node, number: 0 },
+            key: key.unwrap_or_else(|| RequestKey(rand::random())),
+            is_keyed: key.is_some(),
+            fingerprint,
+            stream,
+            lines: ranges.len() as u16,
+            sent_ms,
+            after: Epoch(0),
+        };
+        Post::new(request, ranges.iter().map(|range| &body[range.clone()]))
+    }
+
+    /// A replica that is still replaying would make a new request look like a very late copy.
+    async fn until_caught_up(&self) -> Result<(), Failure> {
+        if *self.has_caught_up.borrow() {
+            return Ok(());
+        }
+        let mut changes = self.has_caught_up.subscribe();
+        let waited = timeout(CATCH_UP_PATIENCE, changes.wait_for(|&it| it)).await;
+        let reason = "the node has not caught up yet; `status` says what it waits for";
+        waited.map(drop).map_err(|_| Failure::Unavailable(reason.into()))
+    }
+
+    async fn join(
+        &self,
+        pieces: Pieces,
+        checkpoint_store: &ledgerline_checkpoints::CheckpointStore,
+        allowance: &Allowance,
+    ) -> Result<Vec<u8>, Failure> {
+        let mut lines = Vec::new();
+        for (count, results) in pieces {
+            match results {
+                LineResults::Text(text) => lines.extend_from_slice(&text),
+                LineResults::Stored { partition, first } => {
+                    let numbers = first..first + u64::from(count);
+                    self.stored
+                        .write_lines(checkpoint_store, partition, numbers, &mut lines)
+                        .await?;
+                }
+            }
+            if !allowance.covers(lines.len()) {
+                return Err(Failure::OutcomeUnknown(NO_ROOM_FOR_RESULTS.into()));
+            }
+        }
+        Ok(lines)
+    }
+}

@@ -1,0 +1,86 @@
+//! Answers for copies that come after a checkpoint has taken their results out of memory.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_engine::{Partition, Results};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use super::Failure;
+
+/// Retries come in crowds, as after a crash, and their results lie together. So the last few
+/// segments are kept. Each has a few MiB at most.
+const KEPT_SEGMENTS: usize = 8;
+const FETCHES_AT_ONCE: usize = 4;
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+pub(super) struct StoredAnswers {
+    /// Newest first, and none is empty.
+    segments: Mutex<VecDeque<Arc<[Results]>>>,
+    fetches: Semaphore,
+}
+
+impl StoredAnswers {
+    pub fn new() -> StoredAnswers {
+        StoredAnswers { segments: Mutex::default(), fetches: Semaphore::new(FETCHES_AT_ONCE) }
+    }
+
+    /// Appends the results with these numbers. It waits out an outage of the checkpoint store.
+    pub async fn write_lines(
+        &self,
+        checkpoint_store: &CheckpointStore,
+        partition: Partition,
+        mut numbers: Range<u64>,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Failure> {
+        while !numbers.is_empty() {
+            let segment = self.segment_with(checkpoint_store, partition, numbers.start).await?;
+            let first = segment.partition_point(|results| results.end() <= numbers.start);
+            segment[first].write_lines(numbers.clone(), out);
+            numbers.start = segment[first].end();
+        }
+        Ok(())
+    }
+
+    async fn segment_with(
+        &self,
+        checkpoint_store: &CheckpointStore,
+        partition: Partition,
+        number: u64,
+    ) -> Result<Arc<[Results]>, Failure> {
+        let holds = |segment: &[Results]| {
+            let ends = segment.first().zip(segment.last());
+            ends.is_some_and(|(first, last)| {
+                first.partition == partition && (first.first..last.end()).contains(&number)
+            })
+        };
+        let kept = || self.segments.lock().iter().find(|segment| holds(segment)).cloned();
+        if let Some(segment) = kept() {
+            return Ok(segment);
+        }
+        let _turn = self.fetches.acquire().await;
+        loop {
+            if let Some(segment) = kept() {
+                return Ok(segment);
+            }
+            match checkpoint_store.results_around(partition, number, None).await {
+                Ok(results) if holds(&results) => {
+                    let mut segments = self.segments.lock();
+                    segments.truncate(KEPT_SEGMENTS - 1);
+                    segments.push_front(results.into());
+                    return Ok(segments[0].clone());
+                }
+                Err(error) if error.is_missing() => return Err(Failure::Expired),
+                Err(error) if !error.is_retryable() => {
+                    let reason = format!("the request has run, but its answer is lost: {error}");
+                    return Err(Failure::OutcomeUnknown(reason));
+                }
+                _ => tokio::time::sleep(RETRY_AFTER).await,
+            }
+        }
+    }
+}

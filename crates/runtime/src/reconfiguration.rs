@@ -1,0 +1,261 @@
+//! A node's side of a reconfiguration.
+//!
+//! Beside its replica, a node watches the checkpoint store for a [`Proposal`]. If the proposed
+//! configuration has a part for it, it preloads that part's slots and follows the checkpoints, so
+//! that at the switch only the last delta is left to load. Once the configuration is approved, it
+//! has the replica end its own. Nothing here can fail the running replica: trouble is reported, and
+//! tried again.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use ledgerline_api::Application;
+use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Proposal, Verdict};
+use ledgerline_config::Config;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Epoch, Input, NodeId};
+use ledgerline_mesh as mesh;
+use ledgerline_state::StateStore;
+use ledgerline_support::Inputs;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::checkpoint;
+use crate::gateway::Gateway;
+use crate::state_stores::StateStores;
+use crate::status::{Preparation, Stage};
+
+/// The commands that reconfigure a ledger prompt its nodes to look. This is for those that they
+/// miss.
+const IDLE_POLL: Duration = Duration::from_secs(10);
+const OPEN_POLL: Duration = Duration::from_millis(500);
+/// Events wait while the switch goes unnoticed, so it is looked for often, for a while.
+const SWITCH_POLL: Duration = Duration::from_millis(40);
+const USUAL_SWITCH: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const STATE_STORE_POLL: Duration = Duration::from_millis(50);
+/// How long nodes that leave get to answer their clients, before any node ends the configuration.
+const NOTICE: Duration = Duration::from_millis(150);
+const END_CONFIGURATION_INTERVAL: Duration = Duration::from_millis(200);
+
+/// One node's watch over one configuration.
+pub(crate) struct Watch<'a> {
+    pub name: &'a str,
+    pub config: &'a Config,
+    /// The newest version in this binary.
+    pub application: &'a Arc<Application>,
+    pub identity: &'a Identity,
+    pub checkpoint_store: &'a CheckpointStore,
+    pub state_stores: &'a Arc<StateStores>,
+    pub gateway: &'a Gateway,
+    /// The way to the replica; `None` on a standby.
+    pub inputs: Option<Inputs>,
+}
+
+impl Watch<'_> {
+    /// Returns once a later configuration has begun.
+    pub async fn until_configuration_ends(&self) {
+        let mut has_discarded = self.inputs.is_none();
+        loop {
+            let proposal = self
+                .ask(|| self.checkpoint_store.proposal_after(self.identity.configuration.number))
+                .await;
+            let Some(proposal) = proposal else {
+                self.gateway.note_preparation(None);
+                if !std::mem::replace(&mut has_discarded, true) {
+                    self.discard_other_stores(None).await;
+                }
+                let _ = timeout(IDLE_POLL, self.gateway.prompted()).await;
+                continue;
+            };
+            has_discarded = false;
+            let (newest, checkpoints) = watch::channel(Epoch(0));
+            let verdict = tokio::select! {
+                verdict = self.follow(&proposal, newest) => verdict,
+                never = self.prepare(&proposal.identity, checkpoints) => match never {},
+            };
+            if verdict == Verdict::Approved {
+                return self.gateway.note_preparation(None);
+            }
+            tracing::info!("the proposed configuration {} was cancelled", proposal.configuration());
+        }
+    }
+
+    /// Passes on each new checkpoint, until the proposal is cancelled or its configuration has
+    /// begun.
+    async fn follow(&self, proposal: &Proposal, newest: watch::Sender<Epoch>) -> Verdict {
+        loop {
+            match self.ask(|| self.checkpoint_store.verdict(proposal.configuration())).await {
+                Some(Verdict::Approved) => break,
+                Some(Verdict::Cancelled) => return Verdict::Cancelled,
+                None if self.has_ended(&newest).await => return Verdict::Approved,
+                None => drop(timeout(OPEN_POLL, self.gateway.prompted()).await),
+            }
+        }
+        let approved_at = Instant::now();
+        let ended = async {
+            while !self.has_ended(&newest).await {
+                let is_late = approved_at.elapsed() > USUAL_SWITCH;
+                sleep(if is_late { OPEN_POLL } else { SWITCH_POLL }).await;
+            }
+        };
+        tokio::select! {
+            () = ended => Verdict::Approved,
+            never = self.end_configuration(&proposal.identity) => match never {},
+        }
+    }
+
+    async fn has_ended(&self, newest: &watch::Sender<Epoch>) -> bool {
+        let listed = self.ask(|| self.checkpoint_store.checkpoints()).await;
+        let Some(&epoch) = listed.last().filter(|&&epoch| epoch > *newest.borrow()) else {
+            return false;
+        };
+        // If this fails, the next call looks again.
+        let Ok(manifest) = self.checkpoint_store.manifest(epoch).await else { return false };
+        newest.send_replace(epoch);
+        manifest.configuration != self.identity.configuration.number
+    }
+
+    /// New requests wait for the next replica, and those under way are seen through first. Otherwise
+    /// an event could be left in a queue, or its reply go to a node that has left.
+    async fn end_configuration(&self, next: &Identity) -> Infallible {
+        let Some(inputs) = &self.inputs else { return std::future::pending().await };
+        tracing::info!("configuration {} is approved; ending this one", next.configuration.number);
+        let mut members = self.identity.configuration.members.iter();
+        let some_leave =
+            members.any(|member| next.configuration.id_of(&member.name) != Some(member.id));
+        tokio::join!(self.gateway.drain(), sleep(NOTICE * u32::from(some_leave)));
+        loop {
+            inputs.send(Input::EndConfiguration);
+            sleep(END_CONFIGURATION_INTERVAL).await;
+        }
+    }
+
+    async fn prepare(&self, next: &Identity, mut newest: watch::Receiver<Epoch>) -> Infallible {
+        self.discard_other_stores(Some(next)).await;
+        if let Some(id) = next.configuration.id_of(self.name) {
+            while let Err(error) = self.get_ready(next, id, &mut newest).await {
+                tracing::warn!(
+                    "cannot get ready for configuration {}: {error:#}",
+                    next.configuration.number
+                );
+                self.note(next, Stage::Failing(format!("{error:#}")));
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// Checks all that the node will need at the switch, and keeps its next state store up to date.
+    async fn get_ready(
+        &self,
+        next: &Identity,
+        id: NodeId,
+        newest: &mut watch::Receiver<Epoch>,
+    ) -> Result<()> {
+        let application = next.version_in(self.application)?;
+        if let Some(kafka) = &self.config.kafka {
+            ledgerline_kafka_connector::check(kafka, application, next).await?;
+        }
+        if self.inputs.is_none() {
+            mesh::check_address(&next.configure(self.config), id)?;
+        }
+        if self.identity.slots_of(self.name) == next.slots_of(self.name) {
+            self.note(next, Stage::Ready(None));
+            return Ok(());
+        }
+        let followed = self.follow_checkpoints(next, id, newest).await;
+        if followed.is_err() {
+            // Outages are waited out, so the state store itself may be at fault.
+            self.discard_other_stores(None).await;
+        }
+        followed
+    }
+
+    async fn follow_checkpoints(
+        &self,
+        next: &Identity,
+        id: NodeId,
+        newest: &mut watch::Receiver<Epoch>,
+    ) -> Result<()> {
+        let state_store = self.state_stores.of(next, id.shard).await?;
+        let load_and_warm = async {
+            let loaded = self.preload(&state_store).await;
+            while state_store.report().warming {
+                sleep(STATE_STORE_POLL).await;
+            }
+            loaded
+        };
+        let mut loaded = tokio::select! {
+            loaded = load_and_warm => loaded?,
+            never = self.tell_of_loading(next, &state_store) => match never {},
+        };
+        while let Some(epoch) = loaded {
+            self.note(next, Stage::Ready(Some(epoch)));
+            newest.wait_for(|&newest| newest > epoch).await?;
+            loaded = self.preload(&state_store).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the checkpoint that the state store then holds, or `None` if the configuration has
+    /// ended.
+    async fn preload(&self, state_store: &Arc<StateStore>) -> Result<Option<Epoch>> {
+        let reached = checkpoint::restore(
+            state_store,
+            self.checkpoint_store,
+            self.identity.configuration.number,
+        )
+        .await?;
+        while state_store.is_worth_waiting_for() {
+            sleep(STATE_STORE_POLL).await;
+        }
+        Ok(reached.map(|checkpoint| checkpoint.epoch))
+    }
+
+    async fn tell_of_loading(&self, next: &Identity, state_store: &StateStore) -> Infallible {
+        loop {
+            let report = state_store.report();
+            let bytes = report.tables.iter().map(|table| table.disk_bytes).sum();
+            self.note(next, if report.warming { Stage::Warming } else { Stage::Loading { bytes } });
+            sleep(OPEN_POLL).await;
+        }
+    }
+
+    fn note(&self, next: &Identity, stage: Stage) {
+        self.gateway.note_preparation(Some(Preparation {
+            configuration: next.configuration.number,
+            stage,
+        }));
+    }
+
+    async fn discard_other_stores(&self, next: Option<&Identity>) {
+        let configurations = [self.identity].into_iter().chain(next);
+        self.state_stores
+            .keep_only(
+                configurations
+                    .filter_map(|configuration| configuration.slots_of(self.name))
+                    .collect(),
+            )
+            .await;
+    }
+
+    async fn ask<T, F: Future<Output = Result<T, CheckpointStoreError>>>(
+        &self,
+        ask: impl Fn() -> F,
+    ) -> T {
+        loop {
+            let answer = ask().await;
+            self.gateway.note_checkpoint_store_error(
+                answer.as_ref().err().map(CheckpointStoreError::to_string),
+            );
+            match answer {
+                Ok(answer) => return answer,
+                Err(error) => tracing::warn!("cannot look for a reconfiguration: {error}"),
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! A ledger of three tables, random changes to them, and the model that says what they then hold.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
+use ledgerline_config::identity::{Identity, KafkaIdentity};
+use ledgerline_engine::{Epoch, Fetch, Layout, ShardId};
+use ledgerline_state::{Resources, StateStore, StateStoreError, Writer};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+/// Only a test that fails waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+pub type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+pub const TABLES: u8 = 3;
+/// Tests use only the first few slots, so that few rows fill them.
+pub const USED_SLOTS: u16 = 8;
+pub const AMPLE_BYTES: u64 = 256 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    text: String,
+}
+
+#[derive(Deserialize)]
+struct Nothing {}
+
+impl Event for Nothing {
+    type Output = ();
+
+    fn declare(&self, _: &mut Keys) {}
+
+    fn apply(&self, _: &mut Transaction) -> Result<(), Rejection> {
+        Ok(())
+    }
+}
+
+pub fn application(name: &'static str) -> Application {
+    let table = |name| Table::<u64, Row>::new(name, &["id"]);
+    let builder = Application::builder(name, 1).stream::<Nothing>("events", 1);
+    builder.table(table("first")).table(table("second")).table(table("third")).build().unwrap()
+}
+
+/// An embedded ledger's identity, cut into `shards`.
+pub fn identity(shards: u16) -> Identity {
+    let application = application("sample");
+    Identity {
+        ledger: 7,
+        application: application.name().into(),
+        fingerprint: application.fingerprint(),
+        layout: Layout::new(&application, shards, 2, 1),
+        kafka: None,
+        configuration: Default::default(),
+    }
+}
+
+/// The identity whose shard 0 has exactly the used slots.
+pub fn narrow_identity() -> Identity {
+    identity(ledgerline_api::erased::SLOTS / USED_SLOTS)
+}
+
+pub fn in_cluster(identity: Identity) -> Identity {
+    let kafka = KafkaIdentity {
+        topic_ids: BTreeMap::new(),
+        producer_id: 1,
+        seals_all_results: true,
+        ..Default::default()
+    };
+    Identity { kafka: Some(kafka), ..identity }
+}
+
+pub fn open(
+    folder: &Path,
+    identity: &Identity,
+    memory_bytes: u64,
+) -> Result<Arc<StateStore>, StateStoreError> {
+    let resources = Resources { memory_bytes, cores: 2 };
+    StateStore::open(folder, identity, ShardId(0), &application("sample"), resources)
+}
+
+pub fn key_in_slot(table: u8, slot: u16, number: u64) -> Vec<u8> {
+    [&[table][..], &slot.to_be_bytes(), &number.to_be_bytes()].concat()
+}
+
+/// A few keys are long, as their lengths are encoded another way.
+pub fn key(table: u8, number: u64) -> Vec<u8> {
+    let mut key = key_in_slot(table, (number % u64::from(USED_SLOTS)) as u16, number);
+    key.resize(key.len() + if number % 101 == 7 { 240 + number as usize % 13 } else { 0 }, b'k');
+    key
+}
+
+/// Every key that [`random_changes`] can touch.
+pub fn all_keys(numbers: u64) -> Vec<Vec<u8>> {
+    (0..TABLES).flat_map(|table| (0..numbers).map(move |number| key(table, number))).collect()
+}
+
+/// Writes and deletions, of rows from empty to large. Each table has a quarter of the next one's keys.
+pub fn random_changes(seed: u64, numbers: u64, count: usize) -> Changes {
+    let mut random = StdRng::seed_from_u64(seed);
+    let change = |_| {
+        let table = random.random_range(0..TABLES);
+        let key = key(table, random.random_range(0..numbers >> (2 * (TABLES - 1 - table))));
+        let bytes = match random.random_range(0..1000) {
+            0..150 => return (key, None),
+            150..700 => 10,
+            700..990 => random.random_range(0..30),
+            990..999 => random.random_range(250..260),
+            _ => random.random_range(1000..20_000),
+        };
+        (key, Some((0..bytes).map(|_| random.random()).collect()))
+    };
+    (0..count).map(change).collect()
+}
+
+pub fn rows(changes: &Changes) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    changes.iter().map(|(key, value)| (key.as_slice(), value.as_deref()))
+}
+
+pub fn apply(model: &mut Model, changes: &Changes) {
+    for (key, value) in changes.clone() {
+        match value {
+            Some(value) => model.insert(key, value),
+            None => model.remove(&key),
+        };
+    }
+}
+
+pub fn write(writer: &Writer, epoch: u64, changes: &Changes) {
+    for table in (0..TABLES).map(TableId) {
+        writer.change(table, || rows(changes).filter(|(key, _)| table_of(key) == table)).unwrap();
+    }
+    writer.commit(Epoch(epoch)).unwrap();
+}
+
+pub fn fetch(store: &StateStore, keys: &[Vec<u8>]) -> Vec<Option<Vec<u8>>> {
+    let fetched = store.fetch(&Fetch::of(keys.iter().map(Vec::as_slice))).unwrap();
+    let rows: Vec<_> = fetched.rows().map(|row| row.map(<[u8]>::to_vec)).collect();
+    assert_eq!(rows.len(), keys.len());
+    rows
+}
+
+/// Checks the rows under `keys`, and returns how many of them the cache could not answer.
+pub fn check(store: &StateStore, model: &Model, keys: &[Vec<u8>]) -> u64 {
+    let before = store.report().missed_keys;
+    for (key, row) in keys.iter().zip(fetch(store, keys)) {
+        assert_eq!(row.as_ref(), model.get(key), "the row under {key:?}");
+    }
+    store.report().missed_keys - before
+}
+
+/// Whether RocksDB holds no file at all.
+pub fn is_blank(store: &StateStore) -> bool {
+    store.epoch().is_none() && store.report().tables.iter().all(|table| table.disk_bytes == 0)
+}
+
+pub async fn wait_until(holds: impl Fn() -> bool) {
+    let poll = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, poll).await.unwrap();
+}

@@ -1,0 +1,5 @@
+//! The state store against a model.
+
+mod cache;
+mod fixture;
+mod folder;

@@ -1,5 +1,0 @@
-//! The local store against a model.
-
-mod cache;
-mod fixture;
-mod folder;

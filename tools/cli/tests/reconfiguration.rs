@@ -1,0 +1,190 @@
+//! Changing a local cluster's layout while `bench` loads it, checked by `verify`.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+
+use ledgerline_local::Ports;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const CONFIG: &str = "--config cluster/ledgerline.toml";
+
+struct Site {
+    root: TempDir,
+    ports: Ports,
+}
+
+/// A process that is killed when this is dropped.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+impl Site {
+    fn start(shards: u16, replicas: u16) -> Site {
+        let site = Site { root: TempDir::new().unwrap(), ports: Ports::reserve(26).unwrap() };
+        site.succeeds("generate --wallets 2000 --out tables");
+        site.succeeds(&format!(
+            "local up --dir cluster --shards {shards} --replicas {replicas} --brokers 1 \
+             --from tables --port-base {} --tune memory_mib=256",
+            site.ports.base()
+        ));
+        site
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
+        command.current_dir(self.root.path()).args(arguments.split_whitespace());
+        command
+    }
+
+    fn run(&self, arguments: &str) -> Output {
+        self.command(arguments).output().unwrap()
+    }
+
+    #[track_caller]
+    fn succeeds(&self, arguments: &str) -> String {
+        let output = self.run(arguments);
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    #[track_caller]
+    fn fails(&self, arguments: &str, saying: &str) {
+        let output = self.run(arguments);
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && error.contains(saying), "{error}");
+    }
+
+    /// Starts a command, and returns it once it has printed `saying`.
+    fn start_until(&self, arguments: &str, saying: &str) -> Running {
+        let mut running = Running(self.command(arguments).stderr(Stdio::piped()).spawn().unwrap());
+        let mut lines =
+            BufReader::new(running.0.stderr.take().unwrap()).lines().map_while(Result::ok);
+        assert!(lines.any(|line| line.contains(saying)), "`{arguments}` never said `{saying}`");
+        thread::spawn(move || lines.for_each(drop));
+        running
+    }
+
+    fn signal(&self, name: &str, signal: &str) {
+        let listing = fs::read(self.root.path().join("cluster/cluster.json")).unwrap();
+        let listing: Value = serde_json::from_slice(&listing).unwrap();
+        let mut processes = listing["processes"].as_array().unwrap().iter();
+        let pid = &processes.find(|process| process["name"] == name).unwrap()["pid"];
+        let kill = format!("kill -s {signal} {pid}");
+        assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    }
+
+    /// Writes a copy of the cluster's configuration, with some text replaced.
+    fn edit_config(&self, name: &str, edits: &[(&str, &str)]) {
+        let mut text =
+            fs::read_to_string(self.root.path().join("cluster/ledgerline.toml")).unwrap();
+        for (old, new) in edits {
+            assert!(text.contains(old), "{old}");
+            text = text.replace(old, new);
+        }
+        fs::write(self.root.path().join("cluster").join(name), text).unwrap();
+    }
+
+    /// Keeps the load going during `reconfigure`, and then checks all of it against a serial run.
+    fn verify_under_load(&self, reconfigure: impl FnOnce() + Send) {
+        let is_over = AtomicBool::new(false);
+        thread::scope(|scope| {
+            let load = format!("bench {CONFIG} --wallets 2000 --rate 500 --seconds 2 --warmup 0");
+            let is_over = &is_over;
+            // Whether the rate was held is not this test's business.
+            scope.spawn(move || {
+                while !is_over.load(Relaxed) {
+                    self.run(&load);
+                }
+            });
+            let changed = scope.spawn(reconfigure).join();
+            is_over.store(true, Relaxed);
+            changed.unwrap();
+        });
+        let verdict = self.succeeds(&format!("verify {CONFIG} --from tables --final-snapshot end"));
+        assert!(verdict.contains("verify passed") && !verdict.contains(": 0 "), "{verdict}");
+    }
+
+    fn folders_in(&self, path: &str) -> Vec<String> {
+        let entries = fs::read_dir(self.root.path().join(path)).unwrap();
+        let mut names =
+            Vec::from_iter(entries.map(|it| it.unwrap().file_name().into_string().unwrap()));
+        names.sort();
+        names
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.run("local down --dir cluster");
+    }
+}
+
+#[test]
+fn a_cluster_grows_and_shrinks_under_load_even_if_killed_during_a_reconfiguration() {
+    let site = Site::start(2, 1);
+    site.verify_under_load(|| {
+        site.succeeds("local resize --dir cluster --shards 3 --replicas 2");
+        site.fails("local up --dir cluster --shards 2", "local resize");
+
+        drop(site.start_until("local resize --dir cluster --shards 2", "approved"));
+        ["node-0-0", "node-0-1", "node-1-0"].iter().for_each(|node| site.signal(node, "KILL"));
+        site.succeeds("local up --dir cluster");
+
+        site.succeeds("local resize --dir cluster --shards 1");
+    });
+    let nodes = site.folders_in("cluster").into_iter().filter(|name| name.starts_with("node-"));
+    assert_eq!(Vec::from_iter(nodes), ["node-0-0", "node-0-1"]);
+    let stores = site.folders_in("cluster/node-0-0");
+    assert!(!stores.contains(&"store-0-1366".into()), "{stores:?}");
+}
+
+#[test]
+fn a_machine_that_sleeps_through_its_replacement_retires_when_it_wakes() {
+    let site = Site::start(1, 2);
+    let [old_http, old_mesh, http, mesh] =
+        [4, 6, 10, 11].map(|it| format!(":{}", site.ports.port(it)));
+    site.edit_config("lanes.toml", &[("lanes = 4", "lanes = 8")]);
+    site.fails("layout apply --config cluster/lanes.toml", "Lanes cannot be changed");
+    site.edit_config("clash.toml", &[("node-0-1", "spare")]);
+    site.fails("layout apply --config cluster/clash.toml", "has an address of `node-0-1`");
+    for name in ["spare", "typo"] {
+        let edits = [("node-0-1", name), (&old_http, &http), (&old_mesh, &mesh)];
+        site.edit_config(&format!("{name}.toml"), &edits);
+    }
+
+    let mut survivor = None;
+    site.verify_under_load(|| {
+        drop(site.start_until("layout apply --config cluster/typo.toml", "typo: does not answer"));
+        site.fails(
+            "layout apply --config cluster/spare.toml",
+            "another reconfiguration is under way",
+        );
+        assert!(site.succeeds(&format!("layout cancel {CONFIG}")).contains("Cancelled"));
+
+        site.signal("node-0-1", "STOP");
+        let _spare =
+            site.start_until("node --config cluster/spare.toml --name spare", "standing by");
+        site.succeeds("layout apply --config cluster/spare.toml");
+        site.signal("node-0-1", "CONT");
+        let log = site.root.path().join("cluster/node-0-1/output.log");
+        let has_retired = |_| {
+            thread::sleep(std::time::Duration::from_millis(50));
+            fs::read_to_string(&log).unwrap().contains("removed from the layout")
+        };
+        assert!((0..1200).any(has_retired), "the old node never retired");
+
+        // The new node can carry on alone, and the one that stayed recovers with the old file.
+        site.signal("node-0-0", "KILL");
+        site.succeeds(&format!("snapshot export {CONFIG} --out by-the-spare"));
+        survivor =
+            Some(site.start_until(&format!("node {CONFIG} --name node-0-0"), "running from"));
+    });
+}

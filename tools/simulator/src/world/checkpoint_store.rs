@@ -1,0 +1,304 @@
+//! The object store, and each process's checkpointer.
+//!
+//! A local disk changes only by taking in a complete checkpoint, so a disk is just an epoch here,
+//! and its rows are looked up in the checkpoint store.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledgerline_api::erased::LedgerTime;
+use ledgerline_engine::{
+    Checkpoint, Epoch, Input, KeyRecords, LaneState, Layout, Part, Partition, Results,
+};
+use ledgerline_engine::{RestoredKeys, ShardId};
+use ledgerline_publisher as publisher;
+
+use super::World;
+use super::machine::MachineId;
+use super::process::ProcessId;
+use crate::dice::millis;
+use crate::model::{Tables, money};
+use crate::verdict::{Verdict, check};
+
+const TRY_AGAIN_AFTER: Duration = millis(200);
+const POLL_INTERVAL: Duration = millis(1_000);
+
+#[derive(Default)]
+pub struct CheckpointStore {
+    /// What any replica has made, whether or not it is uploaded.
+    parts: BTreeMap<(Epoch, ShardId), Saved>,
+    complete: BTreeMap<Epoch, (Checkpoint, Tables)>,
+    /// The results of complete checkpoints.
+    results: BTreeMap<Partition, Vec<Results>>,
+    /// And their keys.
+    keys: Vec<KeyRecords>,
+    /// How many faults keep the checkpoint store down.
+    pub outages: u32,
+}
+
+struct Saved {
+    content: Content,
+    is_uploaded: bool,
+}
+
+#[derive(PartialEq)]
+struct Content {
+    previous: Epoch,
+    time: LedgerTime,
+    ends_configuration: bool,
+    lanes: Vec<LaneState>,
+    results: Vec<Results>,
+    keys: Vec<KeyRecords>,
+    changes: BTreeMap<Bytes, Option<Bytes>>,
+}
+
+pub struct Checkpointer {
+    /// Parts that are saved and not yet in the state store.
+    pending: VecDeque<Epoch>,
+    pub complete: Epoch,
+    is_storing: bool,
+}
+
+impl Checkpointer {
+    pub fn new(complete: Epoch) -> Checkpointer {
+        Checkpointer { pending: VecDeque::new(), complete, is_storing: false }
+    }
+}
+
+impl CheckpointStore {
+    pub fn begin(&mut self, genesis: Checkpoint, tables: Tables) {
+        self.complete.insert(genesis.epoch, (genesis, tables));
+    }
+
+    pub fn newest(&self) -> Epoch {
+        *self.complete.keys().next_back().expect("epoch 0 is complete")
+    }
+
+    pub fn checkpoint(&self, epoch: Epoch) -> &Checkpoint {
+        &self.complete[&epoch].0
+    }
+
+    pub fn tables(&self, epoch: Epoch) -> &Tables {
+        &self.complete[&epoch].1
+    }
+
+    pub fn results_of(&self, partition: Partition) -> &[Results] {
+        self.results.get(&partition).map_or(&[], Vec::as_slice)
+    }
+
+    /// The keys for a new replica. Records from before those that it asks for may be collected.
+    pub fn keys_at(
+        &self,
+        checkpoint: &Checkpoint,
+        layout: &Layout,
+        shard: ShardId,
+    ) -> Verdict<RestoredKeys> {
+        let mut keys = RestoredKeys::new(checkpoint, layout, shard);
+        for records in &self.keys {
+            if keys.needed_from(records.lane).is_some_and(|oldest| oldest <= records.epoch) {
+                check!(keys.add(records).is_ok(), Conduct, "{records:?} cannot be read");
+            }
+        }
+        check!(keys.is_complete(), ExactlyOnce, "checkpoint {} lacks keys", checkpoint.epoch);
+        Ok(keys)
+    }
+
+    pub fn all_tables(&self) -> impl Iterator<Item = (Epoch, &Tables)> {
+        self.complete.iter().map(|(&epoch, (_, tables))| (epoch, tables))
+    }
+}
+
+impl World<'_> {
+    pub(super) fn reaches_store(&self, machine: MachineId) -> bool {
+        self.checkpoint_store.outages == 0 && self.machines[machine].store_cuts == 0
+    }
+
+    /// Runs a request of a process to the checkpoint store, as soon as that can be reached.
+    pub(super) fn at_store(
+        &mut self,
+        id: ProcessId,
+        request: impl FnOnce(&mut World) -> Verdict + 'static,
+    ) {
+        let machine = self.process(id).machine;
+        let usual = self.scenario.latencies.store;
+        let delay = if self.reaches_store(machine) { self.delay(usual) } else { TRY_AGAIN_AFTER };
+        self.later(id, delay, move |world| {
+            if world.reaches_store(machine) {
+                return request(world);
+            }
+            world.at_store(id, request);
+            Ok(())
+        });
+    }
+
+    pub(super) fn save(&mut self, id: ProcessId, part: &Part) -> Verdict {
+        let (node, epoch) = (self.process(id).node, part.epoch);
+        let copy = Bytes::copy_from_slice;
+        let content = Content {
+            previous: part.previous,
+            time: part.time,
+            ends_configuration: part.ends_configuration,
+            lanes: part.lanes.clone(),
+            results: part.results.clone(),
+            keys: part.keys.clone(),
+            changes: part.changes().map(|(key, row)| (copy(key), row.map(copy))).collect(),
+        };
+        let distinct = content.changes.len() == part.changes().count();
+        let owned =
+            content.changes.keys().all(|key| self.layout_of(id).owner_of(key) == node.shard);
+        check!(distinct && owned, Conduct, "{node} saved a row twice, or another shard's");
+        let first = self.checkpoint_store.parts.get(&(epoch, node.shard));
+        let agrees = first.is_none_or(|first| first.content == content);
+        let is_excused = self.scenario.flaw.is_some();
+        check!(agrees || is_excused, Agreement, "{node} saved another part of {epoch} than before");
+        if !self.publishes() {
+            part.results.iter().try_for_each(|results| self.history.saving(results))?;
+        }
+        let saved = Saved { content, is_uploaded: false };
+        self.checkpoint_store.parts.entry((epoch, node.shard)).or_insert(saved);
+        self.process(id).checkpointer.pending.push_back(epoch);
+        self.store_next(id);
+        self.at_store(id, move |world| {
+            world
+                .checkpoint_store
+                .parts
+                .entry((epoch, node.shard))
+                .and_modify(|part| part.is_uploaded = true);
+            world.at_store(id, move |world| world.look_for_completion(id, epoch));
+            Ok(())
+        });
+        Ok(())
+    }
+
+    /// Whoever sees all parts writes the manifest. Others hear of it, or find it by slow polling.
+    fn look_for_completion(&mut self, id: ProcessId, epoch: Epoch) -> Verdict {
+        let parts = &self.checkpoint_store.parts;
+        let is_uploaded = |shard| parts.get(&(epoch, shard)).is_some_and(|part| part.is_uploaded);
+        if epoch > self.checkpoint_store.newest() && self.layout.all_shards().all(is_uploaded) {
+            self.write_manifest(epoch)?;
+        }
+        if self.checkpoint_store.complete.contains_key(&epoch) {
+            let delay = self.delay(self.scenario.latencies.store);
+            self.give_later(id, delay, Input::CheckpointComplete(epoch));
+        } else {
+            self.later(id, POLL_INTERVAL, move |world| {
+                world.at_store(id, move |world| world.look_for_completion(id, epoch));
+                Ok(())
+            });
+        }
+        Ok(())
+    }
+
+    fn write_manifest(&mut self, epoch: Epoch) -> Verdict {
+        self.coverage.note("checkpoints");
+        let newest = self.checkpoint_store.newest();
+        let (mut tables, mut lanes) = (self.checkpoint_store.tables(newest).clone(), Vec::new());
+        let ends_configuration =
+            self.checkpoint_store.parts[&(epoch, ShardId(0))].content.ends_configuration;
+        let may_end = self.approved_configuration > self.configuration();
+        check!(
+            may_end || !ends_configuration,
+            Conduct,
+            "checkpoint {epoch} ends a configuration unasked"
+        );
+        for shard in self.layout.all_shards() {
+            let part = &self.checkpoint_store.parts[&(epoch, shard)].content;
+            check!(
+                part.ends_configuration == ends_configuration,
+                Agreement,
+                "shards differ on how {epoch} ends"
+            );
+            check!(part.previous == newest, Conduct, "checkpoint {epoch} does not follow {newest}");
+            lanes.extend(part.lanes.iter().cloned());
+            for (key, row) in &part.changes {
+                match row {
+                    Some(row) => tables.insert(key.clone(), row.clone()),
+                    None => tables.remove(key),
+                };
+            }
+            self.checkpoint_store.keys.extend(part.keys.iter().cloned());
+            for results in &part.results {
+                self.checkpoint_store
+                    .results
+                    .entry(results.partition)
+                    .or_default()
+                    .push(results.clone());
+            }
+        }
+        let sums = [&tables, self.checkpoint_store.tables(newest)]
+            .map(|all| money(&self.application, all));
+        check!(
+            sums[0] == sums[1],
+            Atomic,
+            "checkpoint {epoch} has {} of {} in money",
+            sums[0],
+            sums[1]
+        );
+        let is_whole = lanes.iter().map(|state| state.lane).eq(self.layout.all_lanes());
+        check!(is_whole, Conduct, "checkpoint {epoch} does not hold each lane once");
+        self.check_checkpointed_results(&lanes)?;
+        let mut checkpoint = Checkpoint { epoch, lanes };
+        let mut parts =
+            self.layout.all_shards().map(|shard| &self.checkpoint_store.parts[&(epoch, shard)]);
+        let agree = parts.all(|part| part.content.time == checkpoint.time());
+        check!(agree, Agreement, "shards differ on the time of checkpoint {epoch}");
+        if ends_configuration {
+            self.begin_configuration(&mut checkpoint);
+        }
+        self.checkpoint_store.complete.insert(epoch, (checkpoint, tables));
+        Ok(())
+    }
+
+    /// Any result that a checkpoint counts must be there to be recalled.
+    fn check_checkpointed_results(&self, lanes: &[LaneState]) -> Verdict {
+        for (partition, count) in lanes.iter().flat_map(LaneState::result_counts) {
+            let mut all = self.checkpoint_store.results_of(partition).iter();
+            let end = all.try_fold(0, |end, results| (results.first == end).then(|| results.end()));
+            check!(end == Some(count), ExactlyOnce, "{partition:?} has {end:?} of {count} results");
+        }
+        Ok(())
+    }
+
+    pub(super) fn learn_complete(&mut self, id: ProcessId, epoch: Epoch) -> Verdict {
+        let exists = self.checkpoint_store.complete.contains_key(&epoch);
+        check!(exists, Conduct, "checkpoint {epoch} is said to be complete, and is not");
+        let checkpointer = &mut self.process(id).checkpointer;
+        checkpointer.complete = checkpointer.complete.max(epoch);
+        self.give_publisher(id, publisher::Input::Checkpointed(epoch));
+        self.store_next(id);
+        Ok(())
+    }
+
+    /// A part is compared with the checkpoint store's before it is stored. The disk changes some
+    /// time before the replica hears of it.
+    fn store_next(&mut self, id: ProcessId) {
+        let Checkpointer { pending, complete, is_storing } = &mut self.process(id).checkpointer;
+        let Some(epoch) = pending.pop_front_if(|epoch| !*is_storing && epoch <= complete) else {
+            return;
+        };
+        *is_storing = true;
+        let telling = self.delay(self.scenario.latencies.store / 2);
+        self.at_store(id, move |world| {
+            let machine = world.process(id).machine;
+            world.machines[machine].disk = Some(epoch);
+            world.later(id, telling, move |world| {
+                world.process(id).checkpointer.is_storing = false;
+                world.store_next(id);
+                world.give(id, Input::CheckpointStored(epoch))
+            });
+            Ok(())
+        });
+    }
+
+    pub(super) fn recall(&mut self, id: ProcessId, partition: Partition, first: u64) {
+        self.coverage.note("results recalled");
+        let (machine, most) = (self.process(id).machine, self.dice.pick(&[1, 1_000]));
+        let all =
+            self.checkpoint_store.results.get(&partition).filter(|_| self.reaches_store(machine));
+        let wanted = all.into_iter().flatten().skip_while(|results| results.end() <= first);
+        let recalled = publisher::Input::Recalled(partition, wanted.take(most).cloned().collect());
+        let delay = self.delay(self.scenario.latencies.store);
+        self.answer_publisher(id, delay, recalled);
+    }
+}

@@ -1,0 +1,165 @@
+//! Reconfigurations: the operator who approves them, and each process's watch.
+
+use std::sync::Arc;
+
+use ledgerline_api::Application;
+use ledgerline_api::erased::StreamId;
+use ledgerline_engine::{Checkpoint, Epoch, Input, Layout, Partition, Position};
+
+use super::World;
+use super::process::ProcessId;
+use crate::dice::millis;
+use crate::{Scenario, application};
+
+/// How many partitions the stream has that each version adds.
+const ADDED_PARTITIONS: u32 = 2;
+
+pub struct Configuration {
+    pub application: Arc<Application>,
+    pub layout: Layout,
+    /// The checkpoint that it starts from, once that is complete.
+    pub began: Option<Epoch>,
+}
+
+/// The first configuration, and one for each of the scenario's reconfigurations.
+pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
+    let (mut partitions, mut version) = (scenario.partitions.clone(), 1);
+    let first = (scenario.shards, scenario.replicas, false);
+    let later = scenario.reconfigurations.iter().map(|it| (it.shards, it.replicas, it.upgrades));
+    let configurations = [first].into_iter().chain(later).map(|(shards, replicas, upgrades)| {
+        version += u32::from(upgrades);
+        partitions.extend(upgrades.then_some(ADDED_PARTITIONS));
+        let application =
+            Arc::new(application::build(version, &partitions, scenario.lifetime, None));
+        let layout = Layout {
+            events_per_executor: scenario.events_per_executor,
+            relay_above_shards: scenario.relay_above_shards,
+            limits: scenario.limits,
+            ..Layout::new(&application, shards, replicas, scenario.lanes)
+        };
+        Configuration { application, layout, began: None }
+    });
+    configurations.collect()
+}
+
+impl World<'_> {
+    /// The configuration that starts from this checkpoint, or goes on after it.
+    pub(super) fn configuration_after(&self, checkpoint: Epoch) -> usize {
+        let has_begun = |configuration: &&Configuration| {
+            configuration.began.is_some_and(|began| began <= checkpoint)
+        };
+        self.configurations[1..].iter().filter(has_begun).count()
+    }
+
+    /// The configuration of the newest complete checkpoint.
+    pub(super) fn configuration(&self) -> usize {
+        self.configuration_after(Epoch(u64::MAX))
+    }
+
+    pub(super) fn layout_of(&self, id: ProcessId) -> &Layout {
+        let process = self.processes[id].as_ref().expect("only a live process has tasks");
+        &self.configurations[process.configuration].layout
+    }
+
+    /// Whether a process's version has this partition's stream.
+    pub(super) fn knows(&self, id: ProcessId, partition: Partition) -> bool {
+        usize::from(partition.stream.0) < self.layout_of(id).first_lanes.len()
+    }
+
+    /// One reconfiguration outweighs all other work, so that finishing it always counts as a step.
+    pub(super) fn reconfigurations_left(&self) -> u64 {
+        ((self.configurations.len() - 1 - self.configuration()) as u64) << 32
+    }
+
+    pub(super) fn plan_reconfigurations(&mut self) {
+        for _ in &self.scenario.reconfigurations {
+            let at = self.dice.up_to(self.scenario.storm);
+            self.after(at, |world| {
+                world.approve_next_configuration();
+                Ok(())
+            });
+        }
+    }
+
+    /// Nobody checks here that the new members are ready: only speed may depend on that.
+    fn approve_next_configuration(&mut self) {
+        if self.approved_configuration > self.configuration() {
+            return self.after(millis(100), |world| {
+                world.approve_next_configuration();
+                Ok(())
+            });
+        }
+        self.approved_configuration += 1;
+        self.trace.fault(
+            self.now,
+            format_args!("configuration {} is approved", self.approved_configuration),
+        );
+        let streams = self.configurations[self.approved_configuration].application.streams().len();
+        for stream in self.layout.first_lanes.len()..streams {
+            for index in 0..ADDED_PARTITIONS {
+                let trimmed = Position { leader_epoch: 1, offset: 77 };
+                let start = self.dice.pick(&[Position::START, trimmed]);
+                self.create_partition(Partition { stream: StreamId(stream as u16), index }, start);
+            }
+        }
+        self.trouble_a_reconfiguration();
+    }
+
+    /// Keeps traffic coming while the reconfiguration is under way, and aims faults at it.
+    fn trouble_a_reconfiguration(&mut self) {
+        let latencies = self.scenario.latencies;
+        let span = latencies.kafka * 10 + latencies.store * 6;
+        self.plan_traffic(30, span);
+        for _ in (0..3).filter(|_| !self.scenario.faults.is_empty()) {
+            let (at, fault) = (self.dice.up_to(span), self.dice.pick(&self.scenario.faults));
+            self.after(at, move |world| {
+                if world.now < world.storm_ends_at {
+                    world.coverage.note("faults during a reconfiguration");
+                    world.strike(fault);
+                }
+                Ok(())
+            });
+        }
+    }
+
+    /// Makes a checkpoint that has just been completed the start of the approved configuration.
+    pub(super) fn begin_configuration(&mut self, checkpoint: &mut Checkpoint) {
+        let configuration = &mut self.configurations[self.approved_configuration];
+        configuration.began = Some(checkpoint.epoch);
+        let before = std::mem::replace(&mut self.layout, configuration.layout.clone());
+        let is_added = |it: &Partition| usize::from(it.stream.0) >= before.first_lanes.len();
+        let added = self.sources.iter().filter(|(partition, _)| is_added(partition));
+        checkpoint.add_sources(&self.layout, added.map(|(&it, source)| (it, source.start)));
+        if before.first_lanes != self.layout.first_lanes {
+            self.coverage.note("versions activated");
+        }
+        if (before.shards, before.replicas) != (self.layout.shards, self.layout.replicas) {
+            self.coverage.note("layouts changed");
+        }
+    }
+
+    /// Looks at the object store now and then, for an approved configuration or one that has begun.
+    pub(super) fn watch_configurations(&mut self, id: ProcessId) {
+        if self.process(id).configuration + 1 == self.configurations.len() {
+            return;
+        }
+        self.at_store(id, move |world| {
+            let configuration = world.process(id).configuration;
+            if world.configuration() > configuration {
+                world.coverage.note("ends of configurations found in the checkpoint store");
+                world.state_sync(id);
+                return Ok(());
+            }
+            let pause = world.dice.pick(&[millis(20), millis(100), millis(3_000)]);
+            world.later(id, pause, move |world| {
+                world.watch_configurations(id);
+                Ok(())
+            });
+            if world.approved_configuration > configuration {
+                world.give(id, Input::EndConfiguration)
+            } else {
+                Ok(())
+            }
+        });
+    }
+}

@@ -3,6 +3,19 @@
 Each entry is one decision: the problem, the options with their numbers and commits, the choice, and the wrong
 guesses. It describes the code at those commits. [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
 
+Older entries use the project's first words, which gave way to the field's:
+
+| in older entries | now |
+| --- | --- |
+| archive, `[store]` | checkpoint store, `[checkpoints]` |
+| store | state store |
+| home; author | sequencer; its leading replica |
+| era; a change, `--changes` | configuration; a reconfiguration, `--reconfigure` |
+| jump | state sync |
+| data; guess; the short cut | payload; speculation; row forwarding |
+| desk; errand | gateway; dispatch |
+| tidying; holding | compaction and garbage collection; backpressure |
+
 ## The engine
 
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka. Start here.

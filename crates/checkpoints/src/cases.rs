@@ -100,7 +100,8 @@ impl CheckpointStore {
         Ok(self.objects.get(&finished_path(call)).await?.is_some())
     }
 
-    /// Records a node's build before it runs anything from `checkpoint`, if that build is news.
+    /// Records which executable a node runs, if that has changed, before the node runs any epoch
+    /// after `checkpoint`.
     pub async fn note_build(&self, node: &str, build: u64, checkpoint: Epoch) -> Result<()> {
         let path = build_path(node);
         let before = self.objects.get(&path).await?;
@@ -118,7 +119,8 @@ impl CheckpointStore {
         let Some(replaced_at) = record.and_then(|record| record.replaced_at) else {
             return Ok(false);
         };
-        // One checkpoint may have been under way when that build ended. The next began later.
+        // The old build may have had one checkpoint in progress when it ended. Only a second one is
+        // sure to have begun under the new build.
         Ok(self.checkpoints().await?.iter().filter(|&&epoch| epoch > replaced_at).count() < 2)
     }
 

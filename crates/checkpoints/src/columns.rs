@@ -20,7 +20,8 @@ use super::row_file::{rows_in, take_varint};
 /// How many of the first bytes of a key, and of a value, lie in columns.
 const WIDTH: usize = 40;
 const COUNT_BYTES: usize = size_of::<u32>();
-/// Fewer bytes than this would not repay a code of their own, and share the next column's.
+/// A column shorter than this does not pay for an entropy table of its own, so it is compressed
+/// together with the next column.
 const LEAST_CODED_BYTES: usize = 256;
 
 /// How many keys, and how many values, have each length up to [`WIDTH`].
@@ -100,7 +101,8 @@ impl Packer {
         starts
     }
 
-    /// A flush ends Zstandard's block, and so its code. Short matches in a column are chance.
+    /// Flushes between columns, which ends Zstandard's block and so gives each column its own
+    /// entropy table. Short matches within a column are accidental, and not worth encoding.
     fn compress(&mut self, starts: &Cursors) -> io::Result<Vec<u8>> {
         let mut encoder = self.encoder.take().map_or_else(|| Encoder::new(1), Ok)?;
         encoder.set_parameter(CParameter::MinMatch(7))?;

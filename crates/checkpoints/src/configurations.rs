@@ -1,5 +1,5 @@
-//! Reconfiguration, of a ledger's layout or version: three conditional writes, and nobody in
-//! charge.
+//! Reconfiguration changes a ledger's layout or version. It takes three conditional writes, and
+//! needs no coordinator.
 //!
 //! 1. A *proposal* takes the next free configuration number. Nodes prepare for it, and nothing else
 //!    changes.

@@ -1,4 +1,4 @@
-//! What it takes for a folder to keep the promises of an object store.
+//! A local folder as an object store, with the same durability that S3 gives.
 
 use std::fs::{self, File};
 use std::io;

@@ -29,7 +29,8 @@ use super::{CheckpointStore, DATA, LAYERS, MANIFESTS, Manifest, PARTS, PINS, Res
 pub struct Retention {
     /// How many of the newest checkpoints can be restored; at least one is.
     pub checkpoints: usize,
-    /// How long a silent reader's pin holds, and a silent writer's files are left alone.
+    /// How long a pin lasts without being renewed, and how long files without an index are left for
+    /// their writer to finish.
     pub grace: Duration,
 }
 
@@ -63,8 +64,8 @@ impl CheckpointStore {
     /// Collects a shard's share of the garbage. Any replica may call it at any time.
     pub async fn collect_garbage(&self, shard: ShardId, retention: Retention) -> Result<Collected> {
         let survey = self.retire_checkpoints(retention).await?;
-        // Just after a reconfiguration, the slots are still shared out as in the configuration
-        // before.
+        // Just after a reconfiguration, the oldest kept checkpoint still has the previous layout,
+        // so its slots decide which shard collects what.
         let layout = &survey.oldest.layout;
         let slots = if shard.0 < layout.shards { layout.slots_of(shard) } else { 0..0 };
         let folders = self.data_folders(&slots).await?;
@@ -169,7 +170,8 @@ impl CheckpointStore {
         if catalog.abandoned.contains(name) || survey.is_superseded(name, catalog) {
             return Ok(true);
         }
-        // A part is never given up: its checkpoint must complete, and with these same files.
+        // A part's files are never abandoned, because its checkpoint must still complete and every
+        // replica writes these same files.
         if name.table.is_none() || files.iter().any(|file| file.written >= survey.stale_before) {
             return Ok(false);
         }
@@ -187,7 +189,8 @@ impl Survey {
     fn is_superseded(&self, name: &LayerName, catalog: &Catalog) -> bool {
         let tables = (0..=u8::MAX).take(self.oldest.tables.len()).map(TableId);
         let mut held = tables.filter(|&table| name.holds(table)).peekable();
-        // The horizon's own part stays, for slower replicas to compare theirs with.
+        // The part at the horizon itself is kept, so that slower replicas can compare theirs with
+        // it.
         (name.table.is_some() || name.to < self.horizon)
             && held.peek().is_some()
             && held.all(|table| name.is_superseded(table, &catalog.layers, self.horizon))

@@ -27,7 +27,8 @@ pub struct StartingTables {
     layout: Layout,
     tables: Vec<String>,
     expiring: Vec<TableId>,
-    /// The time that their deadlines go by, at which the new ledger starts.
+    /// The ledger time at which the new ledger starts. The rows' expiry deadlines are on that
+    /// clock.
     time: LedgerTime,
     attempt: u64,
     bases: Vec<(LayerName, Vec<RowFile>)>,
@@ -150,7 +151,8 @@ impl CheckpointStore {
         CheckpointStoreError::Refused(format!("{} holds no ledger; run `init` first", self.url()))
     }
 
-    /// Writes epoch 0's indexes and manifest, which follow from the identity. Anyone may.
+    /// Writes epoch 0's indexes and manifest. They are determined by the identity, so any process
+    /// may finish a creation that was interrupted.
     pub(super) async fn finish_creating(&self) -> Result<Manifest> {
         let Some(Root { attempt, .. }) = self.objects.find(IDENTITY).await? else {
             return Err(self.holds_no_ledger());

@@ -71,8 +71,8 @@ impl LayerName {
 
     /// Whether `layers` can stand in for this one in reaching every epoch from `horizon` on.
     ///
-    /// Only a layer of higher rank stands in for another. So whatever each of several collectors
-    /// has seen, they never delete two layers on each other's account.
+    /// Only a layer of higher rank can supersede another. So concurrent collectors never delete two
+    /// layers that each supersede the other, whatever their listings show.
     pub fn is_superseded(&self, table: TableId, layers: &[LayerName], horizon: Epoch) -> bool {
         let rank = |name: &Self| (name.to, Reverse(name.from), name.attempt);
         let better = layers.iter().filter(|other| {
@@ -117,7 +117,8 @@ pub(super) struct Catalog {
 impl Objects {
     /// Everything that touches these slots.
     pub async fn catalog(&self, slots: &Range<u16>) -> Result<Catalog> {
-        // Parts go only after the layers that replace them have come, so this order misses nothing.
+        // A part is deleted only after the layer that replaces it exists. Listing the parts first
+        // therefore shows at least one of the two.
         let parts = self.list(PARTS).await?;
         let mut catalog = Catalog::default();
         for object in parts.iter().chain(&self.list(LAYERS).await?) {

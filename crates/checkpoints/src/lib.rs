@@ -113,7 +113,8 @@ pub struct CheckpointStore {
     objects: Objects,
     /// How many of each partition's results may be collected.
     released: Arc<Mutex<BTreeMap<Partition, u64>>>,
-    /// For parts that stay only for their results: a count that must be released before they go.
+    /// For each part that is kept only for its results: the result count that must be released
+    /// before the part can be deleted.
     awaited: Arc<Mutex<HashMap<LayerName, (Partition, u64)>>>,
     /// How far each lane's results are published.
     marks: Arc<Mutex<BTreeMap<LaneId, LaneMarks>>>,

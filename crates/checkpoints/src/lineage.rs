@@ -8,7 +8,8 @@ use ledgerline_engine::Epoch;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Over five hours at the usual interval. A disk that is older is restored from nothing.
+/// This covers over five hours at the default checkpoint interval. A state store that is older
+/// cannot be matched to an ancestor, and is restored from scratch.
 const REMEMBERED_CHECKPOINTS: usize = 2048;
 
 /// Names one checkpoint among those of all histories. The default is a ledger's genesis.

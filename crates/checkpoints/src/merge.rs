@@ -1,9 +1,11 @@
-//! Merging layers, so that chains stay short without big tables being rewritten all the time.
+//! Compaction: merging layers, so that a restore reads few of them and large tables are seldom
+//! rewritten.
 //!
-//! Each table is on its own schedule. Every so many checkpoints its deltas are merged, and they take
-//! an older layer with them only when they have outgrown it. So a small table gets a new base every
-//! time, while a huge one that is only added to gets one when it has about tripled, and each of its rows
-//! is rewritten a logarithmic number of times.
+//! Compaction is size-tiered, and each table has its own schedule. Every few checkpoints a table's
+//! deltas are merged into one layer, and an older layer is included only once the newer ones are
+//! several times its size. So a small table gets a new base every time, while a huge table that is
+//! only inserted into gets one when it has about tripled. Each of its rows is rewritten a
+//! logarithmic number of times.
 
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,15 +21,18 @@ use super::{CheckpointStore, MANIFESTS, Manifest, Result, document};
 
 /// How many deltas make a merge due for replica 0.
 const DELTAS_PER_MERGE: usize = 8;
-/// Each further replica waits this many more, so that it merges only if the others do not.
+/// Each further replica waits for this many more deltas, so it merges only if those before it fail
+/// to.
 const DELTAS_PER_REPLICA: usize = 4;
-/// Merging saves a reader requests, which count for little beside deltas of this size or more.
+/// Deltas of this size or more count as large. Merging saves a reader requests, which matters
+/// little when each request carries this much.
 const LARGE_DELTA_BYTES: u64 = 2 << 20;
-/// So it waits for this many times as many of those.
+/// Large deltas are merged only when there are this many times the usual number of them.
 const LARGE_DELTAS_FACTOR: usize = 4;
 /// A layer is merged once the newer ones are this many times its size.
 const GROWTH: f64 = 5.0;
-/// A base is merged sooner, as the rows that it has lost to newer layers are most of the waste.
+/// A base is rewritten at this lower ratio, because its overwritten rows are most of the wasted
+/// space.
 const BASE_GROWTH: f64 = 1.75;
 /// A layer up to this size is always merged.
 const SMALL_BYTES: u64 = 1 << 20;
@@ -95,7 +100,7 @@ impl CheckpointStore {
                 break;
             }
         }
-        // A request outlasts a merge that failed, was given up, or had begun before it.
+        // A request for new bases stays pending until a merge that began after it has succeeded.
         if wants_bases {
             let _ = self.bases_asked.compare_exchange(asked, 0, Relaxed, Relaxed);
         }
@@ -170,7 +175,8 @@ impl CheckpointStore {
         }
         let files = writer.finish()?;
         let index = block_on(self.objects.create(&name.index_path(), document::encode(&files)))?;
-        // An empty index is a collector's: it took this writer for dead, and deleted its files.
+        // An empty index was written by a garbage collector, which presumed this writer dead and
+        // deleted its files.
         if !index.is_empty() {
             let bytes = files.iter().map(|file| file.bytes).sum::<u64>();
             merged.layers += 1;

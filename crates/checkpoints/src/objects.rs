@@ -25,7 +25,7 @@ use super::location::{self, Location};
 use super::uploads::Spread;
 use super::{CheckpointStoreError, Result, folder};
 
-/// More would share the network so thinly that each could run into its timeout.
+/// With more concurrent uploads, each could get so little bandwidth that it times out.
 const UPLOADS_AT_ONCE: usize = 8;
 /// How many small requests one operation makes at a time.
 pub(super) const REQUESTS_AT_ONCE: usize = 16;
@@ -102,7 +102,8 @@ pub(super) struct Objects {
 
 impl Objects {
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
-        // Threads inherit their priority, so these are not left for background work to start.
+        // A thread inherits its creator's priority. Start the runtime's threads here, so that a
+        // low-priority background thread is never the one that starts them.
         LazyLock::force(&RUNTIME);
         let locations = config.locations().map(Location::open).collect::<Result<_>>()?;
         Ok(Self { locations, uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)) })
@@ -140,7 +141,8 @@ impl Objects {
             Err(object_store::Error::NotFound { .. }) => return Err(self.missing(path)),
             Err(error) => error,
         };
-        // A range that starts past the end fails just as an outage does.
+        // A range that starts past the object's end gives the same error as an outage. The object's
+        // size tells the two apart.
         match self.request(path, |store, path| async move { store.head(&path).await }).await {
             Ok(object) if object.size < end => Err(self.corrupt(path, "it is truncated")),
             _ => Err(self.unavailable("read", path, error)),
@@ -190,7 +192,8 @@ impl Objects {
         let lists: Vec<Vec<ObjectMeta>> = lists.await?;
         let mut objects = Vec::new();
         for (list, location) in lists.into_iter().zip(&*self.locations) {
-            // A file in another location than its own cannot be read, and so is not there.
+            // Ignore a file that lies in the wrong location for its path, since reads would not
+            // find it.
             let is_own =
                 |path: &str| std::ptr::eq(location::holding(&self.locations, path), location);
             objects.extend(list.into_iter().filter(|object| is_own(object.location.as_ref())));

@@ -22,7 +22,8 @@ use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
 use super::{CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, document};
 
-/// Hashing a result takes this share of a row's time, besides the whole that writing it takes.
+/// The time that hashing a result takes, as a fraction of the pace's time for one row. Writing the
+/// result takes a whole row's time in addition.
 const DIGEST_SHARE: f64 = 0.2;
 /// How many parts an uploader must find one by one before it lists them all.
 const PARTS_TRIED: usize = 5;

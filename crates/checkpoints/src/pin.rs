@@ -1,7 +1,8 @@
 //! A pin asks collectors to keep a checkpoint that somebody is reading.
 //!
-//! It lapses unless it is renewed, so a dead reader holds nothing for long. It is a courtesy and no
-//! more: a reader whose pin lapsed or was never written finds a file missing, and starts again.
+//! A pin is a lease: it expires unless it is renewed, so a dead reader does not block garbage
+//! collection for long. Safety does not depend on it: a reader whose pin lapsed or was never
+//! written finds a file missing, and starts again.
 
 use std::time::Duration;
 

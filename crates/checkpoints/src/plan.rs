@@ -19,7 +19,7 @@ use super::{CheckpointStore, CheckpointStoreError, Manifest, Result};
 const PIECE_BYTES: u64 = 48 << 20;
 /// Changes come in smaller pieces, which a reader can hold in memory and share among its threads.
 const CHANGES_PIECE_BYTES: u64 = 8 << 20;
-/// What opening one more layer is taken to cost.
+/// The cost of opening one more layer, expressed in bytes read, for comparing chains.
 const LAYER_COST_BYTES: u64 = 64 << 10;
 
 /// The rows to apply to reach a checkpoint. Keep it while reading: it holds off their collection.
@@ -188,7 +188,7 @@ fn cheapest(mut layers: Vec<Layer>, from: Option<Epoch>, to: Epoch) -> Option<Ve
     layers.sort_by_key(|layer| layer.name.to);
     let mut reached = BTreeMap::from([(from, (0, Vec::new()))]);
     for (index, Layer { name, bytes, .. }) in layers.iter().enumerate() {
-        // A base is all that there is to read, so nothing goes under it.
+        // A base holds every row, so no older layer is needed beneath it.
         let starts =
             if name.from.is_none() { from..Some(name.to) } else { name.from..Some(name.to) };
         let Some((cost, chain)) = reached.range(starts).map(|(_, way)| way).min() else { continue };

@@ -104,9 +104,10 @@ impl CheckpointStore {
         self.released.lock().insert(partition, count);
     }
 
-    /// A part of an earlier layout holds the results of what are now several sequencers, and only
-    /// each sequencer knows which of its own may go. So all say so, and a collector of such parts
-    /// `listens`.
+    /// Shares how many results each sequencer has released. After a reconfiguration, one old part
+    /// can hold results that now belong to several sequencers, and only each of them knows which of
+    /// its own may be deleted. So every sequencer writes its counts, and a collector of such parts,
+    /// which `listens`, reads them.
     pub(super) async fn share_released(&self, shard: ShardId, listens: bool) -> Result<()> {
         let own = Vec::from_iter(self.released.lock().clone());
         self.objects.put(&format!("{RELEASED}/{shard}.json"), document::encode(&own)).await?;
@@ -124,8 +125,9 @@ impl CheckpointStore {
         Ok(())
     }
 
-    /// Whether a part's results may all go. Hundreds of parts wait for that, and are asked about
-    /// after every checkpoint, so one is read again only once what it waited for has come.
+    /// Whether all of a part's results have been released. Hundreds of parts may be waiting, and
+    /// each is checked after every checkpoint. So the count that a part waits for is cached, and
+    /// the part is read again only once that count has been released.
     pub(super) async fn has_released_results(&self, part: &LayerName) -> Result<bool> {
         let is_held = |&(partition, end): &(Partition, u64)| {
             self.released.lock().get(&partition).is_none_or(|&count| count < end)
@@ -201,7 +203,8 @@ fn take_segment(
     let (partition, mut counts) = (rest[0].partition, rest[0].first..rest[0].first);
     let (start, mut raw_bytes, mut encoded) = (file.len(), 0, Vec::new());
     let mut compressor = zstd::Encoder::new(&mut *file, 1)?;
-    // Short matches in random ids are chance, and cost both time and bytes. What repeats is close by.
+    // Short matches in random ids are accidental, and cost both time and bytes. Real repeats lie
+    // close together.
     compressor.set_parameter(CParameter::MinMatch(7))?;
     compressor.set_parameter(CParameter::HashLog(12))?;
     while let Some((results, later)) = rest.split_first()

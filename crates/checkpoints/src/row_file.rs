@@ -31,7 +31,8 @@ const BLOCK_BYTES: usize = 128 << 10;
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// A file is uploaded in one request, so this bounds a writer's memory and a request's time.
 const FILE_BYTES: usize = 16 << 20;
-/// How many blocks are stored as they are after one that compressed badly.
+/// After a block compresses badly, this many blocks are stored uncompressed before the next
+/// attempt.
 const BLOCKS_BETWEEN_TRIES: u32 = 31;
 
 /// A stored key and its value, which is `None` for a deleted row.
@@ -242,7 +243,8 @@ impl RowFileWriter {
         self.block.clear();
     }
 
-    /// Compressing costs more than all else that is done to a row, so it has to save an eighth.
+    /// Compression is the most expensive step for a row, so it is used only where it saves an
+    /// eighth.
     fn compress(&mut self) -> Option<Vec<u8>> {
         if self.blocks_until_try > 0 {
             self.blocks_until_try -= 1;

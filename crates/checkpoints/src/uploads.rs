@@ -23,9 +23,11 @@ use super::objects::{Objects, Task, block_on, spawn};
 
 /// Several small files may be on their way together, but only one of the largest.
 const MOST_SENDING_BYTES: usize = 24 << 20;
-/// A writer that was held up does not hold up its file in turn.
+/// Caps the time over which one file is spread, so that a writer that was stalled does not also
+/// upload slowly.
 const LONGEST_SPREAD: Duration = Duration::from_secs(1);
-/// About a millisecond of a small machine's network.
+/// A spread file is sent in pieces of this size: about a millisecond of a small machine's
+/// bandwidth.
 const PIECE_BYTES: usize = 128 << 10;
 
 /// One writer's uploads, which are cancelled with this. Its methods block.
@@ -88,7 +90,8 @@ impl HttpConnector for SpreadingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let usual = ReqwestConnector::default().connect(options)?;
         let option = |key| options.get_config_value(&key).filter(|value| value != "false");
-        // Only the usual client follows these.
+        // Only `object_store`'s own client honours these options, so it is used if any of them is
+        // set.
         let special = [ClientConfigKey::ProxyUrl, ClientConfigKey::AllowInvalidCertificates];
         if special.into_iter().any(|key| option(key).is_some()) {
             return Ok(usual);

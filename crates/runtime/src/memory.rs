@@ -14,13 +14,16 @@ use parking_lot::Mutex;
 
 use crate::state_stores::StateStores;
 
-/// The cache keeps this many parts of the memory in any case, as without it nothing would move.
+/// The cache always keeps 1/N of the node's memory, because the node makes almost no progress
+/// without one.
 const LEAST_CACHE_PARTS: u64 = 16;
-/// While rows are large the cache leaves this much of its share unused, as they come in so fast.
+/// While rows are large, the cache leaves this much of its share free, because they can fill memory
+/// between two reports.
 const LARGE_ROWS_BYTES: u64 = 384 << 20;
-/// It grows back by one in this many at each report.
+/// The cache grows back by 1/N of the node's memory at each report.
 const GROWTH_PARTS: u64 = 4096;
-/// And shrinks by one in this many at least, so that it need not again at once.
+/// The cache shrinks by at least 1/N of the node's memory, so that it need not shrink again at
+/// once.
 const LEAST_SHRINKING_PARTS: u64 = 64;
 /// About what a busy node can take between two reports, and while its cache shrinks.
 const HEADROOM_BYTES: u64 = 384 << 20;
@@ -78,7 +81,8 @@ impl MemoryGauge {
         }
         let excess_bytes = give_back().saturating_sub(high_bytes);
         let Some(state_stores) = state_stores.filter(|_| excess_bytes > 0) else { return };
-        // One byte in a huge page holds all of it. If the system refuses, the cache gives more.
+        // A single live byte keeps a whole huge page resident. If the system refuses this, the
+        // cache shrinks further instead.
         #[cfg(target_os = "linux")]
         let _ = rustix::thread::disable_transparent_huge_pages(true);
         let is_urgent = excess_bytes > (self.bound_bytes - high_bytes) / 8;

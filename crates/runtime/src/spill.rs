@@ -20,7 +20,8 @@ use crate::MemoryGauge;
 
 /// A smaller piece is not worth a file, and a process may have only so many mappings.
 const LEAST_FILE_BYTES: usize = 128 << 10;
-/// The system may cache a file in units as large as its writes, and maps a whole one for any read.
+/// Files are written in pieces of this size. The kernel may cache a file in folios as large as its
+/// writes, and maps a whole folio when any of it is read.
 const WRITE_BYTES: usize = 64 << 10;
 /// Pages that were read count as the process's own memory until they are let go.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(4);
@@ -88,7 +89,8 @@ impl Spiller {
         }
         mapped.push(Arc::downgrade(&map));
         drop(mapped);
-        // Whoever spills is often copying what was spilled before, and can outrun the thread.
+        // A thread that spills is often copying bytes that were spilled earlier, and can fault
+        // their pages in faster than the periodic sweep releases them. So it sweeps too.
         if self.unswept_bytes.fetch_add(bytes.len(), Relaxed) >= SWEEP_EVERY_BYTES {
             self.unswept_bytes.store(0, Relaxed);
             self.sweep();

@@ -114,7 +114,8 @@ impl StateStores {
     /// Frees so much of the caches at once, but leaves them `least_bytes`. It blocks, and says
     /// whether there was anything to free.
     pub fn shrink_caches(&self, by_bytes: u64, least_bytes: u64) -> bool {
-        // Opening a state store takes a while, and the caller will be back.
+        // The lock is held while a state store is opened, which takes a while. Don't wait: the
+        // caller tries again soon.
         let Some(open) = self.open.try_lock() else { return false };
         let used_bytes: u64 = open.iter().map(|state_store| state_store.cache_bytes()).sum();
         if used_bytes <= least_bytes {

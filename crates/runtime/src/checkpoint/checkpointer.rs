@@ -1,8 +1,8 @@
 //! Taking the engine's parts to the checkpoint store and then into the state store, one after the
 //! other.
 //!
-//! Every node has its part at the same moment, and a core that is taken delays epochs everywhere.
-//! So each step is [paced](Pace) to fill a share of the time between checkpoints, and of a shard's
+//! All nodes checkpoint at the same moment, and a busy core on any of them delays every epoch. So
+//! each step is [paced](Pace) to fill a share of the time between checkpoints, and of a shard's
 //! replicas only one begins at once.
 
 use std::panic::AssertUnwindSafe;
@@ -26,15 +26,19 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::compaction::{self, Retire, Stored, Turns};
 use super::failure::{Failure, persist};
 
-/// How long a replica gives the one before it to upload, besides the time that its pace takes.
+/// How long a replica waits for the replica ahead of it to upload, on top of the time that a paced
+/// upload takes.
 const TURN: Duration = Duration::from_millis(300);
 const TURN_PER_ROW: Duration = Duration::from_nanos(300);
-/// Peers tell of a completion at once. Polling is for when its finder died, so it slows down.
+/// Peers announce a completed checkpoint at once. Polling only covers the death of the node that
+/// completed it, so it backs off.
 const FIRST_POLL: Duration = Duration::from_millis(500);
 const SLOWEST_POLL: Duration = Duration::from_secs(5);
-/// The engine lets go of a part soon after it is stored. Holding it for longer makes the freeing ours.
+/// Outlive the engine's reference to a stored part, so that this background task pays for the
+/// deallocation.
 const HOLD_STORED_PART: Duration = Duration::from_millis(100);
-/// A crash replays what is not yet uploaded, so the first two steps are the shorter ones.
+/// After a crash, whatever has not been uploaded must be replayed. So sorting and uploading get a
+/// smaller share of the checkpoint interval than ingesting does.
 const SORTING: Step = Step { share: 0.12, most_per_row: Duration::from_nanos(400) };
 const UPLOADING: Step = Step { share: 0.25, most_per_row: Duration::from_nanos(700) };
 /// Written at once, a checkpoint would also hold up the order log's fsyncs on a shared disk.
@@ -192,16 +196,16 @@ impl Uploader {
         let (mut last_at, mut hurry_on_drop) = (Instant::now(), None);
         while let Some((mut part, at)) = parts.recv().await {
             let gap = at - std::mem::replace(&mut last_at, at);
-            // Events wait for a configuration's last part, and a replica that has another waiting
-            // is behind.
+            // Skip the pacing for a configuration's last part, which events are waiting for, and
+            // when another part is already queued, which means that this replica is behind.
             let gap =
                 if part.ends_configuration || !parts.is_empty() { Duration::ZERO } else { gap };
             let hurry = CancellationToken::new();
             let hurry_if_dropped = hurry.clone().drop_guard();
             let mut sorted = self.complete(&part, gap, &hurry).await?;
             self.inputs.send(Input::CheckpointComplete(part.epoch));
-            // The checkpoint store has the results now, and the state store can take seconds over
-            // the rows.
+            // Free the results now. They are in the checkpoint store, and ingesting the rows can
+            // take seconds.
             let results = [&mut part.results, &mut sorted.results].map(std::mem::take);
             let keys = [&mut part.keys, &mut sorted.keys].map(std::mem::take);
             background::spawn("free", move || drop((results, keys)));
@@ -236,7 +240,8 @@ impl Uploader {
         persist(STEP, || self.checkpoint_store.check_not_halted()).await?;
         let checkpoint_store = self.checkpoint_store.paced(UPLOADING.pace(gap, rows, hurry));
         let (shard, mut poll) = (self.node.shard, FIRST_POLL);
-        // Uploading again moves no rows, and writes the manifest if its finder died first.
+        // A repeated upload sends no rows. It writes the manifest if the node that should have done
+        // so died first.
         while !persist(STEP, || checkpoint_store.upload_part(shard, &sorted)).await?
             && !self.hears_of_completion(part.epoch, poll).await
         {
@@ -245,8 +250,9 @@ impl Uploader {
         Ok(sorted)
     }
 
-    /// How many live replicas go first. They take turns at it, so that most parts are uploaded
-    /// once. Events wait for a configuration's last part, so for that they race.
+    /// How many live replicas get to upload before this one. The order rotates, and most parts are
+    /// uploaded only once. Events wait for a configuration's last part, so all replicas race to
+    /// upload that.
     fn place(&self, part: &Part) -> u32 {
         let shuffle = xxh3_64(&part.epoch.0.to_le_bytes()) >> 1;
         let rank = |replica: u8| (shuffle + u64::from(replica)) % u64::from(self.replicas);

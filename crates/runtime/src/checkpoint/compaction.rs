@@ -23,7 +23,8 @@ const LEAST_MERGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 const LONGEST_SPREAD: Duration = Duration::from_secs(5);
 /// About how many shards compact and collect garbage after one checkpoint.
 const SHARDS_AT_ONCE: u16 = 8;
-/// A shard's chains, and the order log, grow by this many checkpoints at most while it waits.
+/// The most checkpoints between two of a shard's turns, which bounds how far its layer chains and
+/// the order log grow meanwhile.
 const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
 
 /// Called with the oldest checkpoint that is kept: nothing needs the order log before it. It runs
@@ -37,9 +38,9 @@ pub(super) struct Stored {
     pub interval: Duration,
 }
 
-/// When a node compacts and collects garbage. That lists what every shard has written, so all nodes
-/// at once would swamp the checkpoint store, and so would many shards that each did it after every
-/// checkpoint.
+/// Schedules a node's compaction and garbage collection. A turn lists what every shard has written,
+/// so the turns are staggered across nodes and, with many shards, across checkpoints. Otherwise the
+/// listings would swamp the checkpoint store.
 #[derive(Clone)]
 pub(super) struct Turns {
     last_stored: watch::Receiver<Stored>,
@@ -131,7 +132,8 @@ pub(super) async fn collect(
     Ok(())
 }
 
-/// An outage passes, and a missing object is most likely another collector's doing.
+/// Turns a transient failure into `None`: an outage, or a missing object, which another collector
+/// has most likely deleted.
 fn unless_passing<T>(
     outcome: Result<T, CheckpointStoreError>,
 ) -> Result<Option<T>, CheckpointStoreError> {

@@ -16,15 +16,16 @@ use tokio_util::sync::CancellationToken;
 use super::failure::{Backoff, Failure, persist};
 
 const STEP: &str = "restoring the tables";
-/// After a round this long the ledger may be several checkpoints further, and taking those from
-/// the checkpoint store is far cheaper than replaying them.
+/// If a round of restoring took this long, the ledger may be several checkpoints further on.
+/// Restoring again is then far cheaper than replaying the order log.
 const LONG_ROUND: Duration = Duration::from_secs(5);
-/// Collection explains a missing file only while the checkpoint store changes.
+/// Garbage collection may delete a file in mid-restore. Repeated misses on one checkpoint mean that
+/// the file is lost.
 const TRIES_WITH_FILES_MISSING: u32 = 4;
 /// About what one thread holds while it downloads a piece and writes its file.
 const THREAD_BYTES: u64 = 32 << 20;
-/// Together they get one in this many parts of the state store's memory, which its cache may fill
-/// already.
+/// The restoring threads together may use 1/N of the state store's memory. The share is small
+/// because the cache may already be full.
 const MEMORY_PARTS: u64 = 4;
 /// Changes up to this size pass through memory, which keeps the cache warm.
 const SMALL_PIECE_BYTES: u64 = 16 << 20;

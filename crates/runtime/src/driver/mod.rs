@@ -24,11 +24,14 @@ use crate::gateway::Gateway;
 use crate::log::Log;
 use crate::poison::Sentry;
 
-/// A flood of inputs must not keep the replica from acting on the first of them.
+/// The replica is polled after at most this many inputs, so that a flood of them does not delay the
+/// first.
 const INPUTS_PER_POLL: usize = 32;
-/// A fetch has about a thousand keys at most, so only large rows come to this.
+/// A fetch of this many bytes means that rows are large, since a fetch has about a thousand keys at
+/// most.
 const LARGE_FETCH_BYTES: usize = 2 << 20;
-/// The clock can't add a deadline that means "never".
+/// Caps a sleep, because adding `Duration::MAX`, which means "no deadline", to an `Instant`
+/// overflows.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
 /// Where a replica's outputs go.
@@ -191,7 +194,8 @@ impl Shell {
             Output::Done(mut trace) => {
                 self.gateway.note_logged(trace.epoch);
                 self.log.answered(std::mem::take(&mut trace.sources));
-                // Keys are clients' data, and stay out of the log.
+                // The sample holds row keys, which are clients' data. Take it out before the trace
+                // is logged.
                 self.gateway.metrics.record_sample(std::mem::take(&mut trace.sample));
                 tracing::trace!(?trace);
                 self.gateway.metrics.record_epoch(&trace);

@@ -48,7 +48,8 @@ const DRAIN_POLL: Duration = Duration::from_millis(2);
 const WANT_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long to wait after each try of a read. An answer to any of the tries will do.
 const READ_WAITS_MS: [u64; 6] = [80, 500, 1000, 2000, 4000, 8000];
-/// A larger read skips the first of those waits, as it costs too much to be repeated on a doubt.
+/// A read of more keys than this skips the first, shortest wait, as it is too expensive to hedge so
+/// early.
 const SMALL_READ_KEYS: usize = 32;
 const NO_ROOM_FOR_READS: &str = "too many large reads are waiting; send fewer at once";
 
@@ -271,7 +272,8 @@ impl Gateway {
         self.with_replica(|running| running.checkpoint_store.ask_for_bases()).await
     }
 
-    /// Its progress is read last, so it is that of a replica behind the fence that it reports.
+    /// What this node knows about poison events. The replica's progress is read last, so that it
+    /// comes from a replica that started after the reported fence.
     pub async fn testify(&self) -> Testimony {
         let testimony = self.quarantine.testify();
         let Status { name, engine, .. } = self.status().await;

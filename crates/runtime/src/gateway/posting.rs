@@ -64,7 +64,9 @@ impl Gateway {
             if let Some(reason) = running.log.refusal() {
                 return Err(Failure::Unavailable(reason));
             }
-            // The epoch is read first, so that it is from before any pause that the clocks miss.
+            // Read the epoch before checking the clocks. If the process pauses in a way that the
+            // clocks miss, the request then carries an old epoch, and the lane treats it as a late
+            // copy.
             post.request.after = Epoch(self.logged.load(Relaxed));
             if Moment::now().since(received_at) > LONGEST_RECEIPT {
                 return Err(Failure::Unavailable("the node was held up; try again".into()));
@@ -103,7 +105,8 @@ impl Gateway {
         Post::new(request, ranges.iter().map(|range| &body[range.clone()]))
     }
 
-    /// A replica that is still replaying would make a new request look like a very late copy.
+    /// Waits for the replay to end. Until then the replica's epoch is old, and a new request that
+    /// carried it would be refused as a very late copy.
     async fn until_caught_up(&self) -> Result<(), Failure> {
         if *self.has_caught_up.borrow() {
             return Ok(());

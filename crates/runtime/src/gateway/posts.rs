@@ -47,7 +47,8 @@ pub(super) struct Claim<'a> {
 
 impl Posts {
     pub fn new() -> Posts {
-        // Replies to an earlier process of this node may still come.
+        // Start at random, so that late replies to an earlier process of this node match no new
+        // request.
         let next_number = rand::random::<u64>() >> 1;
         Posts(Mutex::new(State { replica: None, next_number, waiters: BTreeMap::new() }))
     }

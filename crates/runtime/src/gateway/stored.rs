@@ -1,4 +1,5 @@
-//! Answers for copies that come after a checkpoint has taken their results out of memory.
+//! Answers retried requests whose results have left memory, by reading them from the checkpoint
+//! store.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -12,8 +13,8 @@ use tokio::sync::Semaphore;
 
 use super::Failure;
 
-/// Retries come in crowds, as after a crash, and their results lie together. So the last few
-/// segments are kept. Each has a few MiB at most.
+/// How many segments of results are cached, each of a few MiB at most. Retries come in bursts, as
+/// after a crash, and their results are adjacent.
 const KEPT_SEGMENTS: usize = 8;
 const FETCHES_AT_ONCE: usize = 4;
 const RETRY_AFTER: Duration = Duration::from_millis(200);

@@ -26,7 +26,8 @@ pub(crate) struct Claim<'a> {
 
 impl Tickets {
     pub fn new() -> Tickets {
-        // A replay answers the tickets of earlier processes, which must not be mistaken for ours.
+        // Start at random. A replay answers the tickets of earlier processes again, and those
+        // replies must match no new ticket.
         let next_number = rand::random::<u64>() >> 1;
         Tickets { issued: Mutex::new(Issued { next_number, waiters: BTreeMap::new() }) }
     }

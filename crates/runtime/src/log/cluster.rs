@@ -39,7 +39,7 @@ struct Kafka {
     inputs: Inputs,
 }
 
-/// What the replica has asked of Kafka before that could be used.
+/// Commands that the replica gave before Kafka was reachable.
 #[derive(Default)]
 struct Early {
     commands: Vec<LogCommand>,
@@ -123,7 +123,8 @@ impl Kafka {
                     self.inputs.send(Input::Backlog(true));
                 }
             }
-            // While a sibling uses Kafka these come without end. Only the newest of each matters.
+            // While a sibling can reach Kafka, the replica keeps issuing these commands. Keep only
+            // the newest for each partition, so that the queue stays bounded.
             LogCommand::Follow { partition, .. } | LogCommand::Pause(partition) => {
                 let follows = matches!(command, LogCommand::Follow { .. });
                 early.commands.retain(|earlier| match earlier {

@@ -67,7 +67,8 @@ impl Node {
         let (id, own) = config.member(name).map(|(id, own)| (id, own.clone()))?;
         config.tuning.memory_mib = Some(config.memory_bytes_of(&own) >> 20);
         let memory = MemoryGauge::new(config.memory_bytes());
-        // The mesh starts only after a restore, which is late to learn of a mistake.
+        // Check the mesh's security settings now. The mesh itself starts only after a restore,
+        // which may take long.
         own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
         let gateway = Arc::new(Gateway::new(application.clone(), name, id));
         Ok(Node { application, config, own, gateway, memory })
@@ -137,7 +138,8 @@ impl Node {
         let first = patiently(|| checkpoint_store.identity_in(0)).await?;
         first.check(&self.application, &self.config)?;
         let first_slots = first.slots_of(&self.own.name);
-        // Once a change has been proposed, a file of another layout may just be old or early.
+        // Once a reconfiguration has been proposed, a file with another layout may be merely out of
+        // date or ahead of the ledger, and is no error.
         if first_slots.is_some() && !patiently(|| checkpoint_store.has_proposals()).await? {
             first.check_layout(&self.application, &self.config)?;
         }
@@ -195,7 +197,7 @@ impl Node {
         }
         tracing::warn!("opening the state store again: {error:#}");
         self.gateway.close(Phase::Restoring);
-        // Reads that were queued in an embedded ledger's replica went with it.
+        // In an embedded ledger, reads that were queued in the replica were lost with it.
         self.gateway.tickets.abandon_all();
         tokio::join!(ledger.state_stores.clone().close(), sleep(REOPEN_AFTER));
         Ok(true)

@@ -23,7 +23,8 @@ const STATE_STORE_POLL: Duration = Duration::from_millis(10);
 const PATIENCE_BESIDE_A_SIBLING: Duration = Duration::from_secs(90);
 const SIBLING_POLL: Duration = Duration::from_millis(250);
 
-/// Most corruption shows only once the tables are read. Opening them again sets them aside.
+/// Warms the state store, and starts over once if it turns out to be corrupt. Most corruption shows
+/// only when the tables are read, and reopening a corrupt state store sets its tables aside.
 pub(super) async fn warm_up_or_start_over(
     ledger: &Ledger,
     config: &Config,
@@ -64,8 +65,9 @@ async fn warm_small_tables(
     Ok(())
 }
 
-/// A replica that lacks its filters is slow, and its peers give each of its copies a moment before
-/// they take its sibling's. So while a sibling serves, it stays out and follows the checkpoints.
+/// Delays this replica's start while a sibling serves, and follows the checkpoints meanwhile. A
+/// replica whose key filters are not loaded yet is slow, and would delay its peers: they wait
+/// briefly for each of its payloads before they take its sibling's.
 async fn warm_beside_sibling(
     state_store: &Arc<StateStore>,
     config: &Config,
@@ -76,7 +78,7 @@ async fn warm_beside_sibling(
     let config = identity.configure(config);
     let siblings = config.members().filter(|(other, _)| other.shard == id.shard && *other != id);
     let siblings: Vec<_> = siblings.map(|(_, node)| node.clone()).collect();
-    // This machine need not have the token that asking takes.
+    // Asking the siblings takes a token, which this machine may not have.
     let Ok(surveyor) = Surveyor::new(&config) else { return Ok(()) };
     while state_store.report().warming {
         let Ok(overview) = timeout(SIBLING_POLL * 2, surveyor.survey(&siblings)).await else {

@@ -22,7 +22,8 @@ use super::suspect::Suspect;
 
 /// In a node's folder, with a line of JSON for each crash. Losing it costs one more crash.
 const NOTES_FILE: &str = "crashes.jsonl";
-/// The handler runs inside Rust's own for the overflow, whose stack has room for only that one.
+/// The size of the alternate signal stack. On a stack overflow our handler runs nested inside
+/// Rust's, and Rust's own signal stack has no room for both.
 const SIGNAL_STACK_BYTES: usize = 128 << 10;
 
 thread_local! {

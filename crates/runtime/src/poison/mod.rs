@@ -38,8 +38,9 @@ use self::suspect::Suspect;
 pub const ALERT: &str = "poison_event";
 /// What `/readyz` says meanwhile. It needs no token, and so tells nothing of the event.
 pub const UNREADY: &str = "the application hangs or crashes on an event, which `status` names";
-/// A call is suspected once the watchdog has found it running this many more times, a second apart.
-/// Counting looks, and not time, keeps a paused process from suspecting anything.
+/// A call is suspected once the watchdog has found it still running on this many further checks, a
+/// second apart. Checks are counted instead of time, so that a process that was paused suspects
+/// nothing.
 const PATIENCE_TICKS: u32 = 3;
 const TICK: Duration = Duration::from_secs(1);
 /// The command prompts nodes to look for cases. These are for the nodes that it misses.
@@ -183,7 +184,8 @@ impl Quarantine {
                 sleep(TICK).await;
                 let hangs = sentry.find_hangs();
                 let mut state = self.state.lock();
-                // Another hang may take the thread that the open case needs. A replay holds it.
+                // Another hanging call may occupy the thread that the open case needs. Restarting
+                // the replica frees it, as the replay holds that call back.
                 let is_in_the_way = !hangs.is_empty() && state.open_case().is_some();
                 state.hangs.extend(hangs);
                 state.hangs.retain(Hang::lasts);

@@ -172,7 +172,8 @@ impl Sentry {
         let held = self.suspect(Cause::Held, Glimpse::of(call)).into_owned();
         let exhibit = Exhibit::of(call, self.tenure.application.version());
         let mut state = self.quarantine.state.lock();
-        // A job can outlast its replica, and must not speak for the next.
+        // A job can outlast its replica, and must not change the state of the replica that came
+        // after.
         if state.fence == self.cases {
             let known = state.suspects().find(|suspect| suspect.call() == call.id);
             tracing::warn!("holding an event back: {}", known.unwrap_or(&held));
@@ -180,9 +181,12 @@ impl Sentry {
         }
     }
 
-    /// A call that is merely slow can fail a trial. So its outcome leaves this thread only once
-    /// the checkpoint store says that it has one. Returns whether a case has been opened meanwhile,
-    /// whose command may have looked before that, or have given this node up.
+    /// Records in the checkpoint store that a slow call has returned, before its outcome leaves
+    /// this thread. Otherwise a call that is merely slow could fail its trial and be rejected after
+    /// its result was out.
+    ///
+    /// Returns whether a case has been opened meanwhile. That case's command may have looked before
+    /// the record was written, or may have given up on this node.
     #[cold]
     fn note_finished(&self, call: CallId) -> bool {
         tracing::info!("the application has returned from event {call} after all");

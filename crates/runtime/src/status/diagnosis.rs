@@ -44,7 +44,8 @@ pub(super) fn findings(nodes: &[NodeOverview]) -> Vec<String> {
     causes.chain(checkpoint_store_outage(nodes)).chain(merged_remarks(nodes)).collect()
 }
 
-/// Each node words the same outage a little differently, so one speaks for all.
+/// One line for an outage of the checkpoint store. Each node words its error a little differently,
+/// so only one node's is shown.
 fn checkpoint_store_outage(nodes: &[NodeOverview]) -> Option<String> {
     let failing = nodes
         .iter()

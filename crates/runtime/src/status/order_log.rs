@@ -61,7 +61,7 @@ impl LogServerOverview {
 impl LaneOverview {
     pub(super) fn of(lane: u16, servers: &[LogServerOverview]) -> LaneOverview {
         let views = || servers.iter().filter_map(|it| Some((&it.name, it.lane(lane)?)));
-        // A deposed leader may not know it yet, so the highest term has the word.
+        // A deposed leader may not know it yet, so trust the view with the highest term.
         let newest = views().max_by_key(|(_, view)| (view.term, view.role == Role::Leader));
         let members = newest.iter().flat_map(|(_, view)| &view.members);
         let members: BTreeSet<_> = members.map(|member| member.name.clone()).collect();

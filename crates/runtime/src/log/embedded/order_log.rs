@@ -17,7 +17,8 @@ use parking_lot::{Condvar, Mutex};
 
 use super::segments::{AppendError, Segments};
 
-/// Far more than a replica has in flight. It appends again whatever is dropped.
+/// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
+/// the replica.
 const MAX_QUEUED_BATCHES: usize = 64;
 /// An answer to a read is closed once it holds this much.
 const ANSWER_BYTES: usize = 4 << 20;
@@ -63,7 +64,8 @@ impl OrderLog {
 
     pub fn append(&self, batch: Bytes) {
         self.request(|Requests { appends, .. }| {
-            // A replica repeats a batch that is slow to show, which would slow the disk further.
+            // The replica appends a batch again if it is slow to appear. Drop the duplicate, which
+            // would only slow the disk further.
             if appends.len() < MAX_QUEUED_BATCHES && !appends.contains(&batch) {
                 appends.push(batch);
             }

@@ -155,7 +155,8 @@ impl Segments {
                 Ok(())
             }
             Err(error) => {
-                // A second fsync could succeed without writing anything, so the pages must go.
+                // After a failed fsync, a second one could succeed without writing anything.
+                // Truncate the file to discard the doubtful pages.
                 self.newest.set_len(self.synced_bytes).map_err(AppendError::Disk)?;
                 self.seal();
                 Err(error.into())

@@ -30,7 +30,8 @@ use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
 
-/// Far more than a replica has in flight. It appends again whatever is dropped.
+/// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
+/// the replica.
 const MAX_QUEUED_BATCHES: usize = 32;
 /// How long to wait for every log server of a new ledger before saying which are missing.
 const CREATE_PATIENCE: Duration = Duration::from_secs(5);

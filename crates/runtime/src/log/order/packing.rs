@@ -1,4 +1,5 @@
-//! Compressing the order log's batches with Zstandard. Every byte saved is three that need no fsync.
+//! Compressing the order log's batches with Zstandard. Each batch is fsynced on three log servers,
+//! so a byte saved here is saved three times.
 
 use bytes::Bytes;
 use zstd::bulk::{Compressor, Decompressor};

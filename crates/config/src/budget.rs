@@ -13,19 +13,22 @@ use ledgerline_publisher as publisher;
 const FIXED_BYTES: usize = 320 << 20;
 /// About what an event takes while its epoch is open, with its keys, rows and result.
 const OPEN_EVENT_BYTES: usize = 1024;
-/// How many copies of an event's bytes there are then, counting those in other forms.
+/// How many copies of an event's bytes exist while its epoch is open, counting parsed and packed
+/// forms.
 const OPEN_COPIES: usize = 3;
-/// A fetch is compressed, and a few are on their way before a partition can be paused.
+/// How many times its nominal size a fetch can take in memory: it arrives compressed, and several
+/// are in flight before a partition can be paused.
 const FETCH_GROWTH: usize = 8;
 /// The most that a remembered key takes, in a hash table that has just grown.
 const KEY_BYTES: usize = 120;
 const LEAST_BUFFER_BYTES: usize = 16 << 10;
 
-/// One node's memory, and how much work it takes in as a sequencer.
+/// One node's memory, and the input that it must buffer as a sequencer.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
     memory_bytes: usize,
-    /// The most lanes that a shard has. Every node reckons with that, so all cut batches alike.
+    /// The most lanes that any shard has. All nodes use this same number, so that they size batches
+    /// alike.
     lanes: usize,
     /// About how many source partitions those lanes have.
     partitions: usize,

@@ -138,7 +138,8 @@ impl Identity {
         self.kafka.as_ref()?.topic_ids.keys().map(String::as_str).find(|it| it.ends_with(&suffix))
     }
 
-    /// Refuses a binary or a configuration file that is not this ledger's in any configuration.
+    /// Refuses a binary or a configuration file that could not be this ledger's, whatever its
+    /// layout and version.
     pub fn check(&self, application: &Application, config: &Config) -> Result<()> {
         ensure!(
             self.application == application.name(),
@@ -169,8 +170,7 @@ impl Identity {
         Ok(())
     }
 
-    /// Refuses a configuration file that describes other shards or replicas than this configuration
-    /// has.
+    /// Refuses a configuration file that describes other shards or replicas than the ledger has.
     pub fn check_layout(&self, application: &Application, config: &Config) -> Result<()> {
         let shape = |Layout { shards, replicas, .. }: &Layout| {
             format!("{shards} shards and {replicas} replicas")
@@ -209,9 +209,9 @@ impl Identity {
         self.configuration.id_of(name).map(|id| self.layout.slots_of(id.shard))
     }
 
-    /// `config` with this configuration's nodes. The file may be older or newer than the
-    /// configuration: the configuration says who holds what, and the file where they listen, if it
-    /// lists them.
+    /// `config` with this configuration's nodes in place of the file's, since the file may be older
+    /// or newer than the ledger. The ledger decides which node holds which shard. The file gives
+    /// the addresses of the nodes that it lists.
     pub fn configure(&self, config: &Config) -> Config {
         let nodes = self.configuration.members.iter().map(|Member { id, name, mesh, http }| {
             let listed = config.nodes.iter().find(|node| node.name == *name).cloned();

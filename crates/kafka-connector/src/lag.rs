@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use super::topics::{Audit, Topics};
 
 const INTERVAL: Duration = Duration::from_secs(5);
-/// An alert is raised once unread events have used one part in this many of a source's retention.
+/// An alert is raised once unread events have used 1/N of a source's retention.
 const RETENTION_PARTS: u64 = 4;
 const MOST_REMEMBERED_ENDS: usize = 1024;
 const ONE_BATCH: FetchLimits =
@@ -150,7 +150,7 @@ impl Monitor {
         {
             lag_events += end.saturating_sub(offset).max(0) as u64;
             let waited = self.waited(partition, offset, end);
-            // Only a fetch tells of timestamps and sizes, and a ledger that keeps up is spared it.
+            // Timestamps and sizes take a fetch to learn, so skip it while the ledger keeps up.
             if (waited.is_some() || offset < end && retention_ms.or(retention_bytes).is_some())
                 && let Some(Backlog { age_ms, bytes }) = self.backlog(partition, offset).await?
             {
@@ -222,7 +222,8 @@ impl Monitor {
         Ok(connection)
     }
 
-    /// Leaves out lanes that are being replayed, whose positions would undo a sibling's.
+    /// Commits the positions to the consumer group. Lanes that are being replayed are left out,
+    /// since their positions would move a sibling's commits back.
     async fn commit(&self, lag: &Lag) -> Result<()> {
         let names = &self.topics.names;
         let mut partitions: Vec<_> =

@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 use super::topics::Topics;
 
 const DEFAULT_AGE: Duration = Duration::from_secs(7 * 86_400);
-/// A record outstays its time by two turns at most. Each turn can leave a note in the checkpoint
-/// store.
+/// The ledger trims this many times in each retention period. A record is deleted at most two turns
+/// late, and each turn can leave a note in the checkpoint store.
 const TURNS_PER_AGE: u32 = 100;
 const SHORTEST_TURN: Duration = Duration::from_secs(1);
 const LONGEST_TURN: Duration = Duration::from_secs(3600);
@@ -81,7 +81,8 @@ impl Trimmer {
     ) {
         let names = &self.topics.names;
         due.retain(|partition, position| {
-            // Without a leader epoch, a position is where the ledger began and not what it read.
+            // A position without a leader epoch is where the ledger was told to start. The records
+            // before it were never read, so they are not ours to delete.
             position.leader_epoch >= 0
                 && trimmed.get(partition) != Some(position)
                 && names.streams().any(|stream| stream == partition.stream)

@@ -17,7 +17,8 @@ use super::pulse::Pulse;
 
 const HEADER_BYTES: usize = 16;
 const MAX_MESSAGE_BYTES: usize = 2 << 30;
-/// A reader sets aside this much on a header's word, and more only as bytes arrive.
+/// A reader allocates up to this much for the length that a header claims, and more only as the
+/// bytes arrive.
 const TRUSTED_BYTES: usize = 16 << 20;
 /// A body up to this size is cheaper to copy than to give its own slice of a write.
 const COPIED_BODY_BYTES: usize = 512;
@@ -118,7 +119,8 @@ pub(super) async fn read(
         return Ok(None);
     }
 
-    // Each message gets an allocation of its own, so that one that the engine holds pins no other.
+    // Each message gets its own allocation, so that a message that the engine holds does not keep
+    // others alive.
     let mut bytes = Vec::with_capacity(length.min(TRUSTED_BYTES));
     let mut rest = socket.take(length as u64);
     while bytes.len() < length {

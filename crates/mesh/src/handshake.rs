@@ -29,7 +29,7 @@ pub(super) enum Refusal {
     Application,
     Layout,
     Address,
-    /// No mistake: the nodes of a ledger reach a new configuration one by one.
+    /// This is no misconfiguration: a ledger's nodes move to a new configuration one by one.
     Configuration,
     /// Found by TLS, and so never sent as a verdict.
     Certificate,

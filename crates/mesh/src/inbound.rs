@@ -1,7 +1,8 @@
 //! The node's port: admitting peers, turning strangers away, and reading what peers send.
 //!
-//! A stranger gets a few seconds, for TLS and 64 bytes. When too many wait, or one name has too many
-//! connections, the oldest makes room, so that whoever holds sockets open cannot lock a peer out.
+//! A new connection gets a few seconds to finish TLS and send its 64-byte hello. When too many are
+//! unauthenticated, or one node name has too many connections, the oldest is closed. So a client
+//! that holds sockets open cannot lock a peer out.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
@@ -95,7 +96,8 @@ impl Listener {
                 (socket, from) = self.accept() => {
                     let admitted = admit(socket, shared.clone());
                     strangers.take(handshakes.spawn(async move { (from, admitted.await) }));
-                    // A peer's hello must get its turn before a flood can unseat it.
+                    // Let a new connection's task read its hello, before a flood of further
+                    // connections can evict it.
                     tokio::task::yield_now().await;
                 }
             }
@@ -191,7 +193,8 @@ async fn read(
     shared: &Shared,
 ) -> anyhow::Result<Infallible> {
     let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-    // The peer is not to blame for the silence while this node does not read.
+    // Backpressure stops this node from reading. Keep the pulse alive meanwhile, so that the peer
+    // is not taken for dead.
     let hand_over = |input, bytes| shared.intake.hand_over(input, bytes, || pulse.heard());
     hand_over(Input::Connected(peer), 0).await;
     loop {

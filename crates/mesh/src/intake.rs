@@ -1,4 +1,4 @@
-//! The bound on what the mesh has handed to the engine's thread and that thread has yet to take.
+//! Backpressure on the mesh: a bound on the bytes that it has queued for the engine's thread.
 //!
 //! The queue of inputs tells only its length. But it is first in, first out: if *n* inputs wait,
 //! the mesh's share is among the last *n* that it handed over. What the engine has taken stops

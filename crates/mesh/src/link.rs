@@ -24,8 +24,9 @@ use super::{MeshReport, Shared};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
-/// Nodes that start together miss each other by a moment, and what is dropped then is asked for
-/// only much later. So messages wait this long for a link's first connection.
+/// Messages are queued for this long while a link waits for its first connection. Nodes that start
+/// together often miss each other by a moment, and a message that was dropped then would be asked
+/// for only much later.
 const FIRST_CONNECTION_WITHIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Link {

@@ -41,7 +41,8 @@ impl Spill {
 
     /// Writes all of the bodies or none, and says where each one is.
     pub fn write(&mut self, all: &[Payload]) -> io::Result<Vec<Spilled>> {
-        // After an error the file's end is unknown, so it is taken up again only on success.
+        // After a failed write the file's length is unknown, so the file is reused only after a
+        // successful one.
         let (file, mut offset) = match std::mem::take(&mut self.newest).upgrade() {
             Some(file) if self.newest_bytes < FILE_BYTES => (file, self.newest_bytes),
             _ => {

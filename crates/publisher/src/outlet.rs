@@ -11,7 +11,8 @@ use crate::{Mark, Marks, Published};
 
 /// The most that Kafka's framing adds to a record of a batch.
 const RECORD_OVERHEAD_BYTES: usize = 16;
-/// Losing a race moves the end, so even a second refusal at one end under one leader is wrong.
+/// How many refusals at the same end, under the same leader, put a partition on hold. A lost race
+/// moves the end, so even a second such refusal is abnormal.
 const REFUSALS_TO_HOLD: u32 = 3;
 
 /// What an outlet could do now, apart from reading its end.
@@ -53,19 +54,20 @@ pub(crate) struct Outlet {
     spilling: bool,
 
     leading: bool,
-    /// Whether our hedge was needed, and no sibling has caught up since.
+    /// Whether this replica's hedged write was needed, and no sibling has caught up since.
     covering: bool,
     /// The results under the high watermark, as last seen. It falls if Kafka loses a tail.
     committed: u64,
-    /// The same according to siblings. It saves work, and is never written upon.
+    /// The same count as siblings report it. It only saves work: no write is ever based on it.
     hinted: u64,
 
     leader: Option<Leader>,
     survey: Survey,
     /// The end. Any error, and any new leader or connection, voids it.
     end: Option<Sighting>,
-    /// An end of the leader's own log, and when that was asked for. Another writer can keep the
-    /// high watermark behind the log's end for ever, but not behind an earlier end.
+    /// The leader's log end offset, and when it was asked for, while waiting for the high watermark
+    /// to reach it. With another writer active, the high watermark may never reach the current log
+    /// end, but it does reach an earlier one.
     awaited: Option<(u64, Duration)>,
     /// When to read the end even if there is nothing to write.
     check_at: Duration,

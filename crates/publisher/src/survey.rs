@@ -175,7 +175,8 @@ impl Survey {
         }
     }
 
-    /// If the broker expects what it did before the deleted records, none of them was the ledger's.
+    /// Steps over records that Kafka has deleted unread. If the broker still expects the sequence
+    /// that it did before them, none of them was the ledger's.
     fn pass_deleted(&mut self, start: u64, producer: Option<Sequence>) {
         (self.at, self.search) = (Some(Place { offset: start, leader_epoch: None }), None);
         if self.doubt.is_none() && producer == Some(self.next) {

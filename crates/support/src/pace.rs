@@ -1,8 +1,9 @@
 //! Spreading work that no event waits for over time, in steps too short for an event to notice.
 //!
-//! A low priority is not enough: the system lets a thread finish its turn of a few milliseconds,
-//! and an epoch meets such a thread at every hop. One that rests every half millisecond is passed
-//! at once. It rests only while it is ahead of its schedule, so a busy machine slows it no further.
+//! A low priority is not enough: the scheduler lets a thread finish its time slice of a few
+//! milliseconds, and an epoch can wait behind such a thread at every hop. A thread that sleeps
+//! every half millisecond frees its core quickly. It sleeps only while it is ahead of its schedule,
+//! so on a busy machine pacing adds no further delay.
 
 use std::time::{Duration, Instant};
 
@@ -10,9 +11,9 @@ use tokio_util::sync::CancellationToken;
 
 /// The clock is read after this many rows.
 const STEP_ROWS: usize = 256;
-/// Shorter rests would cost more than they give.
+/// A shorter sleep would cost more in wake-ups than it frees.
 const LEAST_REST: Duration = Duration::from_millis(1);
-/// Of the time that was lost to other threads, only this much is made up for in one go.
+/// After losing time to other threads, the work catches up by at most this much without sleeping.
 const MOST_CATCHING_UP: Duration = Duration::from_millis(20);
 
 /// How fast to work. The default is as fast as possible.

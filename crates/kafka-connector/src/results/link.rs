@@ -18,14 +18,15 @@ use super::topics::ResultsTopics;
 /// How long a partition with a stalled follower may hold up the others of its request. After that
 /// the publisher leaves it out until its high watermark has moved.
 const REPLICATION_WAIT: Duration = Duration::from_millis(100);
-/// Smaller batches save too little to pay for the broker's unpacking them.
+/// Batches below this size are sent uncompressed: they would save too little to pay for the
+/// broker's decompression.
 const COMPRESS_FROM_BYTES: usize = 2048;
 /// Other partitions' batches wait for a read, so a long one is made in pieces.
 const READ_LIMITS: FetchLimits =
     FetchLimits { wait: Duration::ZERO, partition_bytes: 1 << 20, total_bytes: 2 << 20 };
-/// For so long a broker's clock and ours keep in step to about a millisecond.
+/// For this long, a broker's clock and ours drift apart by no more than about a millisecond.
 const CLOCKS_AGREE_FOR: Duration = Duration::from_secs(10);
-/// Covers that, and the rounding of timestamps.
+/// The margin for that drift, and for the rounding of timestamps.
 const CLOCK_SLACK_MS: i64 = 2;
 /// The ways in which a broker says that another batch under the same producer id came first.
 const OUT_OF_SEQUENCE: [ErrorCode; 6] = [
@@ -74,7 +75,8 @@ impl Link {
         let asked: Vec<_> = (looks.iter())
             .map(|look| (self.topics.partition(look.partition), look.leader.epoch))
             .collect();
-        // Only the first partition with anything to fetch is sure to get a batch of any size.
+        // Kafka returns a batch that exceeds the fetch limits only for the first partition with
+        // records, so the partitions take turns at being first.
         self.reads += 1;
         let in_turn = looks.iter().cycle().skip(self.reads % looks.len().max(1)).take(looks.len());
         let (fetching, wanted): (Vec<_>, Vec<_>) =
@@ -94,7 +96,8 @@ impl Link {
             let answer = async { self.end_of(look, ends?, fetched).await };
             answers.extend(unless_passing(answer.await)?.map(|end| (look.partition, end)));
         }
-        // Whatever is learnt holds for one connection, and this one may have broken meanwhile.
+        // An end is valid only for the connection that it was read on, and this one may have broken
+        // meanwhile.
         Ok((!self.connection.is_broken()).then(|| Input::Ends(self.broker(), answers)))
     }
 
@@ -172,8 +175,11 @@ impl Link {
         Ok(Some(Input::Produced(self.broker(), outcomes)))
     }
 
-    /// A broker acknowledges any batch whose sequences repeat an earlier one's, whatever either
-    /// holds. It then gives the earlier batch's time, which is all that tells the two cases apart.
+    /// The earliest append time that the broker can give a batch sent at `sent_at`.
+    ///
+    /// A broker acknowledges a batch whose sequence numbers repeat an earlier batch's as a
+    /// duplicate, without comparing their contents. It then reports the earlier batch's append
+    /// time, which is the only way to tell that from a fresh append.
     fn earliest_append_ms(&self, sent_at: Instant) -> Option<i64> {
         let (time_ms, at) = self.clock?;
         let passed = Some(sent_at - at).filter(|passed| *passed < CLOCKS_AGREE_FOR)?;

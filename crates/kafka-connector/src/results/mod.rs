@@ -34,7 +34,8 @@ pub use self::topics::Destinations;
 use self::topics::ResultsTopics;
 
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
-/// Checkpoints save the marks too. This is for a ledger that has gone idle, and makes none.
+/// Every checkpoint saves the marks. This interval covers an idle ledger, which takes no
+/// checkpoints.
 const SAVE_MARKS_INTERVAL: Duration = Duration::from_secs(10);
 /// Publishing begins without the saved marks if they take longer than this to load.
 const MARKS_PATIENCE: Duration = Duration::from_secs(2);
@@ -42,7 +43,8 @@ const STORE_RETRY: Duration = Duration::from_secs(1);
 
 /// One replica's publisher. It stops when dropped, and none of its methods block.
 pub struct Publishing {
-    /// Its task never waits for anything else, and the engine is told when results pile up.
+    /// The queue needs no bound: the publisher's task only ever waits for it, and a backlog of
+    /// results puts backpressure on the engine.
     queue: mpsc::UnboundedSender<Input>,
     troubles: Arc<Mutex<Troubles>>,
     _task: AbortOnDropHandle<()>,
@@ -110,7 +112,7 @@ impl Publishing {
         self.troubles.lock().held()
     }
 
-    /// Those, and the partitions that have had foreign records of late.
+    /// An alert for each held partition, and for each that has had foreign records recently.
     pub fn alerts(&self) -> Vec<Alert> {
         self.troubles.lock().alerts()
     }

@@ -38,7 +38,8 @@ impl Signer {
         let (mut stored, mut scratch, mut offset) = (Vec::new(), Scratch::default(), from.offset);
         for batch in Batches::new(bytes) {
             let Some(batch) = batch.as_ref().ok().filter(|batch| batch.verify().is_ok()) else {
-                // Its header may be wrong too, so the rest is fetched again from where it says.
+                // A damaged batch's length may be wrong too. Stop here, and fetch the rest again
+                // from the offset at which it claims to end.
                 let claimed = batch.map_or(0, |batch| batch.end_offset() as u64);
                 stored.extend(damaged(offset, claimed, end));
                 break;

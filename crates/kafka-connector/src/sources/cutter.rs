@@ -12,7 +12,7 @@ use ledgerline_kafka::{self as kafka, Batch, Ending, Fetched, Scratch};
 const CHUNK_BYTES: usize = 256 << 10;
 /// Even one batch can expand to gigabytes. What lies beyond this much is fetched again.
 const FETCH_BYTES: u64 = 16 << 20;
-/// What an offset after a fault counts for toward [`FETCH_BYTES`].
+/// How many bytes each unreadable offset of a faulty batch counts for toward [`FETCH_BYTES`].
 const UNREADABLE_BYTES: u64 = 16;
 
 /// How much a cut may decompress.
@@ -75,7 +75,8 @@ impl Cutter {
         let mut budget_bytes = if effort == Effort::Short { FETCH_BYTES } else { u64::MAX };
         let flow = fetched.committed().try_for_each(|batch| match batch {
             Ok(batch) => cutter.add(&batch, scratch, &mut budget_bytes),
-            // The consumer has checked the batches, so this is the node's memory. Fetch them again.
+            // The consumer has already verified these batches, so an error here means that the
+            // node's memory corrupted them. Fetch them again.
             Err(_) => Break(Rest::Unsupported),
         });
         match flow {

@@ -34,10 +34,11 @@ use super::topics::Topics;
 /// Reading waits while this much may be on its way to the engine's thread, which cannot pause a
 /// partition for records that it has not seen yet.
 const UNSEEN_BYTES: usize = 16 << 20;
-/// A reader that a sibling has overtaken by fewer records than this reads on, and drops them.
+/// If a sibling has ordered fewer than this many records beyond this reader, the reader reads on
+/// and drops them instead of seeking.
 const NEAR_RECORDS: i64 = 4096;
-/// How often a position must be refused, with its lane read to the end, before that is believed.
-/// Refusals come about four times a second.
+/// How many times a broker must refuse a position, after the lane has been read to its end, before
+/// the refusal is believed. Refusals come about four times a second.
 const REFUSALS: u32 = 12;
 /// The time between the fetches of a replica that cuts no batches.
 const STANDBY_PACE: Duration = Duration::from_millis(20);
@@ -201,7 +202,8 @@ impl Sources {
         self.consumer.set_paused(name, self.followed[name].paused);
     }
 
-    /// Of all that waits for the engine, the worst case is that it is our latest chunks.
+    /// Whether too many bytes may be waiting for the engine's thread. The queue only tells its
+    /// length, so assume that it holds this reader's latest chunks.
     fn engine_is_behind(&mut self) -> bool {
         self.sent_bytes.truncate(self.inputs.waiting());
         self.sent_bytes.iter().sum::<usize>() > UNSEEN_BYTES

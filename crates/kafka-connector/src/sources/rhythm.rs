@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Cuts closer than this are those of one epoch, in several lanes.
+/// Cuts that are closer together than this belong to the same epoch, in different lanes.
 const SAME_EPOCH: Duration = Duration::from_millis(3);
-/// A longer gap is a stall or a lull, and says nothing about the next.
+/// A longer gap between cuts is a stall or a lull in traffic, and does not predict the next gap.
 const LONGEST_GAP: Duration = Duration::from_millis(30);
 /// A replica that has cut nothing for this long is standing by.
 const STANDING_BY_AFTER: Duration = Duration::from_millis(250);

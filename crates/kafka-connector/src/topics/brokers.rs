@@ -14,7 +14,8 @@ use tokio::time::timeout;
 
 const EXPIRY: &str = "producer.id.expiration.ms";
 const IDLE: &str = "connections.max.idle.ms";
-/// Kafka's default, and the least for a broker that never closes a silent connection.
+/// Kafka's default producer id expiry, and the least that is accepted of a broker that never closes
+/// idle connections.
 const DAY_MS: i64 = 86_400_000;
 /// A paused broker must not hold up a node's start. It is checked at a later one.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -6,7 +6,8 @@ use ledgerline_kafka::{Settings, Topic};
 const MIB: i64 = 1 << 20;
 const HOUR_MS: i64 = 3_600_000;
 const MAX_BATCH_BYTES: &str = "max.message.bytes";
-/// Kafka has no labels for topics. This setting means something only on a compacted one.
+/// Kafka has no labels for topics, so this setting serves as one. It has no effect on a topic that
+/// is not compacted.
 const CREATOR_LABEL: &str = "delete.retention.ms";
 
 /// What a topic is for.
@@ -90,7 +91,7 @@ fn rules(role: Role, config: &KafkaConfig) -> Vec<Rule> {
             retained("brokers can forget the publisher and take a result twice"),
             stamped(OnlyThat, "a slow clock can make brokers take a result twice"),
             match role {
-                // Written as a JSON string, an event of 1 MiB can take more than seven.
+                // Escaped as a JSON string, an event of 1 MiB can grow to more than 7 MiB.
                 Role::Posted => {
                     rule(MAX_BATCH_BYTES, &(8 * MIB), AtLeast(8 * MIB), "large events do not fit")
                 }

@@ -108,7 +108,8 @@ impl EmbeddedLedger {
         wanted.security.allow_insecure_network |= options.allow_insecure_network;
         let checked = wanted.security.check_http(address);
         checked.map_err(|error| anyhow!("{error}, as --allow-insecure-network does"))?;
-        // The name stays, as requests may bear it. The port may have been left to the system.
+        // Keep the host name as it was given, since requests may carry it in `Host`. Take the port
+        // from the socket, since the system may have chosen it.
         let host = named.rsplit_once(':').map_or(named.as_str(), |(host, _)| host);
         wanted.nodes[0].http = format!("{host}:{}", address.port());
         wanted.tuning.memory_mib = options.memory_mib.or(wanted.tuning.memory_mib);

@@ -1,4 +1,4 @@
-//! Who may use which route. A route that nobody has thought about needs the strongest role.
+//! Which role may use which route. By default, any request but a read needs the strongest role.
 
 use std::sync::Arc;
 use std::time::Duration;

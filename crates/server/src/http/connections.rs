@@ -69,7 +69,8 @@ pub(super) async fn serve(
     while connections.join_next().await.is_some() {}
 }
 
-/// Asks the kernel itself, since the runtime may not have heard yet of those that wait.
+/// Accepts straight from the kernel's backlog, which may hold connections that tokio has not
+/// noticed yet.
 fn accept_waiting(listener: &TcpListener) -> Option<TcpStream> {
     let socket = std::net::TcpStream::from(rustix::net::accept(listener).ok()?);
     socket.set_nonblocking(true).and_then(|()| TcpStream::from_std(socket)).ok()

@@ -12,8 +12,9 @@ use super::error::{Error, Kind};
 const KEY: &str = "Idempotency-Key";
 const TIME: &str = "Idempotency-Time";
 const MAX_KEY_BYTES: usize = 255;
-/// Once a key is forgotten, its lane refuses every time up to that key's. A key outlasts the window
-/// by more than this, so that a client with a fast clock cannot shorten the window of others.
+/// How far ahead of this node's clock an `Idempotency-Time` may be. Once a lane forgets a key, it
+/// refuses every request whose time is not later than that key's. Keys outlast the window by more
+/// than this margin, so a client with a fast clock cannot shorten the window for others.
 const MOST_AHEAD: Duration = Duration::from_secs(30);
 
 /// What a client has said about a request's copies.

@@ -27,12 +27,13 @@ const NO_STRANGE_HOSTS: &str = "a ledger on loopback without tokens does not ans
 pub(super) enum Hosts {
     /// It trusts a network, whose names for it are unknown.
     Any,
-    /// These from the configuration, and those that no site on the web can own.
+    /// The names in the configuration file, and those that no public web site can have.
     Local(Arc<[String]>),
 }
 
 impl Hosts {
-    /// Without tokens, a node is on loopback unless its configuration allows an insecure network.
+    /// Without tokens, a node is on loopback unless its configuration file allows an insecure
+    /// network.
     pub fn new(config: &Config) -> Hosts {
         if config.security.allow_insecure_network {
             return Hosts::Any;

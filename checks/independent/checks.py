@@ -8,14 +8,14 @@ from math import inf
 
 import losses
 import model
+from posted_checks import (
+    first_part, key_window, one_request_a_key, point, posted_once, posted_topic, same_answer, traceable, unpack,
+)  # fmt: skip
 from workload import genesis
 
 START = (-1, 0)
+# A posted event has no `place` and no `stamp`.
 Event = namedtuple("Event", "point topic place value result stamp")
-
-
-def point(result):
-    return (result["epoch"], result["position"])
 
 
 def by_partition(messages):
@@ -40,6 +40,8 @@ class History:
             for (topic, partition), sources in self.sources.items()
             for source, result in zip(sources, (self.parsed[m.value] for m in self.kept[topic, partition]))
         ]
+        self.index_posted()
+        self.events += self.posted
         self.index_sightings()
         began_in_time = lambda sent, at: self.latest_seen_before(sent.start) < at
         sure, self.guessed = losses.identify(record, self.lost, began_in_time) if self.lost else ({}, {})
@@ -63,9 +65,20 @@ class History:
             for result in (self.parsed[m.value] for m in lost):
                 self.lost[point(result)] = (topic, (partition, result["offset"]), result)
 
+    def index_posted(self):
+        """Without Kafka, only the answers tell what ran."""
+        record = self.record
+        self.unpacked = {value: unpack(value) for value in {m.value for m in record.posted + record.posted_live}}
+        ran = [(m.topic.removesuffix(".posted"), *self.unpacked[m.value]) for m in record.posted]
+        if not record.has_kafka:
+            ran = [answer[2:] for answer in record.answers]
+        self.posted = [Event(point(result), topic, None, value, result, None) for topic, value, result in ran]
+        self.requests = list(traceable(self))
+
     def index_sightings(self):
         record = self.record
         seen = [(m.time, point(self.parsed.get(m.value) or json.loads(m.value))) for m in record.seen_live]
+        seen += [(m.time, point(self.unpacked[m.value][1])) for m in record.posted_live]
         seen += [(answer.end, point(answer.result)) for answer in record.answers]
         seen += [(read.end, read.point) for read in record.reads if read.point]
         seen += [(snapshot.end, (snapshot.epoch, inf)) for snapshot in record.snapshots]
@@ -79,6 +92,7 @@ class History:
         known = (event for event in self.events if event.stamp in sent_at and event.point not in self.guessed)
         self.starts = [(sent_at[event.stamp], event.point) for event in known]
         self.starts += [(answer.start, point(answer.result)) for answer in record.answers]
+        self.starts += [(sent.start, at) for lines in self.requests for sent, at in lines if at]
         self.starts.sort()
         self.later_points = list(accumulate((at for _, at in reversed(self.starts)), min, initial=(inf, 0)))[::-1]
 
@@ -96,17 +110,17 @@ class History:
 
 
 def durable(history):
-    final = {(m.topic, m.partition, m.offset): (m.key, m.value) for m in history.record.results}
+    final = {(m.topic, m.partition, m.offset): (m.key, m.value) for m in history.record.results + history.record.posted}
     # Beside foreign records, a result that Kafka lost may come back at another offset.
     moved = {(*place[:2], *result) for place, result in final.items() if place[:2] in history.record.disturbed}
-    for m in history.record.seen_live:
+    for m in history.record.seen_live + history.record.posted_live:
         if (m.topic, m.partition, m.key, m.value) in moved:
             continue
         if final.get((m.topic, m.partition, m.offset)) != (m.key, m.value):
             yield f"{m} is gone or changed"
     for answer in history.record.answers:
         event = history.at_point.get(point(answer.result))
-        if not event or (event.topic, event.value or b"", event.result) != answer[2:]:
+        if not event or event.place or (event.topic, event.value, event.result) != answer[2:]:
             yield f"the HTTP answer {answer.result} is {event and event.result} in the end"
 
 
@@ -128,18 +142,9 @@ def applied_once(history):
     for place, results in history.kept.items():
         named = Counter(history.parsed[m.value]["offset"] for m in results)
         yield from (f"{place}: the record at {offset} ran {times} times" for offset, times in named.items() if times > 1)
+    yield from (f"no producer of this check wrote {m}" for m in history.record.sources if not m.stamp)
     yield from posted_once(history)
     yield from produced_once(history)
-
-
-def posted_once(history):
-    """A record without a stamp was written by a node, so each needs an HTTP send of its own."""
-    fates = Counter((sent.topic, sent.value, sent.fate) for sent in history.record.sent if not sent.stamp)
-    ran = Counter((event.topic, event.value or b"") for event in history.events if not event.stamp)
-    for key in ran.keys() | {key[:2] for key in fates}:
-        accepted, unknown = fates[*key, "accepted"], fates[*key, "unknown"]
-        if not accepted <= ran[key] <= accepted + unknown:
-            yield f"ran {ran[key]} times, but accepted {accepted} and in doubt {unknown}: {key[0]} {key[1][:150]}"
 
 
 def produced_once(history):
@@ -170,10 +175,12 @@ def input_order(history):
     for first, second in pairwise(history.record.answers):
         if first.start == second.start and point(first.result) >= point(second.result):
             yield f"a batch ran {second.result} before {first.result}"
+    yield from first_part(history)
 
 
 def serial(history):
-    if len({point(result) for result in history.parsed.values()}) != len(history.record.results):
+    points = {point(result) for result in history.parsed.values()} | {event.point for event in history.posted}
+    if len(points) != len(history.record.results) + len(history.posted):
         yield "two results share an epoch and position"
     for event, expected in zip(history.events, history.expected):
         if model.outcome(event.result) != expected:
@@ -211,7 +218,7 @@ def snapshots(history):
 def resume_offsets(history):
     for checkpoint in history.record.checkpoints:
         lacks = {(source["stream"], source["partition"]): source["offset"] for source in checkpoint["sources"]}
-        for event in history.events:
+        for event in (event for event in history.events if event.place):
             partition, offset = event.place
             if (event.point[0] <= checkpoint["epoch"]) != (offset < lacks.get((event.topic, partition), 0)):
                 yield f"checkpoint {checkpoint['epoch']} is wrong about {event.topic} {event.place} at {event.point}"
@@ -230,7 +237,7 @@ def progress(history):
 
 CHECKS = (
     durable, one_result_each, applied_once, input_order, serial, real_time, reads, snapshots, resume_offsets,
-    money_conserved, progress,
+    money_conserved, posted_topic, same_answer, one_request_a_key, key_window, progress,
 )  # fmt: skip
 
 

@@ -18,9 +18,11 @@ from workload import Workload, genesis
 
 CODECS = ("none", "gzip", "snappy", "lz4", "zstd")
 STRANGER = b"a stranger"  # The key of a forged result. No id has a space.
-STAMP = "stamp"  # A header that is unique to one Kafka send. No HTTP client can set it.
+STAMP = "stamp"  # A header that is unique to one Kafka send.
 LARGEST_BYTES = 400_000_000
 RESULTS_TOPICS = [f"{topic}.results" for topic in model.TOPICS]
+POSTED_TOPICS = [f"{topic}.posted" for topic in model.TOPICS]
+EIGHT_DAYS_MS = 8 * model.DAY_MS  # Older than Kafka's default retention.
 ACCOUNT_KEYS = [key for key in genesis() if key[0] != "entries"]
 
 # `fate` is "accepted", "refused" or "unknown". A Kafka send has a `stamp`, and once delivered an `end` and a
@@ -37,11 +39,14 @@ Snapshot = namedtuple("Snapshot", "start end epoch rows")
 class Record:
     sent: list = field(default_factory=list)
     seen_live: list = field(default_factory=list)
+    posted_live: list = field(default_factory=list)
+    copies: list = field(default_factory=list)  # Every sending of a request that has a key.
     answers: list = field(default_factory=list)
     reads: list = field(default_factory=list)
     snapshots: list = field(default_factory=list)
     sources: list = field(default_factory=list)  # The topics as they are in the end.
     results: list = field(default_factory=list)
+    posted: list = field(default_factory=list)
     writers: dict = field(default_factory=dict)  # The producer id at each (topic, partition, offset) of a repeated stamp.
     checkpoints: list = field(default_factory=list)  # As `checkpoints --json` lists them.
     disturbed: set = field(default_factory=set)  # The topic and partition of each foreign result that was sent.
@@ -49,9 +54,23 @@ class Record:
     incidents: list = field(default_factory=list)  # Stalls, crashes and undocumented answers.
     failed_exports: list = field(default_factory=list)  # Shown and not judged, as an outage may refuse one.
     sources_may_lose: bool = False  # All brokers may lose power, and are not told to fsync the sources.
+    has_kafka: bool = True
+    window_s: int = 120  # How long keys are kept.
+
+    def add_posted(self, start, topic, values, fate):
+        self.sent += [Sent(start, topic, as_published(value), fate, None) for value in values]
+
+    def add_answers(self, start, end, topic, values, body):
+        lines = zip(values, body.splitlines(), strict=True)
+        self.answers += [Answer(start, end, topic, as_published(value), json.loads(line)) for value, line in lines]
 
 
-def request(address, method, path, body=None, timeout_s=40):
+def as_published(value):
+    """Of a posted event that is too large, Kafka is given only the length."""
+    return b"x" * len(value) if len(value) > model.EVENT_LIMIT_BYTES else value
+
+
+def request(address, method, path, body=None, timeout_s=40, headers=()):
     """Returns the status and the body. The status is "refused" or "broken" if there was no answer."""
     connection = http.client.HTTPConnection(address, timeout=timeout_s)
     try:
@@ -59,13 +78,27 @@ def request(address, method, path, body=None, timeout_s=40):
     except OSError:
         return "refused", b""
     try:
-        connection.request(method, path, body)
+        connection.request(method, path, body, dict(headers))
         response = connection.getresponse()
         return response.status, response.read()
     except (OSError, http.client.HTTPException):
         return "broken", b""
     finally:
         connection.close()
+
+
+def draw_request(workload):
+    """Returns a stream, a route and the events."""
+    topic, value = workload.next()
+    if workload.random.random() >= 0.4:
+        return topic, "events", [value or b""]
+    drawn = [workload.next() for _ in range(60)] + [(topic, b"{}")]
+    return topic, "batch", [(v or b"").translate(None, b"\r\n") for t, v in drawn if t == topic]
+
+
+def post(address, topic, route, values, headers=(), timeout_s=40):
+    body = b"".join(value + b"\n" for value in values) if route == "batch" else values[0]
+    return request(address, "POST", f"/v1/streams/{topic}/{route}", body, timeout_s, headers)
 
 
 def as_row(table, row):
@@ -99,12 +132,12 @@ def export(binary, config, folder, *flags):
 class Tail:
     """Reads topics from their start as `read_committed`, including partitions that are added later."""
 
-    def __init__(self, brokers, topics, messages, forged=None):
+    def __init__(self, brokers, topics, messages, forged=None, extra=()):
         settings = {"group.id": "unused", "enable.auto.commit": False, "enable.partition.eof": True}
         settings |= {"isolation.level": "read_committed", "auto.offset.reset": "earliest", "fetch.wait.max.ms": 20}
         settings |= {"receive.message.max.bytes": 2 * LARGEST_BYTES}
         settings |= {"statistics.interval.ms": 5000, "stats_cb": lambda text: setattr(self, "statistics", text)}
-        self.consumer = Consumer({"bootstrap.servers": brokers, "log_level": 0, **settings})
+        self.consumer = Consumer({"bootstrap.servers": brokers, "log_level": 0, **settings, **dict(extra)})
         self.brokers, self.topics, self.messages, self.statistics = brokers, topics, messages, "{}"
         self.at_end, self.last = {}, {}
         self.next_discovery = 0
@@ -144,16 +177,17 @@ class Tail:
 
 
 class Clients:
-    """`send_together`, `send_to_every_partition` and `forge` act once.
+    """`send_together`, `send_to_every_partition`, `forge` and `close` act once.
 
     Each other public method is a client, which runs until `stop` is set.
     """
 
     def __init__(self, cluster, seed, stop):
         self.cluster, self.seed, self.stop = cluster, seed, stop
-        self.record = Record()
+        self.record = Record(has_kafka=bool(cluster.brokers), window_s=cluster.window_s())
         self.acknowledged = {}
-        self.live = Tail(cluster.brokers, RESULTS_TOPICS, self.record.seen_live)
+        self.live = Tail(cluster.brokers, RESULTS_TOPICS, self.record.seen_live, extra=cluster.consumer_settings)
+        self.live_posted = Tail(cluster.brokers, POSTED_TOPICS, self.record.posted_live, extra=cluster.consumer_settings)
 
     def _producer(self, codec, extra):
         settings = {"enable.idempotence": True, "compression.type": codec, "message.max.bytes": 2_000_000}
@@ -170,7 +204,11 @@ class Clients:
             settle(Sent(start, topic, value, "unknown" if error else "accepted", place, stamp, now()))
 
         key = workload.random.randbytes(4)
-        producer.produce(topic, value, key, headers={"ignored": key, STAMP: stamp}, on_delivery=delivered)
+        # The first version routed HTTP answers by such a ticket: three bytes for the node, then a count of requests.
+        ticket = bytes([stamp[0] % 4, 0, stamp[1] % 4]) + len(self.record.answers).to_bytes(8, "little")
+        headers = {"ignored": key, STAMP: stamp, "ledgerline-ticket": ticket}
+        time_ms = int(time.time() * 1000) - EIGHT_DAYS_MS * (stamp[2] < 16)
+        producer.produce(topic, value, key, headers=headers, timestamp=time_ms, on_delivery=delivered)
         return Sent(start, topic, value, "unknown", None, stamp)
 
     def _settle(self, sent):
@@ -248,25 +286,24 @@ class Clients:
     def consume(self):
         while not self.stop.is_set():
             self.live.poll()
+            self.live_posted.poll()
+
+    def close(self):
+        self.live.consumer.close()
+        self.live_posted.consumer.close()
 
     def post(self, number):
         workload = Workload(self.seed, f"http{number}")
         while not self.stop.wait(0.03):
-            topic, value = workload.next()
-            route, values, body = "events", [value or b""], value or b""
-            if workload.random.random() < 0.4:
-                drawn = [workload.next() for _ in range(60)] + [(topic, b"{}")]
-                values = [(v or b"").translate(None, b"\r\n") for t, v in drawn if t == topic]
-                route, body = "batch", b"".join(value + b"\n" for value in values)
+            topic, route, values = draw_request(workload)
             start, address = now(), workload.random.choice(self.cluster.addresses)
-            status, body = request(address, "POST", f"/v1/streams/{topic}/{route}", body)
+            status, body = post(address, topic, route, values)
             fates = {200: "accepted", 504: "unknown", "broken": "unknown"}
             if status not in (*fates, "refused", 413, 429, 503):
                 self.record.incidents.append(f"{address} answered {status} {body[:200]}")
-            self.record.sent += [Sent(start, topic, value, fates.get(status, "refused"), None) for value in values]
+            self.record.add_posted(start, topic, values, fates.get(status, "refused"))
             if status == 200:
-                for value, line in zip(values, body.splitlines(), strict=True):
-                    self.record.answers.append(Answer(start, now(), topic, value, json.loads(line)))
+                self.record.add_answers(start, now(), topic, values, body)
 
     def read(self, number):
         random = Workload(self.seed, f"reader{number}").random

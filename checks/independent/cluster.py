@@ -15,18 +15,27 @@ import batches
 import checks
 import model
 import stalls
-from clients import CODECS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
+from clients import CODECS, POSTED_TOPICS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
 from faults import MASKED, UNMASKED, Cluster, wait_until
+from keyed import Poster
+from log_faults import LOG_FAULTS, LOG_MASKED, await_rejoin
 from mishaps import MISHAPS
-from operations import OPERATIONS, unsynced_topics
+from operations import OPERATIONS, unsafe_topics
+from posted_checks import point, unpack
+from posted_faults import POSTED_FAULTS
 from takeovers import TAKEOVERS
 from upkeep import UPKEEP
 from workload import genesis
 
 PATIENCE_S = 120
 FAULTS = MASKED | UNMASKED | OPERATIONS
+LATER_FAULTS = LOG_FAULTS | POSTED_FAULTS
 # These run only when they are named, so a seed draws what it always drew.
 ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS
+NEED_KAFKA = ("broker", "partitions", "result", "huge-record", "copy-ledger")
+# Posted events must be answered during these too.
+KAFKA_OUTAGES = ("pause-brokers",)
+POSTERS = 3
 
 
 def start(record, client, *arguments):
@@ -59,23 +68,29 @@ def break_things(cluster, clients, names):
     time.sleep(5)
     cluster.keep_old_disks()
     cluster.up()
+    answered = clients.probe.expect_answers("at the start")
     for name in names:
         # A second copy must exist before one is destroyed.
         if "broker" in name and not wait_until(cluster.fully_replicated, PATIENCE_S):
             raise RuntimeError("Kafka did not restore its replicas")
         print(time.strftime("%T"), name, flush=True)
-        if operation := (OPERATIONS | ON_REQUEST).get(name):
+        if operation := (OPERATIONS | LATER_FAULTS | ON_REQUEST).get(name):
             operation(cluster, clients)
         else:
             FAULTS[name](cluster)
         time.sleep(cluster.random.uniform(0, 3))
-        if name in MASKED | TAKEOVERS:
+        if name in MASKED | LOG_MASKED | TAKEOVERS:
             expect_results(clients, f"during {name}")
+        if name in (*MASKED, *LOG_MASKED, *TAKEOVERS, *KAFKA_OUTAGES):
+            clients.probe.expect_answers(f"during {name}")
         for process in cluster.died_unasked():
             log = (cluster.folder / process / "output.log").read_text(errors="replace")[-1500:]
             clients.record.incidents.append(f"{process} stopped by itself, by the end of {name}: {log}")
         cluster.up()
+        clients.probe.expect_remembered(answered, f"after {name}")
         expect_results(clients, f"after {name}")
+        answered = clients.probe.expect_answers(f"after {name}")
+        await_rejoin(cluster)
 
 
 def name_writers(admin, record):
@@ -87,7 +102,31 @@ def name_writers(admin, record):
             record.incidents.append(f"no broker said who wrote {m.topic}-{m.partition} at {m.offset}: {error!r}")
 
 
-def read_final_state(cluster, record):
+def read_posted(cluster, clients, patience_s):
+    """Ends the posting, and reads `.posted` until it has every answer and has come to rest.
+
+    The last requests go to every lane, behind any whose outcome is unknown.
+    """
+    record = clients.record
+    try:
+        for _ in range(4):
+            clients.probe.expect_answers("in the end")
+    except RuntimeError as error:
+        record.incidents.append(str(error))
+    clients.probe.finish()
+    if not cluster.brokers:
+        return
+    tail = Tail(cluster.brokers, POSTED_TOPICS, record.posted, record.forged)
+    due = {point(answer.result) for answer in record.answers}
+    count, last_news = 0, time.monotonic()
+    while time.monotonic() - last_news < (patience_s if due or not all(tail.at_end.values()) else 3):
+        tail.poll()
+        if news := record.posted[count:]:
+            due -= {point(unpack(m.value)[1]) for m in news}
+            count, last_news = len(record.posted), time.monotonic()
+
+
+def read_sources_and_results(cluster, record):
     tails = [
         Tail(cluster.brokers, list(model.TOPICS), record.sources),
         Tail(cluster.brokers, RESULTS_TOPICS, record.results, record.forged),
@@ -99,7 +138,6 @@ def read_final_state(cluster, record):
         if all(t.at_end and all(t.at_end.values()) for t in tails) and len(record.sources) == len(record.results):
             break
     name_writers(cluster.admin, record)
-    take_last_snapshot(cluster, record)
 
 
 def take_last_snapshot(cluster, record):
@@ -110,16 +148,25 @@ def take_last_snapshot(cluster, record):
         record.incidents.append(f"the last export failed: {snapshot}")
 
 
+def choose_faults(cluster, options):
+    """The faults of log servers and posted events are drawn apart and come last, so old seeds draw as before."""
+    names = [] if options.only_later_faults else cluster.random.sample(list(FAULTS), len(FAULTS))
+    names += random.Random(options.seed).sample(list(LATER_FAULTS), len(LATER_FAULTS))
+    return [name for name in names if cluster.brokers or not any(word in name for word in NEED_KAFKA)]
+
+
 def run(cluster, options):
     stop = threading.Event()
     clients = Clients(cluster, options.seed, stop)
-    record = clients.record
-    work = [(clients.produce, codec, options.rate // len(CODECS)) for codec in CODECS]
-    work += [(client, number) for client in (clients.post, clients.read) for number in range(4)]
-    work += [(clients.transact,), (clients.consume,), (clients.export,)]
+    record, clients.probe = clients.record, Poster(clients, "probe")
+    work = [(Poster(clients, number).run,) for number in range(POSTERS if cluster.brokers else 3 * POSTERS)]
+    work += [(clients.read, number) for number in range(4)] + [(clients.export,)]
+    if cluster.brokers:
+        work += [(clients.produce, codec, options.rate // len(CODECS)) for codec in CODECS]
+        work += [(clients.post, number) for number in range(4)] + [(clients.transact,), (clients.consume,)]
+        record.incidents += unsafe_topics(cluster.admin, not options.unsynced_sources)
     threads = [start(record, *client) for client in work]
-    record.incidents += [f"{topic} is not fsynced" for topic in unsynced_topics(cluster.admin, not options.unsynced_sources)]
-    names = options.faults or cluster.random.sample(list(FAULTS), len(FAULTS))
+    names = options.faults or choose_faults(cluster, options)
     try:
         break_things(cluster, clients, names)
     except RuntimeError as error:
@@ -129,8 +176,11 @@ def run(cluster, options):
     stop.set()
     for thread in threads:
         thread.join()
-    read_final_state(cluster, record)
-    clients.live.consumer.close()
+    read_posted(cluster, clients, PATIENCE_S)
+    if cluster.brokers:
+        read_sources_and_results(cluster, record)
+    take_last_snapshot(cluster, record)
+    clients.close()
     return record
 
 
@@ -138,8 +188,9 @@ def report(record, folder, seed):
     """Keeps the record, judges it, and returns whether a promise was broken."""
     with open(folder / "record.pickle", "wb") as file:
         pickle.dump(record, file)
-    print({name: len(items) for name, items in vars(record).items() if name != "sources_may_lose"})
+    print({name: len(items) for name, items in vars(record).items() if not isinstance(items, int)})
     print(dict(Counter(sent.fate for sent in record.sent)))
+    print("copies of keyed requests:", dict(Counter(copy.outcome for copy in record.copies)))
     print(dict(Counter(json.loads(m.value).get("reason", "applied") for m in record.results)), flush=True)
     for complaint in record.failed_exports:
         print("an export failed:", complaint[:300])
@@ -158,16 +209,20 @@ def main():
     parser.add_argument("--rate", type=int, default=2500, help="events a second through Kafka")
     parser.add_argument("--shards", type=int, default=2)
     parser.add_argument("--replicas", type=int, default=2, choices=(1, 2, 3), help="1 can mask no fault of a node")
+    parser.add_argument("--brokers", type=int, default=3, choices=(0, 3), help="with 0, all events are posted with keys")
     parser.add_argument("--unsynced-sources", action="store_true")
     parser.add_argument("--checkpoint-ms", type=int, default=2000, help="the time between checkpoints")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
     parser.add_argument("--port-base", type=int, default=27000)
-    parser.add_argument("--faults", nargs="+", choices=FAULTS | ON_REQUEST, help="default: the usual ones, once each")
+    steps = FAULTS | LATER_FAULTS | ON_REQUEST
+    parser.add_argument("--faults", nargs="+", choices=steps, help="default: the usual ones, once each")
+    parser.add_argument("--only-later-faults", action="store_true", help="only those of log servers and posted events")
     options = parser.parse_args()
     folder = options.folder.resolve()
     model.write_tables(genesis(), folder / "tables")
     cluster = Cluster(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
     layout = ("--shards", options.shards, "--replicas", options.replicas, "--port-base", options.port_base)
+    layout += ("--brokers", options.brokers)
     tuning = ("--tune", "memory_mib=1024", "--tune", "cores=2")
     tuning += ("--tune", f"checkpoint_interval_ms={options.checkpoint_ms}")
     tuning += tuple(word for line in options.tune for word in ("--tune", line))

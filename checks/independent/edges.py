@@ -1,4 +1,4 @@
-"""Checks a quiet cluster against web pages, oddly encoded batches, and a crowd of readers while it is stalled."""
+"""Checks a quiet cluster against web pages, oddly encoded batches, a backfill, and a crowd of readers while it is stalled."""
 
 import argparse
 import http.client
@@ -11,11 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from signal import SIGSTOP
 from time import monotonic as now
-from time import sleep
+from time import sleep, time
 
 import model
 import odd_batches
-from clients import ACCOUNT_KEYS, Tail, export, read_rows, request
+from clients import ACCOUNT_KEYS, EIGHT_DAYS_MS, Tail, export, read_rows, request
 from cluster import PATIENCE_S
 from embedded import Server, expect, failures
 from faults import Cluster, wait_until
@@ -23,6 +23,7 @@ from workload import Workload, genesis
 
 MEMORY_MIB, READERS, STALL_S = 768, 400, 90
 READ_WAIT_S = 20  # The documents say "about 15 s".
+RETENTION_WAIT_S = 40  # A broker first applies retention 30 s after its start, and under `local up` every 2 s from then on.
 OWN_HOSTS = ("localhost", "LocalHost:1", "a.localhost", "127.0.0.1", "192.0.2.1:80", "[::1]:7070", "no-dot")
 WEB_HOSTS = ("a.example", "A.Example:7070", "localhost.a.example", "127.0.0.1.a.example", "a.xlocalhost", "a.example.")
 
@@ -69,6 +70,26 @@ def oddly_encoded(cluster, ledger, workload):
         if found != due:
             return expect(False, f"{encoding} gave {found}, not {due}")
         results.messages.clear()
+
+
+def backfill(cluster, ledger, workload):
+    """Events that are older than Kafka's default retention wait through several of its checks, while no node runs."""
+    cluster.strike(cluster.every("node"))
+    values = [json.dumps(workload.event("payments")).encode() for _ in range(200)]
+    error = odd_batches.produce(cluster.admin, "payments", 0, odd_batches.batch("no compression", values, None, EIGHT_DAYS_MS))
+    expect(not error, f"Kafka refused old timestamps with the error {error}")
+    sleep(RETENTION_WAIT_S)
+    cluster.up()
+    results = Tail(cluster.brokers, ["payments.results"], [])
+    wait_until(lambda: results.poll() or len(results.messages) >= len(values), PATIENCE_S)
+    found, due = [model.outcome(json.loads(m.value)) for m in results.messages], [ledger.run("payments", v) for v in values]
+    expect(found == due, f"{len(values)} events with old timestamps got {len(found)} results: {found[:3]}")
+    sources = Tail(cluster.brokers, ["payments"], [])
+    sources.discover()
+    first = sources.consumer.poll(30)
+    while first and first.error():
+        first = sources.consumer.poll(30)
+    expect(first and first.timestamp()[1] <= time() * 1000 - EIGHT_DAYS_MS, "the source did not keep an old event's timestamp")
 
 
 def peak_mib(node):
@@ -126,6 +147,7 @@ def main():
         web_pages(cluster.any("node")["http"])
         oddly_encoded(cluster, ledger, Workload(options.seed, "odd"))
         expect(not cluster.died_unasked(), f"{cluster.died_unasked()} stopped")
+        backfill(cluster, ledger, Workload(options.seed, "old"))
         stalled_reads(cluster, ledger)
         snapshot = export(binary, cluster.config, folder / "snapshot")
         expect(getattr(snapshot, "rows", None) == ledger.rows, f"the tables are not the serial run: {snapshot}")

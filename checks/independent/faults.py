@@ -49,7 +49,19 @@ def send_garbage(address, random):
             connection.sendall(payload)
 
 
-class Cluster:
+class Configured:
+    """What clients take from a ledger's configuration."""
+
+    consumer_settings = {}
+
+    def settings(self):
+        return tomllib.loads(self.config.read_text())
+
+    def window_s(self):
+        return self.settings().get("tuning", {}).get("idempotency_window_s", 120)
+
+
+class Cluster(Configured):
     def __init__(self, binary, folder, random):
         self.binary, self.folder, self.random = binary, folder, random
         self.config = folder / "ledgerline.toml"
@@ -73,9 +85,9 @@ class Cluster:
 
     def read_processes(self):
         layout = json.loads((self.folder / "cluster.json").read_text())
-        self.brokers, self.s3, self.processes = layout["kafka"], layout["s3"], layout["processes"]
+        self.brokers, self.s3, self.processes = layout["kafka"] or "", layout["s3"], layout["processes"]
         self.addresses = [node["http"] for node in self.every("node")]
-        self.admin = AdminClient({"bootstrap.servers": self.brokers, "log_level": 0})
+        self.admin = self.brokers and AdminClient({"bootstrap.servers": self.brokers, "log_level": 0})
         self.killed, self.twin_process = set(), None
 
     def every(self, role):
@@ -106,8 +118,11 @@ class Cluster:
             if not wait_until(lambda: not alive(process["pid"]), 60):
                 raise RuntimeError(f"{process['name']} ignored {signal.name}")
             if wipe:
-                shutil.copy(Path(process["dir"], "output.log"), self.folder.parent / f"wiped-{process['pid']}.log")
-                shutil.rmtree(process["dir"])
+                self.wipe(process)
+
+    def wipe(self, process):
+        shutil.copy(Path(process["dir"], "output.log"), self.folder.parent / f"wiped-{process['pid']}.log")
+        shutil.rmtree(process["dir"])
 
     def wake(self, processes):
         print("    SIGCONT", *(process["name"] for process in processes), flush=True)
@@ -136,17 +151,18 @@ class Cluster:
                 file.write(self.random.randbytes(16))
 
     def lose_result_tails(self):
-        """What a power cut does to the results topics: each broker loses its own last seconds of them."""
+        """What a power cut does to the results and `.posted` topics: each broker loses its own last seconds of them."""
         sizes = {}
         for broker in self.every("broker"):
-            sizes |= {path: path.stat().st_size for path in Path(broker["dir"]).glob("data/*.results-*/*.log")}
+            for kind in ("results", "posted"):
+                sizes |= {path: path.stat().st_size for path in Path(broker["dir"]).glob(f"data/*.{kind}-*/*.log")}
             time.sleep(self.random.uniform(1, 5))
         self.strike(self.processes)
         for path, size in sizes.items():
             os.truncate(path, min(size, path.stat().st_size))
 
     def twin(self):
-        node = self.random.choice(tomllib.loads(self.config.read_text())["nodes"])
+        node = self.random.choice(self.settings()["nodes"])
         http, folder = free_address(), self.folder.parent / f"twin-{node['name']}"
         text = self.config.read_text().replace(node["http"], http).replace(node["mesh"], free_address())
         config = self.folder / "twin.toml"
@@ -177,13 +193,15 @@ class Cluster:
                 process.kill()
                 process.wait()
 
-    def start_node(self, config, name, log_name):
+    def start_node(self, config, name, log_name, verb="node"):
         with open(self.folder.parent / log_name, "a") as log:
-            return subprocess.Popen([self.binary, "node", "--config", config, "--name", name], stdout=log, stderr=log)
+            return subprocess.Popen([self.binary, verb, "--config", config, "--name", name], stdout=log, stderr=log)
 
     def garbage(self):
-        meshes = [node["mesh"] for node in tomllib.loads(self.config.read_text())["nodes"]]
-        for address in (*self.addresses, *meshes, *self.brokers.split(","), self.s3.removeprefix("http://")):
+        settings = self.settings()
+        ports = [node["mesh"] for node in settings["nodes"]]
+        ports += [server[port] for server in settings["log_servers"] for port in ("address", "http")]
+        for address in filter(None, (*self.addresses, *ports, *self.brokers.split(","), self.s3.removeprefix("http://"))):
             send_garbage(address, self.random)
 
     def add_partitions(self):

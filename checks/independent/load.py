@@ -3,12 +3,14 @@
 import gc
 import threading
 from contextlib import suppress
+from pathlib import Path
 from time import monotonic as now
 
 from confluent_kafka import KafkaException
 
 from clients import CODECS, Clients
-from cluster import start
+from cluster import POSTERS, start
+from keyed import Poster
 from workload import Workload
 
 # One that waits for a machine that is cut off waits 40 s, so there are many.
@@ -16,7 +18,16 @@ WRITERS = 6
 QUEUED_EVENTS = 20_000
 
 
+def documented_settings(kind):
+    """What the documents advise for a librdkafka "producer" or "consumer"."""
+    path = Path(__file__).resolve().parents[2] / f"examples/clients/kafka/librdkafka-{kind}.properties"
+    return dict(line.split("=") for line in path.read_text().splitlines() if line and not line.startswith("#"))
+
+
 class Loader(Clients):
+    def _producer(self, codec, extra):
+        return super()._producer(codec, documented_settings("producer") | {"compression.type": codec} | extra)
+
     def produce_through_faults(self, name, codec, rate):
         """A stock producer gives up when brokers forget what they acknowledged. A new one then takes over."""
         workload, producer, pending, due = Workload(self.seed, name), self._producer(codec, {}), {}, now()
@@ -56,7 +67,7 @@ def run(clients, work, until):
     clients.stop.set()
     for thread in threads:
         thread.join()
-    clients.live.consumer.close()
+    clients.close()
     return clients.record
 
 
@@ -65,8 +76,9 @@ def send(ledger, options, number, until):
     rate = options.rate / options.processes / len(CODECS)
     work = [(clients.produce_through_faults, f"{codec}-{number}", codec, rate) for codec in CODECS]
     work += [(clients.post, f"{number}-{writer}") for writer in range(WRITERS)]
-    # Kafka does not fsync what it knows of transactions, so a cut can leave one open for good.
-    if number == 0 and not options.power_cuts:
+    work += [(Poster(clients, f"{number}-{writer}").run,) for writer in range(POSTERS)]
+    # Where sources are not fsynced, a cut can leave a transaction open for good.
+    if number == 0 and (ledger.sources_are_synced or not options.power_cuts):
         work.append((clients.transact,))
     return run(clients, work, until)
 

@@ -4,7 +4,7 @@ With unsynced sources, Kafka may lose the tail of a source and use its offsets a
 have run. Its result stands, and only what the clients sent can say which event it was.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from math import inf
 
 import model
@@ -46,29 +46,23 @@ def may_have_been_retried(sent):
 
 
 def acknowledged(record, lost, began_in_time):
-    """Yields the results that an HTTP answer gave, or at whose offset Kafka acknowledged a send, with that send."""
-    answers = {(answer.result["epoch"], answer.result["position"]): answer for answer in record.answers}
+    """Yields the results at whose offset Kafka acknowledged a send, with that send."""
     stamps, at_place = {m.stamp for m in record.sources}, defaultdict(list)
     for sent in record.sent:
         if sent.place and (sent.stamp not in stamps or may_have_been_retried(sent)):
             at_place[sent.topic, sent.place].append(sent)
     for at, (topic, place, result) in sorted(lost.items()):
         fitting = [sent for sent in at_place[topic, place] if label(sent) == label_in(result) and began_in_time(sent, at)]
-        if at in answers:
-            yield at, (answers[at].value, None)
-        elif fitting:
+        if fitting:
             at_place[topic, place].remove(sent := min(fitting, key=lambda sent: sent.start))
             yield at, (sent.value, sent.stamp)
 
 
-def under_way(record, posted):
-    """The sends that Kafka may have taken without saying so, by topic and label. `posted` counts HTTP events that ran."""
-    spent = posted - Counter((answer.topic, answer.value) for answer in record.answers)
+def under_way(record):
+    """The sends that Kafka may have taken without saying so, by topic and label."""
     sends = defaultdict(list)
     for sent in record.sent:
-        if not sent.stamp and sent.fate == "unknown" and spent[sent.topic, sent.value]:
-            spent[sent.topic, sent.value] -= 1
-        elif sent.fate == "unknown" or may_have_been_retried(sent):
+        if may_have_been_retried(sent):
             sends[sent.topic, label(sent)].append(sent)
     return sends
 
@@ -80,9 +74,7 @@ def identify(record, lost, began_in_time):
     A wrong guess hides nothing, as the model then runs it.
     """
     sure, guessed = dict(acknowledged(record, lost, began_in_time)), {}
-    posted = Counter((m.topic, m.value or b"") for m in record.sources if not m.stamp)
-    posted.update((lost[at][0], value) for at, (value, stamp) in sure.items() if not stamp)
-    suspects, rows = under_way(record, posted), record.snapshots[-1].rows if record.snapshots else {}
+    suspects, rows = under_way(record), record.snapshots[-1].rows if record.snapshots else {}
     # Of the events that share an id, the first to run wrote its entry. So it chooses first.
     for at in sorted(lost.keys() - sure.keys()):
         topic, (partition, _), result = lost[at]

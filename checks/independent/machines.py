@@ -6,7 +6,7 @@ import multiprocessing
 import sys
 import threading
 import time
-import tomllib
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from time import monotonic as now
@@ -17,23 +17,29 @@ import load
 import model
 import stalls
 from clients import ACCOUNT_KEYS, RESULTS_TOPICS, Clients, Tail, read_rows, request
-from cluster import PATIENCE_S, name_writers, report, take_last_snapshot
-from faults import wait_until
-from operations import unsynced_topics
+from cluster import PATIENCE_S, name_writers, read_posted, report, take_last_snapshot
+from faults import Configured, wait_until
+from keyed import Poster
+from log_faults import not_counting
+from operations import unsafe_topics
+from posted_checks import point, unpack
 from workload import genesis
 
 READERS = 8
 PARTITIONS = [(topic, number) for topic, count in model.TOPICS.items() for number in range(count)]
 
 
-class Ledger:
+class Ledger(Configured):
     """What the clients need to know, from the ledger's configuration."""
 
     def __init__(self, binary, config, folder):
-        settings = tomllib.loads(config.read_text())
+        self.binary, self.config, self.folder = binary, config, folder / "ledger"
+        if "kafka" not in (settings := self.settings()):
+            sys.exit(f"{config} has no [kafka], which this check needs; `cluster.py --brokers 0` does without")
         if settings["kafka"].get("topic_prefix"):
             sys.exit(f"{config} has a topic_prefix, which this check does not support; start a ledger without")
-        self.binary, self.config, self.folder = binary, config, folder / "ledger"
+        self.consumer_settings = load.documented_settings("consumer")
+        self.log_servers = [server["http"] for server in settings["log_servers"]]
         self.brokers = ",".join(settings["kafka"]["brokers"])
         self.addresses = [node["http"] for node in settings["nodes"]]
         self.sources_are_synced = not settings["kafka"].get("allow_event_loss_on_power_cut", False)
@@ -42,7 +48,8 @@ class Ledger:
         return AdminClient({"bootstrap.servers": self.brokers, "log_level": 0})
 
     def unready(self):
-        return [address for address in self.addresses if request(address, "GET", "/readyz", timeout_s=5)[0] != 200]
+        nodes = [address for address in self.addresses if request(address, "GET", "/readyz", timeout_s=5)[0] != 200]
+        return nodes + not_counting(self.log_servers)
 
 
 class Distinct(list):
@@ -59,7 +66,7 @@ class Distinct(list):
 
 def expect_new(ledger, patience_s):
     if not wait_until(lambda: not ledger.unready(), patience_s):
-        sys.exit(f"the nodes at {ledger.unready()} are not ready; start them first")
+        sys.exit(f"the servers at {ledger.unready()} are not ready; start them first")
     read, rows = read_rows(ledger.addresses[0], ACCOUNT_KEYS), genesis()
     if not read or any(row != rows[key] for key, row in read.rows.items()):
         sys.exit("this needs a ledger that has run no event, and was created from the folder that `tables` writes")
@@ -86,20 +93,37 @@ def watch(clients, limit_s):
             next_line, longest_s = now() + 10, 0
 
 
+def probe(clients, limit_s):
+    """A hedged request must get its results. After each outage, those from just before it are sent again."""
+    next_line, longest_s = now() + 10, 0
+    while not clients.stop.wait(0.05):
+        start, before = now(), clients.probe.answered[-8:]
+        if not clients.probe.post_one(limit_s):
+            clients.record.incidents.append(f"a posted request got no results, until {time.strftime('%T')}")
+        longest_s = max(longest_s, waited_s := now() - start)
+        if waited_s > 2:
+            clients.probe.expect_remembered(before, f"at {time.strftime('%T')}")
+        if now() > next_line:
+            print(time.strftime("%T"), f"a posted request waited for {longest_s:.2f} s", flush=True)
+            next_line, longest_s = now() + 10, 0
+
+
 def record_load(ledger, options):
     until = now() + options.seconds
     clients = Clients(ledger, options.seed, threading.Event())
     clients.record.seen_live = clients.live.messages = Distinct()
-    work = [(clients.consume,), (watch, clients, options.stall_seconds)]
+    clients.record.posted_live = clients.live_posted.messages = Distinct()
+    clients.probe = Poster(clients, "probe")
+    work = [(clients.consume,), (watch, clients, options.stall_seconds), (probe, clients, options.stall_seconds)]
     work += [(clients.read, number) for number in range(READERS)]
     with ProcessPoolExecutor(options.processes + 1, multiprocessing.get_context("spawn")) as pool:
         parts = [pool.submit(load.send, ledger, options, number, until) for number in range(options.processes)]
         parts.append(pool.submit(load.take_snapshots, ledger, options, until))
         print(time.strftime("%T"), f"Faults may begin. The load ends in {options.seconds} s.", flush=True)
         record = load.run(clients, work, until)
-        record.seen_live = list(record.seen_live)
+        record.seen_live, record.posted_live = list(record.seen_live), list(record.posted_live)
         for part in parts:
-            for name in ("sent", "answers", "snapshots", "failed_exports", "incidents"):
+            for name in ("sent", "copies", "answers", "snapshots", "failed_exports", "incidents"):
                 getattr(record, name).extend(getattr(part.result(), name))
     return clients
 
@@ -129,7 +153,8 @@ def settle(ledger, clients, patience_s):
     """Once all is mended, every node must serve, and every partition must take one more event."""
     record = clients.record
     if not wait_until(lambda: not ledger.unready(), patience_s):
-        record.incidents.append(f"{patience_s} s after the load, the nodes at {ledger.unready()} are not ready")
+        record.incidents.append(f"{patience_s} s after the load, the servers at {ledger.unready()} are not ready")
+    read_posted(ledger, clients, patience_s)
     clients.send_to_every_partition(patience_s)
     if places := read_topics(ledger, record, patience_s):
         record.incidents.append(f"after {patience_s} s without news, the last records of {places} have no result")
@@ -147,10 +172,10 @@ def check(options):
     folder.mkdir(parents=True)
     ledger = Ledger(options.binary.resolve(), options.config.resolve(), folder)
     expect_new(ledger, options.patience)
-    unsynced = unsynced_topics(ledger.connect(), ledger.sources_are_synced)
+    unsafe = list(unsafe_topics(ledger.connect(), ledger.sources_are_synced))
     clients = record_load(ledger, options)
     record = clients.record
-    record.incidents += [f"{topic} is not fsynced" for topic in unsynced]
+    record.incidents += unsafe
     record.sources_may_lose = options.power_cuts and not ledger.sources_are_synced
     print(time.strftime("%T"), "The load has ended. Everything must be running again.", flush=True)
     settle(ledger, clients, options.patience)
@@ -159,6 +184,10 @@ def check(options):
     lost = sum(sent.fate == "accepted" and sent.stamp not in kept for sent in record.sent if sent.stamp)
     orphans = len(record.results) - len(record.sources)
     print(f"Kafka lost {lost} sends that it had acknowledged; there are {orphans} more results than source records")
+    print(f"producers wrote {len(record.sources) - len(kept)} of their own sends again")
+    published = Counter(point(unpack(m.value)[1]) for m in record.posted)
+    once = sum(published[point(answer.result)] == 1 for answer in record.answers)
+    print(f"answered posted events: {len(record.answers)}; in the .posted topics once: {once}")
     return report(record, folder, options.seed)
 
 

@@ -89,7 +89,7 @@ def copy_slowly(cluster, clients):
             raise RuntimeError(f"a slow copy failed: {said}")
         return said
 
-    copy_ledger(SimpleNamespace(**vars(cluster), command=command), clients)
+    copy_ledger(SimpleNamespace(**vars(cluster), command=command, start_node=cluster.start_node), clients)
 
 
 MISHAPS = {

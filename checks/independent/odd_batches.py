@@ -82,10 +82,10 @@ ENCODINGS = {
 }
 
 
-def batch(encoding, values, fault=None):
+def batch(encoding, values, fault=None, age_ms=0):
     """The record numbered `fault` claims a wrong size, which Kafka does not check in a compressed batch."""
     codec, encode = ENCODINGS[encoding]
-    time_ms = int(time.time() * 1000)
+    time_ms = int(time.time() * 1000) - age_ms
     rest = struct.pack(">hiqqqhii", codec, len(values) - 1, time_ms, time_ms, -1, -1, -1, len(values))
     rest += encode(b"".join(record(number, value, number == fault) for number, value in enumerate(values)))
     return struct.pack(">qiibI", 0, len(rest) + 9, -1, 2, crc32c(rest)) + rest

@@ -8,7 +8,7 @@ import time
 from confluent_kafka.admin import ConfigResource
 
 from clients import export, request
-from faults import one_of_each_shard, wait_until
+from faults import free_address, one_of_each_shard, wait_until
 from model import TOPICS
 
 
@@ -52,9 +52,9 @@ def send_huge_record(cluster, clients):
     clients.send_together("transfers", cluster.random.randrange(24), values)
 
 
-def forge_result(cluster, clients):
+def forge_result(cluster, clients, suffix=".results"):
     """A steady foreign writer must raise an alert, and stop no node, also while a replica of each shard is killed."""
-    topic, partition = cluster.random.choice(list(TOPICS)) + ".results", cluster.random.randrange(4)
+    topic, partition = cluster.random.choice(list(TOPICS)) + suffix, cluster.random.randrange(4)
     forged = b'{"offset":0,"epoch":1,"position":0,"id":"x","status":"applied","balance":1}'
 
     def alerted():
@@ -75,11 +75,16 @@ def copy_ledger(cluster, clients):
     config = cluster.folder.parent / f"{name}.toml"
     config.write_text(
         f"[checkpoints]\nurl = '{name}'\n[kafka]\nbrokers = {cluster.brokers.split(',')}\ntopic_prefix = '{name}.'\n"
+        f"[[log_servers]]\nname = 'log'\ndir = '{name}-log'\naddress = '{free_address()}'\nhttp = '{free_address()}'\n"
         f"[[nodes]]\nname = 'only'\nshard = 0\ndir = '{name}-node'\nmesh = 'localhost:1'\nhttp = 'localhost:2'\n"
     )
     listed = cluster.command("checkpoints", "--store", cluster.config, "--json")
     clients.record.checkpoints += map(json.loads, listed.splitlines())
-    said = cluster.command("init", "--config", config, "--from-store", cluster.config)
+    with cluster.start_node(config, "log", "copy.log", "log-server") as server:
+        try:
+            said = cluster.command("init", "--config", config, "--from-store", cluster.config)
+        finally:
+            server.kill()
     copy = export(cluster.binary, config, cluster.folder.parent / "copied", "--last-checkpoint")
     if isinstance(copy, str):
         raise RuntimeError(f"the copy cannot be exported: {copy}")
@@ -97,13 +102,13 @@ def write_bases(cluster, _clients):
     cluster.strike(cluster.every("node"), wipe=True)
 
 
-def unsynced_topics(admin, sources_are_synced):
-    """The topics that brokers are promised to fsync, and are not told to."""
-    topics = list(TOPICS if sources_are_synced else ())
-    if not topics:
-        return []
-    answers = admin.describe_configs([ConfigResource("topic", topic) for topic in topics])
-    return [topic.name for topic, answer in answers.items() if answer.result()["flush.messages"].value != "1"]
+def unsafe_topics(admin, sources_are_synced):
+    """Yields where brokers are not told to keep what they acknowledge."""
+    due = {"retention.ms": "-1", "retention.bytes": "-1"} | ({"flush.messages": "1"} if sources_are_synced else {})
+    for topic, answer in admin.describe_configs([ConfigResource("topic", topic) for topic in TOPICS]).items():
+        for name, value in due.items():
+            if (found := answer.result()[name].value) != value:
+                yield f"{topic.name} has {name}={found}, not {value}"
 
 
 OPERATIONS = {

@@ -5,14 +5,11 @@ import re
 import time
 from pathlib import Path
 
-from confluent_kafka import TopicPartition
-from confluent_kafka.admin import OffsetSpec
-
 from clients import request
 from faults import alive, one_of_each_shard, wait_until
+from log_faults import lanes_held
 
 PATIENCE_S = 120
-ORDER_LOG = "tallyway.order-log"
 DELTA_ROWS = re.compile(r"\d+_\d+_\d+-\d+\.\w+\.rows")
 # Table 4 is `entries`. It changes on every shard, and is seldom due a base, as it only grows.
 ENTRIES_BASE = re.compile(r"(\d+)_base_(\d+-\d+)_4_\w+\.json")
@@ -28,9 +25,9 @@ def newest_checkpoint(cluster):
 
 
 def lane_offsets(cluster, which):
-    lanes = cluster.admin.list_topics(ORDER_LOG, timeout=30).topics[ORDER_LOG].partitions
-    answers = cluster.admin.list_offsets({TopicPartition(ORDER_LOG, lane): which for lane in lanes})
-    return {place.partition: answer.result().offset for place, answer in answers.items()}
+    """The "first" or "last" offset that each log server holds of each lane."""
+    held = [(server["name"], lane) for server in cluster.every("log") for lane in lanes_held(server["http"])]
+    return {(name, lane["lane"]): lane[which] for name, lane in held}
 
 
 def expect_garbage_collection(cluster, _clients):
@@ -42,10 +39,10 @@ def expect_garbage_collection(cluster, _clients):
     def left():
         time.sleep(0.3)
         manifests.update(objects(cluster, "manifests/*.json") - old)
-        starts = lane_offsets(cluster, OffsetSpec.earliest())
-        return sorted(old & passing()) + [f"lane {lane}" for lane, end in ends.items() if starts[lane] < end]
+        starts = lane_offsets(cluster, "first")
+        return sorted(old & passing()) + [f"lane {lane}" for lane, end in ends.items() if starts.get(lane, 0) < end]
 
-    old, ends, manifests, start = passing(), lane_offsets(cluster, OffsetSpec.latest()), set(), time.monotonic()
+    old, ends, manifests, start = passing(), lane_offsets(cluster, "last"), set(), time.monotonic()
     if not wait_until(lambda: not left(), PATIENCE_S):
         raise RuntimeError(f"after {PATIENCE_S} s and {len(manifests)} checkpoints, these are still kept: {left()[:20]}")
     print(f"    {len(old)} objects and the log went in {time.monotonic() - start:.0f} s, {len(manifests)} checkpoints")

@@ -12,8 +12,9 @@ use crate::{BrokerId, Client, Result};
 /// After this long beyond a request's own wait, ask the cluster whether its broker is alive.
 const OVERDUE: Duration = Duration::from_millis(100);
 
-/// A broker that the cluster still trusts gets this much longer. It covers a broken path to a
-/// healthy broker, and is long so that a loaded broker is not sent the same work twice.
+/// A broker that the cluster has not fenced gets this much longer to answer. The limit catches a
+/// broken network path to a healthy broker, and is long so that a loaded broker is not sent the
+/// same work twice.
 const GIVE_UP: Duration = Duration::from_secs(10);
 
 /// One TCP connection to one broker, from [`Client::connect`]. Clones share it.

@@ -42,7 +42,8 @@ impl Error {
     pub fn is_retriable(&self) -> bool {
         match self {
             Error::Unreachable { .. } => true,
-            // A new topic's brokers come from the metadata, so they were only fenced meanwhile.
+            // We choose a new topic's brokers from the metadata, so this means that one of them has
+            // been fenced since. A retry chooses again.
             Error::Refused { code: ErrorCode::InvalidReplicaAssignment, .. } => true,
             Error::Refused { code, .. } => code.is_retriable(),
             Error::Invalid(_) | Error::Damaged(_) | Error::Unsupported(_) => false,

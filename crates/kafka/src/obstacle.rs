@@ -9,7 +9,8 @@ use crate::{
     OffsetOf, Position, Result, Scratch, TopicPartition,
 };
 
-/// The same as a consumer's by default, so that what it gets past is not found to be in the way.
+/// The consumer's default limits, so that a batch that a consumer can read is never reported as an
+/// obstacle.
 const LIMITS: FetchLimits =
     FetchLimits { wait: Duration::ZERO, partition_bytes: 1 << 20, total_bytes: 1 << 20 };
 

@@ -1,4 +1,5 @@
-//! The allocator, and a thread that keeps the threads which events wait for off fresh memory.
+//! The allocator, and a thread that pre-faults memory so that latency-critical threads seldom take
+//! a page fault.
 //!
 //! The first write to a page makes the system find and zero it. For a huge page on a virtual machine
 //! that takes up to 4 ms, and a pause of any node's is a pause of the whole epoch. So freed memory
@@ -19,7 +20,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 static GAUGE: OnceLock<MemoryGauge> = OnceLock::new();
 
-/// When this runs out the allocator gives back all free memory, also what was freed a moment ago.
+/// The allocator's purge delay. When it expires, all free memory is returned, even what was freed a
+/// moment ago, so it is set very long.
 const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 20 * 24 * 3_600_000;
 const LEAST_PURGE_KIB: std::ffi::c_long = 64;
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);

@@ -42,7 +42,8 @@ pub fn run(command: impl Future<Output = anyhow::Result<()>>) -> ! {
         }
     };
     let _ = io::stdout().flush();
-    // A usual exit has C libraries free their globals, under threads that may still be using them.
+    // Skip the exit handlers. They would free C libraries' globals, which other threads may still
+    // be using.
     signal_hook::low_level::exit(code)
 }
 

@@ -28,8 +28,8 @@ const NODE_PATIENCE: Duration = Duration::from_secs(2);
 /// *round*, in which a checkpoint is taken and every node loads it. Each round has only the events
 /// of the one before to deal with, so they shrink, and are repeated until one is this short.
 const SHORT_ROUND: Duration = Duration::from_millis(500);
-/// On a slow checkpoint store none is. From the first of these on, any that is about the shortest
-/// will do.
+/// How many rounds to run if none is that short, as with a slow checkpoint store. From the lower
+/// bound on, a round that is about as short as any before it is enough.
 const ROUNDS: std::ops::RangeInclusive<usize> = 4..=12;
 
 /// Gives the ledger the shards, replicas and nodes that `config` lists, and returns once they
@@ -90,8 +90,8 @@ pub async fn activate_version(
         let prepared =
             kafka::prepare_version(brokers, next, running, &reconfiguration.checkpoint_store)
                 .await?;
-        // A reconfiguration that is being resumed has its starts already, and producers may have
-        // begun.
+        // A resumed reconfiguration keeps the start positions of its proposal, since producers may
+        // have begun to write since.
         if let Some(resumed) =
             reconfiguration.checkpoint_store.proposal_after(running.configuration.number).await?
         {
@@ -177,8 +177,8 @@ impl<'a> Reconfiguration<'a> {
         })
     }
 
-    /// It is not true that all is as asked for while a reconfiguration to something else is under
-    /// way.
+    /// Reports that nothing needs changing, or fails if a reconfiguration to something else is in
+    /// progress.
     async fn find_nothing_to_do(&self) -> Result<bool> {
         match self.checkpoint_store.proposal_after(self.running.configuration.number).await? {
             Some(other) => Err(in_the_way(&other)),

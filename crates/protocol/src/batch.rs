@@ -16,7 +16,7 @@ use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
 const VERSION: u8 = 1;
-/// Shares a byte with the boundary.
+/// The bit for [`Header::is_limited`], in the byte that also holds the boundary.
 const LIMITED: u8 = 0x80;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
@@ -33,7 +33,8 @@ pub struct Header {
     pub lane: LaneId,
     /// The epoch that it is for.
     pub epoch: Epoch,
-    /// The digest of the batch before it. This covers more than naming where that one ended.
+    /// The digest of the batch before it. Batches are hash-chained, so this pins that batch's whole
+    /// content, and not only its position.
     pub follows: u64,
     /// The replica that appended it.
     pub leading_replica: u8,

@@ -74,7 +74,8 @@ impl Mark {
 pub struct Marks {
     /// The newest mark, which a power cut on the brokers may void.
     pub newest: Mark,
-    /// An older one to fall back on. Once a mark has outlived that risk, it is such a mark.
+    /// An older mark to fall back on: one that has stood for so long that a power cut can no longer
+    /// void it.
     pub settled: Mark,
 }
 

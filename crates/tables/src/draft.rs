@@ -18,7 +18,7 @@ use super::snapshot::{SNAPSHOT_FILE, files_of_export};
 const WORK_FOLDER: &str = ".ledgerline-draft";
 const LOCK_FILE: &str = "lock";
 const NEW_FOLDER: &str = "new";
-/// Lists the files that go without a successor.
+/// The commit record. It lists the old files to delete, for which the draft has no replacement.
 const COMMIT_FILE: &str = "commit.json";
 
 /// The next tables of a folder. Unless it is committed, the folder keeps the ones that it has.
@@ -133,7 +133,8 @@ impl Draft {
         let names = fs::read_dir(self.dir())?.map(|entry| Ok(entry?.file_name()));
         let names = names.collect::<io::Result<Vec<_>>>()?;
         let rename = |name| fs::rename(self.dir().join(name), self.folder.join(name));
-        // Freeing a large file takes long, so that waits until the folder is whole again.
+        // Keep the replaced files open. Freeing a large file is slow, and this puts it off until
+        // the folder is complete again.
         let _replaced: Vec<_> = names.iter().map(|it| File::open(self.folder.join(it))).collect();
         if !names.is_empty() {
             // Other programs take a folder with this file for a whole export.

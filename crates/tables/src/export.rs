@@ -179,7 +179,8 @@ impl Source<'_> {
             Format::Csv => self.write_csv(file)?,
             Format::Parquet => self.write_parquet(file)?,
         };
-        // Only a descriptor that was open during a failed write is sure to be told of it.
+        // Sync through the descriptor that did the writing. One that is opened later may not be
+        // told of a failed write.
         Ok(file.sync_all()?)
     }
 

@@ -243,7 +243,8 @@ impl TableFile<'_> {
         Ok(staged.record(&slots, writer)?)
     }
 
-    /// Describes a repeated key. Reading the file again spares every row from carrying its line.
+    /// Describes a duplicate key. It reads the file again to find the lines, so that rows need not
+    /// carry their line numbers.
     fn locate_repeat(&self, key: &[u8]) -> Result<anyhow::Error> {
         let found = self.scan(&ProgressBar::hidden(), |numbers: &mut Vec<u64>, row| {
             if row.key == key && numbers.len() < 2 {

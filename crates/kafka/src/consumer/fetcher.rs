@@ -23,8 +23,9 @@ const IDLE_WAIT: Duration = Duration::from_millis(100);
 /// The same, while a partition sits out and may want to come back at any moment, or has yet to be
 /// seen at its end, which whoever follows it may be waiting to learn.
 const SHORT_WAIT: Duration = Duration::from_millis(10);
-/// A backlog is fetched in pieces that begin this small, and double while it lasts. Whoever wakes
-/// from a pause may soon find that it needs none of it, and large answers delay a broker's others.
+/// The size of a backlog's first fetch, which doubles for as long as the backlog lasts. A reader
+/// that wakes from a pause may soon find that it needs none of the backlog, and a large response
+/// delays the broker's other responses.
 const FIRST_FETCH_BYTES: usize = 512 << 10;
 const RETRY_AFTER_ELECTION: Duration = Duration::from_millis(30);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(250);

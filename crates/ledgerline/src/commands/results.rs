@@ -37,7 +37,8 @@ impl Results {
         let statuses: Vec<&Status> = overview.nodes.iter().flat_map(|it| &it.status).collect();
         ensure!(!statuses.is_empty(), "no node answers; start the ledger, and try again");
         let holds = statuses.iter().flat_map(|status| &status.held_results);
-        // The replica with the best proof allows the fewest mistakes.
+        // Of the replicas that hold the partition, trust the one whose proof reaches furthest, as
+        // it leaves the least room for a wrong count.
         let best = (holds.filter(|held| held.name == name))
             .max_by_key(|HeldResults { hold, .. }| (hold.least, hold.most));
         let &HeldResults { partition, hold: Hold { resume, least, most, .. }, .. } = best

@@ -66,7 +66,8 @@ impl SkipInput {
         Ok(())
     }
 
-    /// Deleted offsets may have been read long ago, so the broker alone cannot confirm the start.
+    /// Checks with the nodes that the ledger is waiting at exactly these offsets. The broker cannot
+    /// confirm that, since deleted offsets may have been read before they were deleted.
     async fn ensure_held(&self, config: &Config) -> Result<()> {
         let overview = Surveyor::new(config)?.survey(&config.nodes).await;
         let statuses = overview.nodes.iter().filter_map(|node| node.status.as_ref());

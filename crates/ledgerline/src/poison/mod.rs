@@ -69,7 +69,8 @@ pub(crate) async fn reject(
     let wanted = *judged.as_ref().unwrap_or(&Finding::Withdrawn);
     let found = checkpoint_store.close_case(case, wanted).await;
     let found = found.context("the nodes hold the event back until this command is repeated")?;
-    // Asking prompts them to look. One that misses it finds the verdict by itself.
+    // Asking the nodes prompts them to read the verdict. A node that misses the request finds it at
+    // its next poll.
     let _ = witnesses.hear().await;
     match (found, judged) {
         (Finding::Poison, _) => {
@@ -100,13 +101,15 @@ async fn find(
     let suspects =
         heard.iter().flat_map(|heard| &heard.testimonies).flat_map(|(_, it)| &it.suspects);
     let suspects = suspects.copied().chain(calls_with(None).map(|call| (call, false)));
-    // A call that is held is one that a replay comes to. Another may be of a batch that lost.
+    // Prefer a call that is held, since a replay really reaches it. Any other suspect may come from
+    // a speculative batch that never entered the order log.
     let named = suspects.filter(|(call, _)| is_named(call) && !is_rejected(*call));
     let call = named.max_by_key(|(_, is_held)| *is_held).map(|(call, _)| call);
     if call.is_none() && calls_with(Some(Finding::Poison)).any(|call| is_named(&call)) {
         return Ok(None);
     }
-    // A case that cannot succeed would only make the other nodes replay.
+    // Check the builds before opening a case, since a case that cannot succeed would make the nodes
+    // replay for nothing.
     heard?.check_builds().await?;
     let call = call.with_context(|| {
         format!("no node has found the application hung or crashed on event {event}; see `status`")
@@ -137,7 +140,8 @@ async fn judge(
     Ok(if checkpoint_store.has_finished(call).await? { Finding::Healthy } else { Finding::Poison })
 }
 
-/// Waits until every node holds the call, and has made again without it all that is out.
+/// Waits until every node holds the call back, and has recomputed without it everything that has
+/// already left the ledger.
 async fn fence(
     checkpoint_store: &CheckpointStore,
     witnesses: &Witnesses<'_>,

@@ -1,4 +1,4 @@
-//! Asking every node what it has done, and holding that against Kafka and the checkpoint store.
+//! Asking every node how far it has got, and checking that against Kafka and the checkpoint store.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,8 +45,8 @@ impl<'a> Witnesses<'a> {
         Ok(Witnesses { application, config, checkpoint_store, gone, client })
     }
 
-    /// The nodes of a later configuration start after this has read the configuration, and so find
-    /// any case before it.
+    /// Asks every node of the newest configuration. Nodes of an even later one need not be asked:
+    /// they start after this call has begun, and so find any case that was opened before it.
     pub async fn hear(&self) -> Result<Heard<'_>> {
         let identity = self.checkpoint_store.current_identity().await?;
         for name in self.gone {

@@ -100,7 +100,8 @@ pub(super) async fn deliver(shared: Arc<Shared>, lane: Lane, queue: Arc<Queue>) 
                 if now != leader {
                     return now;
                 }
-                // Any of them may be the next leader, and should then not have to be dialled.
+                // Connect to all of the lane's servers now, so that a failover does not wait for a
+                // new connection.
                 holders.iter().for_each(|name| drop(link_to(name)));
                 _ = directory.changed().await;
             }
@@ -140,7 +141,8 @@ async fn offer(link: &Link, lane: Lane, queue: &Queue, pause: &mut Duration) -> 
             () = queue.pushed.notified() => {}
             Some(answer) = sent.next() => {
                 if let Err(failure) = answer {
-                    // The rest must be answered first, or each new offer would add to them.
+                    // Wait for the outstanding appends to be answered. Otherwise every retry would
+                    // add to the number in flight.
                     while sent.next().await.is_some() {}
                     return failure;
                 }

@@ -46,7 +46,8 @@ impl Directory {
         in_groups.flat_map(|(_, view)| view.servers.clone()).collect()
     }
 
-    /// Servers that are set up wrongly. Those that are down matter only if all are.
+    /// Describes servers that are misconfigured. Servers that are merely down are reported only if
+    /// all are.
     pub fn problems(&self) -> Vec<String> {
         let is_cut_off = self.views().next().is_none();
         let failures = self.servers.values().filter_map(|last| last.as_ref()?.as_ref().err());

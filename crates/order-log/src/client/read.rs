@@ -23,9 +23,11 @@ use crate::{Lane, ReadError};
 /// A little longer than the longest usual gap between a lane's batches.
 const SILENCE: Duration = Duration::from_millis(40);
 const WINS_TO_DROP_SPARES: u32 = 16;
-/// A server that is slow but steady leaves no silence, so a spare is also tried this often.
+/// A second server is also tried at this interval, because one that is slow but steady never
+/// triggers the silence timeout.
 const COMPARE_EVERY: Duration = Duration::from_secs(5);
-/// A server sends something every second.
+/// A subscription that is silent for this long is dead, since a server sends something every
+/// second.
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 /// What may wait for the caller, beside what is in the sockets.
 const BUFFER_BYTES: usize = 4 << 20;

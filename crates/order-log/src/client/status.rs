@@ -39,7 +39,8 @@ impl Client {
 
     async fn report(&self, name: &str) -> ServerReport {
         let peers = &self.shared.peers;
-        // A timeout closes the connection, which on the usual one would fail other requests.
+        // Use a separate connection. A timeout closes it, which on the main connection would fail
+        // other requests.
         let link = peers.link(name, Channel::Status);
         let status =
             link.call(Request::Status, STATUS_TIMEOUT).await.and_then(|answer| match answer {

@@ -25,11 +25,11 @@ use crate::{Lane, Member};
 
 pub(super) type Raft = openraft::Raft<Types, Machine>;
 
-/// How long openraft's leader takes appends without an answer from a majority. Nothing relies on
-/// it for safety, or to notice a crash.
+/// How long openraft's leader accepts appends without hearing from a majority. Neither safety nor
+/// failure detection relies on it.
 pub(super) const LEASE: Duration = Duration::from_secs(1);
-/// A leader whose heartbeats work and whose Raft does not gives up its claim after this long.
-/// Overload must not be mistaken for that.
+/// If heartbeats work but Raft makes no progress for this long, the leader stops claiming the lane.
+/// The time is long, so that overload is not mistaken for that.
 pub(super) const WEDGED_AFTER: Duration = Duration::from_secs(10);
 
 pub(super) struct LaneCopy {
@@ -124,7 +124,7 @@ impl LaneCopy {
             if !self.is_awake.swap(true, SeqCst) {
                 prepare();
             }
-            // openraft takes all that it finds in the store for durable.
+            // openraft assumes that everything in the store is durable, so sync it first.
             self.store.synced().await?;
             self.machine.committed.send_replace(self.store.snapshot());
             let (lane, store) = (self.lane, self.store.clone());

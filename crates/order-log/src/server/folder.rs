@@ -15,11 +15,13 @@ use crate::{Error, Lane};
 const FORMAT: u32 = 1;
 const OWNER: &str = "owner";
 const LOCK: &str = "lock";
-/// Deleted when something else has filled the disk, because even trimming needs to write.
+/// A file that reserves disk space. It is deleted when something else has filled the disk, because
+/// even trimming needs to write.
 const BALLAST: &str = "ballast";
 const BALLAST_BYTES: u64 = 4 << 20;
 
-/// Followers go on for longer than leaders, so that what a leader has taken can be committed.
+/// How full the disk is. A leader stops accepting records sooner than a follower does, so that the
+/// records that it has accepted can still be committed.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Room {
     None,

@@ -33,7 +33,8 @@ impl Follower {
                 self.campaign = None;
                 let heard = shared.heartbeats.heard(&name, copy.lane);
                 let leading = heard.beat.filter(|beat| beat.leads.is_some());
-                // Trimming goes with the heartbeats, so it reaches a disk that takes no entries.
+                // The trim point travels with the heartbeats, so it also reaches a follower whose
+                // disk is too full to take entries.
                 if let Some(beat) = leading {
                     copy.trim(beat.first).await;
                 }
@@ -110,8 +111,9 @@ pub(super) fn supports_election(shared: &Shared, copy: &LaneCopy, candidate: Raf
     }
 }
 
-/// openraft neither votes nor campaigns during its leader's lease, which protects lease reads.
-/// We make none, so the lease can be ended at will. A handover to nobody does that.
+/// Ends the leader's lease on this copy, by handing leadership over to nobody. openraft neither
+/// votes nor campaigns during that lease, in order to protect lease reads. We make no lease reads,
+/// so ending it early is safe.
 pub(super) async fn end_lease(copy: &LaneCopy, raft: &Raft) {
     if let Some(vote) = copy.store.vote().0.filter(|vote| vote.leader_id.node_id != copy.id) {
         _ = raft.handle_transfer_leader(TransferLeaderRequest::new(vote, NOBODY, None)).await;

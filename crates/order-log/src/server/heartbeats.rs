@@ -152,7 +152,8 @@ impl Heartbeats {
         let mut watched = self.watched.lock();
         let Some(peer) = watched.get_mut(name) else { return false };
         let Ok(Response::Pulse(pulse)) = answer else {
-            // A closed connection needs no timeout to be believed.
+            // A closed connection shows at once that the peer is gone, so don't wait for the
+            // timeout.
             peer.silence = peer.silence.max(RECONNECT_AFTER);
             if let Err(Failure::Misconfigured(why)) = answer {
                 peer.misconfiguration = Some(why);

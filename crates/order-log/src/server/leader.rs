@@ -13,7 +13,8 @@ use crate::raft::{LeaderId, RaftId, Types, end_of, voters};
 
 /// A leader is slow if its disk and network take this much longer than four times a follower's.
 const SLOW_MARGIN_MS: u32 = 20;
-/// A handover stalls the lane for two round trips and an fsync, so its reason must last.
+/// A leader hands over only after being slow for this long, because a handover stalls the lane for
+/// two round trips and an fsync.
 const SLOW_FOR: Duration = Duration::from_millis(300);
 const FIRST_CHOICE_HEALTHY_FOR: Duration = Duration::from_secs(5);
 /// However slow all servers are, a lane changes hands no more often than this.

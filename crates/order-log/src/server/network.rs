@@ -22,7 +22,8 @@ use crate::wire::{Channel, Failure, Link, Peers, RaftMessage, Request, Response}
 /// What a follower may have unanswered. The rest waits in the leader's store.
 const WINDOW_BYTES: usize = 8 << 20;
 const WINDOW_REQUESTS: usize = 256;
-/// openraft does not trim entries that are on their way, so a paused follower must be given up on.
+/// A follower that does not answer within this time is given up on. openraft does not trim entries
+/// that are in flight, so a paused follower would otherwise block trimming.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 type Answer<T> = Result<T, RPCError<Types>>;

@@ -26,7 +26,7 @@ use crate::wire::{RaftMessage, Request, Response, frame};
 use crate::{Error, Lane};
 
 const MAX_CONNECTIONS: usize = 16_384;
-/// Of one connection. Further requests wait in its socket.
+/// The most requests in progress on one connection. Further ones wait in its socket.
 const MAX_REQUESTS: usize = 2048;
 /// A lane takes no more records while this much of it is uncommitted, or not yet on this disk.
 const BACKLOG_BYTES: usize = 32 << 20;

@@ -76,11 +76,11 @@ impl<T: DeserializeOwned> Decode for Stored<T> {
 pub(super) fn open_wal(dir: &Path, segment_bytes: usize) -> io::Result<Wal> {
     fs::create_dir_all(dir.join(WAL))?;
     let mut config = raft_log::Config::new(dir.join(WAL).display());
-    // Starting a segment costs extra fsyncs. If the copies do so at different entries, the
-    // majority hides it.
+    // Starting a segment costs extra fsyncs. Segment sizes are random, so that the copies pay that
+    // cost at different entries and a majority is always quick.
     config.wal.chunk_max_size = Some(rand::random_range(segment_bytes / 2..=segment_bytes));
     config.wal.read_buffer_size = Some(1 << 20);
-    // Our writer batches, and our store caches.
+    // Turn off raft-log's own batching and caching, since our writer and our store do both.
     config.wal.flush_batch_wait = Some(Duration::ZERO);
     config.log_cache_capacity = Some(0);
     RaftLog::open(Arc::new(config))

@@ -34,7 +34,7 @@ pub(crate) async fn read<T: DeserializeOwned>(
         return Err(invalid(format!("a message of {length} bytes is too large")));
     }
     let checksum = reader.read_u64_le().await?;
-    // Memory is taken as the bytes arrive, and not on the word of the header.
+    // Don't trust the header's length for the allocation: the buffer grows as the bytes arrive.
     let mut body = Vec::with_capacity(length.min(2 * BATCH_BYTES));
     let mut rest = reader.take(length as u64);
     while body.len() < length {

@@ -145,8 +145,8 @@ impl Cluster {
         self.await_order_log()
     }
 
-    /// Nodes are ready with a majority of each lane. This waits for the other log servers too, so
-    /// that the cluster is ready for its next fault.
+    /// Waits until every log server counts in its lanes. Nodes are ready once each lane has a
+    /// majority, but the cluster survives a further fault only with all of them.
     fn await_order_log(&self) -> Result<()> {
         let config = Config::load(&self.config_file())?;
         let (surveyor, deadline) = (Surveyor::new(&config)?, Instant::now() + START_PATIENCE);

@@ -26,7 +26,8 @@ pub struct Node {
     pub secured: Option<TestFiles>,
     /// The route that tells whether it serves.
     pub probe: &'static str,
-    /// Left alone, each node would start one for every core of the machine.
+    /// The size of its tokio runtime. By default each node would start a thread for every core of
+    /// the machine.
     pub io_threads: usize,
 }
 

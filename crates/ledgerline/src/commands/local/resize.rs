@@ -102,7 +102,8 @@ fn is_approved(new: &Cluster, application: &Application) -> Result<bool> {
     })
 }
 
-/// A standby is not ready until the switch, which it is started for.
+/// Starts nodes without waiting for them to be ready. A standby node becomes ready only at the
+/// switch, which comes after this.
 fn start_without_waiting(nodes: &[Node]) -> Result<()> {
     let nodes: Vec<_> =
         nodes.iter().map(|node| Node { probe: "/healthz", ..node.clone() }).collect();

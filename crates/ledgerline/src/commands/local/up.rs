@@ -156,7 +156,8 @@ pub fn down(dir: &Path) -> Result<()> {
     let (dir, _lock) = lock(dir)?;
     let cluster = Cluster::open(&dir)?.ok_or_else(|| no_cluster_in(&dir))?;
     cluster.stop(STOP_PATIENCE);
-    // The old ids may soon be other processes'. A full disk is no reason for this command to fail.
+    // Clear the pids in `cluster.json`, which the system may soon give to other processes. A
+    // failure, as on a full disk, does not fail the command.
     if let Err(error) = cluster.write_listing() {
         eprintln!("The listed process ids are out of date: {error:#}");
     }

@@ -32,7 +32,8 @@ pub fn run(dir: &Path) -> Result<()> {
         let mut folders = vec![Folder::Objects(servers.s3.data_dir())];
         folders.extend(servers.brokers.iter().map(|broker| Folder::Broker(broker.data_dir())));
         folders.extend(nodes.into_iter().map(|node| Folder::Node(node.dir)));
-        // A disk of its own delays nobody else, and must stay free to be unmounted.
+        // Skip folders on other disks: they delay no other process, and keeping their files open
+        // would prevent unmounting.
         folders.retain(|folder| device(folder.path()) == device(dir));
         write_back.round(&folders);
     }

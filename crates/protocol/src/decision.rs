@@ -56,6 +56,13 @@ impl Decision {
             }
         }
     }
+
+    /// Whether the order log can hold it. One that could not be read back would stop every replay.
+    pub fn is_sound(&self) -> bool {
+        let mut bytes = Vec::new();
+        Proposal { ticket: Ticket::FIRST, decision: self.clone() }.write(&mut bytes);
+        Proposal::read(&mut Reader(&bytes)).is_ok()
+    }
 }
 
 impl Proposal {

@@ -201,6 +201,7 @@ impl Replica {
     fn queue_proposal(&mut self, proposal: Proposal) {
         let (layout, partition) = (self.shard.context.layout(), proposal.decision.partition());
         if layout.knows(partition)
+            && proposal.decision.is_sound()
             && let Some(lane) = find(&mut self.lanes, layout.lane_of(partition))
         {
             lane.sequencer.handle_proposal(proposal);

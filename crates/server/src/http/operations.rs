@@ -11,6 +11,7 @@ use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Decision;
 use ledgerline_runtime::poison::{self, Testimony};
 use ledgerline_runtime::status::{Overview, Status, Surveyor};
+use ledgerline_support::HeldResults;
 use serde::Serialize;
 use tokio::sync::{Mutex, OnceCell};
 use utoipa::ToSchema;
@@ -89,7 +90,8 @@ pub(super) async fn ask_for_bases(State(api): Shared) -> Result<&'static str, Er
 /// Record an operator's decision about a held partition
 ///
 /// The commands that release a partition call this, after checking that the decision fits. Use
-/// those, and not this route. Repeating a decision changes nothing.
+/// those, and not this route. Repeating a decision changes nothing. A release of results is taken
+/// only by a node that holds the partition.
 #[utoipa::path(
     post,
     path = "/v1/decisions",
@@ -105,6 +107,21 @@ pub(super) async fn decide(
 ) -> Result<&'static str, Error> {
     let _room = api.admission.enter()?;
     let Json(decision) = decision.map_err(|error| Kind::BadRequest.because(error.body_text()))?;
+    if !decision.is_sound() {
+        return Err(Kind::BadRequest.because("a number in the decision is out of range"));
+    }
+    // A release stays in every checkpoint, and a wrong count loses results or repeats them.
+    if let Decision::ReleaseResults { partition, mark } = &decision {
+        let fits = |held: &HeldResults| {
+            held.partition == *partition && (held.hold.least..=held.hold.most).contains(&mark.count)
+        };
+        if !api.gateway.status().await.held_results.iter().any(fits) {
+            return Err(Kind::BadRequest.because(
+                "this node does not hold that partition, or knows that it cannot have that count; \
+                 use `results release`",
+            ));
+        }
+    }
     api.gateway.decide(decision).await?;
     Ok("it is recorded\n")
 }

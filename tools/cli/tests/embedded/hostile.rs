@@ -6,6 +6,7 @@ use std::net::{Shutdown, TcpStream};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
 
 use crate::support::{PATIENCE, Site, TRANSFER, TRANSFERS, transfer};
 
@@ -109,4 +110,33 @@ fn a_garbled_path_or_body_gets_an_answer_and_no_bytes_harm_the_ledger() {
     }
     client.post(TRANSFER, transfer("last", 1, 2, 10));
     client.get("/readyz");
+}
+
+/// A decision goes into the order log and every later checkpoint, so a bad one would stay for ever.
+#[test]
+fn no_decision_stops_the_ledger_or_releases_a_partition_that_is_not_held() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let decide = |decision: Value| {
+        let headers = [("content-type", "application/json")];
+        server.client.post_with("/v1/decisions", &headers, &decision.to_string()).0.as_u16()
+    };
+    for index in [0, 1 << 31, u32::MAX] {
+        let partition = json!({"stream": 0, "index": index});
+        for (count, offset) in [(u64::MAX, 0), (0, 1 << 63), (7, 7_u64)] {
+            let place = json!({"offset": offset, "leader_epoch": i32::MIN});
+            let mark = json!({"count": count, "place": place, "next": {"epoch": -1, "number": -1}});
+            assert_eq!(
+                decide(json!({"release_results": {"partition": partition, "mark": mark}})),
+                400
+            );
+        }
+        let offsets = json!({"start": i64::MAX, "end": i64::MIN});
+        let skip = json!({"partition": partition, "offsets": offsets, "leader_epoch": i32::MIN});
+        assert_eq!(decide(json!({"skip_input": skip})), 200);
+    }
+    drop(server);
+    let client = &site.serve().client;
+    client.post(TRANSFER, transfer("a", 1, 2, 10));
+    client.post("/v1/checkpoints", "");
 }

@@ -19,7 +19,7 @@ mod window;
 mod wire;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{SLOTS, StreamId};
+use ledgerline_api::erased::{MAX_EVENT_BYTES, SLOTS, StreamId};
 
 pub use self::window::KeyWindow;
 pub use self::window::Retention;
@@ -76,7 +76,9 @@ pub struct Post {
 impl Post {
     /// Copies the events, of which there must be as many as `request` says.
     pub fn new<'a>(request: Request, events: impl Iterator<Item = &'a [u8]> + Clone) -> Post {
-        let bytes = events.clone().map(|event| event.len() + 7).sum();
+        // Only the length of an oversized event is kept, and only that is charged to a lane's queue.
+        let sizes = events.clone().map(<[u8]>::len).filter(|&bytes| bytes <= MAX_EVENT_BYTES);
+        let bytes = sizes.map(|bytes| bytes + 7).sum();
         let mut builder = ChunkBuilder::with_capacity(bytes);
         (0..).zip(events).for_each(|(line, event)| builder.push(line, Some(event)));
         let (count, records) = builder.into_records();

@@ -129,9 +129,8 @@ impl Gateway {
                 LineResults::Text(text) => lines.extend_from_slice(&text),
                 LineResults::Stored { partition, first } => {
                     let numbers = first..first + u64::from(count);
-                    self.stored
-                        .write_lines(checkpoint_store, partition, numbers, &mut lines)
-                        .await?;
+                    let out = (&mut lines, allowance);
+                    self.stored.write_lines(checkpoint_store, partition, numbers, out).await?;
                 }
             }
             if !allowance.covers(lines.len()) {

@@ -11,7 +11,8 @@ use ledgerline_engine::{Partition, Results};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::Failure;
+use super::posts::NO_ROOM_FOR_RESULTS;
+use super::{Allowance, Failure};
 
 /// How many segments of results are cached, each of a few MiB at most. Retries come in bursts, as
 /// after a crash, and their results are adjacent.
@@ -31,18 +32,22 @@ impl StoredAnswers {
     }
 
     /// Appends the results with these numbers. It waits out an outage of the checkpoint store.
+    /// Their size is unknown beforehand, so `allowance` is asked after every few MiB.
     pub async fn write_lines(
         &self,
         checkpoint_store: &CheckpointStore,
         partition: Partition,
         mut numbers: Range<u64>,
-        out: &mut Vec<u8>,
+        (out, allowance): (&mut Vec<u8>, &Allowance),
     ) -> Result<(), Failure> {
         while !numbers.is_empty() {
             let segment = self.segment_with(checkpoint_store, partition, numbers.start).await?;
             let first = segment.partition_point(|results| results.end() <= numbers.start);
             segment[first].write_lines(numbers.clone(), out);
             numbers.start = segment[first].end();
+            if !allowance.covers(out.len()) {
+                return Err(Failure::OutcomeUnknown(NO_ROOM_FOR_RESULTS.into()));
+            }
         }
         Ok(())
     }
@@ -83,5 +88,36 @@ impl StoredAnswers {
                 _ => tokio::time::sleep(RETRY_AFTER).await,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_api::erased::StreamId;
+    use ledgerline_config::CheckpointsConfig;
+    use ledgerline_engine::{Epoch, LaneId};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_late_copy_of_a_request_with_huge_results_takes_only_its_share_of_memory() {
+        const RESULT_BYTES: usize = 1 << 16;
+        const SHARE_BYTES: usize = 10 * RESULT_BYTES;
+        let folder = tempfile::tempdir().unwrap();
+        let url = folder.path().to_str().unwrap().into();
+        let checkpoint_store =
+            CheckpointStore::open(&CheckpointsConfig { url, ..CheckpointsConfig::default() })
+                .unwrap();
+        let (partition, text) = (Partition::posted(StreamId(0), LaneId(0)), [b'x'; RESULT_BYTES]);
+        let result = |number| Results::new(partition, Epoch(1), number, [(None, &text[..])]);
+        let stored = StoredAnswers::new();
+        stored.segments.lock().push_front((0..100).map(result).collect());
+
+        let allowance = Allowance::new(0, &Arc::new(Semaphore::new(SHARE_BYTES)));
+        let mut lines = Vec::new();
+        let written =
+            stored.write_lines(&checkpoint_store, partition, 0..100, (&mut lines, &allowance));
+        assert!(matches!(written.await, Err(Failure::OutcomeUnknown(_))));
+        assert!(lines.len() <= SHARE_BYTES + RESULT_BYTES, "{} bytes", lines.len());
     }
 }

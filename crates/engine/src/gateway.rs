@@ -96,7 +96,7 @@ impl Gateway {
                 pending.inquire_at = context.now + pending.wait;
                 count == left
             }
-            PostOutcome::KeyReused | PostOutcome::Expired => true,
+            PostOutcome::KeyReused | PostOutcome::Expired | PostOutcome::Stale => true,
             PostOutcome::Busy => {
                 let until = context.now + context.settings().inquire_after * BUSY_FOR;
                 self.busy_until.insert(pending.lane, until);

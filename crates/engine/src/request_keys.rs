@@ -99,7 +99,7 @@ impl KeyTable {
         logged: Epoch,
     ) -> Result<Known<'_>, Option<PostOutcome>> {
         if window.is_too_late_for(request) {
-            return Err(Some(PostOutcome::Expired));
+            return Err(Some(PostOutcome::Stale));
         }
         let Some((entry, known)) = self.find(request.key, window) else {
             let is_safe = !window.may_have_forgotten(request);

@@ -37,6 +37,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "answers from checkpoints",
         "checkpoints",
         "copies expired",
+        "copies stale",
         "crashes",
         "payloads resent",
         "epochs without a plan",

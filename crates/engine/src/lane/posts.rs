@@ -238,7 +238,7 @@ impl Posts {
         while let Some(oldest) =
             self.queue.oldest().filter(|it| head.state.keys.is_too_late_for(it))
         {
-            self.dismiss(id_of(&oldest), Some(PostOutcome::Expired), context);
+            self.dismiss(id_of(&oldest), Some(PostOutcome::Stale), context);
         }
     }
 

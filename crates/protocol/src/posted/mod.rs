@@ -123,6 +123,9 @@ pub enum PostOutcome {
     KeyReused,
     /// The lane no longer knows whether the request has run, and does not run it now.
     Expired,
+    /// The copy names so old an epoch that the lane cannot tell its age, and does not run it now.
+    /// Its gateway may only have been behind, so another copy can still succeed.
+    Stale,
     /// The lane has more than it can take. A gateway passes this on only if it has sent the events
     /// to nobody, so that this copy has no effect.
     Busy,

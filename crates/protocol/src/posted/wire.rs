@@ -17,6 +17,7 @@ const KEY_REUSED: u8 = 2;
 const EXPIRED: u8 = 3;
 const BUSY: u8 = 4;
 const WANTED: u8 = 5;
+const STALE: u8 = 6;
 
 impl RequestKey {
     /// Appends its encoding to `out`.
@@ -151,6 +152,7 @@ impl PostReply {
             }
             PostOutcome::KeyReused => out.push(KEY_REUSED),
             PostOutcome::Expired => out.push(EXPIRED),
+            PostOutcome::Stale => out.push(STALE),
             PostOutcome::Busy => out.push(BUSY),
             PostOutcome::Wanted => out.push(WANTED),
         }
@@ -173,6 +175,7 @@ impl PostReply {
             }
             KEY_REUSED => PostOutcome::KeyReused,
             EXPIRED => PostOutcome::Expired,
+            STALE => PostOutcome::Stale,
             BUSY => PostOutcome::Busy,
             WANTED => PostOutcome::Wanted,
             _ => return Err(Malformed("a reply is of an unknown kind")),

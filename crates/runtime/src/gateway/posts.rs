@@ -15,6 +15,7 @@ use super::{Allowance, Failure};
 
 pub(super) const NO_ROOM_FOR_RESULTS: &str =
     "the results are too large to keep; send smaller batches";
+const FAR_BEHIND: &str = "this node was far behind the others when the request came";
 
 /// The results of a request's lines, in order, each piece with its count of lines.
 pub(super) type Pieces = Vec<(u16, LineResults)>;
@@ -124,6 +125,7 @@ impl Waiter {
             }
             PostOutcome::KeyReused => Failure::KeyReused,
             PostOutcome::Expired => Failure::Expired,
+            PostOutcome::Stale => Failure::OutcomeUnknown(FAR_BEHIND.into()),
             PostOutcome::Busy => Failure::Busy,
             PostOutcome::Wanted => return None,
         };

@@ -261,8 +261,13 @@ impl World<'_> {
             PostOutcome::Expired => {
                 self.coverage.note("copies expired");
                 posted.is_open = false;
-                let is_old = self.is_old(copy) || self.history.times.leaps > 0;
+                let is_old = self.has_left_window(copy) || self.history.times.leaps > 0;
                 check!(is_old, Progress, "a fresh copy of request {index} is said to have expired");
+            }
+            PostOutcome::Stale => {
+                self.coverage.note("copies stale");
+                let is_old = self.names_old_epoch(copy) || self.history.times.leaps > 0;
+                check!(is_old, Progress, "a copy of request {index} is wrongly said to be stale");
             }
             PostOutcome::Wanted => broken!(Conduct, "a gateway passed on a wish for events"),
         }
@@ -282,13 +287,16 @@ impl World<'_> {
         text
     }
 
-    /// Whether the key's window has passed, or the copy's epoch is older than the grace period.
-    fn is_old(&self, copy: &Copy) -> bool {
+    fn has_left_window(&self, copy: &Copy) -> bool {
+        let sent_at = self.posting.requests[copy.request].sent_at;
+        self.now >= sent_at + self.shortest(|settings| settings.key_window)
+    }
+
+    /// Whether the copy's epoch is older than the grace period.
+    fn names_old_epoch(&self, copy: &Copy) -> bool {
         let epoch = copy.post.request.after.minus(MOST_IN_FLIGHT);
         let since = self.posting.done_at.get(&epoch).copied().unwrap_or_default();
-        let sent_at = self.posting.requests[copy.request].sent_at;
         self.now >= since + self.shortest(|settings| settings.key_grace)
-            || self.now >= sent_at + self.shortest(|settings| settings.key_window)
     }
 
     fn shortest(&self, of: impl Fn(&ledgerline_engine::Settings) -> Duration) -> Duration {

@@ -60,6 +60,12 @@ kill -KILL $(field '*(p["pid"] for p in it["processes"] if p["role"] == "node")'
 sleep 1
 kill "$load" && load=''
 
+# A command that is refused leaves the folder as the old version needs it.
+before=$(cat "$dir"/cluster/{local.json,ledgerline.toml})
+{ ! timeout 60 "$new" local resize --dir "$dir/cluster" --shards 3 2>&1; } | grep 'which upgrades it'
+{ ! "$new" local up --dir "$dir/cluster" --shards 3 2>&1; } | grep 'another layout'
+[[ $before == "$(cat "$dir"/cluster/{local.json,ledgerline.toml})" ]]
+
 "$new" local up --dir "$dir/cluster" | grep 'The order log is on the log servers'
 "$new" order-log migrate "${config[@]}" | grep 'nothing to move'
 "$new" bench "${config[@]}" --wallets 2000 --rate 2000 --seconds 1 --warmup 0 >/dev/null 2>&1

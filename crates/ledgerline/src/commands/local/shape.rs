@@ -171,7 +171,8 @@ impl ShapeFlags {
         same("--shards", self.shards, shape.shards)?;
         same("--replicas", self.replicas, shape.replicas)?;
         same("--brokers", self.brokers, shape.brokers)?;
-        same("--log-servers", self.log_servers, shape.log_servers)?;
+        let log_servers = self.log_servers.filter(|_| shape.log_servers > 0);
+        same("--log-servers", log_servers, shape.log_servers)?;
         same("--lanes", self.lanes, shape.lanes)?;
         same("--port-base", self.port_base, shape.port_base)?;
         ensure!(

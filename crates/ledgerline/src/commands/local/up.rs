@@ -85,13 +85,14 @@ impl Up {
         tuning: Tuning,
         application: &Arc<Application>,
     ) -> Result<Cluster> {
-        if cluster.shape.log_servers == 0 {
-            cluster = upgrade::add_log_servers(cluster, self.shape.log_servers())?;
-        }
+        // An upgrade cannot be undone, so the flags are checked first.
         self.shape.check(&cluster.shape).with_context(|| {
             let dir = cluster.dir.display();
             format!("{dir} holds a cluster of another layout; leave those flags out, use `local resize`, or name another --dir")
         })?;
+        if cluster.shape.log_servers == 0 {
+            cluster = upgrade::add_log_servers(cluster, self.shape.log_servers())?;
+        }
         if self.from.is_some() || !self.tune.is_empty() {
             eprintln!("The cluster exists already, so --from and --tune have no effect.");
         }

@@ -148,6 +148,10 @@ fn a_log_server_is_wiped_and_another_replaced_under_load_and_every_result_is_rig
     config["log_servers"][0] = toml::from_str(&new).unwrap();
     fs::write(&file, toml::to_string(&config).unwrap()).unwrap();
     let mut newcomer = cluster.start_log_server("log-3");
+    config["log_servers"].as_array_mut().unwrap().truncate(1);
+    fs::write(cluster.path("new.toml"), toml::to_string(&config).unwrap()).unwrap();
+    let with_only_the_newcomer = cluster.run("order-log apply --config cluster/new.toml");
+    assert_says(with_only_the_newcomer.unwrap_err(), "the only copy");
     assert_says(cluster.succeeds(&format!("order-log apply {CONFIG}")), "3 of log-3, log-1, log-2");
     cluster.wipe("log-0");
     eventually("the new server counts", || cluster.all_lanes_count(&["log-1", "log-2", "log-3"]));

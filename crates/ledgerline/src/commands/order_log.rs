@@ -68,6 +68,12 @@ async fn apply(file: &Path) -> Result<()> {
         "the order log does not exist yet; start the log servers and the nodes, which create it"
     );
     let (members, replication) = (config.log_members(), config.log_replication());
+    ensure!(
+        replication > 1 || config.order_log.replication.is_some(),
+        "{} lists one log server, whose disk would then hold the only copy of the order log. List \
+         every server that is to stay, or for a trial set `replication = 1` under [order_log]",
+        file.display()
+    );
     client.set_servers(&members, replication, APPLY_PATIENCE).await?;
     let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
     println!("Each lane is held by {replication} of {}.", names.join(", "));

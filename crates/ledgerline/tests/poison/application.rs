@@ -79,6 +79,34 @@ impl Event for Bump {
     }
 }
 
+/// Version 2 no longer fails at `apply`, and has a stage of its own instead.
+#[derive(Deserialize)]
+struct LaterBump(Bump);
+
+impl Event for LaterBump {
+    type Output = Count;
+
+    fn declare(&self, keys: &mut Keys) {
+        self.0.declare(keys);
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<Count, Rejection> {
+        let LaterBump(Bump(fields)) = self;
+        let count = transaction.get_or_default(COUNTS, &fields.key).count + 1;
+        transaction.put(COUNTS, &fields.key, &Count { count });
+        fields.fail_at("version 2");
+        Ok(Count { count })
+    }
+}
+
+/// With this variable set, the executable holds both versions.
+pub const WITH_VERSION_2: &str = "FRAGILE_WITH_VERSION_2";
+
 pub fn build() -> Application {
-    Application::builder("fragile", 1).table(COUNTS).stream::<Bump>("bumps", 8).build().unwrap()
+    let version = |number| Application::builder("fragile", number).table(COUNTS);
+    let first = version(1).stream::<Bump>("bumps", 8).build().unwrap();
+    match std::env::var_os(WITH_VERSION_2) {
+        Some(_) => version(2).stream::<LaterBump>("bumps", 8).upgrades(first).build().unwrap(),
+        None => first,
+    }
 }

@@ -10,6 +10,7 @@ use ledgerline_local::{Ports, Reaper, sorted_rows};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
+use crate::application::WITH_VERSION_2;
 use crate::{
     HEALTHY, PATIENCE, TIME_LIMIT, alert_in, another_build, assert_holds,
     checkpoint_only_on_request, eventually, failing, waiting_for,
@@ -17,6 +18,7 @@ use crate::{
 
 struct Site {
     binary: PathBuf,
+    variables: Vec<(&'static str, &'static str)>,
     server: Option<Child>,
     ports: Ports,
     reaper: Reaper,
@@ -28,7 +30,7 @@ impl Site {
     fn new() -> Site {
         let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
         let (binary, folder) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
-        let mut site = Site { binary, server: None, ports, reaper, folder };
+        let mut site = Site { binary, variables: Vec::new(), server: None, ports, reaper, folder };
         site.restart();
         site.wait_until_ready();
         checkpoint_only_on_request(&site.path("ledger/ledgerline.toml"));
@@ -59,6 +61,7 @@ impl Site {
         self.kill();
         let mut serve = Command::new(&self.binary);
         serve.args(["serve", "--memory-mib", "256", "--dir"]).arg(self.path("ledger"));
+        serve.envs(self.variables.clone());
         serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
         self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
         // A file that was just copied is busy while another test's new child still has it open.
@@ -91,7 +94,7 @@ impl Site {
     fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(arguments).arg("--config").arg(self.path("ledger/ledgerline.toml"));
-        self.reaper.adopt(command.current_dir(self.folder.path()));
+        self.reaper.adopt(command.current_dir(self.folder.path()).envs(self.variables.clone()));
         command
     }
 
@@ -274,4 +277,29 @@ pub fn an_event_that_an_earlier_build_answered_is_not_rejected() {
     let risk = ["poison", "reject", &name, "--risk-earlier-build"];
     site.run(&[&risk[..], &TIME_LIMIT].concat()).unwrap();
     assert_eq!(site.bump(), 2);
+}
+
+pub fn an_event_is_judged_by_the_version_that_runs_it_also_during_an_activation() {
+    let mut site = Site::new();
+    site.variables.push((WITH_VERSION_2, "1"));
+    site.restart();
+    let fixed_in_version_2 = failing("apply", "loop");
+    site.post(&fixed_in_version_2);
+    let name = site.suspect();
+    let mut activate = site.command(&["version", "activate"]);
+    let mut activate = activate.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(activate.stderr.take().unwrap()).lines();
+    lines.find(|line| line.as_ref().unwrap().contains("taking checkpoint")).unwrap().unwrap();
+
+    assert_holds(&site.reject(&name).unwrap(), "did not return");
+    assert!(activate.wait().unwrap().success());
+    assert_holds(&site.post(&fixed_in_version_2).join().unwrap().unwrap(), r#""count":2"#);
+
+    site.post(&failing("version 2", "loop"));
+    assert_holds(&site.reject(&site.suspect()).unwrap(), "did not return");
+    site.kill();
+    fs::remove_dir_all(site.path("ledger/store")).unwrap();
+    site.restart();
+    assert_eq!(site.bump(), 3);
+    assert_holds(&site.reject(&name).unwrap(), "already");
 }

@@ -41,6 +41,7 @@ fn main() -> ExitCode {
         embedded::a_slow_event_that_was_answered_is_never_rejected,
         embedded::an_event_that_an_unfinished_checkpoint_depends_on_is_not_rejected,
         embedded::an_event_that_an_earlier_build_answered_is_not_rejected,
+        embedded::an_event_is_judged_by_the_version_that_runs_it_also_during_an_activation,
         cluster::poison_events_get_one_result_each_which_outlasts_wiped_disks_and_a_resize,
         cluster::a_paused_node_blocks_a_verdict_and_if_given_up_rejoins_without_diverging,
         cluster::a_posted_event_whose_result_reached_kafka_is_not_rejected,

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use ledgerline::Application;
 use ledgerline::snapshot::{self, CsvStream, Format};
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, Finding};
 use ledgerline_config::{Config, KafkaConfig};
 use ledgerline_trials::Stream;
-use ledgerline_trials::model::{Lines, Model};
+use ledgerline_trials::model::{Lines, Model, Place};
 use ledgerline_trials::verify::kafka::Topics;
 use ledgerline_trials::verify::{SerialRun, Snapshot, recording};
 
@@ -53,7 +53,12 @@ impl Verify {
             Some(config) => posted_counts(config).await?,
             None => Vec::new(),
         };
-        let mut run = tokio::task::block_in_place(|| self.replay(config.as_ref(), &posted))?;
+        let verdicts = match &config {
+            Some(config) => poison_verdicts(config).await?,
+            None => Vec::new(),
+        };
+        let replay = || self.replay(config.as_ref(), &posted, verdicts);
+        let mut run = tokio::task::block_in_place(replay)?;
         if let Some(config) = config.as_ref().filter(|_| self.stream_snapshot) {
             eprintln!("Streaming and checking a final snapshot");
             let stream = snapshot::stream(&application, config).await?;
@@ -74,7 +79,12 @@ impl Verify {
         Ok(())
     }
 
-    fn replay(&self, config: Option<&Config>, posted: &[(Stream, u32, u64)]) -> Result<SerialRun> {
+    fn replay(
+        &self,
+        config: Option<&Config>,
+        posted: &[(Stream, u32, u64)],
+        verdicts: Vec<Place>,
+    ) -> Result<SerialRun> {
         let snapshots = self.snapshots.iter().map(|folder| Snapshot::open(folder));
         let snapshots = snapshots.collect::<Result<_>>()?;
         let open = |kafka: &KafkaConfig| {
@@ -94,6 +104,7 @@ impl Verify {
         histories.extend(topics.iter().flat_map(Topics::source_histories));
         eprintln!("Reading the starting tables");
         let mut run = SerialRun::new(Model::load(&self.from)?);
+        run.allow_poison_at(verdicts);
         eprintln!("Running every event serially");
         let mut line = ProgressLine::new();
         let mut verdict = run.replay(histories, snapshots, |checked| line.show(checked));
@@ -117,6 +128,13 @@ async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
         })
     });
     Ok(counts.collect())
+}
+
+/// The events that an operator has rejected with `poison reject`.
+async fn poison_verdicts(config: &Config) -> Result<Vec<Place>> {
+    let cases = CheckpointStore::open(&config.checkpoints)?.cases(&[]).await?.into_iter();
+    let calls = cases.filter(|case| case.finding == Some(Finding::Poison)).map(|case| case.call);
+    Ok(calls.map(|call| Place { epoch: call.epoch.0, position: call.position }).collect())
 }
 
 /// A snapshot that is read straight from the checkpoint store.

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use ledgerline_trials::Stream;
-use ledgerline_trials::model::{Event, Model};
+use ledgerline_trials::model::{Event, Model, Place};
 use ledgerline_trials::verify::recording::{self, Recorder};
 use ledgerline_trials::verify::{
     Checked, History, Promise, Record, SerialRun, Snapshot, Violation,
@@ -21,6 +21,7 @@ struct Evidence {
     results: [Vec<Record>; 3],
     /// Holds the snapshots `genesis` and `final`.
     folder: TempDir,
+    verdicts: Vec<Place>,
 }
 
 fn vectors() -> PathBuf {
@@ -29,8 +30,8 @@ fn vectors() -> PathBuf {
 
 impl Evidence {
     fn correct() -> Evidence {
-        let (inputs, results) = Default::default();
-        let mut evidence = Evidence { inputs, results, folder: TempDir::new().unwrap() };
+        let (inputs, results, verdicts) = Default::default();
+        let mut evidence = Evidence { inputs, results, verdicts, folder: TempDir::new().unwrap() };
         let lines = fs::read_to_string(vectors().join("events.jsonl")).unwrap();
         for (number, line) in (0..).zip(lines.lines()) {
             evidence.add(number, &serde_json::from_str(line).unwrap());
@@ -104,6 +105,7 @@ impl Evidence {
             results: Box::new(self.results[stream as usize].clone().into_iter()),
         };
         let mut run = SerialRun::new(Model::load(&vectors().join("genesis"))?);
+        run.allow_poison_at(self.verdicts.clone());
         let snapshots = vec![self.snapshot("final"), self.snapshot("genesis")];
         run.replay(Stream::ALL.map(history).into(), snapshots, |_| ())?;
         Ok(run)
@@ -270,5 +272,25 @@ fn foreign_records_are_left_out_and_a_repeat_of_the_ledgers_own_is_not() {
     ];
     for (offset, seal, value, is_result) in records {
         assert_eq!(sieve.is_result(offset, seal, value), is_result, "at offset {offset}");
+    }
+}
+
+#[test]
+fn an_event_may_be_rejected_as_poison_only_by_a_verdict_and_then_changes_no_table() {
+    let mut evidence = Evidence::correct();
+    let event = r#"{"id":"odd","time":0,"from":1,"to":2,"amount":1,"currency":"USD"}"#;
+    let expect = json!({"status": "rejected", "reason": "poison"});
+    evidence
+        .add(LAST_EPOCH * 10 - 1, &json!({"topic": "transfers", "value": event, "expect": expect}));
+    for has_id in [true, false] {
+        if !has_id {
+            evidence.alter("odd", json!({"id": null}));
+            evidence.transfers().last_mut().unwrap().key.clear();
+        }
+        evidence.verdicts = vec![Place { epoch: LAST_EPOCH, position: 17 }];
+        let error = evidence.replay().err().unwrap();
+        assert_eq!(error.downcast_ref::<Violation>().unwrap().promise, Promise::SerialResults);
+        evidence.verdicts = vec![Place { epoch: LAST_EPOCH, position: 18 }];
+        evidence.replay().unwrap();
     }
 }

@@ -28,9 +28,11 @@ pub enum Reason {
     LimitExceeded,
     /// Rule 10.
     FxUnavailable,
+    /// No rule: an operator rejected the event with `poison reject`.
+    Poison,
 }
 
-const REASONS: [(Reason, &str); 10] = [
+const REASONS: [(Reason, &str); 11] = [
     (Reason::Malformed, "malformed"),
     (Reason::Duplicate, "duplicate"),
     (Reason::SameAccount, "same_account"),
@@ -41,6 +43,7 @@ const REASONS: [(Reason, &str); 10] = [
     (Reason::InsufficientFunds, "insufficient_funds"),
     (Reason::LimitExceeded, "limit_exceeded"),
     (Reason::FxUnavailable, "fx_unavailable"),
+    (Reason::Poison, "poison"),
 ];
 
 impl Reason {

@@ -105,8 +105,10 @@ fn pair(stream: Stream, input: &Record, result: &Record) -> Result<Step> {
     if input.offset.is_some() && input.offset != answer.offset {
         return Promise::OneResultEach.broken(evidence("one is lost, repeated or out of order"));
     }
-    let event = Event::parse(stream, &input.value);
-    if event.is_none() != (answer.outcome == Outcome::Rejected(Reason::Malformed)) {
+    // An event that was rejected while it was being declared has no id.
+    let is_poison = answer.outcome == Outcome::Rejected(Reason::Poison);
+    let event = Event::parse(stream, &input.value).filter(|_| !is_poison || answer.id.is_some());
+    if !is_poison && event.is_none() != (answer.outcome == Outcome::Rejected(Reason::Malformed)) {
         return Promise::SerialResults.broken(evidence("rule 1 says otherwise"));
     }
     if answer.id != event.map(|event| event.id) {

@@ -126,13 +126,20 @@ pub struct SerialRun {
     starting_totals: Totals,
     last_place: Option<Place>,
     checked: Checked,
+    verdicts: Vec<Place>,
 }
 
 impl SerialRun {
     /// Starts from the ledger's starting tables.
     pub fn new(model: Model) -> SerialRun {
         let starting_totals = model.totals();
-        SerialRun { model, starting_totals, last_place: None, checked: Checked::default() }
+        let (last_place, checked, verdicts) = Default::default();
+        SerialRun { model, starting_totals, last_place, checked, verdicts }
+    }
+
+    /// Lets the events at these places, and no others, be rejected as poison.
+    pub fn allow_poison_at(&mut self, places: impl IntoIterator<Item = Place>) {
+        self.verdicts.extend(places);
     }
 
     /// Checks the histories, which together hold every event, and snapshots taken at any time.
@@ -201,8 +208,12 @@ impl SerialRun {
         if self.last_place.replace(answer.place) >= Some(answer.place) {
             return Promise::SerialOrder.broken(format!("{}: another event has that place", at()));
         }
-        let malformed = Outcome::Rejected(Reason::Malformed);
-        let serial = event.as_ref().map_or(malformed, |event| self.model.apply(event));
+        let poison = Outcome::Rejected(Reason::Poison);
+        let serial = match event {
+            _ if answer.outcome == poison && self.verdicts.contains(&answer.place) => poison,
+            Some(event) => self.model.apply(event),
+            None => Outcome::Rejected(Reason::Malformed),
+        };
         if serial != answer.outcome {
             return Promise::SerialResults.broken(format!(
                 "{}: the ledger answered {}, but the serial run {serial}, to {event:?}",

@@ -38,4 +38,15 @@ takes the best log. Three things in it are less obvious than they look.
 - *A test was wrong.* After a forced recovery, a record of the abandoned history appeared in the new one, in 5 of 32 runs. It was
   at a new offset: the split had caught its acknowledgement, and its client had rightly offered it again.
 
-**What catches their kind.** The random faults of `tests/log/seeded.rs`, and `scripts/planted-log-bugs.sh`.
+Following the runbooks word for word, on real processes, found three more. Each lay between the log servers and the rest.
+
+- *A restart silenced the report of a loss.* With every disk put back from a backup, the node stopped as it should, and its test
+  ended there. But a supervisor restarts it, and it then knew only its checkpoint, and served from the short log. A node now
+  halts the ledger before it stops, and only `order-log recover` lifts that.
+- *`order-log recover` never finished with one survivor of three.* It held the recovered group of one against the three servers
+  that are assigned the lane. The tests had always had two or three servers running.
+- *`local up` waited ten minutes for disks that were gone,* and a server that was still reading its disk said that it was ready.
+  A server's status now has a field for each.
+
+**What catches their kind.** The random faults of `tests/log/seeded.rs`, `scripts/planted-log-bugs.sh`, and the runbooks' own
+tests in `tools/cli/tests/log_servers.rs`.

@@ -80,7 +80,7 @@ use self::marks::LaneMarks;
 pub use self::merge::Merged;
 use self::objects::Objects;
 pub use self::objects::block_on;
-pub use self::order_log::OrderLogOrigin;
+pub use self::order_log::{ORDER_LOG_IN_DOUBT, OrderLogOrigin};
 pub use self::part::SortedPart;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
@@ -161,11 +161,14 @@ impl CheckpointStore {
     /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
     pub async fn check_not_halted(&self) -> Result<()> {
         let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
-        Err(CheckpointStoreError::Refused(format!(
-            "the ledger is halted: {}\nOnce the cause is fixed, delete {} and start the nodes",
-            String::from_utf8_lossy(&reason).trim_end(),
-            self.objects.locate(HALTED),
-        )))
+        let (reason, object) = (String::from_utf8_lossy(&reason), self.objects.locate(HALTED));
+        Err(CheckpointStoreError::Refused(match reason.trim_end() {
+            reason @ ORDER_LOG_IN_DOUBT => format!("the ledger is halted: {reason}"),
+            reason => format!(
+                "the ledger is halted: {reason}\nOnce the cause is fixed, delete {object} and start \
+                 the nodes"
+            ),
+        }))
     }
 }
 

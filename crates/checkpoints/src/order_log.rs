@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{CheckpointStore, ORDER_LOG, Result, document};
 
+/// Why a ledger is halted while its order log may lack batches that were run.
+pub const ORDER_LOG_IN_DOUBT: &str = "its order log may have lost batches that were run. Follow \
+    \"Losing a majority\" in docs/order-log.md: `order-log recover` lifts this halt if the log \
+    covers every published result";
+
 /// Where the order log on the log servers begins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OrderLogOrigin {

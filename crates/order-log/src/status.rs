@@ -46,10 +46,14 @@ pub struct LaneSummary {
 pub struct ServerStatus {
     /// Its name.
     pub name: String,
+    /// Whether it has yet to read some copy on its disk, which `lanes` then lacks.
+    pub opening: bool,
     /// Whether it takes no new records for want of space.
     pub disk_full: bool,
     /// The size of its copies on disk.
     pub disk_bytes: u64,
+    /// The free space on that disk.
+    pub disk_free_bytes: u64,
     /// The lanes of which it holds a copy.
     pub lanes: Vec<LaneStatus>,
     /// What needs attention, each with its remedy.
@@ -87,6 +91,8 @@ pub struct LaneStatus {
     pub elections: u64,
     /// Whether this copy counts toward a majority. After a start it must catch up first.
     pub counts: bool,
+    /// Whether a majority of the lane's disks is empty or damaged. Only the best copy can tell.
+    pub majority_lost: bool,
 }
 
 /// A server's part in one lane's group.

@@ -199,6 +199,51 @@ fn after_losing_two_disks_the_ledger_waits_and_goes_on_from_a_survivor_that_has_
 }
 
 #[test]
+fn a_lone_survivor_is_recovered_and_fills_the_others_when_they_return_empty() {
+    let cluster = Cluster::start();
+    cluster.load_and_wait();
+    eventually("no server lags", || {
+        cluster.status()["lanes"].as_array().unwrap().iter().all(|it| it["lag"] == 0)
+    });
+    cluster.kill("node-0-0");
+    cluster.wipe("log-0");
+    cluster.wipe("log-1");
+
+    let recovered = cluster.succeeds(&format!("order-log recover {CONFIG} --accept-data-loss"));
+    assert_says(recovered, "goes on from the copy on log-2");
+    assert!(cluster.all_lanes_count(&["log-2"]));
+    cluster.succeeds("local up --dir cluster");
+    assert!(cluster.all_lanes_count(&["log-0", "log-1", "log-2"]));
+    cluster.load_and_wait();
+    cluster.verify();
+}
+
+#[test]
+fn local_up_names_the_fix_instead_of_waiting_for_disks_that_are_lost() {
+    let cluster = Cluster::start();
+    cluster.load_and_wait();
+    eventually("no server lags", || {
+        cluster.status()["lanes"].as_array().unwrap().iter().all(|it| it["lag"] == 0)
+    });
+    let up_without = |wiped: &[&str]| {
+        cluster.succeeds("local down --dir cluster");
+        wiped.iter().for_each(|name| fs::remove_dir_all(cluster.path(name)).unwrap());
+        cluster.run("local up --dir cluster").unwrap_err()
+    };
+
+    let refusal = up_without(&["log-0", "log-2"]);
+    assert_says(&refusal, "has lost a majority of its disks");
+    assert_says(&refusal, "`order-log recover --config");
+    cluster.succeeds(&format!("order-log recover {CONFIG} --accept-data-loss"));
+    cluster.succeeds("local up --dir cluster");
+    cluster.verify();
+
+    assert_says(up_without(&["log-0", "log-1", "log-2"]), "has lost every copy of a lane");
+    assert_says(&cluster.status()["findings"], "No log server holds lanes 0, 1");
+    cluster.succeeds(&format!("snapshot export {CONFIG} --last-checkpoint --out saved"));
+}
+
+#[test]
 fn a_survivor_that_lacks_published_batches_leaves_the_ledger_halted() {
     let cluster = Cluster::start();
     cluster.load_and_wait();
@@ -218,6 +263,35 @@ fn a_survivor_that_lacks_published_batches_leaves_the_ledger_halted() {
     assert_says(&refusal, "Starting over");
     assert_says(cluster.run("local up --dir cluster").unwrap_err(), "the ledger is halted");
     cluster.succeeds(&format!("snapshot export {CONFIG} --last-checkpoint --out saved"));
+    cluster.succeeds("local down --dir cluster");
+    servers.into_iter().for_each(|mut server| _ = server.wait());
+}
+
+#[test]
+fn a_node_that_has_seen_more_than_restored_disks_hold_halts_the_ledger() {
+    const SERVERS: [&str; 3] = ["log-0", "log-1", "log-2"];
+    let cluster = Cluster::start();
+    let backup = |name: &str| cluster.root.path().join(name);
+    cluster.succeeds("local down --dir cluster");
+    for name in SERVERS {
+        let copied = Command::new("cp").arg("-a").args([cluster.path(name), backup(name)]).status();
+        assert!(copied.unwrap().success());
+    }
+    cluster.succeeds("local up --dir cluster");
+    cluster.load_and_wait();
+    for name in SERVERS {
+        cluster.wipe(name);
+        fs::rename(backup(name), cluster.path(name)).unwrap();
+    }
+    let servers = SERVERS.map(|name| cluster.start_log_server(name));
+    eventually("the node has stopped", || cluster.run(&format!("status {CONFIG}")).is_err());
+
+    // A node that a supervisor restarts has forgotten what it saw.
+    let refusal = cluster.run("local up --dir cluster").unwrap_err();
+    assert_says(&refusal, "the ledger is halted");
+    assert_says(&refusal, "Losing a majority");
+    let refusal = cluster.run(&format!("order-log recover {CONFIG} --accept-data-loss"));
+    assert_says(refusal.unwrap_err(), "stays halted");
     cluster.succeeds("local down --dir cluster");
     servers.into_iter().for_each(|mut server| _ = server.wait());
 }

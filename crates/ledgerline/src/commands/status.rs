@@ -48,7 +48,7 @@ fn describe(overview: &Overview) -> String {
     text + match (overview.healthy, overview.serving) {
         (true, _) => "Every node is ready.\n",
         (false, true) if are_nodes_ready => {
-            "The ledger serves, but some log server does not count.\n"
+            "The ledger serves, but some log server is not ready.\n"
         }
         (false, true) => "Every shard has a ready node, but some nodes are not ready.\n",
         _ if overview.lanes.iter().all(LaneOverview::has_majority) => {

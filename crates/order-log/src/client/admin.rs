@@ -154,8 +154,10 @@ impl Client {
                 return Err(status.problems.join("; "));
             }
             // A leader whose followers have just gone does not know it yet.
+            // Recovering leaves out the absent voters, though they are still assigned the lane.
             let stuck = status.lanes.iter().filter(|summary| {
-                summary.leader.is_none() || 2 * summary.counting <= summary.members.len()
+                let voters = status.best_copy(summary.lane).map_or(0, |it| it.1.members.len());
+                summary.leader.is_none() || 2 * summary.counting <= voters
             });
             let recoveries = stuck.map(async |summary| {
                 let lane = summary.lane;

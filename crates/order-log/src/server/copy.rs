@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::Shared;
 use super::machine::Machine;
 use super::network::Network;
+use super::resume::Obstacle;
 use crate::raft::{LeaderId, NOBODY, RaftId, Snapshot, Types};
 use crate::store::{RaftStorage, Store};
 use crate::{Lane, Member};
@@ -72,7 +73,7 @@ pub(super) struct Standing {
     /// The servers in the membership, and those assigned.
     pub servers: Vec<Member>,
     /// Why the group cannot resume by itself.
-    pub stuck: Option<String>,
+    pub stuck: Option<Obstacle>,
 }
 
 impl LaneCopy {

@@ -3,7 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,6 +32,7 @@ pub(super) enum Room {
 pub(super) struct Folder {
     pub path: PathBuf,
     room: AtomicU8,
+    free_bytes: AtomicU64,
     lock: File,
 }
 
@@ -47,7 +48,8 @@ impl Folder {
                 "another log server is using {shown}; stop it, or give each a folder of its own"
             )),
         })?;
-        let folder = Folder { path: path.clone(), room: AtomicU8::new(Room::Plenty as u8), lock };
+        let (room, free_bytes) = (AtomicU8::new(Room::Plenty as u8), AtomicU64::new(0));
+        let folder = Folder { path: path.clone(), room, free_bytes, lock };
         let owner = format!(
             "log server {} of ledger {:016x} in format {FORMAT}",
             config.name, config.ledger
@@ -110,6 +112,10 @@ impl Folder {
         [Room::None, Room::ForFollowers, Room::Plenty][usize::from(self.room.load(Relaxed))]
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.free_bytes.load(Relaxed)
+    }
+
     /// Looks at the disk, and so blocks.
     pub fn measure(&self, tuning: &Tuning, used_bytes: u64) -> io::Result<()> {
         let disk = rustix::fs::statvfs(&self.path)?;
@@ -123,6 +129,7 @@ impl Folder {
             Room::Plenty
         };
         self.room.store(room as u8, Relaxed);
+        self.free_bytes.store(free_bytes, Relaxed);
 
         let ballast = self.path.join(BALLAST);
         if free_bytes < BALLAST_BYTES {

@@ -6,6 +6,7 @@ use super::Shared;
 use super::copy::{LaneCopy, Standing};
 use super::folder::Room;
 use super::membership::is_settled;
+use super::resume::Obstacle;
 use crate::raft::{end_of, voters};
 use crate::wire::{Beat, Pulse, Report};
 use crate::{LaneStatus, Role, ServerStatus};
@@ -32,9 +33,11 @@ impl Shared {
             ));
         }
         let (mut lanes, mut disk_bytes) = (Vec::new(), 0);
-        for copy in self.copies() {
+        let slots: Vec<_> = self.lanes.read().values().map(|slot| slot.copy.clone()).collect();
+        let opening = slots.iter().any(Option::is_none);
+        for copy in slots.into_iter().flatten() {
             disk_bytes += copy.store.disk_bytes();
-            problems.extend(copy.standing.lock().stuck.clone());
+            problems.extend(copy.standing.lock().stuck.as_ref().map(Obstacle::why));
             if let Some(damage) = copy.store.damage.as_ref().filter(|_| !copy.counts()) {
                 problems.push(format!(
                     "log server {name} found its copy of lane {} damaged ({damage}), and waits \
@@ -46,7 +49,8 @@ impl Shared {
                 lanes.push(copy.status(self));
             }
         }
-        ServerStatus { name, disk_full, disk_bytes, lanes, problems }
+        let disk_free_bytes = self.folder.free_bytes();
+        ServerStatus { name, opening, disk_full, disk_bytes, disk_free_bytes, lanes, problems }
     }
 }
 
@@ -101,6 +105,7 @@ impl LaneCopy {
         members.dedup_by(|a, b| a.name == b.name);
         let learners = membership.non_write_voter_ids().filter_map(|id| membership.get_node(&id));
         let followed = self.standing.lock().leader.clone();
+        let majority_lost = matches!(self.standing.lock().stuck, Some(Obstacle::Lost(_)));
         let elections = shared.lanes.read().get(&self.lane).map_or(0, |slot| slot.elections);
         LaneStatus {
             lane: self.lane,
@@ -116,6 +121,7 @@ impl LaneCopy {
             lag: slowest.or_else(|| self.lag(shared)).unwrap_or(0),
             elections,
             counts,
+            majority_lost,
             assigned: latest.assigned,
         }
     }

@@ -45,6 +45,15 @@ pub(super) enum Obstacle {
     Passing(String),
     /// It takes an operator, or the return of a server.
     Stuck(String),
+    /// A majority's disks are empty or damaged, so no server's return will help.
+    Lost(String),
+}
+
+impl Obstacle {
+    pub fn why(&self) -> String {
+        let (Obstacle::Passing(why) | Obstacle::Stuck(why) | Obstacle::Lost(why)) = self;
+        why.clone()
+    }
 }
 
 fn passing<T>(why: impl ToString) -> Result<T, Obstacle> {
@@ -75,8 +84,8 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
             let is_overdue = leaderless_since.elapsed() > ELECTION_PATIENCE;
             match found_again(shared, copy, reports, Terms::LoseNothing, is_overdue).await {
                 Ok(_) => leaderless_since = Instant::now(),
-                Err(Obstacle::Stuck(why)) => stuck = Some(why),
                 Err(Obstacle::Passing(_)) => {}
+                Err(obstacle) => stuck = Some(obstacle),
             }
         }
         copy.standing.lock().stuck = stuck;
@@ -220,7 +229,7 @@ fn check_disks(lane: Lane, membership: &Membership, reports: &Reports) -> Result
     }
     let lost = voters(membership).filter(|(_, node)| is_lost(node));
     let lost: BTreeSet<_> = lost.map(|(_, node)| node.member.name.as_str()).collect();
-    Err(Obstacle::Stuck(format!(
+    Err(Obstacle::Lost(format!(
         "lane {lane} has lost a majority of its disks, those of log server {}, and committed \
          records may be lost with them; put the disks back, or recover the order log accepting \
          data loss, as docs/order-log.md describes",

@@ -205,7 +205,7 @@ async fn opened(
 
 async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
     let held = |lane| shared.copy(lane).ok_or_else(|| not_held(shared, lane));
-    let obstacle = |(Obstacle::Passing(why) | Obstacle::Stuck(why))| why;
+    let obstacle = |obstacle: Obstacle| obstacle.why();
     match request {
         Request::Heartbeat | Request::Read { .. } => Err("it needs its own connection".to_owned()),
         Request::Raft { lane, to, message } => {

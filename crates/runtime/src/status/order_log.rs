@@ -38,6 +38,10 @@ pub struct LaneOverview {
     pub lag: u64,
     /// The most changes of leader that any member has seen since it started.
     pub elections: u64,
+    /// Whether a majority of its disks is empty or damaged, so that it waits for an operator.
+    pub majority_lost: bool,
+    /// Whether every log server says that it has no copy: the ledger is new, or all disks are lost.
+    pub missing: bool,
 }
 
 impl LogServerOverview {
@@ -67,8 +71,11 @@ impl LaneOverview {
         let members: BTreeSet<_> = members.map(|member| member.name.clone()).collect();
         let counting = views().filter(|(name, view)| view.counts && members.contains(*name));
         let counting: BTreeSet<_> = counting.map(|(name, _)| name.clone()).collect();
+        let is_open = |it: &LogServerOverview| it.status.as_ref().is_some_and(|it| !it.opening);
         LaneOverview {
             lane,
+            majority_lost: views().any(|(_, view)| view.majority_lost),
+            missing: newest.is_none() && servers.iter().all(is_open),
             leader: newest.filter(|(_, view)| view.role == Role::Leader).map(|it| it.0.clone()),
             counting: counting.into_iter().collect(),
             members: members.into_iter().collect(),
@@ -94,12 +101,28 @@ pub fn log_server_trouble(status: &ServerStatus) -> Vec<String> {
     let catching_up = listed(behind).map(|lanes| {
         format!("it is catching up in {lanes}, and counts toward no majority there until it has")
     });
-    status.problems.iter().cloned().chain(catching_up).collect()
+    let opening = status.opening.then(|| "it has yet to read the lanes on its disk".into());
+    status.problems.iter().cloned().chain(opening).chain(catching_up).collect()
 }
 
 /// What an operator should know about the order log, the gravest first.
 pub(super) fn findings(servers: &[LogServerOverview], lanes: &[LaneOverview]) -> Vec<String> {
-    let stuck = listed(lanes.iter().filter(|lane| !lane.has_majority()).map(|lane| lane.lane));
+    let those =
+        |are: fn(&&LaneOverview) -> bool| listed(lanes.iter().filter(are).map(|it| it.lane));
+    let lost = those(|lane| lane.majority_lost).map(|lanes| {
+        format!(
+            "The order log has lost a majority of its disks in {lanes}, so the ledger waits. Put \
+             the disks back, or follow \"Losing a majority\" in docs/order-log.md."
+        )
+    });
+    let missing = those(|lane| lane.missing).map(|lanes| {
+        format!(
+            "No log server holds {lanes} of the order log. A new ledger's nodes create them, and \
+             `order-log migrate` does for one from Ledgerline 0.1. Otherwise put the disks back, or \
+             follow \"Losing a majority\" in docs/order-log.md."
+        )
+    });
+    let stuck = those(|lane| !lane.has_majority() && !lane.majority_lost && !lane.missing);
     let stuck = stuck.map(|lanes| {
         format!(
             "The order log has no leader with a majority in {lanes}, so the ledger waits. Start \
@@ -111,7 +134,7 @@ pub(super) fn findings(servers: &[LogServerOverview], lanes: &[LaneOverview]) ->
         let trouble = server.status.iter().flat_map(log_server_trouble);
         server.error.iter().cloned().chain(trouble).map(|it| format!("{}: {it}", server.name))
     });
-    stuck.into_iter().chain(remarks).collect()
+    [lost, missing, stuck].into_iter().flatten().chain(remarks).collect()
 }
 
 fn listed(lanes: impl Iterator<Item = u16>) -> Option<String> {

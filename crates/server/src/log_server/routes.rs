@@ -30,6 +30,7 @@ impl Shared {
     fn status(&self) -> ServerStatus {
         let starting = || ServerStatus {
             name: self.name.to_string(),
+            opening: true,
             problems: vec![STARTING.into()],
             ..ServerStatus::default()
         };
@@ -68,6 +69,7 @@ fn readings(status: &ServerStatus) -> Registry {
     let is_ready = log_server_trouble(status).is_empty();
     gauge("ready", "Whether it counts in all its lanes, and has no problem", is_ready.into());
     gauge("disk_bytes", "What its lanes take on disk", status.disk_bytes);
+    gauge("disk_free_bytes", "The free space on that disk", status.disk_free_bytes);
     gauge("disk_full", "Whether appends wait for room on its disk", status.disk_full.into());
 
     let labels = |lane: &LaneStatus| [("lane", u64::from(lane.lane))];
@@ -81,6 +83,7 @@ fn readings(status: &ServerStatus) -> Registry {
     };
     by_lane("leader", "Whether it leads the lane", |it| (it.role == Role::Leader).into());
     by_lane("counts", "Whether it counts toward the lane's majority", |it| it.counts.into());
+    by_lane("members", "How many servers should hold the lane", |it| it.assigned.len() as i64);
     by_lane("lag_entries", "How far it, or on a leader its slowest voter, is behind", |it| {
         it.lag as i64
     });

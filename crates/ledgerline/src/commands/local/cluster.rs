@@ -7,9 +7,9 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use ledgerline_config::security::SecurityConfig;
 use ledgerline_config::{
     CheckpointsConfig, Config, KafkaConfig, Mechanism, OrderLogConfig, SaslConfig, Tuning,
@@ -19,13 +19,12 @@ use ledgerline_local::{
     BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Servers, Service, Size, bring_up, cores, find,
     shut_down,
 };
-use ledgerline_runtime::status::{LaneOverview, Overview, Surveyor};
 use ledgerline_security::TestFiles;
 use serde_json::{Value, json};
-use tokio::runtime::Handle;
 
 use super::log_server::LogServer;
 use super::node::{Node, loopback};
+use super::order_log;
 use super::shape::Shape;
 use super::write_back::WriteBackProcess;
 
@@ -48,7 +47,6 @@ const SELDOM_FLUSH: &str = "log.flush.interval.ms=600000";
 pub const START_PATIENCE: Duration = Duration::from_secs(600);
 /// A broker that is killed instead has to check its logs at the next start.
 pub const STOP_PATIENCE: Duration = Duration::from_secs(20);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Cluster {
     pub dir: PathBuf,
@@ -142,25 +140,7 @@ impl Cluster {
 
     pub fn start_nodes(&self) -> Result<()> {
         bring_up(&self.nodes, Lifetime::Detached, START_PATIENCE)?;
-        self.await_order_log()
-    }
-
-    /// Waits until every log server counts in its lanes. Nodes are ready once each lane has a
-    /// majority, but the cluster survives a further fault only with all of them.
-    fn await_order_log(&self) -> Result<()> {
-        let config = Config::load(&self.config_file())?;
-        let (surveyor, deadline) = (Surveyor::new(&config)?, Instant::now() + START_PATIENCE);
-        let is_whole =
-            |lane: &LaneOverview| lane.is_whole() && lane.members.len() >= config.log_replication();
-        loop {
-            let Overview { lanes, findings, .. } = Handle::current().block_on(surveyor.survey(&[]));
-            if lanes.iter().all(is_whole) {
-                return Ok(());
-            }
-            let findings = findings.join("\n");
-            ensure!(Instant::now() < deadline, "some log server does not count yet.\n{findings}");
-            std::thread::sleep(POLL_INTERVAL);
-        }
+        order_log::await_every_server(self)
     }
 
     /// Brokers go before the controllers, which they need in order to stop cleanly.

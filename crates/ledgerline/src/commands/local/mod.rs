@@ -3,6 +3,7 @@
 mod cluster;
 mod log_server;
 mod node;
+mod order_log;
 mod resize;
 mod shape;
 mod single;

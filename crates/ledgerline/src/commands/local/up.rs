@@ -17,7 +17,7 @@ use ledgerline_security::TestFiles;
 use super::cluster::{Cluster, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::this_executable;
 use super::shape::ShapeFlags;
-use super::{resize, upgrade};
+use super::{order_log, resize, upgrade};
 use crate::{Application, shutdown_signal};
 
 /// How long an interrupted start may take to notice that its processes are gone, and to clean up.
@@ -99,7 +99,8 @@ impl Up {
         if !cluster.config_file().exists() {
             cluster.write_config(tuning)?;
         }
-        let cluster = match cluster.start_servers().and_then(|()| upgrade::finish(&cluster)) {
+        let started = cluster.start_servers().and_then(|()| upgrade::finish(&cluster));
+        let cluster = match started.and_then(|()| order_log::await_majorities(&cluster)) {
             Ok(()) => resize::finish(cluster, application)?,
             Err(error) => return cluster.write_listing().and(Err(error)),
         };

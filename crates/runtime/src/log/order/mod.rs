@@ -74,7 +74,10 @@ impl OrderLog {
             let (reads, requests) = mpsc::unbounded_channel();
             let (client, inputs, caught_up) = (client.clone(), inputs.clone(), caught_up.clone());
             tasks.spawn(append_packed(client.clone(), id, batches));
-            tasks.spawn(Reader { client, lane: id, base_offset, inputs, caught_up }.run(requests));
+            let checkpoint_store = checkpoint_store.clone();
+            let reader =
+                Reader { client, checkpoint_store, lane: id, base_offset, inputs, caught_up };
+            tasks.spawn(reader.run(requests));
             (id, Lane { base_offset, appends, reads })
         });
         let lanes = lanes.collect();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use ledgerline_checkpoints::{CheckpointStore, ORDER_LOG_IN_DOUBT, patiently};
 use ledgerline_engine::{Input, LaneId};
 use ledgerline_order_log::{Client, ReadError, Records};
 use ledgerline_support::{CaughtUp, Inputs};
@@ -15,6 +16,7 @@ const TRIMMED_RETRY: Duration = Duration::from_secs(5);
 
 pub(super) struct Reader {
     pub client: Client,
+    pub checkpoint_store: CheckpointStore,
     pub lane: LaneId,
     /// What is added to the log servers' offsets to give the engine's.
     pub base_offset: i64,
@@ -23,8 +25,8 @@ pub(super) struct Reader {
 }
 
 impl Reader {
-    /// Gives one answer to each offset that is asked for. Ends with an error if the log has lost
-    /// records.
+    /// Gives one answer to each offset that is asked for. If the log has lost records, it halts the
+    /// ledger and ends with an error.
     pub async fn run(self, mut requests: UnboundedReceiver<i64>) -> Result<()> {
         let (lane, mut unpacker) = (self.lane, Unpacker::default());
         // The open stream, the offset that it goes on from, and whether that is the lane's end.
@@ -63,11 +65,15 @@ impl Reader {
                     tokio::time::sleep(TRIMMED_RETRY).await;
                     *stream = self.stream_from(offset);
                 }
-                Err(error @ ReadError::Lost { .. }) => bail!(
-                    "the order log has lost records that this ledger has used: {error}. Bring back \
-                     the log servers' disks. Failing that, follow \"Losing a majority\" in \
-                     docs/order-log.md"
-                ),
+                Err(error @ ReadError::Lost { .. }) => {
+                    // A restart would forget what this node has seen, and go on from the short log.
+                    tracing::error!("halting the ledger: {error}");
+                    patiently(|| self.checkpoint_store.halt(ORDER_LOG_IN_DOUBT)).await?;
+                    bail!(
+                        "the order log has lost records that this ledger has used, so the ledger \
+                         is halted: {error}. Follow \"Losing a majority\" there"
+                    );
+                }
             }
         }
     }

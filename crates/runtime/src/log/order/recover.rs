@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, ORDER_LOG_IN_DOUBT};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Chain, Checkpoint, Epoch, LaneId};
@@ -20,9 +20,6 @@ use tokio::time::timeout;
 use super::{Unpacker, require_stopped_nodes};
 
 const PATIENCE: Duration = Duration::from_secs(60);
-const HALT_REASON: &str = "`order-log recover` has not found the order log to cover every \
-    published result. Run it again. If it says that results are not covered, do not start this \
-    ledger: follow \"Starting over\" in docs/operations.md";
 
 /// What became of a recovery after which the ledger may start.
 pub struct Recovery {
@@ -44,7 +41,7 @@ pub async fn recover(
         checkpoint_store.order_log_origin().await?.context("the order log was never created")?;
     let client = config.log_client(identity.ledger)?;
     require_stopped_nodes(&identity.configure(config)).await?;
-    checkpoint_store.halt(HALT_REASON).await?;
+    checkpoint_store.halt(ORDER_LOG_IN_DOUBT).await?;
     let lanes = client.recover_accepting_data_loss(PATIENCE).await?;
 
     let checkpoint = checkpoint_store.newest_manifest().await?.checkpoint;
@@ -66,7 +63,7 @@ pub async fn recover(
          of epoch {} are safe: follow \"Starting over\" in docs/operations.md",
         checkpoint.epoch,
     );
-    checkpoint_store.lift_halt(HALT_REASON).await?;
+    checkpoint_store.lift_halt(ORDER_LOG_IN_DOUBT).await?;
     Ok(Recovery { lanes, epoch })
 }
 

@@ -17,6 +17,10 @@ clean_up() {
 }
 trap clean_up EXIT
 
+has_prometheus() {
+  command -v prometheus >/dev/null && command -v promtool >/dev/null
+}
+
 install_tools() {
   local missing=() as_root=()
   [ "$(id -u)" = 0 ] || as_root=(sudo)
@@ -25,16 +29,17 @@ install_tools() {
   "$python" -c 'import selenium' 2>/dev/null || missing+=(python3-selenium)
   "$python" -c 'import confluent_kafka' 2>/dev/null || missing+=(python3-confluent-kafka)
   "$python" -c 'import pip, setuptools, wheel' 2>/dev/null || missing+=(python3-pip python3-setuptools python3-wheel)
-  if [ ${#missing[@]} -eq 0 ] && command -v promtool >/dev/null; then return; fi
+  if [ ${#missing[@]} -eq 0 ] && has_prometheus; then return; fi
   if ! command -v apt-get >/dev/null; then
-    echo "Install promtool and what Debian calls: ${missing[*]}" >&2
+    echo "Install prometheus, promtool and what Debian calls: ${missing[*]}" >&2
     exit 1
   fi
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}" >&2
-  if ! command -v promtool >/dev/null; then
-    # Before Debian 13 it is part of the server's package, and installing that would start the server.
-    (cd "$scratch" && { apt-get download -qq promtool || apt-get download -qq prometheus; } 2>/dev/null && dpkg -x prom*.deb tools)
+  if ! has_prometheus; then
+    # Installing the server would start it. Before Debian 13, promtool is part of its package.
+    (cd "$scratch" && apt-get download -qq prometheus && { apt-get download -qq promtool || true; }) 2>/dev/null
+    for package in "$scratch"/prom*.deb; do dpkg -x "$package" "$scratch/tools"; done
     PATH=$scratch/tools/usr/bin:$PATH
   fi
 }
@@ -42,7 +47,7 @@ install_tools() {
 check_alerts() {
   promtool check config --syntax-only deploy/prometheus/prometheus.yaml
   promtool check rules deploy/prometheus/alerts.yaml
-  promtool test rules deploy/prometheus/alerts.test.yaml
+  promtool test rules deploy/prometheus/*.test.yaml
 }
 
 # Each tool only reads its files, and is used if it is installed.
@@ -56,8 +61,10 @@ check_deployment() {
     echo "skipped: Compose"
   fi
   if command -v systemd-analyze >/dev/null; then
-    sed "s|/usr/local/bin/ledgerline|$ledgerline|" deploy/systemd/ledgerline@.service >"$scratch/ledgerline@a.service"
-    systemd-analyze verify "$scratch/ledgerline@a.service"
+    for unit in ledgerline ledgerline-log; do
+      sed "s|/usr/local/bin/ledgerline|$ledgerline|" "deploy/systemd/$unit@.service" >"$scratch/$unit@a.service"
+      systemd-analyze verify "$scratch/$unit@a.service"
+    done
   else
     echo "skipped: systemd"
   fi
@@ -84,10 +91,11 @@ check_clients() {
   down
 }
 
-check_console() {
+check_monitoring() {
   local wallets=100000
   "$ledgerline" generate --wallets $wallets --out "$scratch/tables" >/dev/null
   up --shards 2 --replicas 2 --secure --from "$scratch/tables"
+  "$python" checks/operations/alerts.py "$ledgerline" "$scratch/cluster"
   "$python" checks/operations/console.py "$ledgerline" "$scratch/cluster" $wallets ${screenshot:+"$screenshot"}
   down
 }
@@ -97,4 +105,4 @@ check_alerts
 check_deployment
 check_clients
 checks/operations/clients/run.sh "$(dirname "$ledgerline")/bank"
-check_console
+check_monitoring

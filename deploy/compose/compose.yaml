@@ -1,5 +1,5 @@
-# A trial cluster on one machine: one Kafka broker, and two shards of two replicas. Nothing is
-# encrypted or replicated, so ports are published on loopback only.
+# A trial cluster on one machine: one Kafka broker, three log servers, and two shards of two
+# replicas. Nothing is encrypted, so ports are published on loopback only.
 #
 #   docker compose -f deploy/compose/compose.yaml up --build
 #
@@ -15,6 +15,13 @@ x-node: &node
     - ./ledgerline.toml:/etc/ledgerline/ledgerline.toml:ro
     - store:/var/lib/ledgerline-store
     - nodes:/var/lib/ledgerline
+
+x-log-server: &log-server
+  <<: *node
+  volumes:
+    - ./ledgerline.toml:/etc/ledgerline/ledgerline.toml:ro
+    - store:/var/lib/ledgerline-store
+    - order-log:/var/lib/ledgerline
 
 services:
   kafka:
@@ -50,6 +57,16 @@ services:
       - ../../examples/tallyway/vectors/genesis:/tables:ro
       - store:/var/lib/ledgerline-store
 
+  log-0:
+    <<: *log-server
+    command: log-server --config /etc/ledgerline/ledgerline.toml --name log-0 --listen 0.0.0.0:7072
+  log-1:
+    <<: *log-server
+    command: log-server --config /etc/ledgerline/ledgerline.toml --name log-1 --listen 0.0.0.0:7072
+  log-2:
+    <<: *log-server
+    command: log-server --config /etc/ledgerline/ledgerline.toml --name log-2 --listen 0.0.0.0:7072
+
   node-0-0:
     <<: *node
     command: node --config /etc/ledgerline/ledgerline.toml --name node-0-0 --listen 0.0.0.0:7070
@@ -67,4 +84,5 @@ services:
 volumes:
   kafka:
   nodes:
+  order-log:
   store:

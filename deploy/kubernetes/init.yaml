@@ -1,5 +1,5 @@
-# Creates the topics and an empty ledger, or checks those that exist. Nodes restart until it has run.
-# For starting tables, mount them and add `--from`.
+# Creates the topics and an empty ledger, or checks those that exist. Until it has run, nodes restart
+# and log servers wait. For starting tables, mount them and add `--from`.
 apiVersion: batch/v1
 kind: Job
 metadata: { name: ledgerline-init }

@@ -10,6 +10,18 @@ spec:
     - { name: http, port: 7070 }
     - { name: mesh, port: 7071 }
 ---
+# The same for the log servers.
+apiVersion: v1
+kind: Service
+metadata: { name: log }
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: { app.kubernetes.io/name: ledgerline-log }
+  ports:
+    - { name: http, port: 7072 }
+    - { name: log, port: 7073 }
+---
 # For clients: any ready node takes any event.
 apiVersion: v1
 kind: Service

@@ -1,86 +1,114 @@
-# Alerts for a scrape job named `ledgerline`, one job per ledger. Each has a runbook of its own name in
-# docs/operations.md. The thresholds are starting points.
+# Alerts for a scrape job named `ledgerline`, one job per ledger, whose log servers have the label
+# `role: log`. Each names its runbook in this repository. The thresholds are starting points.
 groups:
   - name: ledgerline
     rules:
       - alert: LedgerlineNodeDown
-        expr: up{job="ledgerline"} == 0
+        expr: up{job="ledgerline", role!="log"} == 0
         for: 1m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} does not answer." }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/operations.md#ledgerlinenodedown
 
       - alert: LedgerlineNodeNotReady
         expr: ledgerline_ready == 0
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} runs, but is not ready." }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but is not ready."
+          runbook: docs/operations.md#ledgerlinenodenotready
 
       - alert: LedgerlineShardAtRisk
         # Remove this one if shards have a single replica on purpose.
         expr: sum by (job, shard) (ledgerline_node * on (job, instance) group_left ledgerline_ready) == 1
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "Shard {{ $labels.shard }} has only one ready replica." }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has only one ready replica."
+          runbook: docs/operations.md#ledgerlineshardatrisk
 
       - alert: LedgerlineStalled
         expr: min by (job) (ledgerline_waiting_seconds) > 10
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "No node can finish its epoch." }
+        annotations:
+          summary: "No node can finish its epoch."
+          runbook: docs/operations.md#ledgerlinestalled
 
       - alert: LedgerlineReplicaLagging
         expr: ledgerline_replica_lag_epochs > 100
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} is far behind the ledger." }
+        annotations:
+          summary: "{{ $labels.instance }} is far behind the ledger."
+          runbook: docs/operations.md#ledgerlinereplicalagging
 
       - alert: LedgerlineSourceLagging
         expr: max by (job, topic) (ledgerline_source_lag_seconds) > 30
         for: 2m
         labels: { severity: critical }
-        annotations: { summary: "Events wait in {{ $labels.topic }} for over 30 s." }
+        annotations:
+          summary: "Events wait in {{ $labels.topic }} for over 30 s."
+          runbook: docs/operations.md#ledgerlinesourcelagging
 
       - alert: LedgerlineInputAboutToExpire
         expr: max by (job, subject) (ledgerline_alert{kind="input_at_risk"}) == 1
         labels: { severity: critical }
-        annotations: { summary: "Unread events in {{ $labels.subject }} have used a quarter of their retention." }
+        annotations:
+          summary: "Unread events in {{ $labels.subject }} have used a quarter of their retention."
+          runbook: docs/operations.md#ledgerlineinputabouttoexpire
 
       - alert: LedgerlineSourceHeld
         expr: |
           max by (job, kind, subject) (ledgerline_alert{kind=~"source_(deleted|damaged|unsupported|unreadable)"}) == 1
         labels: { severity: critical }
-        annotations: { summary: "Source partition {{ $labels.subject }} cannot be read, and its events wait." }
+        annotations:
+          summary: "Source partition {{ $labels.subject }} cannot be read, and its events wait."
+          runbook: docs/operations.md#ledgerlinesourceheld
 
       - alert: LedgerlineSourceGap
         expr: max by (job, subject) (ledgerline_alert{kind="source_gap"}) == 1
         labels: { severity: warning }
-        annotations: { summary: "Kafka has lost or removed records of {{ $labels.subject }}." }
+        annotations:
+          summary: "Kafka has lost or removed records of {{ $labels.subject }}."
+          runbook: docs/operations.md#ledgerlinesourcegap
 
       - alert: LedgerlineUnsafeTopic
         expr: max by (job, subject) (ledgerline_alert{kind="unsafe_topic"}) == 1
         labels: { severity: critical }
-        annotations: { summary: "Topic {{ $labels.subject }} has a setting that can lose records." }
+        annotations:
+          summary: "Topic {{ $labels.subject }} has a setting that can lose records."
+          runbook: docs/operations.md#ledgerlineunsafetopic
 
       - alert: LedgerlineUnsyncedTransactions
         expr: max by (job, subject) (ledgerline_alert{kind="unsynced_transactions"}) == 1
         labels: { severity: warning }
-        annotations: { summary: "A power cut can undo producers' committed transactions." }
+        annotations:
+          summary: "A power cut can undo producers' committed transactions."
+          runbook: docs/operations.md#ledgerlineunsyncedtransactions
 
       - alert: LedgerlineSourceNotTrimmed
         expr: max by (job, subject) (ledgerline_alert{kind="source_not_trimmed"}) == 1
         labels: { severity: warning }
-        annotations: { summary: "Source {{ $labels.subject }} grows without limit." }
+        annotations:
+          summary: "Source {{ $labels.subject }} grows without limit."
+          runbook: docs/operations.md#ledgerlinesourcenottrimmed
 
       - alert: LedgerlineForeignResults
         expr: max by (job, subject) (ledgerline_alert{kind="foreign_results"}) == 1
         labels: { severity: warning }
-        annotations: { summary: "Somebody else writes to {{ $labels.subject }}." }
+        annotations:
+          summary: "Somebody else writes to {{ $labels.subject }}."
+          runbook: docs/operations.md#ledgerlineforeignresults
 
       - alert: LedgerlineResultsHeld
         expr: max by (job, subject) (ledgerline_alert{kind="results_held"}) == 1
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "No result is published to {{ $labels.subject }} until it is released." }
+        annotations:
+          summary: "No result is published to {{ $labels.subject }} until it is released."
+          runbook: docs/operations.md#ledgerlineresultsheld
 
       - alert: LedgerlineCheckpointsLate
         # An idle ledger needs none.
@@ -88,24 +116,32 @@ groups:
           ledgerline_checkpoint_age_seconds > 300 and ledgerline_done_epoch > ledgerline_complete_epoch + 1
         for: 2m
         labels: { severity: critical }
-        annotations: { summary: "{{ $labels.instance }} has seen no checkpoint complete for 5 minutes." }
+        annotations:
+          summary: "{{ $labels.instance }} has seen no checkpoint complete for 5 minutes."
+          runbook: docs/operations.md#ledgerlinecheckpointslate
 
       - alert: LedgerlineBackpressure
         expr: max by (job) (ledgerline_backpressure) == 1
         for: 2m
         labels: { severity: critical }
-        annotations: { summary: "New events are held back." }
+        annotations:
+          summary: "New events are held back."
+          runbook: docs/operations.md#ledgerlinebackpressure
 
       - alert: LedgerlineSlowEpochs
         expr: histogram_quantile(0.99, rate(ledgerline_epoch_seconds_bucket[5m])) > 0.5
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "Epochs take over 500 ms at {{ $labels.instance }}." }
+        annotations:
+          summary: "Epochs take over 500 ms at {{ $labels.instance }}."
+          runbook: docs/operations.md#ledgerlineslowepochs
 
       - alert: LedgerlinePoisonEvent
         expr: max by (job, subject) (ledgerline_alert{kind="poison_event"}) == 1
         labels: { severity: critical }
-        annotations: { summary: "The application hangs or crashes on event {{ $labels.subject }}." }
+        annotations:
+          summary: "The application hangs or crashes on event {{ $labels.subject }}."
+          runbook: docs/operations.md#ledgerlinepoisonevent
 
       - alert: LedgerlineApplicationFaults
         # A reason's series starts with its first rejection, which `increase` would miss.
@@ -113,4 +149,81 @@ groups:
           sum by (job, reason) (ledgerline_rejections_total{reason=~"panicked|undeclared_access|encoding_failed"}
             unless ledgerline_rejections_total == ledgerline_rejections_total offset 15m)
         labels: { severity: warning }
-        annotations: { summary: "The application has rejected events as {{ $labels.reason }}." }
+        annotations:
+          summary: "The application has rejected events as {{ $labels.reason }}."
+          runbook: docs/operations.md#ledgerlineapplicationfaults
+
+  - name: ledgerline-order-log
+    rules:
+      - alert: LedgerlineLogServerDown
+        expr: up{job="ledgerline", role="log"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Log server {{ $labels.instance }} does not answer."
+          runbook: docs/operations.md#ledgerlinelogserverdown
+
+      - alert: LedgerlineLogServerNotReady
+        expr: ledgerline_log_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Log server {{ $labels.instance }} runs, but is not ready."
+          runbook: docs/operations.md#ledgerlinelogservernotready
+
+      - alert: LedgerlineLaneAtRisk
+        expr: sum by (job, lane) (ledgerline_log_counts) < max by (job, lane) (ledgerline_log_members)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some log server of lane {{ $labels.lane }} does not count toward its majority."
+          runbook: docs/operations.md#ledgerlinelaneatrisk
+
+      - alert: LedgerlineLaneWithoutLeader
+        expr: sum by (job, lane) (ledgerline_log_leader) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Lane {{ $labels.lane }} has no leader, so the ledger waits."
+          runbook: docs/operations.md#ledgerlinelanewithoutleader
+
+      - alert: LedgerlineOrderLogUnusable
+        expr: ledgerline_alert{kind="order_log"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the order log."
+          runbook: docs/operations.md#ledgerlineorderlogunusable
+
+      - alert: LedgerlineLogServerLagging
+        # An entry is one batch, and a busy lane takes 30 to 100 a second.
+        expr: max by (job, lane) (ledgerline_log_lag_entries) > 500
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A log server is far behind in lane {{ $labels.lane }}."
+          runbook: docs/operations.md#ledgerlinelogserverlagging
+
+      - alert: LedgerlineFrequentElections
+        # A rolling restart costs a lane up to six.
+        expr: max by (job, lane) (increase(ledgerline_log_elections_total[10m])) > 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Lane {{ $labels.lane }} keeps changing its leader."
+          runbook: docs/operations.md#ledgerlinefrequentelections
+
+      - alert: LedgerlineLogDiskFilling
+        expr: predict_linear(ledgerline_log_disk_free_bytes[10m], 1800) < 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of log server {{ $labels.instance }} will be full within 30 minutes."
+          runbook: docs/operations.md#ledgerlinelogdiskfilling
+
+      - alert: LedgerlineLogDiskFull
+        expr: ledgerline_log_disk_full == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of log server {{ $labels.instance }} is full."
+          runbook: docs/operations.md#ledgerlinelogdiskfull

@@ -9,3 +9,5 @@ scrape_configs:
     authorization: { credentials_file: /etc/prometheus/ledgerline-read.token }
     static_configs:
       - targets: ["node-0-0.example:7070", "node-0-1.example:7070", "node-1-0.example:7070", "node-1-1.example:7070"]
+      - targets: ["log-0.example:7072", "log-1.example:7072", "log-2.example:7072"]
+        labels: { role: log } # by which the rules tell log servers from nodes

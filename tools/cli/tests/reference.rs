@@ -67,20 +67,26 @@ fn the_configuration_reference_is_current() {
 #[test]
 fn the_configurations_for_deployment_are_valid() {
     for way in ["compose", "kubernetes", "systemd"] {
-        Config::load(&root().join("deploy").join(way).join("ledgerline.toml")).unwrap();
+        let config = Config::load(&root().join("deploy").join(way).join("ledgerline.toml"));
+        assert_eq!(config.unwrap().log_servers.len(), 3, "{way}");
     }
 }
 
 #[test]
 fn every_alert_has_a_runbook_and_a_test() {
     let read = |path| fs::read_to_string(root().join(path)).unwrap();
-    let (guide, tests) = (read("docs/operations.md"), read("deploy/prometheus/alerts.test.yaml"));
-    let rules = read("deploy/prometheus/alerts.yaml");
+    let (guide, rules) = (read("docs/operations.md"), read("deploy/prometheus/alerts.yaml"));
+    let tests =
+        read("deploy/prometheus/alerts.test.yaml") + &read("deploy/prometheus/order-log.test.yaml");
     let alerts: Vec<_> =
         rules.lines().filter_map(|it| it.trim().strip_prefix("- alert: ")).collect();
     let runbooks = guide.lines().filter_map(|line| line.strip_prefix("### "));
     assert_eq!(alerts, runbooks.filter(|name| name.starts_with("Ledgerline")).collect::<Vec<_>>());
-    assert!(alerts.iter().all(|alert| tests.contains(alert)));
+    for alert in alerts {
+        assert!(tests.contains(alert), "{alert} has no test");
+        let link = format!("docs/operations.md#{}\n", alert.to_lowercase());
+        assert!(rules.contains(&link), "{alert} does not link to its runbook");
+    }
 }
 
 /// Functions, and the structs that can be deserialized, by name.

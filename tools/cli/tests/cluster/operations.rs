@@ -74,9 +74,10 @@ fn a_stall_shows_as_lag_and_comes_with_its_cure() {
         ledger.nodes[0].post("/v1/streams/transfers/batch", &[event; 500].join("\n"));
         metrics().contains(r#"{table="wallets",key="1"}"#)
     });
-    let (metrics, texts) = (metrics(), [ALERTS, GUIDE].concat());
+    let of_log_server = ledger.log_servers[0].request("GET", "/metrics", "").unwrap().1;
+    let (metrics, texts) = (metrics() + &of_log_server, [ALERTS, GUIDE].concat());
     let words = texts.split(|c: char| !c.is_ascii_lowercase() && c != '_');
     for name in words.filter(|word| word.starts_with("ledgerline_") && !word.ends_with('_')) {
-        assert!(metrics.contains(&format!("\n{name}")), "no node exports {name}");
+        assert!(metrics.contains(&format!("\n{name}")), "no node or log server exports {name}");
     }
 }

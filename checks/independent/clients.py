@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import multiprocessing
 import os
 import shutil
 import subprocess
@@ -138,15 +139,10 @@ class Tail:
         settings |= {"receive.message.max.bytes": 2 * LARGEST_BYTES}
         settings |= {"statistics.interval.ms": 5000, "stats_cb": lambda text: setattr(self, "statistics", text)}
         self.consumer = Consumer({"bootstrap.servers": brokers, "log_level": 0, **settings, **dict(extra)})
-        self.brokers, self.topics, self.messages, self.statistics = brokers, topics, messages, "{}"
+        self.brokers, self.topics, self.messages = brokers, topics, messages
         self.at_end, self.last = {}, {}
         self.next_discovery = 0
         self.forged = [] if forged is None else forged
-
-    def fetch_state(self, topic, partition):
-        """What the stock consumer itself says that it is doing in a partition."""
-        partitions = json.loads(self.statistics).get("topics", {}).get(topic, {}).get("partitions", {})
-        return {name: partitions.get(str(partition), {}).get(name) for name in ("fetch_state", "broker", "leader")}
 
     def discover(self):
         try:
@@ -176,6 +172,56 @@ class Tail:
                 self.at_end[place] = True
 
 
+def relay(brokers, topics, extra, pipe):
+    tail = Tail(brokers, topics, [], extra=extra)
+    with suppress(BrokenPipeError):
+        while True:
+            tail.poll()
+            pipe.send((tail.messages, vars(tail).pop("statistics", None)))
+            tail.messages.clear()
+
+
+class LiveTail:
+    """A `Tail` in a process of its own, because librdkafka's consumer can crash while partitions have no leader.
+
+    That is its issue 5280. Another consumer then reads the topics from their start.
+    """
+
+    def __init__(self, brokers, topics, messages, extra):
+        self.brokers, self.topics, self.messages, self.extra = brokers, topics, messages, extra
+        self.last, self.statistics, self.process = {}, "{}", None
+
+    def fetch_state(self, topic, partition):
+        """What the stock consumer itself says that it is doing in a partition."""
+        partitions = json.loads(self.statistics).get("topics", {}).get(topic, {}).get("partitions", {})
+        return {name: partitions.get(str(partition), {}).get(name) for name in ("fetch_state", "broker", "leader")}
+
+    def poll(self):
+        if not self.process:
+            context = multiprocessing.get_context("spawn")
+            self.pipe, theirs = context.Pipe(duplex=False)
+            self.process = context.Process(target=relay, args=(self.brokers, self.topics, self.extra, theirs), daemon=True)
+            self.process.start()
+            theirs.close()
+        try:
+            messages, statistics = self.pipe.recv()
+        except (EOFError, OSError):
+            self.process.join()
+            if self.process.exitcode >= 0:
+                raise
+            print(f"the stock consumer of {self.topics} died of signal {-self.process.exitcode}, and is replaced", flush=True)
+            return self.close()
+        self.statistics = statistics or self.statistics
+        for m in messages:
+            self.last[m.topic, m.partition] = m
+            self.messages.append(m)
+
+    def close(self):
+        if self.process:
+            self.process.kill()
+            self.process = None
+
+
 class Clients:
     """`send_together`, `send_to_every_partition`, `forge` and `close` act once.
 
@@ -186,8 +232,8 @@ class Clients:
         self.cluster, self.seed, self.stop = cluster, seed, stop
         self.record = Record(has_kafka=bool(cluster.brokers), window_s=cluster.window_s())
         self.acknowledged = {}
-        self.live = Tail(cluster.brokers, RESULTS_TOPICS, self.record.seen_live, extra=cluster.consumer_settings)
-        self.live_posted = Tail(cluster.brokers, POSTED_TOPICS, self.record.posted_live, extra=cluster.consumer_settings)
+        self.live = LiveTail(cluster.brokers, RESULTS_TOPICS, self.record.seen_live, cluster.consumer_settings)
+        self.live_posted = LiveTail(cluster.brokers, POSTED_TOPICS, self.record.posted_live, cluster.consumer_settings)
 
     def _producer(self, codec, extra):
         settings = {"enable.idempotence": True, "compression.type": codec, "message.max.bytes": 2_000_000}
@@ -283,14 +329,13 @@ class Clients:
             for sent in batch:
                 self._settle(sent._replace(fate=fate))
 
-    def consume(self):
+    def consume(self, tail):
         while not self.stop.is_set():
-            self.live.poll()
-            self.live_posted.poll()
+            tail.poll()
 
     def close(self):
-        self.live.consumer.close()
-        self.live_posted.consumer.close()
+        self.live.close()
+        self.live_posted.close()
 
     def post(self, number):
         workload = Workload(self.seed, f"http{number}")

@@ -163,7 +163,8 @@ def run(cluster, options):
     work += [(clients.read, number) for number in range(4)] + [(clients.export,)]
     if cluster.brokers:
         work += [(clients.produce, codec, options.rate // len(CODECS)) for codec in CODECS]
-        work += [(clients.post, number) for number in range(4)] + [(clients.transact,), (clients.consume,)]
+        work += [(clients.post, number) for number in range(4)] + [(clients.transact,)]
+        work += [(clients.consume, clients.live), (clients.consume, clients.live_posted)]
         record.incidents += unsafe_topics(cluster.admin, not options.unsynced_sources)
     threads = [start(record, *client) for client in work]
     names = options.faults or choose_faults(cluster, options)

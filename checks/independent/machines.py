@@ -114,7 +114,8 @@ def record_load(ledger, options):
     clients.record.seen_live = clients.live.messages = Distinct()
     clients.record.posted_live = clients.live_posted.messages = Distinct()
     clients.probe = Poster(clients, "probe")
-    work = [(clients.consume,), (watch, clients, options.stall_seconds), (probe, clients, options.stall_seconds)]
+    work = [(clients.consume, clients.live), (clients.consume, clients.live_posted)]
+    work += [(watch, clients, options.stall_seconds), (probe, clients, options.stall_seconds)]
     work += [(clients.read, number) for number in range(READERS)]
     with ProcessPoolExecutor(options.processes + 1, multiprocessing.get_context("spawn")) as pool:
         parts = [pool.submit(load.send, ledger, options, number, until) for number in range(options.processes)]

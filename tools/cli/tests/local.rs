@@ -203,6 +203,22 @@ fn up_touches_nothing_that_is_not_its_own() {
 }
 
 #[test]
+fn two_clusters_that_start_at_once_choose_different_ports() {
+    let folders = [Folder::new(""), Folder::new("")];
+    let flags = "--shards 1 --replicas 1 --brokers 0 --log-servers 1";
+    std::thread::scope(|scope| {
+        for folder in &folders {
+            scope.spawn(|| assert_succeeds(folder.local("up", flags)));
+        }
+    });
+    let [first, second] = folders.each_ref().map(|folder| {
+        let listing = fs::read(folder.dir().join("cluster.json")).unwrap();
+        serde_json::from_slice::<Value>(&listing).unwrap()["s3"].clone()
+    });
+    assert_ne!(first, second);
+}
+
+#[test]
 fn single_servers_find_each_other_by_name() {
     let folder = Folder::new("");
     let [broker, controller, s3] = [0, 1, 2].map(|index| folder.ports.port(index));

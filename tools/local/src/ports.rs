@@ -1,4 +1,4 @@
-//! Ports for tests that run in parallel, in one process or many.
+//! Ports for tests and clusters that start in parallel, in one process or many.
 //!
 //! Asking the kernel for a port and passing it to a child is a race, and a killed server's port
 //! could be handed to some outgoing connection before the server is back. So ports come from below
@@ -28,17 +28,24 @@ impl Ports {
     /// Reserves `count` consecutive free ports.
     pub fn reserve(count: u16) -> Result<Self> {
         static CALLS: AtomicU32 = AtomicU32::new(0);
-        let user = rustix::process::getuid().as_raw();
-        let locks_dir = std::env::temp_dir().join(format!("ledgerline-ports-{user}"));
-        fs::create_dir_all(&locks_dir)?;
         // Starting at different places keeps a client left over from one test away from the next.
         let start = std::process::id().wrapping_add(CALLS.fetch_add(7, Ordering::Relaxed));
         let mut bases: Vec<u16> =
             (RANGE.start..RANGE.end.saturating_sub(count)).step_by(BLOCK_PORTS.into()).collect();
         let turn = start as usize % bases.len().max(1);
         bases.rotate_left(turn);
-        (bases.into_iter().find_map(|base| Self::try_reserve(&locks_dir, base..base + count)))
-            .with_context(|| format!("there are no {count} free ports in a row in {RANGE:?}"))
+        Self::reserve_at_one_of(bases, count)
+    }
+
+    /// Reserves `count` consecutive free ports, from the first of `bases` that has so many.
+    pub fn reserve_at_one_of(bases: impl IntoIterator<Item = u16>, count: u16) -> Result<Self> {
+        let user = rustix::process::getuid().as_raw();
+        let locks_dir = std::env::temp_dir().join(format!("ledgerline-ports-{user}"));
+        fs::create_dir_all(&locks_dir)
+            .with_context(|| format!("can't create {}", locks_dir.display()))?;
+        let reserve = |base: u16| Self::try_reserve(&locks_dir, base..base.checked_add(count)?);
+        (bases.into_iter().find_map(reserve))
+            .with_context(|| format!("there are no {count} free ports in a row"))
     }
 
     fn try_reserve(locks_dir: &Path, range: Range<u16>) -> Option<Self> {
@@ -46,7 +53,9 @@ impl Ports {
             let file = File::create(locks_dir.join(block.to_string())).ok()?;
             file.try_lock().ok().map(|()| file)
         };
-        let locks = range.clone().step_by(BLOCK_PORTS.into()).map(lock).collect::<Option<_>>()?;
+        let blocks =
+            (range.start / BLOCK_PORTS * BLOCK_PORTS..range.end).step_by(BLOCK_PORTS.into());
+        let locks = blocks.map(lock).collect::<Option<_>>()?;
         range.clone().all(port_is_free).then_some(Self { range, _locks: locks })
     }
 

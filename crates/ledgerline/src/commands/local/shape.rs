@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::fmt::Display;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_local::{Servers, port_is_free};
+use ledgerline_local::{Ports, Servers, port_is_free};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_PORT_BASE: u16 = 19_092;
@@ -125,8 +125,9 @@ impl Shape {
 }
 
 impl ShapeFlags {
-    /// The shape of a new cluster, on ports that are free now.
-    pub fn new_shape(&self) -> Result<Shape> {
+    /// The shape of a new cluster, on ports that are free now. Ports that it chose itself come with
+    /// a reservation, which keeps another `local up` off them until the servers listen.
+    pub fn new_shape(&self) -> Result<(Shape, Option<Ports>)> {
         let mut shape = Shape {
             shards: self.shards.unwrap_or(2),
             replicas: self.replicas.unwrap_or(2),
@@ -150,16 +151,15 @@ impl ShapeFlags {
             }
         };
         let found = match self.port_base {
-            Some(base) => check(base),
-            None => (DEFAULT_PORT_BASE..32_000)
-                .step_by(100)
-                .find_map(|base| check(base).ok())
-                .context("the usual ports are in use"),
+            Some(base) => check(base).map(|base| (base, None)),
+            None => Ports::reserve_at_one_of((DEFAULT_PORT_BASE..32_000).step_by(100), count)
+                .map(|ports| (ports.base(), Some(ports))),
         };
-        shape.port_base = found.with_context(|| {
+        let (port_base, reservation) = found.with_context(|| {
             format!("this cluster needs {count} free ports in a row; give another --port-base")
         })?;
-        shape.with_log_servers(self.log_servers())
+        shape.port_base = port_base;
+        Ok((shape.with_log_servers(self.log_servers())?, reservation))
     }
 
     pub fn log_servers(&self) -> u16 {

@@ -113,7 +113,8 @@ impl Up {
             ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
         }
         Jars::locate()?.fetch()?;
-        let mut cluster = Cluster::new(dir, self.shape.new_shape()?);
+        let (shape, _reserved_ports) = self.shape.new_shape()?;
+        let mut cluster = Cluster::new(dir, shape);
         cluster.check_vacant()?;
         if let Err(error) = self.start_first_time(&mut cluster, tuning) {
             // If removing is cut short, the next start must not take the remains for a cluster.

@@ -3,28 +3,13 @@
 #
 #   checks/upgrade/run.sh NEW_BINARY [OLD_BINARY]
 #
-# Without OLD_BINARY it builds that from this repository's history, once.
+# Without OLD_BINARY it builds that from this repository's history, once, and keeps it beside NEW_BINARY.
+# A shallow clone or a source checkpoint store has no such history, so there it only says that it checked nothing.
 set -euo pipefail
-new=$(realpath "$1") old=${2:-} first_version=1909e44
+first_version=1909e44
+new=$(realpath -e "$1")
+old=${2:+$(realpath -e "$2")}
 cd "$(dirname "$0")/../.."
-
-if [[ -z $old ]]; then
-  if ! git cat-file -e "$first_version^{commit}" 2>/dev/null; then
-    echo "The upgrade is NOT checked: this checkout lacks commit $first_version. Run: git fetch --unshallow" >&2
-    exit 0
-  fi
-  built=$(dirname "$new")/../$first_version old=$built/ledgerline
-  if [[ ! -x $old ]]; then
-    sources=$(mktemp -d)
-    git archive $first_version | tar -x -C "$sources"
-    # Both versions use the same RocksDB, which takes most of a build.
-    rocksdb=$(find "$(dirname "$new")/build" -name librocksdb.a -printf '%h\n' -quit)
-    [[ -z $rocksdb ]] || export ROCKSDB_LIB_DIR=$rocksdb ROCKSDB_STATIC=1
-    (cd "$sources" && CARGO_TARGET_DIR=target CARGO_PROFILE_RELEASE_OPT_LEVEL=1 \
-      CARGO_PROFILE_RELEASE_DEBUG=false cargo build --quiet --release --locked -p ledgerline-cli)
-    mkdir -p "$built" && mv "$sources/target/release/ledgerline" "$old" && rm -rf "$sources"
-  fi
-fi
 
 dir=$(mktemp -d) load=''
 clean_up() {
@@ -33,6 +18,32 @@ clean_up() {
   rm -rf "$dir"
 }
 trap clean_up EXIT
+
+build_old() {
+  echo "Building Ledgerline at $first_version, which takes a few minutes." >&2
+  mkdir -p "$dir/sources" "$(dirname "$old")"
+  git archive $first_version | tar -x -C "$dir/sources"
+  (
+    # Both versions use the same RocksDB, which takes most of a build.
+    rocksdb=$(find "$(dirname "$new")" -name librocksdb.a -printf '%h\n' -quit)
+    [[ -z $rocksdb ]] || export ROCKSDB_LIB_DIR=$rocksdb ROCKSDB_STATIC=1
+    export CARGO_TARGET_DIR=$dir/target CARGO_PROFILE_RELEASE_OPT_LEVEL=1 CARGO_PROFILE_RELEASE_DEBUG=false
+    cd "$dir/sources" && cargo build --quiet --release --locked -p ledgerline-cli
+  )
+  cp "$dir/target/release/ledgerline" "$old.partial" && mv "$old.partial" "$old"
+  rm -rf "$dir/sources" "$dir/target"
+}
+
+old=${old:-$(dirname "$new")/$first_version/ledgerline}
+if [[ ! -x $old ]]; then
+  if ! git cat-file -e "$first_version^{commit}" 2>/dev/null; then
+    echo "The upgrade is NOT checked, because this copy of the sources lacks commit $first_version." >&2
+    echo "Use a full clone (git fetch --unshallow), or give that version's binary as the second argument." >&2
+    exit 0
+  fi
+  build_old
+fi
+
 config=(--config "$dir/cluster/ledgerline.toml")
 field() { python3 -c "import json, sys; it = json.load(sys.stdin); print($1)"; }
 status() { "$1" status "${config[@]}" --json | field "$2"; }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use kafka_protocol::messages::create_partitions_request::{
     CreatePartitionsAssignment, CreatePartitionsTopic,
 };
@@ -15,9 +16,10 @@ use kafka_protocol::messages::describe_configs_response::DescribeConfigsResult;
 use kafka_protocol::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
 };
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{
     CreatePartitionsRequest, CreateTopicsRequest, DescribeConfigsRequest, FindCoordinatorRequest,
-    IncrementalAlterConfigsRequest, InitProducerIdRequest,
+    IncrementalAlterConfigsRequest, InitProducerIdRequest, MetadataRequest,
 };
 use kafka_protocol::protocol::StrBytes;
 
@@ -27,6 +29,8 @@ use crate::transport::Api;
 use crate::{BrokerId, Client, Error, ErrorCode, Result};
 
 const CONTROLLER_WAIT: Duration = Duration::from_secs(10);
+/// A broker learns of a new topic only after it has made the logs of the one before, on its disk.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(120);
 const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
 const TRANSACTION_COORDINATOR: i8 = 1;
@@ -89,7 +93,7 @@ impl Client {
         };
         match self.retry(create).await {
             Err(error) if error.code() != Some(ErrorCode::TopicAlreadyExists) => Err(error),
-            _ => self.retry(|| self.expect_leaders(&topic.name, 1)).await,
+            _ => self.await_partitions(&topic.name, 1).await,
         }
     }
 
@@ -122,7 +126,7 @@ impl Client {
         };
         match self.retry(grow).await {
             Err(error) if error.code() != Some(ErrorCode::InvalidPartitions) => Err(error),
-            _ => self.retry(|| self.expect_leaders(topic, count as usize)).await,
+            _ => self.await_partitions(topic, count as usize).await,
         }
     }
 
@@ -197,6 +201,31 @@ impl Client {
 
     async fn ask_any<R: Api>(&self, request: &R, wait: Duration) -> Result<R::Response> {
         self.connect_to_any().await?.send(request, wait).await
+    }
+
+    /// Waits until a topic that the controller has accepted can be used, whichever broker is asked.
+    async fn await_partitions(&self, topic: &str, count: usize) -> Result<()> {
+        let attempt = || async {
+            let brokers: Vec<_> = self.metadata().brokers().map(|(id, _)| id).collect();
+            try_join_all(brokers.into_iter().map(|id| self.expect_known(id, topic, count))).await?;
+            self.expect_leaders(topic, count).await
+        };
+        self.retry_for(SPREAD_PATIENCE, attempt).await
+    }
+
+    /// A broker that does not answer misleads nobody, and so passes.
+    async fn expect_known(&self, broker: BrokerId, topic: &str, count: usize) -> Result<()> {
+        let named = MetadataRequestTopic::default().with_name(Some(topic_name(topic)));
+        let request = MetadataRequest::default().with_topics(Some(vec![named]));
+        let request = request.with_allow_auto_topic_creation(false);
+        let ask = async { self.connect(broker)?.send(&request, Duration::ZERO).await };
+        let Some(answer) = ask.await.ok().and_then(|mut it| it.topics.pop()) else { return Ok(()) };
+        let subject = &format!("topic `{topic}` at broker {broker}");
+        check(subject, answer.error_code, None)?;
+        if answer.partitions.len() < count {
+            return Err(Error::refused(subject, ErrorCode::UnknownTopicOrPartition));
+        }
+        Ok(())
     }
 
     async fn expect_leaders(&self, topic: &str, count: usize) -> Result<()> {

@@ -170,11 +170,22 @@ impl Client {
     }
 
     /// Repeats a call while it fails in a way that may pass, for a limited time.
-    pub(crate) async fn retry<T, F>(&self, mut call: impl FnMut() -> F) -> Result<T>
+    pub(crate) async fn retry<T, F>(&self, call: impl FnMut() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        let deadline = Instant::now() + PATIENCE;
+        self.retry_for(PATIENCE, call).await
+    }
+
+    pub(crate) async fn retry_for<T, F>(
+        &self,
+        patience: Duration,
+        mut call: impl FnMut() -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let deadline = Instant::now() + patience;
         loop {
             match call().await {
                 Err(error) if error.is_retriable() && Instant::now() < deadline => {

@@ -204,10 +204,11 @@ impl World<'_> {
         self.posting.requests.iter().filter(|request| request.is_open).count() as u64
     }
 
-    /// The copies that a live replica owes an answer.
-    pub(super) fn unanswered_copies(&self) -> u64 {
-        let copies = self.posting.copies.values();
-        copies.filter(|copy| self.processes[copy.process].is_some()).count() as u64
+    /// The lines that live replicas owe their copies. A long request can take hundreds of epochs,
+    /// and each of its pieces is progress.
+    pub(super) fn unanswered_lines(&self) -> u64 {
+        let copies = self.posting.copies.values().filter(|it| self.processes[it.process].is_some());
+        copies.map(|copy| u64::from(copy.post.request.lines - copy.answered_lines).max(1)).sum()
     }
 
     pub(super) fn posts_replied(&mut self, id: ProcessId, replies: Vec<PostReply>) -> Verdict {

@@ -238,7 +238,7 @@ impl World<'_> {
     }
 
     fn replies_left(&self) -> u64 {
-        self.unanswered_copies()
+        self.unanswered_lines()
     }
 
     pub(super) fn catching_up_left(&self) -> u64 {

@@ -20,7 +20,10 @@ fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
     chaos.arg("--unsynced-sources");
     let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    assert!(output.stdout.starts_with(b"chaos passed"));
+    let verdict = String::from_utf8_lossy(&output.stdout);
+    assert!(verdict.starts_with("chaos passed"));
+    let has_tried_keys = !verdict.contains(" 0 answers repeated") && !verdict.contains(" 0 reuses");
+    assert!(has_tried_keys, "{verdict}");
 }
 
 #[test]
@@ -83,12 +86,7 @@ fn an_existing_cluster_passes_unless_it_holds_other_money_or_stalls() {
         let from = tables.path().to_str().unwrap();
         ledger.run(&[&["chaos", "--from", from, "--dir", dir][..], &load].concat())
     };
-    let verdict = observe("first", "300").unwrap();
-    assert!(verdict.starts_with("chaos passed"));
-    assert!(
-        !verdict.contains(" 0 answers repeated") && !verdict.contains(" 0 reuses"),
-        "{verdict}"
-    );
+    assert!(observe("first", "300").unwrap().starts_with("chaos passed"));
 
     let positions = tables.path().join("fx_positions.csv");
     let richer = fs::read_to_string(&positions).unwrap().replace("USD,1", "USD,2");

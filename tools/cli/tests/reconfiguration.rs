@@ -150,7 +150,7 @@ fn a_cluster_grows_and_shrinks_under_load_even_if_killed_during_a_reconfiguratio
 fn a_machine_that_sleeps_through_its_replacement_retires_when_it_wakes() {
     let site = Site::start(1, 2);
     let [old_http, old_mesh, http, mesh] =
-        [4, 6, 10, 11].map(|it| format!(":{}", site.ports.port(it)));
+        [4, 6, 24, 25].map(|it| format!(":{}", site.ports.port(it)));
     site.edit_config("lanes.toml", &[("lanes = 4", "lanes = 8")]);
     site.fails("layout apply --config cluster/lanes.toml", "Lanes cannot be changed");
     site.edit_config("clash.toml", &[("node-0-1", "spare")]);

@@ -114,7 +114,9 @@ fn every_route_in_the_openapi_document_answers() {
         let path = path.replace("{stream}", "refunds").replace("{table}", "wallets");
         let path = path.replace("{key}", "1");
         let answer = match methods.get("post") {
-            Some(_) if path == "/v1/decisions" => client.try_post(&path, decision),
+            Some(_) if path == "/v1/decisions" => {
+                Ok(client.post_with(&path, &[("content-type", "application/json")], decision))
+            }
             Some(_) => client.try_post(&path, r#"{"rows":[]}"#),
             None => client.try_get(&path),
         };

@@ -163,7 +163,7 @@ impl Connection {
         self.fetch_checked(partitions, limits, |_, _| Ok(())).await
     }
 
-    /// Like [`fetch`](Self::fetch), but it also stops before a batch whose checksum is wrong.
+    /// Like [`fetch`](Self::fetch), but it also stops before a batch whose checksum or place is wrong.
     pub(crate) async fn fetch_intact(
         &self,
         partitions: &[FetchPartition],
@@ -175,7 +175,15 @@ impl Connection {
             true => Err(batch.damaged("its leader epoch has not begun yet")),
             false => batch.verify(),
         };
-        self.fetch_checked(partitions, limits, check_batch).await
+        let mut outcomes = self.fetch_checked(partitions, limits, check_batch).await?;
+        for (asked, outcome) in partitions.iter().zip(&mut outcomes) {
+            if let Ok(FetchOutcome::Records(fetched)) = outcome
+                && let Err(error) = self.check_start(asked, fetched).await
+            {
+                *outcome = Err(error);
+            }
+        }
+        Ok(outcomes)
     }
 
     async fn fetch_checked(

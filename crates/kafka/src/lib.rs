@@ -45,6 +45,7 @@ mod error;
 mod fetch;
 mod group;
 mod guarded;
+mod look_back;
 mod metadata;
 mod obstacle;
 mod offsets;

@@ -250,3 +250,17 @@ async fn a_new_ledger_starts_at_the_first_record_that_its_source_still_holds() {
     node.follow(0, at);
     assert_eq!(node.values_until(&mut at, "c"), ["c"]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offset_that_the_leader_lacks_holds_only_its_partition_until_it_is_there() {
+    let ledger = Ledger::new().await;
+    let (node, mut at) = (ledger.start().await, Position { offset: 2, ..START });
+    node.catch_up();
+    node.follow(0, at);
+    node.follow(1, START);
+    assert_says(node.wait_for_alert("source_unreadable"), &["at offset 2", ledger.source()]);
+    ledger.send(1, &["elsewhere"]);
+    assert_eq!(node.values_until(&mut { START }, "elsewhere"), ["elsewhere"]);
+    ledger.send(0, &["a", "b", "c"]);
+    assert_eq!(node.values_until(&mut at, "c"), ["c"]);
+}

@@ -223,6 +223,8 @@ impl Fetcher {
                 let passing = error.is_retriable() && !recreated;
                 let delay = if passing { RETRY_AFTER_ELECTION } else { RETRY_AFTER_FAILURE };
                 cursor.retry_at = Some(Instant::now() + delay);
+                // The next answer tells that the failure is over, even if it holds no record.
+                cursor.at_end &= passing;
                 (!passing).then_some(Content::Failed { at: from, error })
             }
         }

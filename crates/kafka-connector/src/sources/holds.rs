@@ -53,6 +53,20 @@ impl Holds {
         self.decisions.lock().iter().filter_map(end).max()
     }
 
+    /// The leader epoch with which to fetch from `position`.
+    ///
+    /// A skip moves a position's offset and not its epoch. If a later leader wrote the skipped
+    /// records, the broker would take that for a lost tail, and send the reader back to them.
+    pub fn leader_epoch_at(&self, source: Partition, position: Position) -> i32 {
+        let skipped_under = |decision: &Decision| match decision {
+            Decision::SkipInput { partition, offsets, leader_epoch } => {
+                (*partition == source && offsets.end == position.offset).then_some(*leader_epoch)
+            }
+            Decision::ReleaseResults { .. } => None,
+        };
+        self.decisions.lock().iter().filter_map(skipped_under).fold(position.leader_epoch, i32::max)
+    }
+
     pub fn hold(&self, name: &TopicPartition, Obstacle { offsets, cause, .. }: &Obstacle) {
         let (kind, what) = match cause {
             Cause::Deleted => (

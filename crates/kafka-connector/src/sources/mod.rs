@@ -189,9 +189,10 @@ impl Sources {
 
     /// Makes the consumer go on from the source's position.
     fn seek(&mut self, name: &TopicPartition) {
-        let Position { leader_epoch, offset } = self.followed[name].position;
-        let leader_epoch = Some(leader_epoch).filter(|epoch| *epoch >= 0);
-        self.fetch_from(name, kafka::Position { offset, leader_epoch });
+        let Source { partition, position, .. } = self.followed[name];
+        let leader_epoch = Some(self.holds.leader_epoch_at(partition, position));
+        let leader_epoch = leader_epoch.filter(|epoch| *epoch >= 0);
+        self.fetch_from(name, kafka::Position { offset: position.offset, leader_epoch });
     }
 
     fn fetch_from(&mut self, name: &TopicPartition, position: kafka::Position) {
@@ -218,7 +219,9 @@ impl Sources {
             Content::Records(fetched) => self.take_records(&name, fetched),
             Content::Diverged { from, to } => {
                 (source.fetched_to, source.refusals) = (to.offset, None);
-                self.holds.report_lost_tail(&name, to.offset..from.offset);
+                if to.offset < from.offset {
+                    self.holds.report_lost_tail(&name, to.offset..from.offset);
+                }
             }
             // Missing and recreated topics are for the watch on topics to judge.
             Content::Failed { error, .. } if error.is_retriable() => {}

@@ -162,6 +162,60 @@ async fn damage_that_no_checksum_covers_hides_no_good_record() {
     assert_eq!(node.values_until(&mut at, "g"), ["a", "b", "c", "d", "e", "f", "g"]);
 }
 
+/// With the first offset, the batch seems to hold its records at other offsets. With the second,
+/// the broker passes over it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_base_offset_that_is_too_low_neither_shifts_records_nor_passes_for_a_gap() {
+    for base_offset in [4, 0] {
+        let ledger = Ledger::new().await;
+        let first = plain(&["0", "1", "2", "3", "4"]);
+        for batch in [first.clone(), plain(&["c", "d", "e"]), plain(&["f"])] {
+            ledger.append(batch).await;
+        }
+        let path = first_segment(&ledger.kafka, ledger.source());
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        let set_offset = |to| file.write_all_at(&[to], (first.len() + OFFSET_AT) as u64).unwrap();
+        set_offset(base_offset);
+        let (node, mut at) = (ledger.following().await, START);
+        assert_eq!(node.values_until(&mut at, "4").len(), 5);
+        assert_says(node.wait_for_alert("source_damaged"), &["--offsets 5..8`"]);
+        set_offset(5);
+        assert_eq!(node.values_until(&mut at, "f"), ["c", "d", "e", "f"]);
+    }
+}
+
+/// The skip leaves a position whose leader epoch ended before its offset, as after a lost tail.
+#[tokio::test(flavor = "multi_thread")]
+async fn skipped_events_never_run_though_a_later_leader_wrote_them_and_they_become_readable() {
+    let mut ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    ledger.send(0, &["a"]);
+    let path = first_segment(&ledger.kafka, ledger.source());
+    let value_at = path.metadata().unwrap().len() + HEADER_BYTES as u64 + 6;
+    ledger.kafka.kill_broker(0);
+    ledger.kafka.restart();
+    ledger.send(0, &["b"]);
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"!", value_at).unwrap();
+
+    let (node, mut at) = (ledger.following().await, START);
+    node.values_until(&mut at, "a");
+    node.wait_for_alert("source_damaged");
+    let obstacle = ledger.client.obstacle(&TopicPartition::new(ledger.source(), 0), 1).await;
+    let ledgerline_kafka::Obstacle { offsets, leader_epoch, .. } = obstacle.unwrap().unwrap();
+    let decision = Decision::SkipInput { partition: partition(0), offsets, leader_epoch };
+    node.log.handle(LogCommand::Decided(decision.clone()));
+    at = node.wait_for(|it| if let Input::Source(it) = it { Some(it.span().end) } else { None });
+    drop(node);
+
+    file.write_all_at(b"b", value_at).unwrap();
+    ledger.created.as_mut().unwrap().1.lanes[0].decisions.push(decision);
+    let restarted = ledger.start().await;
+    restarted.follow(0, at);
+    ledger.send(0, &["b, sent again"]);
+    assert_eq!(restarted.values_until(&mut at, "b, sent again"), ["b, sent again"]);
+    assert_eq!(restarted.source_alerts(), []);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_batch_in_an_unknown_codec_or_format_is_held_and_never_called_malformed() {
     let unknown_codec = |batch| sealed(set(CODEC_AT, 5)(batch));

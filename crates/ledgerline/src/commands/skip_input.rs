@@ -60,8 +60,8 @@ impl SkipInput {
         let decision = Decision::SkipInput { partition, offsets: offsets.clone(), leader_epoch };
         decisions::record(&config, &decision).await?;
         println!(
-            "The order log now says to go on without offsets {offsets:?} of {name}. Their events get \
-             no result, and are safe to resend."
+            "The order log now says to go on without offsets {offsets:?} of {name}. Once `status` \
+             shows that the hold has ended, their events that have no result are safe to resend."
         );
         Ok(())
     }

@@ -103,6 +103,8 @@ pub enum Outcome {
     Unconfirmed,
     /// It does not follow the last batch under the ledger's producer id.
     OutOfSequence,
+    /// The topic's settings or ACLs keep it out, until somebody changes them.
+    Denied,
 }
 
 /// Something that happened.

@@ -206,6 +206,7 @@ impl Publisher {
                     outlet.wrote(mark, sent.at, now, &self.settings)
                 }
                 Some(Outcome::Unconfirmed) => outlet.unconfirmed(counts.end, now),
+                Some(Outcome::Denied) => outlet.denied(now, &self.settings),
                 Some(Outcome::OutOfSequence) => outlet.refused(counts.start, now, &self.settings),
                 None => {
                     outlet.failed(now, &self.settings);

@@ -268,6 +268,12 @@ impl Outlet {
         self.check_at = now + settings.check_interval;
     }
 
+    /// Curing that takes a person, so results wait in the checkpoints and tries are rare.
+    pub fn denied(&mut self, now: Duration, settings: &Settings) {
+        self.failed(now, settings);
+        (self.retry_at, self.spilling) = (self.check_at, true);
+    }
+
     pub fn collected(&mut self, count: u64) {
         (self.recalling, self.collected) = (false, Some(count));
         (self.end, self.check_at) = (None, Duration::ZERO);

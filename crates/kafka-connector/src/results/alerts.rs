@@ -1,6 +1,7 @@
-//! What operators are told about foreign records and held results partitions.
+//! What operators are told about foreign records, and about held or refused results partitions.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use ledgerline_engine::Partition;
@@ -10,11 +11,14 @@ use ledgerline_support::{Alert, HeldResults};
 /// Foreign records stay for as long as retention says, so their alert ends once no more come.
 const FOREIGN_ALERT_TIME: Duration = Duration::from_secs(3600);
 const FOREIGN_LOG_INTERVAL: Duration = Duration::from_secs(60);
+/// A refused request is repeated every second, so its alert ends soon after the refusals do.
+const REFUSAL_ALERT_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Troubles {
     foreign: BTreeMap<Partition, Foreign>,
     held: BTreeMap<Partition, HeldResults>,
+    refusals: BTreeMap<Partition, (Instant, Alert)>,
 }
 
 struct Foreign {
@@ -47,13 +51,28 @@ impl Troubles {
         }
     }
 
+    pub fn note_refusal(&mut self, partition: Partition, name: String, error: &impl Display) {
+        let message = format!(
+            "results partition {name} gets no results, until its topic's settings and ACLs allow \
+             them again. They are kept, and then published by themselves: {error}"
+        );
+        let earlier = self.refusals.get(&partition);
+        if earlier.is_none_or(|(at, _)| at.elapsed() >= REFUSAL_ALERT_TIME) {
+            tracing::error!("{message}");
+        }
+        let alert = Alert { kind: "results_refused".into(), subject: name, message };
+        self.refusals.insert(partition, (Instant::now(), alert));
+    }
+
     pub fn held(&self) -> Vec<HeldResults> {
         self.held.values().cloned().collect()
     }
 
     pub fn alerts(&self) -> Vec<Alert> {
         let recent = self.foreign.values().filter(|it| it.seen_at.elapsed() < FOREIGN_ALERT_TIME);
-        self.held.values().map(alert_of_hold).chain(recent.map(Foreign::alert)).collect()
+        let refusals = self.refusals.values().filter(|(at, _)| at.elapsed() < REFUSAL_ALERT_TIME);
+        let stuck = self.held.values().map(alert_of_hold).chain(refusals.map(|it| it.1.clone()));
+        stuck.chain(recent.map(Foreign::alert)).collect()
     }
 }
 

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use ledgerline_engine::Partition;
 use ledgerline_kafka::{
     Acks, Appended, BatchWriter, Compression, Connection, Ends, ErrorCode, FetchLimits,
     FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
 };
 use ledgerline_publisher::{Batch, Broker, End, Found, Input, Look, Outcome, Request, Sequence};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::alerts::Troubles;
 use super::seal::{SEAL_HEADER, damaged};
 use super::topics::ResultsTopics;
 
@@ -41,6 +44,7 @@ const OUT_OF_SEQUENCE: [ErrorCode; 6] = [
 pub struct Link {
     connection: Connection,
     topics: Arc<ResultsTopics>,
+    troubles: Arc<Mutex<Troubles>>,
     writer: BatchWriter,
     reads: usize,
     /// The broker's clock had passed this many milliseconds by this instant.
@@ -48,8 +52,12 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(connection: Connection, topics: Arc<ResultsTopics>) -> Link {
-        Link { connection, topics, writer: BatchWriter::default(), reads: 0, clock: None }
+    pub fn new(
+        connection: Connection,
+        topics: Arc<ResultsTopics>,
+        troubles: Arc<Mutex<Troubles>>,
+    ) -> Link {
+        Link { connection, topics, troubles, writer: BatchWriter::default(), reads: 0, clock: None }
     }
 
     pub fn broker(&self) -> Broker {
@@ -94,7 +102,10 @@ impl Link {
         for (look, ends) in looks.iter().zip(ends) {
             let fetched = fetched.remove(&look.partition);
             let answer = async { self.end_of(look, ends?, fetched).await };
-            answers.extend(unless_passing(answer.await)?.map(|end| (look.partition, end)));
+            match answer.await {
+                Err(error) if self.note_if_denied(look.partition, &error) => {}
+                answer => answers.extend(unless_passing(answer)?.map(|end| (look.partition, end))),
+            }
         }
         // An end is valid only for the connection that it was read on, and this one may have broken
         // meanwhile.
@@ -158,6 +169,7 @@ impl Link {
                 Err(error) if error.code().is_some_and(|it| OUT_OF_SEQUENCE.contains(&it)) => {
                     Some(Outcome::OutOfSequence)
                 }
+                Err(error) if self.note_if_denied(batch.partition, &error) => Some(Outcome::Denied),
                 other => {
                     unless_passing(other)?.map(|Appended { offset, time_ms }| {
                         match earliest_ms.is_some_and(|earliest_ms| time_ms >= earliest_ms) {
@@ -173,6 +185,15 @@ impl Link {
             self.clock = (time_ms >= earliest_ms.unwrap_or(0)).then(|| (time_ms, Instant::now()));
         }
         Ok(Some(Input::Produced(self.broker(), outcomes)))
+    }
+
+    /// Whether Kafka refuses the partition for a reason that a person must cure. That raises an alert.
+    fn note_if_denied(&self, partition: Partition, error: &ledgerline_kafka::Error) -> bool {
+        let is_denied = error.code().is_some() && !may_pass(error);
+        if is_denied {
+            self.troubles.lock().note_refusal(partition, self.topics.name(partition), error);
+        }
+        is_denied
     }
 
     /// The earliest append time that the broker can give a batch sent at `sent_at`.
@@ -204,14 +225,16 @@ impl Link {
     }
 }
 
+fn may_pass(error: &ledgerline_kafka::Error) -> bool {
+    // A broker that is shutting down or changing roles may give either of these.
+    let codes = [ErrorCode::UnknownServerError, ErrorCode::BrokerNotAvailable];
+    error.is_retriable() || error.code().is_some_and(|code| codes.contains(&code))
+}
+
 /// Turns a failure that may pass into `None`. Any other stops the node.
 fn unless_passing<T>(outcome: ledgerline_kafka::Result<T>) -> Result<Option<T>> {
-    // A broker that is shutting down or changing roles may give either of these.
-    let may_pass = [ErrorCode::UnknownServerError, ErrorCode::BrokerNotAvailable];
     match outcome {
-        Err(error)
-            if error.is_retriable() || error.code().is_some_and(|it| may_pass.contains(&it)) =>
-        {
+        Err(error) if may_pass(&error) => {
             tracing::debug!(%error, "a request about results failed");
             Ok(None)
         }

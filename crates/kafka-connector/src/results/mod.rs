@@ -251,10 +251,10 @@ impl Shell {
     }
 
     fn send(&mut self, broker: Broker, request: Request) {
-        let link = self
-            .idle_links
-            .remove(&broker)
-            .or_else(|| Some(Link::new(self.client.connect(broker.0).ok()?, self.topics.clone())));
+        let link = self.idle_links.remove(&broker).or_else(|| {
+            let connection = self.client.connect(broker.0).ok()?;
+            Some(Link::new(connection, self.topics.clone(), self.troubles.clone()))
+        });
         let Some(mut link) = link else { return self.handle(Input::Disconnected(broker)) };
         let started_at = self.started_at;
         self.under_way.spawn(async move {

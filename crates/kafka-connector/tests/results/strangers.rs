@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledgerline_engine::Epoch;
-use ledgerline_kafka::{Acks, BatchWriter, Compression, OffsetOf};
+use ledgerline_kafka::{Acks, BatchWriter, Compression, NewTopic, OffsetOf};
 use ledgerline_local::TestCluster;
 use ledgerline_publisher::{Doubt, Mark};
 use rdkafka::ClientConfig;
@@ -225,4 +225,30 @@ fn a_writer_under_the_ledgers_producer_id_holds_the_partition_and_takes_no_resul
     other.publish(1..8, true);
     other.await_published(7);
     ledger.assert_holds(1..8);
+}
+
+#[test]
+fn a_topic_that_refuses_results_stops_no_node_and_gets_each_once_when_it_is_put_right() {
+    let ledger = Ledger::create(TestCluster::steady_broker());
+    let mut replica = started(&ledger);
+    let allow = |bytes: &str| {
+        ledger.within_patience(async {
+            let (name, client) = ("max.message.bytes", &ledger.client);
+            client.alter_topic(TOPIC, &[(name.into(), bytes.into())]).await.unwrap();
+            while client.topic_settings(TOPIC).await.unwrap()[name] != bytes {}
+        })
+    };
+    allow("100");
+    // A broker describes a new setting a moment before it applies it, but applies changes in order.
+    let later = NewTopic { name: "later".into(), partitions: 1, replicas: 1, settings: Vec::new() };
+    ledger.within_patience(async {
+        ledger.client.create_topic(&later).await.unwrap();
+        ledger.client.offsets(&later.name, OffsetOf::End).await.unwrap();
+    });
+    replica.publish(3..5, true);
+    let alert = replica.await_alert("results_refused");
+    assert!(alert.contains("events.results-") && alert.contains("MessageTooLarge"), "{alert}");
+    allow("2000000");
+    replica.await_published(4);
+    ledger.assert_holds(1..5);
 }

@@ -107,6 +107,10 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="results_held",subject="transfers.results-1",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="results_refused",subject="transfers.results-2",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="kafka_unavailable",subject="kafka",job="ledgerline",instance="a"}
+        values: _x6 1x30
     promql_expr_test:
       - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
       - eval_time: 30m
@@ -114,6 +118,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="LedgerlineForeignResults"}', value: 1 }
           - { labels: '{alertname="LedgerlineResultsHeld"}', value: 1 }
+          - { labels: '{alertname="LedgerlineResultsRefused"}', value: 1 }
+          - { labels: '{alertname="LedgerlineKafkaUnavailable"}', value: 1 }
 
   - interval: 1m
     input_series:

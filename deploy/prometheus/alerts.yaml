@@ -110,6 +110,17 @@ groups:
           summary: "No result is published to {{ $labels.subject }} until it is released."
           runbook: docs/operations.md#ledgerlineresultsheld
 
+      - alert: LedgerlineResultsRefused
+        expr: max by (job, subject) (ledgerline_alert{kind="results_refused"}) == 1
+        labels: { severity: critical }
+        annotations: { summary: "Kafka refuses the results of {{ $labels.subject }}." }
+
+      - alert: LedgerlineKafkaUnavailable
+        expr: max by (job) (ledgerline_alert{kind="kafka_unavailable"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "A node cannot reach Kafka, or a partition lacks its brokers." }
+
       - alert: LedgerlineCheckpointsLate
         # An idle ledger needs none.
         expr: |

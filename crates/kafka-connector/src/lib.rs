@@ -150,6 +150,7 @@ impl KafkaLog {
     /// See [`Log::alerts`](super::Log::alerts).
     pub fn alerts(&self) -> Vec<Alert> {
         [
+            Vec::from_iter(self.outage()),
             self.audit.alerts(),
             self.lag.alerts(),
             self.trimmer.alerts(),
@@ -164,12 +165,13 @@ impl KafkaLog {
         self.publishing.held()
     }
 
-    /// See [`Log::problem`](super::Log::problem).
-    pub fn problem(&self) -> Option<String> {
-        match self.client.outage() {
-            Some(error) => Some(format!("{UNREACHABLE}: {error}")),
-            None => self.topics.stalled(&self.client.metadata(), &self.config),
-        }
+    /// It leaves the node ready, as posted events, reads and other partitions do not wait for it.
+    fn outage(&self) -> Option<Alert> {
+        let message = match self.client.outage() {
+            Some(error) => format!("{UNREACHABLE}: {error}"),
+            None => self.topics.stalled(&self.client.metadata(), &self.config)?,
+        };
+        Some(Alert { kind: "kafka_unavailable".into(), subject: "kafka".into(), message })
     }
 }
 

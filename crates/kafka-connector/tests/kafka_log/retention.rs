@@ -42,7 +42,7 @@ impl Ledger {
     }
 }
 
-async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+pub async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
     let deadline = std::time::Instant::now() + PATIENCE;
     while !holds().await {
         assert!(std::time::Instant::now() < deadline, "gave up waiting until {what}");

@@ -170,3 +170,14 @@ async fn a_ledger_without_topics_for_posted_events_says_to_run_init_which_adds_t
     identity.kafka.as_mut().unwrap().topic_ids.extend(added.unwrap());
     ledger.start().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_raises_an_alert_that_ends_with_it() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    let node = ledger.start().await;
+    ledger.kafka.kill_broker(0);
+    assert_says(node.wait_for_alert("kafka_unavailable"), &["cannot reach Kafka", "brokers"]);
+    ledger.kafka.restart();
+    let has_ended = async || node.log.alerts().iter().all(|it| it.kind != "kafka_unavailable");
+    retention::eventually("the alert ends", has_ended).await;
+}

@@ -208,8 +208,8 @@ impl Log for ClusterLog {
         self.started_kafka().map(KafkaLog::held_results).unwrap_or_default()
     }
 
+    /// A node that has never reached Kafka may be set up wrongly, so a rolling restart must wait.
     fn problem(&self) -> Option<String> {
-        let started = self.kafka.as_ref()?.started.get();
-        started.map_or_else(|| Some(WAITING_FOR_KAFKA.into()), KafkaLog::problem)
+        self.kafka.as_ref()?.started.get().is_none().then(|| WAITING_FOR_KAFKA.into())
     }
 }

@@ -185,6 +185,11 @@ fn without_kafka_events_are_answered_up_to_the_backlogs_bound_and_reach_it_later
     };
     ledger.kafka.pause_broker(0);
     (0..100).for_each(|number| assert_eq!(send(number), 200));
+    // A load balancer that goes by `/readyz` must keep sending clients here.
+    eventually("the node names the outage", || {
+        node.request("GET", "/v1/status", "").unwrap().1.contains("cannot reach Kafka")
+    });
+    assert_eq!(node.request("GET", "/readyz", "").unwrap().0, 200);
     // A node that starts in the outage answers too, and counts its backlog anew.
     ledger.kill_nodes();
     ledger.launch();

@@ -1,0 +1,67 @@
+# An independent review of the Kafka and file edges
+
+A reviewer who had written none of it read the sources, the publisher, trimming, `init`, the exports and their cures, and then attacked a
+running cluster. The recipes that had shown the original bugs no longer did: 10,011 of 10,011 events around an odd batch got results, so
+did 49 of 49 beside a steady foreign writer, and none of 50 HTTP clients got another event's answer from forged tickets. The review found four
+other bugs. Each has a test on a real broker that failed before its fix.
+
+## A results topic that refused a batch stopped every node
+
+An administrator turned on compaction for `transfers.results`, and a producer then sent four bytes of junk. The result of a malformed event has
+no key, Kafka refused it, and both replicas exited. A lower `max.message.bytes` or a lost ACL took the same path. The runbooks said that
+the nodes would go on.
+
+**How it got past the tests.** They changed the settings of sources under a running node, and never those of a results topic. Sources had been
+taught to hold a partition on any refusal, and nobody looked for that relative in the publisher.
+
+Such a refusal now raises `results_refused`. The partition is tried once a second, and its results wait in the checkpoints as in a hold. Making
+it a real hold lost, because a hold asks the operator for a count, and here the count is known.
+
+## Skipped events could run after all
+
+`skip-input` moves a position's offset and keeps its leader epoch. If a later leader had written the skipped batch, that epoch ended before the
+offset. At the next restart the broker therefore reported a lost tail, and sent the reader back. If the batch was readable by then, say from
+another replica, its events ran, although the operator had been told to resend them. So they ran twice.
+
+**How it got past the tests.** Every test of a skip ran under the first leader, and none mended the batch afterwards.
+
+A fetch from the end of a skip now names the decision's leader epoch. Putting that epoch into the position would have been simpler, and wrong:
+good records after the skip may be of an older epoch, and would have been dropped as already ordered. The command also no longer says "safe
+to resend" before the hold has ended, since a decision gives up only what is still unreadable.
+
+## A base offset that was too low lost events, or misnumbered them
+
+No checksum covers a batch's base offset. With a batch of offsets 5 to 7 stored as 4 to 6, the ledger dropped its first event, ran the other
+two under wrong offsets, and reported a gap at 7. Resending "the event without a result" would then have doubled one and lost another.
+With a still lower offset the broker passed over the batch, and all three were lost, though other replicas had them.
+
+**How it got past the tests.** The authors knew, and the test moved the offset only upwards.
+
+| option (reasoned) | verdict |
+| --- | --- |
+| Hold at every gap | A topic that was once compacted would need thousands of decisions. |
+| Remember that the last fetch ended between two batches | A restart forgets it, and `skip-input` could not confirm the hold. |
+| **Fetch from just before the doubtful place** | Chosen. It costs a round trip only at a gap, or in mid-batch where the next batch does not join up. |
+
+It proves nothing if the batch before is trimmed, or if a batch that the broker passes over begins a segment. That still shows as a gap, with its alert.
+
+## An outage of Kafka made every node unready
+
+Posted events need no Kafka, but `/readyz` failed on all nodes as soon as one partition lacked its brokers. Kubernetes would then have sent clients
+nowhere. The test of that outage spoke to a node directly. The outage is now the alert `kafka_unavailable`. A node that has not reached Kafka
+since it loaded its checkpoint stays unready, or a rolling restart with a wrong `brokers` would go through every node.
+
+## Left, and stated in the guarantees
+
+- Two ledgers can be created on the same topics while neither has published. `init` cannot tell that from a store that was wiped on purpose.
+- An export has row counts and no checksums, since people edit exports. Files of two exports with equal counts can be mixed unnoticed.
+- An unsafe topic setting stops a node that reloads a checkpoint, and not only one that starts.
+- The remains that [foreign-results](foreign-results.md#what-remains) lists, and a stored batch of over 256 MiB, which raises no alert of its own.
+
+The advice to trim an inherited source up to the consumer group's offsets was unsafe too. Those are ahead of the checkpoint that starting over needs.
+
+## Wrong guesses
+
+We expected trimming to be the weak spot. We found no way to make it delete an unordered record: it goes by complete checkpoints, checks the
+topic's id, and stops where a leader epoch ends. We also expected an export to lose the `--start` of a stream that a new version adds, but the
+manifest carries it.

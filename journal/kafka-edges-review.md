@@ -41,7 +41,10 @@ With a still lower offset the broker passed over the batch, and all three were l
 | --- | --- |
 | Hold at every gap | A topic that was once compacted would need thousands of decisions. |
 | Remember that the last fetch ended between two batches | A restart forgets it, and `skip-input` could not confirm the hold. |
-| **Fetch from just before the doubtful place** | Chosen. It costs a round trip only at a gap, or in mid-batch where the next batch does not join up. |
+| **Fetch from just before the doubtful place** | Chosen. It costs a few round trips, and only at a gap, or in mid-batch where the next batch does not join up. |
+
+The first three versions of that failed the test. Kafka 4 finds a batch by base offsets alone, so the misplaced batch answered for its own false
+offset, and hid the batch before it. The look now goes back in growing steps.
 
 It proves nothing if the batch before is trimmed, or if a batch that the broker passes over begins a segment. That still shows as a gap, with its alert.
 

@@ -162,11 +162,11 @@ async fn damage_that_no_checksum_covers_hides_no_good_record() {
     assert_eq!(node.values_until(&mut at, "g"), ["a", "b", "c", "d", "e", "f", "g"]);
 }
 
-/// With the first offset, the batch seems to hold its records at other offsets. With the second,
-/// the broker passes over it.
+/// With the first two offsets, the batch seems to hold its records at other offsets. With the
+/// others, the broker passes over it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_base_offset_that_is_too_low_neither_shifts_records_nor_passes_for_a_gap() {
-    for base_offset in [4, 0] {
+    for base_offset in [4, 3, 2, 0] {
         let ledger = Ledger::new().await;
         let first = plain(&["0", "1", "2", "3", "4"]);
         for batch in [first.clone(), plain(&["c", "d", "e"]), plain(&["f"])] {

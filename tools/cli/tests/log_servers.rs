@@ -66,7 +66,10 @@ impl Cluster {
     }
 
     fn load_and_wait(&self) {
-        assert!(self.load(2).wait().unwrap().success());
+        if let Err(error) = self.run(&format!("bench {CONFIG} {LOAD} --seconds 2")) {
+            let log = fs::read_to_string(self.path("node-0-0/output.log")).unwrap_or_default();
+            panic!("the load failed: {error}\n{:#}\n{log}", self.status());
+        }
     }
 
     fn verify(&self) {

@@ -35,6 +35,10 @@ takes the best log. Three things in it are less obvious than they look.
 - *The test for that passed with the bug planted.* The foreign copy got its vote, its store then failed, and it healed by being
   set aside, which was what the test looked for. A system that repairs itself hides its bugs. Every test now fails on a store
   failure or on damage that it did not cause (`969a19b`).
+- *A reader was told of the log's end too early.* A new leader learns what is committed only with its own first commit. Until then
+  its heartbeats gave too low a figure, and a restarted follower that matched it reported the end. No record was lost, but a node
+  could call itself caught up, and `order-log recover` could take a whole log for a short one. A test on an overloaded machine met
+  it once, and with slow fsyncs it showed in 4 runs of 4. A follower now reports the end only after a commit in its leader's term.
 - *A test was wrong.* After a forced recovery, a record of the abandoned history appeared in the new one, in 5 of 32 runs. It was
   at a new offset: the split had caught its acknowledgement, and its client had rightly offered it again.
 

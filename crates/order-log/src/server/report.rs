@@ -77,9 +77,13 @@ impl LaneCopy {
 
     /// How many committed entries this copy lacks, if it is in touch with a leader.
     pub fn lag(&self, shared: &Shared) -> Option<u64> {
+        self.leaders_beat(shared).map(|beat| beat.committed.saturating_sub(self.committed()))
+    }
+
+    /// The last heartbeat of the server that this copy follows, if that still says that it leads.
+    pub fn leaders_beat(&self, shared: &Shared) -> Option<Beat> {
         let leader = self.standing.lock().leader.clone()?;
-        let beat = shared.heartbeats.live(&leader, self.lane)?;
-        beat.leads.map(|_| beat.committed.saturating_sub(self.committed()))
+        shared.heartbeats.live(&leader, self.lane).filter(|beat| beat.leads.is_some())
     }
 
     fn status(&self, shared: &Shared) -> LaneStatus {

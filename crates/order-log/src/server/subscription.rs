@@ -52,13 +52,15 @@ pub(super) async fn push(
     }
 }
 
-/// Whether this copy holds all that it has reason to think committed.
+/// Whether this copy holds all that it has reason to think committed. A new leader knows what its
+/// predecessors committed only once it has committed an entry itself, so until then its word on
+/// that is too low.
 fn is_current(shared: &Shared, copy: &LaneCopy) -> bool {
     let last = copy.machine.committed.borrow().meta.last_log_id;
-    match copy.leads() {
-        Some(leadership) => last.is_some_and(|last| last.leader_id == leadership),
-        None => copy.lag(shared) == Some(0),
-    }
+    let followed =
+        || copy.leaders_beat(shared).filter(|it| it.committed <= copy.committed())?.leads;
+    let leadership = copy.leads().or_else(followed);
+    last.is_some_and(|last| Some(last.leader_id) == leadership)
 }
 
 async fn check(copy: &LaneCopy, next: u64, end: u64, seen: Option<LogId>) -> Option<ReadError> {

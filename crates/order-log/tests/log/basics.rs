@@ -37,6 +37,18 @@ async fn records_of_every_size_come_back_in_order_also_from_disk() {
     assert!(offsets.into_iter().zip(records).all(|record| held.contains(&record)));
 }
 
+/// Slow disks widen the time between a leader's election and its first commit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_reader_is_told_of_the_end_before_a_new_leader_has_found_it() {
+    let mut cluster = Cluster::of_three(1).await;
+    let offset = commit(&cluster.client, 0, 0, &["a".into()]).await[0];
+    cluster.sync_millis = 300;
+    cluster.lose_power(&[0, 1, 2]);
+    cluster.start_all();
+    let held = read_to_end(&cluster.client, 0, 0).await.unwrap();
+    assert_eq!(held.first(), Some(&(offset, "a".into())));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_reader_is_told_of_the_end_once_and_then_waits() {
     let cluster = Cluster::of_three(1).await;

@@ -1,24 +1,85 @@
 #!/usr/bin/env bash
-# Runs every check: format, licences, clippy, docs, tests, and what surrounds the binary. One profile
-# serves them all, so that RocksDB is compiled once.
+# Runs every check: format, licences, layout, clippy, docs, tests, and what surrounds the binary.
+#
+#   scripts/check.sh [--fast]    # --fast: format, layout, clippy, 300 seeds, and the quick tests
+#
+# One profile serves them all. RocksDB is prebuilt where it can be; see scripts/prebuilt-rocksdb.sh.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-scripts/setup.sh
-if command -v rustup >/dev/null && ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
-  rustup component add rustfmt clippy
+case $* in
+  '' | --fast) ;;
+  *) echo "usage: scripts/check.sh [--fast]" >&2 && exit 2 ;;
+esac
+if [[ -z ${LEDGERLINE_CHECK_PREPARED:-} ]]; then
+  scripts/setup.sh
+  if command -v rustup >/dev/null && ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
+    rustup component add rustfmt clippy
+  fi
+  LEDGERLINE_CHECK_PREPARED=1 exec scripts/prebuilt-rocksdb.sh scripts/check.sh "$@"
 fi
 
+# The test binaries that start no Java and end within seconds. One that is not listed counts as slow.
+quick=(checkpointing state_store tables mesh forgery publisher batches transactions versions
+  config backpressure embedded_order_log hosts contract parser tutorial reference model load verify)
+# These take longest, and so start first.
+longest=(cluster simulation log bench poison local log_servers kafka_log results embedded)
+
+# Cargo runs one test binary at a time, and most spend their time waiting for a last test or two.
+# So several run at once here, with no more tests in flight than there are cores.
+jobs=$((($(nproc) + 7) / 8))
+export RUST_TEST_THREADS=${RUST_TEST_THREADS:-$(($(nproc) / jobs))}
+
+# Runs one suite, and prints its output only if it fails.
+suite() {
+  local log status=0 test=(cargo test --release --locked --workspace --no-fail-fast)
+  local built=${CARGO_TARGET_DIR:-target}/release
+  log=$(mktemp)
+  case $1 in
+    lib | bins | doc) "${test[@]}" "--$1" ;;
+    few_seeds) "$built/simulate" 0..300 ;;
+    franz_go) "${test[@]}" --test bench -- --ignored franz_go ;;
+    # Both take the first free ports, and so must not overlap.
+    operations+upgrade) checks/operations/run.sh "$built/ledgerline" && checks/upgrade/run.sh "$built/ledgerline" ;;
+    *) "${test[@]}" --test "$1" ;;
+  esac >"$log" 2>&1 </dev/null || status=1
+  if ((status)); then cat "$log"; else grep -E '^skipped: |NOT checked' "$log" || true; fi
+  rm "$log"
+  printf '%-6s %4d s  %s\n' "$( ((status)) && echo FAILED || echo ok)" $SECONDS "$1" | tee -a "$summary"
+  return $status
+}
+
+run_suites() {
+  summary=$(mktemp)
+  trap 'rm -f "$summary"' EXIT
+  export summary && export -f suite
+  # shellcheck disable=SC2016
+  printf '%s\n' "$@" | awk '!seen[$0]++' | xargs -P "$jobs" -n 1 bash -c 'suite "$0"' ||
+    { echo && grep ^FAILED "$summary"; exit 1; }
+}
+
 cargo fmt --all --check
-scripts/licences.sh
 scripts/layout.sh
+if [[ $* == --fast ]]; then
+  cargo clippy --release --locked --workspace --all-targets -- -D warnings
+  cargo test --release --locked --workspace --no-run --quiet --lib "${quick[@]/#/--test=}"
+  # On a disk these tests mostly wait for fsync. The full check runs them there.
+  if (($(df -k --output=avail /dev/shm 2>/dev/null | tail -1) + 0 > 4 << 20)); then export TMPDIR=/dev/shm; fi
+  run_suites few_seeds "${quick[@]}" lib
+  echo "The fast checks passed in $SECONDS s. Run scripts/check.sh before you send a change."
+  exit
+fi
+
+scripts/licences.sh
 cargo build --release --locked --workspace --all-targets
 cargo clippy --release --locked --workspace --all-targets -- -D warnings
 RUSTDOCFLAGS='-D warnings' cargo doc --release --locked --workspace --no-deps
-cargo test --release --locked --workspace --no-fail-fast
+mapfile -t all < <(cargo metadata --locked --no-deps --format-version 1 |
+  grep -o '"kind":\["test"],"crate_types":\["bin"],"name":"[^"]*' | sed 's/.*"//')
+((${#all[@]} > ${#quick[@]})) || { echo "Cargo did not list the test binaries." >&2 && exit 1; }
 if command -v go >/dev/null; then
-  cargo test --release --locked --workspace --test bench -- --ignored franz_go
+  all+=(franz_go)
 else
   echo "Go is not installed, so the settings for franz-go were not tested." >&2
 fi
-checks/operations/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
-checks/upgrade/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
+run_suites operations+upgrade "${longest[@]}" doc "${all[@]}" lib bins
+echo "All checks passed in $SECONDS s."

@@ -127,7 +127,7 @@ impl KafkaLog {
         }
     }
 
-    /// See [`Log::completed`](super::Log::completed).
+    /// As the runtime's `Log::completed`.
     pub fn completed(&self, checkpoint: Epoch) {
         self.publishing.checkpointed(checkpoint);
     }
@@ -137,17 +137,17 @@ impl KafkaLog {
         self.wishes.note_cut();
     }
 
-    /// See [`Log::answered`](super::Log::answered).
+    /// As the runtime's `Log::answered`.
     pub fn answered(&self, sources: Vec<SourceState>) {
         self.lag.advance(sources);
     }
 
-    /// See [`Log::lag`](super::Log::lag).
+    /// As the runtime's `Log::lag`.
     pub fn lag(&self) -> Vec<SourceLag> {
         self.lag.report()
     }
 
-    /// See [`Log::alerts`](super::Log::alerts).
+    /// As the runtime's `Log::alerts`.
     pub fn alerts(&self) -> Vec<Alert> {
         [
             Vec::from_iter(self.outage()),
@@ -160,7 +160,7 @@ impl KafkaLog {
         .concat()
     }
 
-    /// See [`Log::held_results`](super::Log::held_results).
+    /// As the runtime's `Log::held_results`.
     pub fn held_results(&self) -> Vec<HeldResults> {
         self.publishing.held()
     }

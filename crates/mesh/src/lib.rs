@@ -110,7 +110,7 @@ struct Shared {
 impl Mesh {
     /// Listens at the node's address and starts to dial its peers, on the current tokio runtime.
     /// Kept payloads spill into `dir`, which is made when it is first needed. Peers must have the
-    /// same identity, and know of as many [cases](ledgerline_runtime::poison).
+    /// same identity, and know of as many cases of poison events.
     pub fn start(
         config: &Config,
         identity: (&Identity, usize),

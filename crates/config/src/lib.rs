@@ -91,8 +91,9 @@ pub struct KafkaConfig {
     /// The same as `lanes` under `[order_log]`, which overrides it. Older files have it here.
     #[serde(default = "usual_lanes", skip_serializing)]
     pub lanes: u16,
-    /// Leaves the placement of new topics to Kafka. Otherwise each lane's sources and results go on
-    /// one of several disjoint groups of brokers, so that a slow broker delays only its own group.
+    /// Leaves placement and leaders to Kafka. Otherwise each lane's sources and results go on
+    /// one of several disjoint groups of brokers, so that a slow broker delays only its own group,
+    /// and the nodes take the lead of the ledger's partitions away from a broker that lags.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub let_kafka_place_partitions: bool,
     /// Allows sources that brokers do not fsync. They are faster, but a power cut on all of a

@@ -92,6 +92,9 @@ impl KafkaLog {
 
         let mut tasks = Tasks::new();
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
+        if !config.let_kafka_place_partitions {
+            tasks.spawn(topics::demote_slow_brokers(client.clone(), topics.clone()));
+        }
         let sources = Sources::new(&client, topics.clone(), inputs.clone(), config, budget);
         let wishes = start_sources(sources, caught_up.clone(), identity.layout.clone(), &mut tasks);
         checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));

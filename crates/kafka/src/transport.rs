@@ -37,16 +37,19 @@ macro_rules! versions {
 }
 
 versions! {
+    AlterPartitionReassignmentsRequest = 0,
     CreatePartitionsRequest = 3,
     CreateTopicsRequest = 7,
     DeleteRecordsRequest = 2,
     DescribeConfigsRequest = 4,
     DescribeProducersRequest = 0,
+    ElectLeadersRequest = 2,
     FetchRequest = 13,
     FindCoordinatorRequest = 3,
     IncrementalAlterConfigsRequest = 1,
     InitProducerIdRequest = 4,
     ListOffsetsRequest = 7,
+    ListPartitionReassignmentsRequest = 0,
     MetadataRequest = 12,
     OffsetCommitRequest = 8,
     OffsetForLeaderEpochRequest = 4,

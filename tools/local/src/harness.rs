@@ -154,6 +154,11 @@ impl TestCluster {
         running(self.broker(id)).resume();
     }
 
+    /// A running broker's process id.
+    pub fn broker_pid(&self, id: usize) -> u32 {
+        running(self.broker(id)).pid()
+    }
+
     /// Kills a broker if it runs, and deletes its folder.
     pub fn wipe_broker(&self, id: usize) {
         find(self.broker(id)).inspect(|process| process.kill());

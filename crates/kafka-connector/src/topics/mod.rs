@@ -7,6 +7,7 @@ mod audit;
 mod brokers;
 mod placement;
 mod settings;
+mod slow_brokers;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ pub(super) use self::audit::Audit;
 pub use self::audit::fix;
 use self::placement::Wanted;
 use self::settings::Role;
+pub(super) use self::slow_brokers::demote_slow_brokers;
 pub(super) use self::watch::watch;
 
 /// A broker that has just woken may not know a topic yet, so absence must last to count.

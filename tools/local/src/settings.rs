@@ -29,7 +29,6 @@ replica.fetch.backoff.ms=20
 controller.quorum.fetch.timeout.ms=1000
 controller.quorum.request.timeout.ms=1000
 controller.quorum.append.linger.ms=2
-controller.quorum.election.timeout.ms=500
 controller.quorum.election.backoff.max.ms=500
 initial.broker.registration.timeout.ms=300000
 
@@ -68,14 +67,18 @@ replica.lag.time.max.ms=200
 metadata.max.idle.interval.ms=30
 ";
 
-const FULL_SIZE_BROKER: &str = "\
+/// For brokers whose controllers have machines of their own. Where all share one machine, a busy spell
+/// can make every answer late, and a broker that has fallen behind then stays fenced.
+const REMOTE_CONTROLLERS: &str = "\
 # A new controller fences every broker that does not find it within one session. So brokers give up on a
 # silent controller quickly. On a broker, the session only limits the wait for a heartbeat's answer.
 broker.session.timeout.ms=120
 controller.quorum.request.timeout.ms=90
 controller.quorum.retry.backoff.ms=10
 reconnect.backoff.ms=10
+";
 
+const FULL_SIZE_BROKER: &str = "\
 # A fetcher fsyncs its partitions one after another. Kafka deals them to fetchers by their numbers, and a
 # lane has every fourth or eighth, so the count must have no factor in common with that of the lanes.
 num.replica.fetchers=13
@@ -145,12 +148,15 @@ pub(crate) fn properties(server: &Server) -> Result<String> {
                 Size::Full => [FULL_SIZE_BROKER, ""],
                 Size::Small => [SMALL_SERVER, ""],
             };
+            let is_remote =
+                !controllers.iter().any(|it| it.starts_with(&format!("{}:", server.host)));
             let (listener, security) = match &server.secured {
                 Some(files) => ("SASL_SSL", secured::broker_properties(files)?),
                 None => ("PLAINTEXT", String::new()),
             };
             kafka(server, "broker", listener, *id, controllers)
                 + fencing
+                + if server.size == Size::Full && is_remote { REMOTE_CONTROLLERS } else { "" }
                 + &threads.concat()
                 + &copies(*brokers)
                 + &security

@@ -182,6 +182,10 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            let kafka = self.servers.brokers.iter().chain(&self.servers.controllers);
+            kafka.for_each(|server| eprintln!("{}", crate::log_tail(server)));
+        }
         // The reaper would kill them too, but they must be gone before their folders can be.
         for process in self.servers.all().iter().filter_map(find) {
             process.kill();

@@ -26,7 +26,7 @@ use kafka_protocol::protocol::StrBytes;
 use crate::error::check;
 use crate::metadata::topic_name;
 use crate::transport::Api;
-use crate::{BrokerId, Client, Error, ErrorCode, Result};
+use crate::{BrokerId, Client, Error, ErrorCode, OffsetOf, Result};
 
 const CONTROLLER_WAIT: Duration = Duration::from_secs(10);
 /// A broker learns of a new topic only after it has made the logs of the one before, on its disk.
@@ -208,7 +208,9 @@ impl Client {
         let attempt = || async {
             let brokers: Vec<_> = self.metadata().brokers().map(|(id, _)| id).collect();
             try_join_all(brokers.into_iter().map(|id| self.expect_known(id, topic, count))).await?;
-            self.expect_leaders(topic, count).await
+            self.expect_leaders(topic, count).await?;
+            // A leader refuses requests until it has made the partition's log.
+            self.offsets(topic, OffsetOf::End).await.map(drop)
         };
         self.retry_for(SPREAD_PATIENCE, attempt).await
     }

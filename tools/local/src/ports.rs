@@ -40,7 +40,10 @@ impl Ports {
     /// Reserves `count` consecutive free ports, from the first of `bases` that has so many.
     pub fn reserve_at_one_of(bases: impl IntoIterator<Item = u16>, count: u16) -> Result<Self> {
         let user = rustix::process::getuid().as_raw();
-        let locks_dir = std::env::temp_dir().join(format!("ledgerline-ports-{user}"));
+        // Ports belong to the machine, so processes with different `TMPDIR`s must share the locks.
+        let is_usable = rustix::fs::access("/tmp", rustix::fs::Access::WRITE_OK).is_ok();
+        let parent = if is_usable { "/tmp".into() } else { std::env::temp_dir() };
+        let locks_dir = parent.join(format!("ledgerline-ports-{user}"));
         fs::create_dir_all(&locks_dir)
             .with_context(|| format!("can't create {}", locks_dir.display()))?;
         let reserve = |base: u16| Self::try_reserve(&locks_dir, base..base.checked_add(count)?);

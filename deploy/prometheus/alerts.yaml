@@ -113,13 +113,17 @@ groups:
       - alert: LedgerlineResultsRefused
         expr: max by (job, subject) (ledgerline_alert{kind="results_refused"}) == 1
         labels: { severity: critical }
-        annotations: { summary: "Kafka refuses the results of {{ $labels.subject }}." }
+        annotations:
+          summary: "Kafka refuses the results of {{ $labels.subject }}."
+          runbook: docs/operations.md#ledgerlineresultsrefused
 
       - alert: LedgerlineKafkaUnavailable
         expr: max by (job) (ledgerline_alert{kind="kafka_unavailable"}) == 1
         for: 1m
         labels: { severity: critical }
-        annotations: { summary: "A node cannot reach Kafka, or a partition lacks its brokers." }
+        annotations:
+          summary: "A node cannot reach Kafka, or a partition lacks its brokers."
+          runbook: docs/operations.md#ledgerlinekafkaunavailable
 
       - alert: LedgerlineCheckpointsLate
         # An idle ledger needs none.

@@ -18,6 +18,7 @@ clean_up() {
   rm -rf "$dir"
 }
 trap clean_up EXIT
+trap 'echo "The upgrade check failed at line $LINENO: $BASH_COMMAND" >&2' ERR
 
 build_old() {
   echo "Building Ledgerline at $first_version, which takes a few minutes." >&2

@@ -43,7 +43,8 @@ pub enum OrderLog {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// Accepts that the last posted events may be lost, though their clients got results.
+        /// Accepts that results which Kafka does not hold may be lost or changed, though clients have
+        /// seen them.
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
@@ -102,7 +103,8 @@ async fn recover(file: &Path, application: &Arc<Application>) -> Result<()> {
     }
     println!(
         "The order log is whole up to epoch {epoch}, which covers every result in Kafka and every \
-         checkpoint. A posted event whose result names a later epoch is lost. Start the nodes."
+         checkpoint. A posted event whose result names a later epoch is either lost, or runs again \
+         and may get another result: read the tables before you post it again. Start the nodes."
     );
     Ok(())
 }

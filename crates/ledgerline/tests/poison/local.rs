@@ -1,9 +1,12 @@
 //! A poison event on a cluster that `local up` runs.
 
-use std::process::Command;
+use std::fs;
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
 
 use ledgerline_config::Config;
 use ledgerline_local::Ports;
+use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::{HEALTHY, PATIENCE, alert_in, assert_holds, eventually, failing};
@@ -16,6 +19,15 @@ impl Cluster {
         let mut command = Command::new(std::env::current_exe().unwrap());
         let output = command.args(line.split(' ')).current_dir(&self.0).output().unwrap();
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
+    fn kill(&self, name: &str) {
+        let listing = fs::read(self.0.path().join("cluster.json")).unwrap();
+        let listing: Value = serde_json::from_slice(&listing).unwrap();
+        let mut processes = listing["processes"].as_array().unwrap().iter();
+        let process = processes.find(|process| process["name"] == name).unwrap();
+        Command::new("kill").args(["-KILL", &process["pid"].to_string()]).status().unwrap();
+        eventually("it ends", || TcpStream::connect(process["http"].as_str().unwrap()).err());
     }
 }
 
@@ -55,4 +67,36 @@ pub fn a_cluster_without_kafka_comes_up_far_enough_to_reject_an_event() {
     };
     assert_holds(&answer("first", &event), r#""reason":"poison""#);
     assert_holds(&answer("second", HEALTHY), r#""count":1"#);
+}
+
+pub fn a_verdict_rejects_no_other_event_after_the_order_log_has_lost_its_own() {
+    let (ports, cluster) = (Ports::reserve(40).unwrap(), Cluster(TempDir::new().unwrap()));
+    let shape = format!("--brokers 0 --shards 1 --replicas 1 --port-base {}", ports.base());
+    let up = format!("local up --dir . {shape} --tune checkpoint_interval_ms=3600000");
+    assert_holds(&cluster.run(&up), "The cluster is up");
+    let file = cluster.0.path().canonicalize().unwrap().join("ledgerline.toml");
+    let url =
+        format!("http://{}/v1/streams/bumps/events", Config::load(&file).unwrap().nodes[0].http);
+
+    cluster.kill("log-2");
+    std::thread::spawn(|| {
+        reqwest::blocking::Client::new().post(url).body(failing("apply", "loop")).send()
+    });
+    let status = || cluster.run("status --json --config ledgerline.toml");
+    let (name, _) = eventually("the event is named", || alert_in(&status()));
+    let reject = format!("poison reject {name} --config ledgerline.toml --time-limit 10");
+    assert_holds(&cluster.run(&reject), "is rejected");
+
+    ["node-0-0", "log-0", "log-1"].into_iter().for_each(|name| cluster.kill(name));
+    for lost in ["log-0", "log-1"] {
+        fs::remove_dir_all(cluster.0.path().join(lost)).unwrap();
+    }
+    let servers = ["log-0", "log-1", "log-2"].map(|name| {
+        let mut server = Command::new(std::env::current_exe().unwrap());
+        server.args(["log-server", "--config"]).arg(&file).args(["--name", name]);
+        server.stderr(Stdio::null()).spawn().unwrap()
+    });
+    let recovered = cluster.run("order-log recover --config ledgerline.toml --accept-data-loss");
+    servers.into_iter().for_each(|mut server| _ = (server.kill(), server.wait()));
+    assert_holds(&recovered, "stays halted");
 }

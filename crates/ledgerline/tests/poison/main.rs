@@ -46,6 +46,7 @@ fn main() -> ExitCode {
         cluster::a_paused_node_blocks_a_verdict_and_if_given_up_rejoins_without_diverging,
         cluster::a_posted_event_whose_result_reached_kafka_is_not_rejected,
         local::a_cluster_without_kafka_comes_up_far_enough_to_reject_an_event,
+        local::a_verdict_rejects_no_other_event_after_the_order_log_has_lost_its_own,
         cluster::an_event_whose_result_is_published_is_not_rejected,
     ];
     let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{CheckpointStore, ORDER_LOG_IN_DOUBT};
+use ledgerline_checkpoints::{CheckpointStore, Finding, ORDER_LOG_IN_DOUBT};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Chain, Checkpoint, Epoch, LaneId};
@@ -94,7 +94,8 @@ async fn last_epoch(
     }
 }
 
-/// The newest epoch of which a result is in Kafka, or a shard's tables are in the checkpoint store.
+/// The newest epoch of which a result is in Kafka, or a shard's tables or a verdict on a poison event
+/// are in the checkpoint store.
 async fn newest_epoch_out(
     config: &Config,
     application: &Application,
@@ -103,6 +104,9 @@ async fn newest_epoch_out(
 ) -> Result<Epoch> {
     let mut epochs: Vec<_> =
         checkpoint_store.uploaded_parts().await?.into_iter().map(|it| it.1).collect();
+    // A verdict names its event by its place, and would reject any other that came to be there.
+    let cases = checkpoint_store.cases(&[]).await?.into_iter();
+    epochs.extend(cases.filter(|it| it.finding == Some(Finding::Poison)).map(|it| it.call.epoch));
     if let Some(kafka) = &config.kafka {
         let published = timeout(PATIENCE, published_epochs(kafka, application, identity)).await;
         epochs.extend(published.context("Kafka does not say what is published")??.into_values());

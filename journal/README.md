@@ -40,6 +40,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
 - [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
+- [http-edges-review](http-edges-review.md): what an independent review of HTTP, the order log and the commands found, and what it left.
 - [kafka-edges-review](kafka-edges-review.md): what an independent review of the Kafka and file edges found, and what it left.
 - [exactly-once-results](exactly-once-results.md): the broker's duplicate check as a conditional append.
 - [foreign-results](foreign-results.md): a steady foreign writer lost results silently; counting by seals and marks, and holding a partition.

@@ -10,7 +10,7 @@ It found nothing that loses an acknowledged event or applies one twice. It found
 | **`local resize` on a folder of Ledgerline 0.1 left a cluster that neither version could start.** It rewrote the folder's files, and each version then pointed at the other. `local up` with a wrong flag also upgraded first and refused afterwards. (c67fd24) | The upgrade's check ran only the right command. | Both refuse first. `checks/upgrade/run.sh` tries them, and compares the files. |
 | **`order-log apply` with a file that listed only the new server** made that server's disk the only copy, and reported success. (3da1d2c) | One listed server means one copy, which suits a trial. No test shrank a list by mistake. | It takes `replication = 1`. The test of replacing a server makes the mistake first. |
 | **A late copy's answer was read from checkpoints before its size was checked.** One piece can hold 16,384 results of 64 KiB, and a client that gets 504 for too large an answer retries. Found by reading. (dacce98) | The test of large answers used no key, and the tests of keys had small results. | The share is checked after every few MiB. `a_late_copy_of_a_request_with_huge_results_takes_only_its_share_of_memory` |
-| **A verdict on a poison event could reject another event,** if `order-log recover` went on from a log that lacked it: a verdict names only a place. The command also called posted events lost that could still run. Found by reading. | Each feature was tested alone. | A verdict counts among what the log must cover. `a_verdict_rejects_no_other_event_after_the_order_log_has_lost_its_own` |
+| **A verdict on a poison event could reject another event,** if `order-log recover` went on from a log that lacked it: a verdict names only a place. The command also called posted events lost that could still run. Found by reading. (374973d) | Each feature was tested alone. | A verdict counts among what the log must cover. `a_verdict_rejects_no_other_event_after_the_order_log_has_lost_its_own` |
 | **`verify` reported a rejected poison event as wrong.** (417734c) | Tallyway has none. | It accepts `poison` at the places of the verdicts in the checkpoint store, and nowhere else. |
 
 ## Suspicions that were wrong

@@ -40,6 +40,9 @@ pub struct Verify {
     /// Streams only about one in N of the entries; one that is missing then goes unnoticed
     #[arg(long, value_name = "N", requires = "stream_snapshot", default_value = "1")]
     sample_entries: NonZeroUsize,
+    /// Leaves out what other writers put into the results topics, which otherwise fails the check
+    #[arg(long, requires = "config")]
+    skip_foreign_records: bool,
     /// How many seconds to wait for a missing result or a silent broker
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     patience: u32,
@@ -91,6 +94,7 @@ impl Verify {
             let patience = Duration::from_secs(self.patience.into());
             let (brokers, security) = (kafka.brokers.join(","), kafka.security()?);
             let mut topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
+            topics.skip_foreign_records(self.skip_foreign_records);
             topics.await_posted(posted).map(|()| topics)
         };
         let topics = config.and_then(|config| config.kafka.as_ref()).map(open).transpose()?;

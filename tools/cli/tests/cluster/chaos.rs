@@ -42,7 +42,18 @@ fn every_promise_holds_through_faults_of_log_servers() {
 /// forwarding.
 #[test]
 fn every_promise_holds_through_faults_when_every_epoch_is_treated_as_large() {
-    let faults = "kill-node,pause-node,twin,cut-kafka,cut-links,wipe-shard,kill-nodes";
+    treat_every_epoch_as_large(
+        "kill-node,pause-node,twin,cut-kafka,cut-links,wipe-shard,kill-nodes",
+    );
+}
+
+/// Speculation is at stake while a batch is not yet in the order log.
+#[test]
+fn every_promise_holds_when_the_order_log_fails_while_every_epoch_is_treated_as_large() {
+    treat_every_epoch_as_large("cut-log,kill-log,pause-log");
+}
+
+fn treat_every_epoch_as_large(faults: &str) {
     let tuning = ["events_per_executor=1", "speculate_from_events=0", "offer_from_bytes=0"];
     let dir = TempDir::new().unwrap();
     let mut chaos = Command::new(BINARY);

@@ -49,8 +49,9 @@ fn foreign_records_are_stepped_over_and_a_held_partition_is_released_by_one_comm
         (0..events * 2).for_each(|index| producer.send("transfers", index % 2, Some("{")));
         producer.flush();
     };
+    let strictly = ["verify", "--from", tables.to_str().unwrap()];
     let verify = |patience| {
-        ledger.run(&["verify", "--from", tables.to_str().unwrap(), "--patience", patience])
+        ledger.run(&[&strictly[..], &["--skip-foreign-records", "--patience", patience]].concat())
     };
     let release =
         |count| ledger.run(&["results", "release", "--partition", HELD, "--count", count]);
@@ -79,6 +80,7 @@ fn foreign_records_are_stepped_over_and_a_held_partition_is_released_by_one_comm
         worked.and(writer.join()).unwrap();
     });
 
+    assert!(ledger.run(&strictly).unwrap_err().contains("oops"));
     assert!(release("25").unwrap_err().contains("no node holds transfers.results-0"));
     tokio::runtime::Runtime::new().unwrap().block_on(impersonate(ledger.kafka.bootstrap()));
     let is_held = || status().contains("--partition transfers.results-0 --count N");

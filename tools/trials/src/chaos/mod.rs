@@ -107,7 +107,7 @@ impl Trial {
         }
         clients.end_load()?;
         self.expect_results(&mut clients, "after the load", || Ok(()))?;
-        self.judge(clients, ledger, sources, news)
+        self.judge(clients, ledger, sources, false, news)
     }
 
     /// Starts a cluster on this machine, and loads it through these rounds of faults.
@@ -129,7 +129,8 @@ impl Trial {
             rounds.iter().flat_map(|round| &round.faults).any(|fault| fault.cuts_power());
         let may_lose = loses_power && shape.unsynced_sources;
         let sources = if may_lose { Sources::MayLoseTails } else { Sources::Whole };
-        let verdict = self.judge(clients, &ledger, sources, news);
+        let has_stranger = rounds.iter().any(|round| round.faults.contains(&Fault::ForeignWriter));
+        let verdict = self.judge(clients, &ledger, sources, has_stranger, news);
         stage.supervise().and(verdict)
     }
 
@@ -152,11 +153,14 @@ impl Trial {
         clients: Clients,
         ledger: &Ledger,
         sources: Sources,
+        has_stranger: bool,
         news: &dyn Fn(String),
     ) -> Result<Verdict> {
         news("Exporting a final snapshot, reading the topics back, and checking".into());
-        let record = clients.finish()?;
-        let partitions = topics::read(ledger, self)?;
+        let mut record = clients.finish()?;
+        // A consumer that resumes in mid-batch after a lost tail also meets records without a seal.
+        record.disturbed.retain(|_| has_stranger);
+        let partitions = topics::read(ledger, self, has_stranger)?;
         check(&record, &partitions, sources, Model::load(&self.tables)?)
     }
 }

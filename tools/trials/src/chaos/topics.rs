@@ -26,12 +26,13 @@ struct PostedCount {
     events: u64,
 }
 
-pub(super) fn read(ledger: &Ledger, trial: &Trial) -> Result<Vec<Partition>> {
+pub(super) fn read(ledger: &Ledger, trial: &Trial, has_stranger: bool) -> Result<Vec<Partition>> {
     let (mut readings, patience) = (0, trial.patience);
     let posted = posted_counts(ledger, trial).context("cannot list the checkpoints")?;
     loop {
         let mut topics =
             Topics::open(&ledger.brokers, &ledger.security, &ledger.topic_prefix, patience)?;
+        topics.skip_foreign_records(has_stranger);
         topics.await_posted(&posted)?;
         let mut partitions = read_all(topics.source_histories(), read_source)?;
         partitions.extend(read_all(topics.posted_histories(), read_posted)?);

@@ -41,6 +41,7 @@ pub struct Topics {
     patience: Duration,
     input_ends: Ends,
     posted_ends: Ends,
+    sieve: Option<Sieve>,
 }
 
 impl Topics {
@@ -79,10 +80,17 @@ impl Topics {
             patience,
             input_ends: vec![],
             posted_ends: vec![],
+            sieve: None,
         };
         (topics.input_ends, topics.posted_ends) =
             topics.find_all_ends().with_context(|| format!("cannot read Kafka at {brokers}"))?;
         Ok(topics)
+    }
+
+    /// Leaves out the records that lack the ledger's seal. Otherwise each counts as a result, so that
+    /// one which the ledger itself wrote cannot pass for another writer's.
+    pub fn skip_foreign_records(&mut self, skips: bool) {
+        self.sieve = skips.then(Sieve::default);
     }
 
     /// Posted events reach Kafka after their answers. This waits until each of these partitions
@@ -110,7 +118,7 @@ impl Topics {
     pub fn posted_histories(&self) -> Vec<History> {
         let history = |&(stream, partition, _): &(Stream, i32, i64)| {
             let (inputs, results) =
-                posted::feeds(self.feed(stream.posted_topic(), partition, Some(Sieve::default())));
+                posted::feeds(self.feed(stream.posted_topic(), partition, self.sieve));
             let name = format!("{}{} partition {partition}", self.prefix, stream.posted_topic());
             History { name, stream, inputs, results }
         };
@@ -123,7 +131,7 @@ impl Topics {
             name: format!("{}{} partition {partition}", self.prefix, stream.name()),
             stream,
             inputs: self.source_feed(stream, partition),
-            results: self.feed(stream.results_topic(), partition, Some(Sieve::default())),
+            results: self.feed(stream.results_topic(), partition, self.sieve),
         };
         self.input_ends.iter().map(history).collect()
     }

@@ -149,7 +149,9 @@ impl Stage {
         let is_unsynced = |folder: &str| {
             let topic = folder.rsplit_once('-').map_or(folder, |(topic, _)| topic);
             let is_source = Stream::named(topic).is_some();
-            topic.ends_with(".results") || (is_source && self.shape.unsynced_sources)
+            topic.ends_with(".results")
+                || topic.ends_with(".posted")
+                || (is_source && self.shape.unsynced_sources)
         };
         let mut synced = Vec::new();
         for broker in &self.servers.brokers {

@@ -186,7 +186,9 @@ impl Stage {
     }
 
     fn await_brokers(&self) -> Result<()> {
-        let streams = Stream::ALL.into_iter().flat_map(|it| [it.name(), it.results_topic()]);
+        let streams = Stream::ALL
+            .into_iter()
+            .flat_map(|it| [it.name(), it.results_topic(), it.posted_topic()]);
         let topics: Vec<_> = streams.collect();
         let wait = async {
             let client = Client::new([self.servers.bootstrap()]);

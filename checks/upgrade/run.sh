@@ -4,7 +4,7 @@
 #   checks/upgrade/run.sh NEW_BINARY [OLD_BINARY]
 #
 # Without OLD_BINARY it builds that from this repository's history, once, and keeps it beside NEW_BINARY.
-# A shallow clone or a source checkpoint store has no such history, so there it only says that it checked nothing.
+# A shallow clone or a source archive has no such history, so there it only says that it checked nothing.
 set -euo pipefail
 first_version=1909e44
 new=$(realpath -e "$1")

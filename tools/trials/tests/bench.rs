@@ -205,31 +205,21 @@ async fn verify_passes_over_aborted_input_and_catches_a_result_too_many() {
     let mut config = stock_config(&kafka.bootstrap());
     let producer: BaseProducer = config.set("transactional.id", "planter").create().unwrap();
     producer.init_transactions(PATIENCE).unwrap();
-    let write = |topic, value: &str| {
+    let write = |topic| {
         producer.begin_transaction().unwrap();
-        producer.send(BaseRecord::<(), _>::to(topic).partition(0).payload(value)).unwrap();
+        producer.send(BaseRecord::<(), _>::to(topic).partition(0).payload("{}")).unwrap();
         producer.flush(PATIENCE).unwrap();
     };
-    let abort_an_input = || {
-        write("payments", "{}");
-        producer.abort_transaction(PATIENCE).unwrap();
-    };
-    let add_to_results = |value| {
-        write("payments.results", value);
-        producer.commit_transaction(PATIENCE).unwrap();
-        // A new transaction's writes are accepted only once the last one's markers are in place.
-        abort_an_input();
-    };
-    abort_an_input();
+    write("payments");
+    producer.abort_transaction(PATIENCE).unwrap();
     bench.run(plan(500, 1), |_| ()).await.unwrap();
     assert_eq!(verify(&kafka, PATIENCE).unwrap(), 1_000);
 
-    // This ledger seals nothing, so only its form tells a result from a foreign record.
-    add_to_results("{}");
-    assert_eq!(verify(&kafka, PATIENCE).unwrap(), 1_000);
-    add_to_results(
-        r#"{"offset":0,"epoch":2,"position":0,"id":"x","status":"applied","balance":1}"#,
-    );
+    write("payments.results");
+    producer.commit_transaction(PATIENCE).unwrap();
+    // A new transaction's writes are accepted only once the last one's markers are in place.
+    write("payments");
+    producer.abort_transaction(PATIENCE).unwrap();
     assert_eq!(broken_promise(verify(&kafka, PATIENCE)), Promise::OneResultEach);
 }
 

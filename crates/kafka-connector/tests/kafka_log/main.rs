@@ -219,7 +219,7 @@ impl Node {
         self.log.alerts().into_iter().filter(|alert| alert.kind.starts_with("source_")).collect()
     }
 
-    /// Waits for an alert of this kind, and returns its message. The node must not stop meanwhile.
+    /// Waits for an alert of this kind, and returns its message.
     fn wait_for_alert(&self, kind: &str) -> String {
         let deadline = std::time::Instant::now() + PATIENCE;
         loop {

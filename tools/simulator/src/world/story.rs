@@ -125,6 +125,10 @@ impl World<'_> {
         self.reach("the last traffic", |world| world.work_left() + world.replies_left())?;
         self.want_snapshot();
         self.reach("a snapshot", |world| world.work_left() + world.catching_up_left())?;
+        // Operators repeat a release for as long as any replica holds its partition.
+        if self.holds_left() > 0 {
+            self.reach("ending every hold", World::holds_left)?;
+        }
         self.expect_rest()?;
         self.expect_time_to_pass()?;
 
@@ -179,6 +183,16 @@ impl World<'_> {
         broken!(Conduct, "the order log keeps growing with no traffic{}", self.describe())
     }
 
+    fn holds_left(&self) -> u64 {
+        self.processes.iter().flatten().map(|process| process.holds.len() as u64).sum()
+    }
+
+    /// How many epochs the replicas have yet to run, in all, to reach this one.
+    fn replay_left(&self, epoch: Epoch) -> u64 {
+        let reports = self.processes.iter().flatten().map(|it| it.replica.report());
+        reports.map(|report| epoch.minus(report.done.0).0).sum()
+    }
+
     fn has_unfinished_epochs(&self) -> bool {
         let mut reports = self.processes.iter().flatten().map(|it| it.replica.report());
         reports.any(|report| report.done < report.begun)
@@ -194,9 +208,11 @@ impl World<'_> {
         Ok(())
     }
 
-    /// Runs until nothing is left of a goal. What is left must keep reaching new lows.
+    /// Runs until nothing is left of a goal. What is left must keep reaching new lows. The
+    /// only healthy replica may first have to replay what a lost one had run, and that counts too.
     pub(super) fn reach(&mut self, goal: &str, left: impl Fn(&Self) -> u64) -> Verdict {
         let (mut least, mut since) = (u64::MAX, self.now);
+        let (mut newest, mut least_replay) = (self.history.newest_epoch(), u64::MAX);
         loop {
             self.pass(GLANCE)?;
             if self
@@ -209,7 +225,13 @@ impl World<'_> {
             match left(self) {
                 _ if self.clients.planned > 0 => since = self.now,
                 0 => return Ok(()),
-                left if left < least => (least, since) = (left, self.now),
+                left if left < least => {
+                    (least, since, newest) = (left, self.now, self.history.newest_epoch());
+                    least_replay = self.replay_left(newest);
+                }
+                _ if self.replay_left(newest) < least_replay => {
+                    (least_replay, since) = (self.replay_left(newest), self.now);
+                }
                 _ => check!(
                     self.now < since + PATIENCE,
                     Progress,

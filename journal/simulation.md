@@ -42,6 +42,10 @@ Each of these failures was traced to the simulated world, which was then correct
 | 143 | A flawed replica stopped nobody. | It had jumped over the flawed event, so nothing differed. Such runs now forbid jumps. |
 | 8333 | A result landed twice. | Forgetting the producer was modelled per partition, so a broker that had lost nothing inherited another's loss. |
 | 27901, 36567, 49101 | The order log grew with no traffic. | Reads that clients had repeated were still queued. The log may now grow while new tickets are answered. |
+| 7591 | The order log grew with no traffic. | An epoch of many slices was still running when the log was taken to be at rest. |
+| 20051, 20690 (with `--expiry`) | The order log grew with no traffic. | The simulated operator repeated a release, because one replica still held the partition. In 20051 its publisher was paused. Every hold must now end first. |
+| 6533 | The last traffic stalled. | A request of 978 lines was being answered five lines an epoch, and only whole answers counted as progress. |
+| 16730 | The replicas that were left stalled. | The only healthy one took over 30 s to replay what its lost sibling had published. Replay up to a fixed epoch now counts as progress. |
 
 One planted bug was missed at first: a publisher that trusts a partition's end for ever. It needs a
 long pause in the instant between making a request and sending it, and then silence until the broker

@@ -49,6 +49,19 @@ pub(crate) enum Product {
     Answers(LaneId, Answers),
 }
 
+impl Finished {
+    /// The name of the stage that the job belongs to, for profiles.
+    pub fn stage(&self) -> &'static str {
+        match self.product {
+            Ok(Product::Declared(..) | Product::DeclaredEarly(..)) => "declare",
+            Ok(Product::Planned(_) | Product::PlannedEarly(_)) => "plan",
+            Ok(Product::Executed(_)) => "execute",
+            Ok(Product::Answers(..)) => "answer",
+            Err(_) => "failed",
+        }
+    }
+}
+
 impl Job {
     /// Whether the next epoch waits for it, so that it should not queue behind other jobs.
     pub fn is_urgent(&self) -> bool {

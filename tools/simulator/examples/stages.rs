@@ -1,0 +1,235 @@
+//! Prints what each stage of an epoch costs, for Tallyway's events posted to one real replica.
+//!
+//! Everything runs on one thread, with the order log in memory and every row made up when it is
+//! fetched. So the figures are the engine's own work, without disks, sockets or waiting.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clap::Parser;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{Declaration, EventPayload, StreamId, TableSchema, table_of};
+use ledgerline_engine::{
+    Checkpoint, Epoch, Fetch, Input, LaneId, Layout, LogCommand, NodeId, Output, Post, Replica,
+    Request, RequestKey, Settings, Setup, ShardId, Ticket,
+};
+use ledgerline_trials::load::{Accounts, Generator, Preset};
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const NODE: NodeId = NodeId { shard: ShardId(0), replica: 0 };
+const LINES_PER_REQUEST: usize = 1000;
+const EPOCH_INTERVAL: Duration = Duration::from_millis(40);
+
+#[derive(Parser)]
+struct Arguments {
+    /// The events in an epoch.
+    #[arg(long, default_value_t = 8000)]
+    events: usize,
+    /// How many epochs to run. The first third is not counted.
+    #[arg(long, default_value_t = 150)]
+    epochs: u32,
+    /// The shape of the load.
+    #[arg(long, value_enum, default_value = "standard")]
+    load: Preset,
+    /// Also makes the records for Kafka.
+    #[arg(long)]
+    publish: bool,
+}
+
+struct Rig {
+    application: Arc<Application>,
+    replica: Replica,
+    inputs: VecDeque<Input>,
+    /// The batches that have not been read back, and whether the replica has asked for them.
+    log: (Vec<(i64, Bytes)>, bool),
+    appended: i64,
+    /// Every account is made up in the currency of the first event that names it.
+    currencies: HashMap<Vec<u8>, [u8; 3]>,
+    /// For each stage of the current epoch, the time of all its jobs and of the longest.
+    spent: BTreeMap<&'static str, (Duration, Duration)>,
+    rejected: u32,
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let mut rig = Rig::new(&arguments);
+    let accounts = Accounts::new(40_000_000).expect("that is the standard size");
+    let mut generator = Generator::new(accounts, arguments.load.load(), 1).expect("it is a preset");
+    let mut samples: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for epoch in 0..arguments.epochs {
+        let now = EPOCH_INTERVAL * epoch;
+        rig.post(&mut generator, arguments.events, epoch);
+        rig.settle(now);
+        rig.settle(now + EPOCH_INTERVAL);
+        for (stage, times) in std::mem::take(&mut rig.spent) {
+            samples
+                .entry(stage)
+                .or_default()
+                .extend((epoch > arguments.epochs / 3).then_some(times));
+        }
+    }
+    println!("CPU ns an event best tenth  median  longest job");
+    for (stage, times) in samples.into_iter().filter(|(_, times)| !times.is_empty()) {
+        let (mut all, mut longest): (Vec<_>, Vec<_>) = times.into_iter().unzip();
+        all.sort();
+        longest.sort();
+        let [best, median, longest] =
+            [all[all.len() / 10], all[all.len() / 2], longest[all.len() / 10]]
+                .map(|time| time.as_nanos() / arguments.events as u128);
+        println!("{stage:<15} {best:>10} {median:>7} {longest:>12}");
+    }
+    let events = arguments.events as f64 * f64::from(arguments.epochs);
+    println!("{:.1}% of the events were rejected", 100.0 * f64::from(rig.rejected) / events);
+}
+
+impl Rig {
+    fn new(arguments: &Arguments) -> Rig {
+        let application = Arc::new(tallyway::application());
+        let layout = Layout::new(&application, 1, 1, 1);
+        let checkpoint = Checkpoint::genesis(&layout, []);
+        let settings = Settings {
+            checkpoint_interval: Duration::from_secs(3600),
+            checkpoint_bytes: u64::MAX,
+            unsaved_bytes: u64::MAX,
+            batch_events: 60_000,
+            batch_bytes: 64 << 20,
+            batch_keys: 1 << 22,
+            speculate_from_events: u32::MAX,
+            publishes: arguments.publish,
+            ..Settings::default()
+        };
+        let setup = Setup {
+            application: application.clone(),
+            ledger: 1,
+            configuration: 0,
+            node: NODE,
+            layout,
+            settings,
+            spill: Default::default(),
+        };
+        Rig {
+            application,
+            replica: Replica::new(setup, &checkpoint, Duration::ZERO),
+            inputs: [Input::Log { lane: LaneId(0), records: Vec::new(), at_end: true }].into(),
+            log: Default::default(),
+            appended: 0,
+            currencies: HashMap::new(),
+            spent: BTreeMap::new(),
+            rejected: 0,
+        }
+    }
+
+    /// Queues the requests of one epoch.
+    fn post(&mut self, generator: &mut Generator, events: usize, epoch: u32) {
+        let mut streams: BTreeMap<StreamId, Vec<String>> = BTreeMap::new();
+        let mut declaration = Declaration::default();
+        self.currencies.clear();
+        for _ in 0..events {
+            let draft = generator.next(1_798_761_600_000);
+            let json = draft.json();
+            let stream = self.application.stream_named(draft.stream.name()).expect("it is there");
+            let event = EventPayload::Value(json.as_bytes());
+            self.application.declare(stream, event, &mut declaration);
+            let codes = json.split(r#""currency":""#).skip(1);
+            let codes = codes.filter_map(|rest| rest.as_bytes().first_chunk().copied());
+            for ((key, _), code) in declaration.keys().skip(1).take(2).zip(codes.cycle()) {
+                self.currencies.entry(key.to_vec()).or_insert(code);
+            }
+            streams.entry(stream).or_default().push(json);
+        }
+        for (stream, events) in streams {
+            for lines in events.chunks(LINES_PER_REQUEST) {
+                let number = u64::from(epoch) << 32 | self.inputs.len() as u64;
+                let request = Request {
+                    ticket: Ticket { node: NODE, number },
+                    key: RequestKey([number, 0]),
+                    is_keyed: true,
+                    fingerprint: 0,
+                    stream,
+                    lines: lines.len() as u16,
+                    sent_ms: None,
+                    after: Epoch(self.appended as u64),
+                };
+                let post = Post::new(request, lines.iter().map(String::as_bytes));
+                self.inputs.push_back(Input::Post { post, is_new: true });
+            }
+        }
+    }
+
+    /// Runs the replica until it has nothing to do.
+    fn settle(&mut self, now: Duration) {
+        loop {
+            let start = cpu_time();
+            self.inputs.drain(..).for_each(|input| self.replica.handle(input, now));
+            let outputs: Vec<_> = std::iter::from_fn(|| self.replica.poll(now)).collect();
+            self.note("engine's thread", start);
+            outputs.into_iter().for_each(|output| self.carry_out(output));
+            if self.log.1 && !self.log.0.is_empty() {
+                let (records, _) = std::mem::take(&mut self.log);
+                self.inputs.push_back(Input::Log { lane: LaneId(0), records, at_end: true });
+            }
+            if self.inputs.is_empty() {
+                return;
+            }
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Job(job) => {
+                let start = cpu_time();
+                let finished = job.run();
+                self.note(finished.stage(), start);
+                self.inputs.push_back(Input::Finished(finished));
+            }
+            Output::Fetch(fetch) => self.fetch(&fetch),
+            Output::Log(LogCommand::ReadLog { .. }) => self.log.1 = true,
+            Output::Log(LogCommand::Append { batch, .. }) => {
+                self.log.0.push((self.appended, batch));
+                self.appended += 1;
+            }
+            Output::Done(trace) => self.rejected += trace.rejections.values().sum::<u32>(),
+            Output::Stop(stop) => panic!("{stop}"),
+            _ => {}
+        }
+    }
+
+    fn fetch(&mut self, fetch: &Fetch) {
+        let rows: Vec<_> = self.application.tables().iter().map(made_up_row).collect();
+        let mut fetched = fetch.answer();
+        for key in fetch.keys() {
+            let mut row = rows[usize::from(table_of(key).0)].clone();
+            if let (Some(row), Some(code)) = (&mut row, self.currencies.get(key)) {
+                row[..3].copy_from_slice(code);
+            }
+            fetched.push(row.as_deref());
+        }
+        self.inputs.push_back(Input::Fetched(fetched));
+    }
+
+    fn note(&mut self, stage: &'static str, start: Duration) {
+        let (time, (all, longest)) = (cpu_time() - start, self.spent.entry(stage).or_default());
+        (*all, *longest) = (*all + time, time.max(*longest));
+    }
+}
+
+fn made_up_row(table: &TableSchema) -> Option<Vec<u8>> {
+    let line = match table.name() {
+        "entries" => return None,
+        "limits" => "0,7000000000,0,0",
+        "fx_positions" => "USD,100000000000000,0",
+        _ => "0,USD,1000000000",
+    };
+    let mut row = Vec::new();
+    table.encode_text(line.split(','), &mut Vec::new(), &mut row).expect("it fits the table");
+    Some(row)
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is never negative")
+}

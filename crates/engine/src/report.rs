@@ -98,6 +98,10 @@ pub struct Trace {
     pub unplanned: bool,
     /// How many more times than once this shard lent, because executors ran in slices.
     pub later_slices: u32,
+    /// As an executor, how many strands it ran side by side; 0 if it ran serially.
+    pub strands: u8,
+    /// Whether it began strands, and then had to run serially after all.
+    pub strands_gave_up: bool,
     /// How many times it asked for payloads.
     pub asked: u32,
     /// When the replica learned that the epoch had begun.

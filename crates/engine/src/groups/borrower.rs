@@ -1,13 +1,17 @@
 //! What an executor waits for: its events, the rows that are lent, and then any that are forwarded.
 //! For each later slice it waits only for its lenders.
+//!
+//! Large work is dealt into [strands](crate::jobs::strands) while the rows are on their way.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::executor::Borrowing;
 use crate::jobs::plan::Work;
 use crate::jobs::slices::Slices;
+use crate::jobs::strands::{self, Deal, Strand};
 use crate::jobs::{Product, forwarding};
 use crate::shard::Shard;
 use crate::{Epoch, Name, ShardId, Step, Stop};
@@ -16,6 +20,7 @@ use crate::{Epoch, Name, ShardId, Step, Stop};
 pub(super) struct Borrower {
     awaited: Option<Gather>,
     stage: Stage,
+    dealing: Dealing,
 }
 
 /// What is awaited.
@@ -24,20 +29,48 @@ enum Stage {
     Loans(Box<Slices>),
     /// From these shards.
     Forwards(Box<Slices>, Borrowing, Vec<ShardId>),
+    /// Those that have ended are here by their numbers, and are `None` if they gave up.
+    Strands(Arc<Dealt>, BTreeMap<u8, Option<Strand>>),
+}
+
+enum Dealing {
+    Needless,
+    Awaited,
+    Done(Deal),
+}
+
+/// What the jobs of a slice's strands share.
+struct Dealt {
+    slices: Box<Slices>,
+    borrowing: Borrowing,
+    deal: Deal,
 }
 
 impl Borrower {
     /// `None` if the shard runs nothing in this epoch.
-    pub fn new(epoch: Epoch, work: Work, shard: &mut Shard) -> Option<Borrower> {
+    pub fn new(
+        epoch: Epoch,
+        work: Work,
+        largest_group: u32,
+        shard: &mut Shard,
+    ) -> Option<Borrower> {
         if work.lanes.is_empty() {
             return None;
+        }
+        let mut dealing = Dealing::Needless;
+        if strands::are_worthwhile(&shard.context.setup, &work, largest_group) {
+            let (transactions, uses) = (work.transactions(), work.uses.clone());
+            shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
+                Deal::new(setup, transactions, &uses).map(Product::Dealt)
+            });
+            dealing = Dealing::Awaited;
         }
         let to = shard.context.shard().0;
         let name = |step, from| Name { epoch, slice: 0, step, from, to };
         let events = work.lanes.iter().map(|(lane, _)| name(Step::Events, lane.0));
         let rows = work.lenders.iter().map(|(owner, _)| name(Step::Lend, owner.0));
         let awaited = Some(shard.gather(events.chain(rows)));
-        Some(Borrower { awaited, stage: Stage::EventsAndLoans(work) })
+        Some(Borrower { awaited, stage: Stage::EventsAndLoans(work), dealing })
     }
 
     /// An executor that has asked for another slice.
@@ -45,11 +78,27 @@ impl Borrower {
         let (slice, to) = (rest.number, shard.context.shard().0);
         let name = |from: &ShardId| Name { epoch, slice, step: Step::Lend, from: from.0, to };
         let awaited = Some(shard.gather(rest.lenders.iter().map(name)));
-        Borrower { awaited, stage: Stage::Loans(rest) }
+        Borrower { awaited, stage: Stage::Loans(rest), dealing: Dealing::Needless }
+    }
+
+    pub fn handle_dealt(&mut self, deal: Deal) {
+        self.dealing = if deal.strands > 1 { Dealing::Done(deal) } else { Dealing::Needless };
+    }
+
+    pub fn handle_strand(&mut self, number: u8, strand: Option<Strand>) {
+        let Stage::Strands(_, ended) = &mut self.stage else { panic!("no strand was begun") };
+        ended.insert(number, strand);
     }
 
     /// Starts to run if everything is here, and otherwise goes on waiting.
     pub fn advance(mut self, epoch: Epoch, shard: &mut Shard) -> Result<Option<Borrower>, Stop> {
+        let is_waiting = match &self.stage {
+            Stage::Strands(dealt, ended) => ended.len() < dealt.deal.strands.into(),
+            _ => matches!(self.dealing, Dealing::Awaited),
+        };
+        if is_waiting {
+            return Ok(Some(self));
+        }
         let Some(mut bodies) = shard.exchange.collect(&mut self.awaited) else {
             return Ok(Some(self));
         };
@@ -64,7 +113,7 @@ impl Borrower {
                 let name = |from: &ShardId| Name { epoch, slice: 0, step, from: from.0, to };
                 let awaited = Some(shard.gather(holders.iter().map(name)));
                 let stage = Stage::Forwards(slices, borrowing, holders);
-                return Borrower { awaited, stage }.advance(epoch, shard);
+                return Borrower { awaited, stage, ..self }.advance(epoch, shard);
             }
             Stage::Forwards(slices, mut borrowing, holders) => {
                 borrowing.forwards = holders.into_iter().zip(bodies).collect();
@@ -75,10 +124,48 @@ impl Borrower {
                 let loans = slices.lenders.iter().copied().zip(bodies).collect();
                 (slices, Borrowing { loans, forwards: BTreeMap::new() })
             }
+            Stage::Strands(dealt, ended) => {
+                let dealt = Arc::into_inner(dealt).expect("the strands' jobs have ended");
+                let Some(strands) = ended.into_values().collect::<Option<Vec<_>>>() else {
+                    shard.context.trace(epoch).strands_gave_up = true;
+                    run_serially(epoch, dealt.slices, dealt.borrowing, shard);
+                    return Ok(None);
+                };
+                shard.context.trace(epoch).strands = dealt.deal.strands;
+                shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
+                    dealt.slices.join(setup, &dealt.deal, strands).map(Product::Executed)
+                });
+                return Ok(None);
+            }
         };
-        shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
-            slices.run((setup, guard), &borrowing).map(Product::Executed)
-        });
-        Ok(None)
+        match self.dealing {
+            Dealing::Done(deal) if strands::have_room(&shard.context.setup, &borrowing) => {
+                Ok(Some(run_strands(epoch, Dealt { slices, borrowing, deal }, shard)))
+            }
+            _ => {
+                run_serially(epoch, slices, borrowing, shard);
+                Ok(None)
+            }
+        }
     }
+}
+
+fn run_serially(epoch: Epoch, slices: Box<Slices>, borrowing: Borrowing, shard: &mut Shard) {
+    shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
+        slices.run((setup, guard), &borrowing).map(Product::Executed)
+    });
+}
+
+fn run_strands(epoch: Epoch, dealt: Dealt, shard: &mut Shard) -> Borrower {
+    let dealt = Arc::new(dealt);
+    for number in 0..dealt.deal.strands {
+        let dealt = dealt.clone();
+        shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
+            let Dealt { slices, borrowing, deal } = &*dealt;
+            let strand = slices.run_strand((setup, guard), (deal, number), borrowing);
+            Ok(Product::Strand(number, strand))
+        });
+    }
+    let (awaited, stage) = (Some(shard.gather([])), Stage::Strands(dealt, BTreeMap::new()));
+    Borrower { awaited, stage, dealing: Dealing::Needless }
 }

@@ -2,9 +2,9 @@
 //! the owners' word on which of its rows the next epoch needs, and forwards those.
 
 use crate::exchange::Gather;
-use crate::jobs::executor::Worked;
 use crate::jobs::forwarding;
 use crate::jobs::plan::Plan;
+use crate::jobs::worked::Worked;
 use crate::shard::Shard;
 use crate::{Epoch, Name, ShardId, Step, Stop};
 

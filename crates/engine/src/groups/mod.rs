@@ -31,6 +31,7 @@ use crate::boundary::Boundary;
 use crate::codec::Malformed;
 use crate::exchange::Gather;
 use crate::jobs::plan::Plan;
+use crate::jobs::strands::{Deal, Strand};
 use crate::jobs::{Declared, Executed, Planned};
 use crate::shard::Shard;
 use crate::{Epoch, LaneId, Name, Step, Stop};
@@ -141,6 +142,33 @@ impl Groups {
             .handle_planned_early(epoch, planned, shard)
     }
 
+    /// This shard's groups of an epoch have been dealt into strands.
+    pub fn handle_dealt(
+        &mut self,
+        epoch: Epoch,
+        deal: Deal,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.borrower(epoch).handle_dealt(deal);
+        self.handle_payloads(epoch, shard)
+    }
+
+    /// One of those strands has run, or given up.
+    pub fn handle_strand(
+        &mut self,
+        epoch: Epoch,
+        (number, strand): (u8, Option<Strand>),
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.borrower(epoch).handle_strand(number, strand);
+        self.handle_payloads(epoch, shard)
+    }
+
+    fn borrower(&mut self, epoch: Epoch) -> &mut Borrower {
+        let borrower = self.epochs.get_mut(&epoch).and_then(|duties| duties.borrower.as_mut());
+        borrower.expect("an executor waits for its deal and its strands")
+    }
+
     /// This shard has run a slice of its groups of an epoch.
     pub fn handle_executed(
         &mut self,
@@ -199,7 +227,7 @@ impl Duties {
             let dispatch = dispatch.ok_or(Malformed("the plan routes another sequencer's lane"))?;
             (dispatch.route, dispatch.is_planned) = (Some(route), plan.work.is_planned);
         }
-        self.borrower = Borrower::new(epoch, plan.work, shard);
+        self.borrower = Borrower::new(epoch, plan.work, plan.largest_group, shard);
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Finding an epoch's groups, and packing them onto executors.
+//! Finding an epoch's groups.
 
 use std::ops::Range;
 
@@ -7,6 +7,7 @@ use hashbrown::HashTable;
 use ledgerline_api::erased::LedgerTime;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::packing::Groups;
 use crate::Epoch;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Reader};
@@ -38,13 +39,6 @@ pub(super) struct Row<'a> {
     /// Whether any transaction declares that it writes it.
     pub written: bool,
     first_user: u32,
-}
-
-/// Where each transaction runs.
-pub(super) struct Packing {
-    pub executors: usize,
-    pub executor_of: Vec<u16>,
-    pub largest_group: u32,
 }
 
 impl<'a> Conflicts<'a> {
@@ -113,67 +107,17 @@ impl<'a> Conflicts<'a> {
         (first..self.transactions()).step_by(step).map(written_keys).collect()
     }
 
-    /// Each transaction's group, named by the group's first transaction.
-    fn groups(&self) -> Vec<u32> {
-        // A union-find forest in which a parent always comes before its child.
-        let mut parent: Vec<u32> = (0..self.transactions() as u32).collect();
+    /// Joins the transactions that use a row which any of them writes.
+    pub fn groups(&self) -> Groups {
+        let mut groups = Groups::new(self.transactions());
         for transaction in 0..self.transactions() {
             for &(row, _) in self.keys_of(transaction) {
                 let Row { written, first_user, .. } = self.rows[row as usize];
                 if written && first_user as usize != transaction {
-                    let ours = root(&mut parent, transaction as u32);
-                    let theirs = root(&mut parent, first_user);
-                    parent[ours.max(theirs) as usize] = ours.min(theirs);
+                    groups.join(transaction as u32, first_user);
                 }
             }
         }
-        for transaction in 0..parent.len() {
-            parent[transaction] = parent[parent[transaction] as usize];
-        }
-        parent
+        groups
     }
-
-    /// Spreads whole groups evenly over as many executors as can be kept busy.
-    pub fn pack(&self, shards: usize, transactions_per_executor: usize) -> Packing {
-        let groups = self.groups();
-        let mut sizes = vec![0usize; groups.len()];
-        groups.iter().for_each(|&group| sizes[group as usize] += 1);
-        let largest = sizes.iter().copied().max().unwrap_or(0);
-        // The epoch lasts as long as its largest group, so smaller shares only add messages.
-        let share = largest.max(transactions_per_executor).max(1);
-        let executors = groups.len().div_ceil(share).clamp(1, shards);
-        let even_share = groups.len().div_ceil(executors);
-
-        let (mut large, small): (Vec<_>, Vec<_>) = (0..groups.len())
-            .filter(|&group| sizes[group] > 0)
-            .partition(|&group| sizes[group] > even_share / 16);
-        large.sort_by_key(|&group| std::cmp::Reverse(sizes[group]));
-        let mut loads = vec![0; executors];
-        let mut executor_of_group = vec![0u16; groups.len()];
-        for group in large {
-            let idlest = (0..executors).min_by_key(|&executor| loads[executor]).unwrap_or(0);
-            executor_of_group[group] = idlest as u16;
-            loads[idlest] += sizes[group];
-        }
-        // Filling one executor after another keeps most of a lane together.
-        let mut filling = 0;
-        for group in small {
-            while loads[filling] >= even_share && filling + 1 < executors {
-                filling += 1;
-            }
-            executor_of_group[group] = filling as u16;
-            loads[filling] += sizes[group];
-        }
-        let executor_of = groups.iter().map(|&group| executor_of_group[group as usize]).collect();
-        Packing { executors, executor_of, largest_group: largest as u32 }
-    }
-}
-
-#[inline]
-fn root(parent: &mut [u32], mut node: u32) -> u32 {
-    while parent[node as usize] != node {
-        parent[node as usize] = parent[parent[node as usize] as usize];
-        node = parent[node as usize];
-    }
-    node
 }

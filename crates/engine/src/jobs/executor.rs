@@ -4,7 +4,6 @@
 //! worth of rows and outcomes. [`slices`](super::slices) then goes on from there.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
@@ -12,13 +11,12 @@ use ledgerline_api::erased::{Effects, StreamId};
 
 use super::lending::{Lent, LoanReader};
 use super::plan::{RowRef, Use};
+use super::worked::{NOT_LENT, Rows, Worked};
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::transaction::{Transaction, put_read_outcome};
 use crate::{Epoch, LaneId, Limits, Setup, ShardId};
-
-const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
 /// The outcome of an event that writes a key which it did not declare as written at its sequencer.
 const DECLARED_DIFFERENTLY: &[u8] = br#""status":"rejected","reason":"undeclared_access","detail":"the event declares other keys once it has been packed and unpacked""#;
@@ -45,6 +43,12 @@ pub(crate) struct Borrowing {
     pub forwards: BTreeMap<ShardId, Bytes>,
 }
 
+impl Borrowing {
+    pub fn bytes(&self) -> usize {
+        self.loans.iter().map(|(_, loan)| loan).chain(self.forwards.values()).map(Bytes::len).sum()
+    }
+}
+
 /// What one stretch came to.
 #[derive(Default)]
 pub(crate) struct Ran {
@@ -55,24 +59,6 @@ pub(crate) struct Ran {
     pub weight: usize,
 }
 
-/// An executor's rows.
-#[derive(Default)]
-pub(crate) struct Worked {
-    /// In order of first use.
-    rows: Vec<Borrowed>,
-    /// The bytes of all rows.
-    values: Vec<u8>,
-    /// For each lender, the numbers of its rows. Empty if all rows have gone back to their owners.
-    loans: Vec<(ShardId, Vec<u32>)>,
-}
-
-struct Borrowed {
-    /// Where its value is; `None` if it is absent or withheld.
-    value: Option<Range<usize>>,
-    changed: bool,
-    withheld: bool,
-}
-
 pub(crate) struct Executor<'a> {
     application: &'a Application,
     guard: &'a dyn Guard,
@@ -80,7 +66,9 @@ pub(crate) struct Executor<'a> {
     epoch: Epoch,
     uses: Reader<'a>,
     lenders: Vec<LoanReader<'a>>,
-    pub worked: Worked,
+    rows: Rows,
+    /// For each lender, the numbers of its rows.
+    loans: Vec<(ShardId, Vec<u32>)>,
     /// For each key of the running transaction, its row's number and whether it may be written.
     declared: Vec<(usize, bool)>,
     effects: Effects,
@@ -97,11 +85,10 @@ impl<'a> Executor<'a> {
         (setup, guard): (&'a Setup, &'a dyn Guard),
         epoch: Epoch,
         uses: &'a [u8],
-        Borrowing { loans, forwards }: &'a Borrowing,
+        borrowing @ Borrowing { loans, forwards }: &'a Borrowing,
     ) -> Result<Executor<'a>, Malformed> {
         let lenders = loans.iter().map(|(owner, loan)| LoanReader::new(*owner, loan, forwards));
-        let bodies = loans.iter().map(|(_, loan)| loan).chain(forwards.values());
-        let lent_bytes: usize = bodies.map(Bytes::len).sum();
+        let lent_bytes = borrowing.bytes();
         let most_bytes = lent_bytes + setup.layout.limits.slice_bytes;
         let rows_each = uses.len() / loans.len().max(1);
         Ok(Executor {
@@ -111,11 +98,11 @@ impl<'a> Executor<'a> {
             epoch,
             uses: Reader(uses),
             lenders: lenders.collect::<Result<_, _>>()?,
-            worked: Worked {
-                rows: Vec::with_capacity(uses.len()),
+            rows: Rows {
+                entries: Vec::with_capacity(uses.len()),
                 values: Vec::with_capacity(most_bytes.min(4 * lent_bytes)),
-                loans: loans.iter().map(|it| (it.0, Vec::with_capacity(rows_each))).collect(),
             },
+            loans: loans.iter().map(|it| (it.0, Vec::with_capacity(rows_each))).collect(),
             declared: Vec::new(),
             effects: Effects::default(),
             most_bytes,
@@ -127,33 +114,57 @@ impl<'a> Executor<'a> {
 
     /// Runs as many of the transactions as it can. If that is not all, the slice is over.
     pub fn run(&mut self, stretch: &Stretch) -> Result<Ran, Unfinished> {
-        let mut transactions = Reader(&stretch.transactions);
-        let mut ran = Ran { outcomes: Vec::with_capacity(transactions.0.len()), ..Ran::default() };
-        self.effects.limit_writes(stretch.is_limited);
-        while ran.count < stretch.count && self.has_room(&ran) {
-            let before = self.bytes(&ran);
-            let has_rows = self.find_rows()?;
-            match Transaction::read(&mut transactions)? {
-                Transaction::Read if self.read(has_rows, &mut ran.outcomes) => {}
-                Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
-                Transaction::Event(stream, parcel) if has_rows => {
-                    self.apply(stretch, stream, parcel, &mut ran.outcomes)?;
-                    ran.weight += self.bytes(&ran) - before;
-                }
-                Transaction::Read | Transaction::Event(..) => break,
-                Transaction::Undeclared(..) => {
-                    return Err(Malformed("an undeclared event was planned").into());
-                }
-            }
-            ran.count += 1;
+        let (mut transactions, mut ran) = (Reader(&stretch.transactions), self.begin(stretch));
+        while ran.count < stretch.count
+            && self.has_room(&ran)
+            && self.run_one(stretch, Transaction::read(&mut transactions)?, 0, &mut ran)?.is_some()
+        {
         }
         self.outcome_bytes += ran.outcomes.len();
         Ok(ran)
     }
 
+    pub fn begin(&mut self, stretch: &Stretch) -> Ran {
+        self.effects.limit_writes(stretch.is_limited);
+        Ran { outcomes: Vec::with_capacity(stretch.transactions.len()), ..Ran::default() }
+    }
+
+    /// Runs the next transaction as part of a strand, unless a row that it needs was withheld.
+    /// Returns the bytes that it produced: its outcome, and the rows that outgrew their places.
+    #[inline]
+    pub fn run_one(
+        &mut self,
+        stretch: &Stretch,
+        transaction: Transaction,
+        strand: u8,
+        ran: &mut Ran,
+    ) -> Result<Option<usize>, Unfinished> {
+        let before = self.bytes(ran);
+        let has_rows = self.find_rows(strand, true)?;
+        let with_rows = self.bytes(ran);
+        match transaction {
+            Transaction::Read if self.read(has_rows, &mut ran.outcomes) => {}
+            Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
+            Transaction::Event(stream, parcel) if has_rows => {
+                self.apply(stretch, stream, parcel, &mut ran.outcomes)?;
+                ran.weight += self.bytes(ran) - before;
+            }
+            Transaction::Read | Transaction::Event(..) => return Ok(None),
+            Transaction::Undeclared(..) => {
+                return Err(Malformed("an undeclared event was planned").into());
+            }
+        }
+        ran.count += 1;
+        Ok(Some(self.bytes(ran) - with_rows))
+    }
+
+    pub fn finish(self) -> Worked {
+        Worked { strands: vec![self.rows], loans: self.loans }
+    }
+
     #[inline]
     fn bytes(&self, ran: &Ran) -> usize {
-        self.worked.values.len() + self.outcome_bytes + ran.outcomes.len()
+        self.rows.values.len() + self.outcome_bytes + ran.outcomes.len()
     }
 
     #[inline]
@@ -163,7 +174,7 @@ impl<'a> Executor<'a> {
 
     /// The size of the running transaction's rows.
     fn declared_bytes(&self) -> usize {
-        let values = self.declared.iter().filter_map(|&(row, _)| self.worked.value_of(row));
+        let values = self.declared.iter().filter_map(|&(row, _)| self.rows.get(row));
         values.map(<[u8]>::len).sum()
     }
 
@@ -176,7 +187,7 @@ impl<'a> Executor<'a> {
         }
         if has_rows {
             let start = outcomes.len();
-            let rows = self.declared.iter().map(|&(row, _)| (row, self.worked.value_of(row)));
+            let rows = self.declared.iter().map(|&(row, _)| (row, self.rows.get(row)));
             put_read_outcome(outcomes, rows);
             self.read_bytes += outcomes.len() - start + self.declared.len() * KEY_OVERHEAD_BYTES;
         }
@@ -193,19 +204,18 @@ impl<'a> Executor<'a> {
     ) -> Result<(), Unfinished> {
         let most_bytes = self.limits.transaction_bytes;
         // The first test spares nearly every event the sum.
-        if self.worked.values.len() > most_bytes
+        if self.rows.values.len() > most_bytes
             && stretch.is_limited
             && self.declared_bytes() > most_bytes
         {
             outcomes.put_bytes(ROWS_TOO_LARGE);
             return Ok(());
         }
-        let Executor { application, guard, declared, effects, .. } = self;
-        let Worked { rows, values, .. } = &mut self.worked;
+        let Executor { application, guard, declared, effects, rows, .. } = self;
         if usize::from(stream.0) >= application.streams().len() {
             return Err(Malformed("an event is of an unknown stream").into());
         }
-        let row = |key: usize| rows[declared[key].0].value.clone().map(|place| &values[place]);
+        let row = |key: usize| rows.get(declared[key].0);
         let mut parcel = Reader(parcel);
         let origin @ Origin { partition, offset, .. } = Origin::read(stream, &mut parcel)?;
         let id = origin.call_id((self.epoch, stretch.lane), CallKind::Apply);
@@ -223,91 +233,33 @@ impl<'a> Executor<'a> {
             outcomes.put_bytes(DECLARED_DIFFERENTLY);
             return Ok(());
         }
-        for (key, value) in effects.writes() {
-            let row = &mut rows[declared[key].0];
-            row.changed = true;
-            row.value = value.map(|value| store(values, row.value.take(), value));
-        }
+        effects.writes().for_each(|(key, value)| rows.set(declared[key].0, value));
         outcomes.put_bytes(effects.outcome());
         Ok(())
     }
 
-    /// Works out which rows the next transaction declared, and says whether they are all here.
+    /// Works out which rows the next transaction declared, and says whether they are all here. It
+    /// belongs to `strand`, and the values of its new rows are dropped unless they `are_needed`.
     #[inline]
-    fn find_rows(&mut self) -> Result<bool, Malformed> {
-        let Worked { rows, values, loans } = &mut self.worked;
+    pub fn find_rows(&mut self, strand: u8, are_needed: bool) -> Result<bool, Malformed> {
         self.declared.clear();
         for _ in 0..self.uses.count()? {
-            let Use { row, writes } = Use::read(&mut self.uses)?;
+            let (Use { row, writes }, known) =
+                (Use::read(&mut self.uses)?, self.rows.entries.len());
             let number = match row {
-                RowRef::Again(number) if number < rows.len() => number,
+                RowRef::Again(number) if number < known => number,
                 RowRef::Again(_) => return Err(NOT_LENT),
                 RowRef::NextFrom(lender) => {
-                    let reader = self.lenders.get_mut(lender).ok_or(NOT_LENT)?;
-                    let (value, withheld) = match reader.next_row()? {
-                        Lent::Row(row) => (row.map(|row| store(values, None, row)), false),
-                        Lent::Withheld => (None, true),
-                    };
-                    self.has_withheld_rows |= withheld;
-                    loans[lender].1.push(rows.len() as u32);
-                    rows.push(Borrowed { value, changed: false, withheld });
-                    rows.len() - 1
+                    let lent = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
+                    self.has_withheld_rows |= matches!(lent, Lent::Withheld);
+                    self.rows.add(lent, strand, are_needed);
+                    self.loans[lender].1.push(known as u32);
+                    known
                 }
             };
             self.declared.push((number, writes));
         }
+        let rows = &self.rows.entries;
         Ok(!self.has_withheld_rows || self.declared.iter().all(|&(row, _)| !rows[row].withheld))
     }
-}
-
-impl Worked {
-    /// Looks an owner's rows up by their place in its loan.
-    pub(crate) fn loan_of<'a>(
-        &'a self,
-        owner: ShardId,
-    ) -> impl Fn(usize) -> Result<Lent<'a>, Malformed> {
-        let loan = self.loans.iter().find(|(lender, _)| *lender == owner);
-        move |place| {
-            if self.loans.is_empty() {
-                return Ok(Lent::Withheld);
-            }
-            let number = loan.and_then(|(_, numbers)| numbers.get(place)).ok_or(NOT_LENT)?;
-            Ok(match self.rows[*number as usize].withheld {
-                true => Lent::Withheld,
-                false => Lent::Row(self.value_of(*number as usize)),
-            })
-        }
-    }
-
-    /// Appends a lender's changed rows: how many lent rows to skip, and then the new value.
-    pub(crate) fn put_changes(&self, lender: usize, body: &mut Vec<u8>) {
-        let Some((_, loan)) = self.loans.get(lender) else { return };
-        body.reserve(3 * self.values.len() / (2 * self.loans.len()));
-        let mut skipped = 0;
-        for number in loan.iter().map(|&number| number as usize) {
-            if self.rows[number].changed {
-                body.put_count(std::mem::take(&mut skipped));
-                body.put_optional(self.value_of(number));
-            } else {
-                skipped += 1;
-            }
-        }
-    }
-
-    #[inline]
-    fn value_of(&self, number: usize) -> Option<&[u8]> {
-        self.rows[number].value.clone().map(|place| &self.values[place])
-    }
-}
-
-/// Puts a value where the old one was if it fits, and otherwise at the end.
-#[inline]
-fn store(values: &mut Vec<u8>, old: Option<Range<usize>>, value: &[u8]) -> Range<usize> {
-    if let Some(old) = old.filter(|old| value.len() <= old.len()) {
-        let place = old.start..old.start + value.len();
-        values[place.clone()].copy_from_slice(value);
-        return place;
-    }
-    values.extend_from_slice(value);
-    values.len() - value.len()..values.len()
 }

@@ -14,8 +14,8 @@ use std::iter::Peekable;
 use bytes::Bytes;
 use hashbrown::HashTable;
 
-use super::executor::Worked;
 use super::lending::Lent;
+use super::worked::Worked;
 use crate::codec::{Malformed, Put, Reader};
 use crate::index::CellId;
 use crate::{Epoch, Layout, Name, Payload, Setup, ShardId, Step};

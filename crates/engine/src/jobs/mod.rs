@@ -1,7 +1,8 @@
 //! Work that needs none of a replica's state, and so can run beside it.
 //!
 //! In the order of an epoch: `declare` has the application name each event's keys, `planner` forms
-//! the conflict groups, `executor` runs them, and `answer` turns their outcomes into results.
+//! the conflict groups, `executor` runs them, perhaps as several `strands`, and
+//! `answer` turns their outcomes into results.
 
 pub(crate) mod answer;
 mod conflicts;
@@ -10,16 +11,20 @@ pub(crate) mod executor;
 pub(crate) mod forwarding;
 pub(crate) mod lending;
 mod lines;
+mod packing;
 pub(crate) mod plan;
 pub(crate) mod planner;
 mod remainder;
 pub(crate) mod slices;
+pub(crate) mod strands;
+pub(crate) mod worked;
 
 pub(crate) use self::answer::{Answers, Outcomes};
 pub(crate) use self::declare::Declared;
 pub(crate) use self::lines::Passage;
 pub(crate) use self::planner::Planned;
 pub(crate) use self::slices::Executed;
+use self::strands::{Deal, Strand};
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::{Epoch, LaneId, Malformed};
 
@@ -45,6 +50,9 @@ pub(crate) enum Product {
     Planned(Planned),
     /// From speculative declarations.
     PlannedEarly(Planned),
+    Dealt(Deal),
+    /// The strand with this number, unless it gave up.
+    Strand(u8, Option<Strand>),
     Executed(Executed),
     Answers(LaneId, Answers),
 }
@@ -55,7 +63,9 @@ impl Finished {
         match self.product {
             Ok(Product::Declared(..) | Product::DeclaredEarly(..)) => "declare",
             Ok(Product::Planned(_) | Product::PlannedEarly(_)) => "plan",
-            Ok(Product::Executed(_)) => "execute",
+            Ok(Product::Dealt(_)) => "deal",
+            Ok(Product::Strand(..)) => "strands",
+            Ok(Product::Executed(_)) => "execute or join",
             Ok(Product::Answers(..)) => "answer",
             Err(_) => "failed",
         }

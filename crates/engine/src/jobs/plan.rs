@@ -66,6 +66,12 @@ pub(crate) struct Work {
     pub uses: Bytes,
 }
 
+impl Work {
+    pub fn transactions(&self) -> usize {
+        self.lanes.iter().map(|&(_, count)| count as usize).sum()
+    }
+}
+
 /// Tells an executor which row a declared key stands for, so that it needs no keys.
 #[derive(Clone, Copy)]
 pub(crate) struct Use {

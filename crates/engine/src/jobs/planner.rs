@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 
-use super::conflicts::{Conflicts, Packing};
+use super::conflicts::Conflicts;
 use super::forwarding;
+use super::packing::Packing;
 use super::plan::{Loan, Plan, Route, RowRef, Use, Work};
 use crate::codec::{Malformed, Put};
 use crate::{Epoch, LaneId, Layout, Name, Payload, Setup, ShardId, Step};
@@ -24,7 +25,7 @@ pub(crate) fn plan(
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let is_planned = !conflicts.is_incomplete;
     let shards = if is_planned { layout.shards.into() } else { 1 };
-    let packing = conflicts.pack(shards, layout.events_per_executor as usize);
+    let packing = conflicts.groups().pack(shards, layout.events_per_executor as usize);
     let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
         && forwarding::is_worthwhile(setup, conflicts.transactions());
@@ -39,14 +40,14 @@ pub(crate) fn plan(
     };
     let mut planner = Planner {
         layout,
-        shards: executor_shards(layout, epoch, packing.executors),
+        shards: executor_shards(layout, epoch, packing.bins),
         plans: layout.all_shards().map(blank).collect(),
         numbers: vec![(u16::MAX, 0); conflicts.rows.len()],
         conflicts: &conflicts,
         packing: &packing,
     };
     layout.all_lanes().for_each(|lane| planner.route(lane));
-    (0..packing.executors).for_each(|executor| planner.assign(executor as u16));
+    (0..packing.bins).for_each(|executor| planner.assign(executor as u16));
 
     let from = setup.node.shard.0;
     let name = |to| Name { epoch, slice: 0, step: Step::Plan, from, to };
@@ -78,9 +79,9 @@ impl Planner<'_> {
     /// Tells a lane's sequencer where its transactions go.
     fn route(&mut self, lane: LaneId) {
         let transactions = self.conflicts.lanes[usize::from(lane.0)].clone();
-        let mut executors = FirstSeen::new(self.packing.executors);
+        let mut executors = FirstSeen::new(self.packing.bins);
         let mut executor_of = Vec::with_capacity(transactions.len());
-        for &executor in &self.packing.executor_of[transactions] {
+        for &executor in &self.packing.bin_of[transactions] {
             executor_of.put_count(executors.index_of(executor));
         }
         let executors = executors.seen.iter().map(|&seen| self.shards[usize::from(seen)]).collect();
@@ -95,7 +96,7 @@ impl Planner<'_> {
         for (lane, transactions) in self.layout.all_lanes().zip(&self.conflicts.lanes) {
             let mut count = 0;
             for transaction in transactions.clone() {
-                if self.packing.executor_of[transaction] == executor {
+                if self.packing.bin_of[transaction] == executor {
                     count += 1;
                     if is_planned {
                         self.borrow_rows(transaction, &mut assignment);

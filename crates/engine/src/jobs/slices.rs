@@ -14,10 +14,12 @@
 
 use bytes::Bytes;
 
-use super::executor::{Borrowing, Executor, ROWS_TOO_LARGE, Ran, Stretch, Worked};
+use super::executor::{Borrowing, Executor, ROWS_TOO_LARGE, Ran, Stretch};
 use super::lending::{Ask, Request};
 use super::plan::Work;
 use super::remainder::{Remainder, Slice};
+use super::strands::{Deal, Strand};
+use super::worked::Worked;
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Guard, Unfinished};
 use crate::{Epoch, LaneId, Name, Payload, Setup, ShardId, Step};
@@ -105,8 +107,7 @@ impl Slices {
         (setup, guard): (&Setup, &dyn Guard),
         borrowing: &Borrowing,
     ) -> Result<Executed, Unfinished> {
-        let (slice, mut worked) = (std::mem::take(&mut self.next), Worked::default());
-        let mut all_ran = Vec::new();
+        let (slice, mut worked, mut all_ran) = (&self.next, Worked::default(), Vec::new());
         if self.stage == Stage::Sizes {
             all_ran.extend(verdict_on_sizes(setup, borrowing)?);
         } else {
@@ -118,8 +119,40 @@ impl Slices {
                     break;
                 }
             }
-            (worked, self.read_bytes) = (executor.worked, executor.read_bytes);
+            (self.read_bytes, worked) = (executor.read_bytes, executor.finish());
         }
+        Ok(self.hand_on(setup, worked, all_ran)?)
+    }
+
+    /// Runs one strand of the first slice, or gives up.
+    pub(crate) fn run_strand(
+        &self,
+        context: (&Setup, &dyn Guard),
+        (deal, strand): (&Deal, u8),
+        borrowing: &Borrowing,
+    ) -> Option<Strand> {
+        deal.run(strand, context, (self.epoch, &self.next.stretches, &self.next.uses), borrowing)
+    }
+
+    /// Ends an epoch whose strands have all run.
+    pub(crate) fn join(
+        self: Box<Self>,
+        setup: &Setup,
+        deal: &Deal,
+        strands: Vec<Strand>,
+    ) -> Result<Executed, Malformed> {
+        let (worked, all_ran) = deal.join(strands)?;
+        self.hand_on(setup, worked, all_ran)
+    }
+
+    /// Makes the payloads of the slice that has run.
+    fn hand_on(
+        mut self: Box<Self>,
+        setup: &Setup,
+        mut worked: Worked,
+        all_ran: Vec<Ran>,
+    ) -> Result<Executed, Malformed> {
+        let slice = std::mem::take(&mut self.next);
         let count: usize = all_ran.iter().map(|ran| ran.count as usize).sum();
         let outcomes = self.outcomes(setup, &slice, all_ran);
         let requests = match self.remainder.is_left_after(count) {

@@ -95,7 +95,7 @@ impl Default for Settings {
             offer_from_bytes: 8 << 10,
             speculate_from_events: 4000,
             most_strands: 1,
-            strand_events: 2048,
+            strand_events: 1500,
             hedge_after: Duration::from_millis(6),
             ask_after: Duration::from_millis(400),
             progress_interval: Duration::from_secs(1),

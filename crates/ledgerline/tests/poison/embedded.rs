@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use crate::application::WITH_VERSION_2;
 use crate::{
     HEALTHY, PATIENCE, TIME_LIMIT, alert_in, another_build, assert_holds,
-    checkpoint_only_on_request, eventually, failing, waiting_for,
+    checkpoint_only_on_request, eventually, failing, tune, waiting_for,
 };
 
 struct Site {
@@ -184,6 +184,31 @@ pub fn crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn() {
     site.restart();
     assert_eq!(site.bump(), 6);
     assert_eq!(site.exported_rows(), ["1,6"]);
+}
+
+pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order() {
+    let mut site = Site::new();
+    tune(&site.path("ledger/ledgerline.toml"), "cores", 4);
+    site.restart();
+    // Each batch may be twice as large as the one before.
+    (2..=5).for_each(|count| assert_eq!(site.bump(), count));
+    let event = |key| match key {
+        0 | 1999 => json!({"key": key, "at": "apply", "how": "loop"}).to_string(),
+        _ => json!({"key": key}).to_string(),
+    };
+    site.post(&Vec::from_iter((0..2000).map(event)).join("\n"));
+
+    // On one thread, the last event would never be reached.
+    let suspect = site.suspect();
+    let (epoch, _) = suspect.split_once(':').unwrap();
+    for name in [format!("{epoch}:1999"), format!("{epoch}:0")] {
+        let is_named =
+            || site.run(&["status"]).ok()?.contains(&format!("event {name} ")).then_some(());
+        eventually("the event is named", is_named);
+        assert_holds(&site.reject(&name).unwrap(), "did not return");
+    }
+    assert_eq!((site.bump(), site.alert()), (7, None));
+    assert_eq!(site.exported_rows().len(), 1998);
 }
 
 pub fn an_interrupted_command_rejects_nothing_and_can_be_repeated() {

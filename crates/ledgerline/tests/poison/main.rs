@@ -36,6 +36,7 @@ fn main() -> ExitCode {
     let tests = tests![
         embedded::a_hang_at_any_stage_is_named_and_rejected_without_a_restart,
         embedded::crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn,
+        embedded::hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order,
         embedded::an_interrupted_command_rejects_nothing_and_can_be_repeated,
         embedded::an_event_that_passes_its_trial_is_run,
         embedded::a_slow_event_that_was_answered_is_never_rejected,
@@ -105,8 +106,12 @@ fn another_build(folder: &Path) -> PathBuf {
 
 /// Leaves checkpoints to those who ask for one, so that a restart replays all since.
 fn checkpoint_only_on_request(config: &Path) {
+    tune(config, "checkpoint_interval_ms", 3_600_000);
+}
+
+fn tune(config: &Path, name: &str, value: i64) {
     let mut table: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
     let tuning = table.entry("tuning").or_insert_with(|| toml::Table::new().into());
-    tuning.as_table_mut().unwrap().insert("checkpoint_interval_ms".into(), 3_600_000.into());
+    tuning.as_table_mut().unwrap().insert(name.into(), value.into());
     fs::write(config, table.to_string()).unwrap();
 }

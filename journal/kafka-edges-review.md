@@ -14,7 +14,7 @@ the nodes would go on.
 **How it got past the tests.** They changed the settings of sources under a running node, and never those of a results topic. Sources had been
 taught to hold a partition on any refusal, and nobody looked for that relative in the publisher.
 
-Such a refusal now raises `results_refused`. The partition is tried once a second, and its results wait in the checkpoints as in a hold. Making
+Such a refusal now raises `results_refused` (a25d8b6). The partition is tried once a second, and its results wait in the checkpoints as in a hold. Making
 it a real hold lost, because a hold asks the operator for a count, and here the count is known.
 
 ## Skipped events could run after all
@@ -25,7 +25,7 @@ another replica, its events ran, although the operator had been told to resend t
 
 **How it got past the tests.** Every test of a skip ran under the first leader, and none mended the batch afterwards.
 
-A fetch from the end of a skip now names the decision's leader epoch. Putting that epoch into the position would have been simpler, and wrong:
+A fetch from the end of a skip now names the decision's leader epoch (b4ad1c4). Putting that epoch into the position would have been simpler, and wrong:
 good records after the skip may be of an older epoch, and would have been dropped as already ordered. The command also no longer says "safe
 to resend" before the hold has ended, since a decision gives up only what is still unreadable.
 
@@ -41,24 +41,27 @@ With a still lower offset the broker passed over the batch, and all three were l
 | --- | --- |
 | Hold at every gap | A topic that was once compacted would need thousands of decisions. |
 | Remember that the last fetch ended between two batches | A restart forgets it, and `skip-input` could not confirm the hold. |
-| **Fetch from just before the doubtful place** | Chosen. It costs a few round trips, and only at a gap, or in mid-batch where the next batch does not join up. |
+| **Fetch from just before the doubtful place** | Chosen (58f81f0, bc08a4a). It costs a few round trips, and only at a gap, or in mid-batch where the next batch does not join up. |
 
 The first three versions of that failed the test. Kafka 4 finds a batch by base offsets alone, so the misplaced batch answered for its own false
 offset, and hid the batch before it. The look now goes back in growing steps.
 
 It proves nothing if the batch before is trimmed, or if a batch that the broker passes over begins a segment. That still shows as a gap, with its alert.
+On a partition that a broker had really compacted, all 195 remaining records got results, and none of 70 probes found a false hold.
 
 ## An outage of Kafka made every node unready
 
 Posted events need no Kafka, but `/readyz` failed on all nodes as soon as one partition lacked its brokers. Kubernetes would then have sent clients
-nowhere. The test of that outage spoke to a node directly. The outage is now the alert `kafka_unavailable`. A node that has not reached Kafka
+nowhere. The test of that outage spoke to a node directly. The outage is now the alert `kafka_unavailable` (89aad52). A node that has not reached Kafka
 since it loaded its checkpoint stays unready, or a rolling restart with a wrong `brokers` would go through every node.
 
-## Left, and stated in the guarantees
+## What is left
 
 - Two ledgers can be created on the same topics while neither has published. `init` cannot tell that from a store that was wiped on purpose.
 - An export has row counts and no checksums, since people edit exports. Files of two exports with equal counts can be mixed unnoticed.
 - An unsafe topic setting stops a node that reloads a checkpoint, and not only one that starts.
+- The test `cluster::reads_and_events_over_many_large_rows` peaked at 958, 959 and 1,018 MiB against its bound of 1,024, on an overloaded machine.
+  An earlier run of that suite failed, and its message was not kept. This margin is the likely cause, and is not cured.
 - The remains that [foreign-results](foreign-results.md#what-remains) lists, and a stored batch of over 256 MiB, which raises no alert of its own.
 
 The advice to trim an inherited source up to the consumer group's offsets was unsafe too. Those are ahead of the checkpoint that starting over needs.

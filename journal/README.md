@@ -87,6 +87,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [chaos](chaos.md): real processes under faults, checked from outside.
 - [whose-repeat](whose-repeat.md): how the independent check tells a producer's repeat from the ledger's.
+- [reviewing-changed-tests](reviewing-changed-tests.md): which fault tests lost strictness when the order log left Kafka, and how it was restored.
 - [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.
 - [hedging-clients](hedging-clients.md): when and where clients send a second copy, and how its effect is checked.
 - [load-batching](load-batching.md): the load goes to Kafka every 10 ms, compressed.

@@ -1,0 +1,51 @@
+# Reviewing the tests that changed with the quorum order log
+
+Closing the holes at the ledger's edges, and moving the order log out of Kafka, changed or removed 48 of the 388 tests at 1909e44, and
+parts of the simulator, `chaos`, `verify` and the independent check. The rule is that a fault test may change only if its code is gone, or if it
+expected a stop that is no longer wanted, and that its replacement is as strict about lost and doubled results. Somebody who wrote none of
+those changes read them all, up to 1768a1e, and then those that followed up to 7e27b91. Later renamings were compared by the tests' names only.
+
+**Strictness had been lost in three places, none of them in a test's own body.** Each time the code around a test had changed what the test meant.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `verify`, and the check in `chaos` | They skipped every record without the ledger's header as foreign, even if nobody else wrote. `chaos` then also let that partition's results move to other offsets. | **Weaker:** a result that the ledger doubled outside a sealed batch would have passed. Restored in 91bdf67: it takes `--skip-foreign-records`, or the fault `foreign-writer`. |
+| `verify_passes_over_aborted_input_and_catches_a_result_too_many` | It failed because of that, and 77d9bd8 made it expect the extra record to pass. | **The test was right.** Reverted in 5760d66, and it passes. |
+| `power-loss` and `kafka-power-loss` in `chaos` | The results of posted events moved to `.posted` topics, whose tails these faults left whole. | **Weaker.** Restored in 91bdf67. |
+| `every_promise_holds_through_faults_when_every_epoch_is_treated_as_large` | None, but its `cut-kafka` no longer cuts off the order log. | **Weaker.** 91bdf67 adds a second test, with `cut-log`, `kill-log` and `pause-log`. |
+| `every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power` | It passes `--unsynced-sources`, and checks that keys were repeated and reused. | As strict: that was the default. Its broker fault no longer strikes the order log, which `..._of_log_servers` does. |
+| `chaos`: clients and faults | Odd batches, wrong clocks, hedged requests, interrupted `init` and exports, and log servers were added. A result without an id must be charged to an unreadable record. | Stricter. No limit changed. |
+| the four tests of `kafka_log/order.rs` | Deleted with the Kafka order log. | Replaced by `records_of_every_size_come_back_in_order_also_from_disk`, `trimming_frees_space_...`, `a_power_loss_of_every_server_...` and `an_old_or_empty_disk_...`. That a running node stops when the log loses records had no test until 09c31eb. |
+| the four tests of `kafka_log/submit.rs` and `lost_answer.rs` | Deleted, as posted events no longer enter a source. | Replaced by `hedged_requests_run_once_...`, and by `chaos` and the simulator, which count the runs of every request, with a key or without. |
+| `a_strangers_record_stops_the_node_...`, `the_setting_that_the_error_names_...`, `a_raised_producer_epoch_stops_the_node` | They expected stops, and became `results/strangers.rs`. | Stricter. Two of the three never read the partition back. The new ones all do, and one's writer never pauses. |
+| `a_publisher_that_wakes_after_the_broker_forgot_...`, and `assert_holds` | A hold replaces the stop. Offsets are free only in a partition that the test disturbs. | As strict: every result must be there once, in order, with none after it. |
+| `a_result_at_the_wrong_offset_stops_the_node`, `refusals_that_no_race_explains_stop_the_node` | They became a step over foreign records, and a hold. | Allowed. The publisher's other changed stories only follow new types. |
+| `deleted_unread_input_stops_the_node_...`, `deleted_input_does_not_stop_a_replica_...` | A hold and an alert replace the stop. | Stricter: the skip must be exact, and outlast a restart. |
+| `kafka_log/topics.rs`, `init_leaves_no_half_made_ledger_...`, `a_stall_shows_as_lag_...`, `write_back.rs`, two tests of placement | The order log's topic is gone, and sources are fsynced and unlimited by default. | Removed code, or the new default. |
+| `an_export_plans_again_when_a_merge_replaces_its_layers` | It blocks the export on another file. | As strict: the export still reads that file after it has planned. |
+| `any_node_takes_an_event_...`, `every_route_...`, the other tests of sources, and those with more ports | They follow new routes, topics and types. | As strict. |
+| simulator: invariants | A publisher's stop became a hold, which needs an impostor or a deletion. A posted event needs a result only if it was ordered, but its client retries a keyed one until it is answered. | As strict. Every result must still be published, and each appended batch is compared with the history. |
+| simulator: scenarios | Seeds also draw tiny limits, posted requests and other writers, so each runs differently. | As sensitive: at 16b1a72 it caught all 21 bugs that were planted at 1909e44, 17 of them by seed 5, and the last at seed 669. |
+| planted bugs | Seven patches followed the code. | The same bugs. An eighth, `a-batch-need-not-follow-the-last`, no longer applied at 1768a1e, and has been mended. |
+| simulator: `Expired` (e76171e) | Only a passed window excuses it. | Stricter. |
+| simulator: `Progress` (d668ce9) | Each answered piece of a long request counts as progress. | Accepted. It is more patient with one long request, but every line must still be answered. |
+| independent check | A steady foreign writer replaces one record and a stop. Results may move only in the partition that the check itself wrote to. | As strict. But it did not know `.posted` topics or log servers, so it could not pass at 1768a1e. |
+
+## The tests that the guarantees cite
+
+All exist, and show what is claimed of them, with these exceptions.
+
+- `a_batch_is_read_only_once_two_brokers_hold_it_...` was still cited after its deletion. The page now cites the log servers' tests.
+- Three tests of durability and corruption use the embedded ledger only, and the quarter of a second is simulated time. The page now says so.
+- `overload_on_slow_disks_...` shows bounded memory and no election, but does not read the log back. The two tests beside it do.
+- `a_producer_cannot_make_an_http_client_...` learns its ticket from a source record, and nodes no longer write one. So it guards against that design's return,
+  and not against every forgery.
+
+## Bringing the independent check up to date
+
+Its new checks were written from the documents, before their author read any code. `doctor.py` forges 56 faults in a real record, and each is caught.
+It now holds a copy with an `Idempotency-Time` to the window in both directions. [The runs](../docs/fault-runs.md) found one broken promise: a gateway that
+woke from a pause called new requests expired. The simulator had excused exactly that, and a review found it at the same time (e76171e).
+
+A wrong guess: when librdkafka 2.16 crashed the recorder, we pinned 2.4, which lacks the faulty code. Its consumer then stuck while it validated
+a leader's epoch, and failed a run. The live consumers now run in child processes, which are replaced if they crash.

@@ -43,6 +43,7 @@ impl Bench {
             node: NODE,
             settings,
             spill: Default::default(),
+            threads: Default::default(),
         };
         let (now, unread, appended, is_reading, answered, published, saved) = Default::default();
         let replica = Replica::new(setup, &genesis, now);

@@ -10,8 +10,8 @@ use crate::codec::{Put, Reader};
 #[derive(Clone, Debug, Default)]
 pub struct Fetch {
     pub(crate) epoch: Epoch,
-    /// The cell of the first key; the others follow it. `None` if the rows are not to be kept.
-    pub(crate) first_cell: Option<u32>,
+    /// Each key's range of slots and its cell there. Empty if the rows are not to be kept.
+    pub(crate) cells: Vec<(u8, u32)>,
     pub(crate) most_bytes: usize,
     pub(crate) count: usize,
     pub(crate) keys: Vec<u8>,
@@ -45,7 +45,7 @@ impl Fetch {
     /// few: at least one, and at least [`Fetch::most_bytes`].
     pub fn answer(&self) -> Fetched {
         let rows = Vec::with_capacity(self.count * 16);
-        Fetched { epoch: self.epoch, first_cell: self.first_cell, missing: self.count, rows }
+        Fetched { epoch: self.epoch, cells: self.cells.clone(), rows }
     }
 }
 
@@ -53,8 +53,7 @@ impl Fetch {
 #[derive(Clone, Debug)]
 pub struct Fetched {
     pub(crate) epoch: Epoch,
-    pub(crate) first_cell: Option<u32>,
-    pub(crate) missing: usize,
+    pub(crate) cells: Vec<(u8, u32)>,
     rows: Vec<u8>,
 }
 
@@ -62,7 +61,6 @@ impl Fetched {
     /// Adds the next key's row, or its absence.
     #[inline]
     pub fn push(&mut self, row: Option<&[u8]>) {
-        self.missing -= 1;
         self.rows.put_optional(row);
     }
 

@@ -102,14 +102,6 @@ impl Generation {
         cell
     }
 
-    #[inline]
-    pub fn next_unfilled(&self, mut from: CellId) -> CellId {
-        while self.cell(from).state != State::Unfilled {
-            from += 1;
-        }
-        from
-    }
-
     /// A cell's row or absence. `None` if only the state store knows.
     #[inline]
     pub fn get(&self, cell: CellId) -> Option<Option<&[u8]>> {
@@ -120,11 +112,6 @@ impl Generation {
     pub fn leave_in_store(&mut self, cell: CellId) {
         let cell = cell as usize;
         self.cells[cell / CELLS_PER_BLOCK][cell % CELLS_PER_BLOCK].state = State::InStore;
-    }
-
-    #[inline]
-    pub fn key_of(&self, cell: CellId) -> &[u8] {
-        self.key(self.cell(cell))
     }
 
     /// Gives a cell the value that it had before this generation.

@@ -22,6 +22,7 @@
 //!    `saving`.
 //! 5. `replica`, which routes each input to one of them.
 
+mod address;
 mod cadence;
 mod context;
 mod exchange;
@@ -44,6 +45,7 @@ mod saving;
 mod setup;
 mod shard;
 mod spill;
+mod threads;
 mod transaction;
 
 use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results, source};
@@ -75,3 +77,4 @@ pub use report::{Report, Trace, Wait};
 pub use request_keys::{KeyRecords, RestoredKeys};
 pub use setup::Setup;
 pub use spill::Spill;
+pub use threads::Threads;

@@ -31,7 +31,8 @@ pub struct Part {
     /// The shard's other replicas that this one has not heard from of late, which need not be given
     /// time to upload. It is only a hint.
     pub silent_replicas: Vec<u8>,
-    pub(crate) rows: Arc<Generation>,
+    /// One for each range of slots.
+    pub(crate) rows: Vec<Arc<Generation>>,
 }
 
 impl Part {
@@ -48,7 +49,7 @@ impl Part {
             let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
             rows.set(cell, row);
         }
-        let (time, rows) = (LedgerTime::START, Arc::new(rows));
+        let (time, rows) = (LedgerTime::START, vec![Arc::new(rows)]);
         let (results, keys, silent_replicas) = Default::default();
         Part {
             epoch,
@@ -65,17 +66,17 @@ impl Part {
 
     /// Where to keep a copy of the rows, if they are too large for memory.
     pub fn spill(&self) -> Option<&Spill> {
-        self.rows.spill()
+        self.rows.iter().find_map(|rows| rows.spill())
     }
 
     /// No more rows than this were written since `previous`.
     pub fn most_rows(&self) -> usize {
-        self.rows.cells()
+        self.rows.iter().map(|rows| rows.cells()).sum()
     }
 
     /// Each row written since `previous`, once, with its last value; `None` if it was deleted.
     /// The order differs from replica to replica.
     pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        self.rows.changes()
+        self.rows.iter().flat_map(|rows| rows.changes())
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_api::Application;
 
-use crate::{Layout, NodeId, Settings, Spill};
+use crate::{Layout, NodeId, Settings, Spill, Threads};
 
 /// What a replica is told once, at its start.
 #[derive(Clone)]
@@ -24,4 +24,6 @@ pub struct Setup {
     pub settings: Settings,
     /// Where the rows and results of oversized epochs wait for a checkpoint.
     pub spill: Spill,
+    /// The threads that share the work on the shard's rows. Results never depend on them.
+    pub threads: Threads,
 }

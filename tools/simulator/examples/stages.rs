@@ -115,6 +115,7 @@ impl Rig {
             layout,
             settings,
             spill: Default::default(),
+            threads: Default::default(),
         };
         Rig {
             application,

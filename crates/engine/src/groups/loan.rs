@@ -5,42 +5,40 @@
 //! that the prefetch had no room for is fetched now, lent, and kept only if it is small.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 
+use crate::address::Addresses;
 use crate::codec::{Malformed, Put, Reader};
-use crate::index::CellId;
 use crate::jobs::forwarding::Redirected;
 use crate::jobs::lending::{Ask, Lent, Request};
 use crate::jobs::plan;
-use crate::rows::{Address, Rows};
+use crate::rows::Rows;
 use crate::shard::Shard;
-use crate::{Epoch, ShardId};
+use crate::{Epoch, ShardId, Threads};
 
 /// How far ahead to look for further rows that must be fetched, once one must.
 const ROWS_PER_FETCH: usize = 1024;
+
+/// Reserving goes in steps of this many keys for each thread, so that rows that come back don't
+/// wait for it.
+const KEYS_PER_STEP: usize = 2048;
 
 pub(super) struct Loan {
     pub executor: ShardId,
     /// Whether any of the plan's rows may be written.
     pub writes: bool,
-    /// The cells of the plan's rows.
-    pub cells: Vec<CellId>,
-    /// The plan's keys that have no cell yet.
-    pub keys_left: Bytes,
+    /// The plan's rows. They are shared only once all are reserved.
+    pub planned: Arc<Addresses>,
     /// About how much to prefetch for each of them.
-    pub row_bytes: usize,
+    row_bytes: usize,
     pub redirected: Redirected,
-    /// The rows of the current slice.
-    named: Named,
+    /// The rows of the current slice, unless it is the first.
+    asked: Option<Addresses>,
     writing: Writing,
-}
-
-enum Named {
-    Planned,
-    Cells(Vec<CellId>),
-    Keys(Vec<Bytes>),
 }
 
 /// A loan's body, while it waits for the state store.
@@ -68,36 +66,41 @@ impl Loan {
         Loan {
             executor: planned.executor,
             writes: planned.writes,
-            cells: Vec::new(),
             row_bytes: planned.row_bytes(),
-            keys_left: planned.keys,
+            planned: Arc::new(Addresses::new(planned.keys)),
             redirected: Redirected::default(),
-            named: Named::Planned,
+            asked: None,
             writing: Writing::new(Ask::Rows(planned.most_bytes)),
         }
     }
 
-    pub fn parts(&self) -> (ShardId, &[CellId]) {
-        (self.executor, &self.cells)
+    /// Finds the cells of one step's keys.
+    pub fn reserve_some(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Malformed> {
+        let planned = Arc::get_mut(&mut self.planned).expect("it is not shared yet");
+        planned.place_more(KEYS_PER_STEP * shard.context.setup.threads.count(), |keys| {
+            shard.rows.reserve(keys, (epoch, self.row_bytes), &mut shard.context)
+        })
     }
 
     /// Goes on writing the current slice's body. Returns it, unless rows must be fetched first.
     pub fn write(&mut self, epoch: Epoch, time: LedgerTime, shard: &mut Shard) -> Option<Vec<u8>> {
-        let Loan { named, cells, redirected, writing, .. } = self;
+        let Loan { asked, planned, redirected, writing, .. } = self;
+        let named = asked.as_ref().unwrap_or(planned);
         if let Some(fetched) = shard.rows.take_demanded(epoch) {
             let rows = fetched.rows().map(|row| row.map(Bytes::copy_from_slice));
             writing.fetched = writing.awaited.drain(..).zip(rows).collect();
             for (place, row) in &writing.fetched {
-                shard.rows.keep_if_small(named.address(cells, *place), row.as_deref());
+                shard.rows.keep_if_small(named.get(*place), row.as_deref());
             }
         }
-        let count = named.count(cells);
-        if writing.body.is_empty() && matches!(writing.ask, Ask::Rows(_)) {
-            writing.body.reserve(count * 16);
-            redirected.write_holders(&mut writing.body);
-        }
+        let count = named.len();
         let most_bytes =
             if let Ask::Rows(most_bytes) = writing.ask { most_bytes } else { usize::MAX };
+        if writing.body.is_empty() && matches!(writing.ask, Ask::Rows(_)) {
+            redirected.write_holders(&mut writing.body);
+            let lender = Lender { named, redirected, rows: &shard.rows, time };
+            lender.write_in_pieces(writing, most_bytes, &shard.context.setup.threads);
+        }
         let mut holders = redirected.holders_from(writing.rows);
         for place in writing.rows..count {
             if let Some((_, holder)) = holders.next_if(|(at, _)| *at == place) {
@@ -108,20 +111,20 @@ impl Loan {
                 Lent::Withheld.write(&mut writing.body);
                 continue;
             }
-            let address = named.address(cells, place);
+            let address = named.get(place);
             let fetched = writing.fetched.pop_front_if(|(at, _)| *at == place);
             let fetched = fetched.as_ref().map(|(_, row)| row.as_deref());
             let Some(stored) = shard.rows.get(address).or(fetched) else {
                 writing.rows = place;
                 let ahead = place..count.min(place + ROWS_PER_FETCH);
-                let is_cold = |&at: &usize| shard.rows.get(named.address(cells, at)).is_none();
+                let is_cold = |&at: &usize| shard.rows.get(named.get(at)).is_none();
                 writing.awaited = ahead.filter(is_cold).filter(|&at| !redirected.has(at)).collect();
-                let addresses = writing.awaited.iter().map(|&at| named.address(cells, at));
+                let addresses = writing.awaited.iter().map(|&at| named.get(at));
                 let room_bytes = most_bytes - writing.row_bytes;
                 shard.rows.demand(epoch, addresses, room_bytes, &mut shard.context);
                 return None;
             };
-            let row = stored.and_then(|stored| shard.rows.live(address, stored, time));
+            let row = stored.and_then(|stored| shard.rows.live(address.key, stored, time));
             writing.row_bytes += row.map_or(0, <[u8]>::len);
             if matches!(writing.ask, Ask::Rows(_)) {
                 Lent::Row(row).write(&mut writing.body);
@@ -145,48 +148,82 @@ impl Loan {
     ) -> Result<bool, Malformed> {
         let mut reader = Reader(body);
         let request = Request::read(body, &mut reader)?;
-        let mut places = 0..self.named.count(&self.cells);
-        while !reader.is_empty() {
-            let place = places.nth(reader.number()?);
-            let place = place.ok_or(Malformed("a row was returned that was not lent"))?;
-            rows.set(self.named.address(&self.cells, place), reader.optional()?, time);
-        }
+        let named = self.asked.as_ref().unwrap_or(&self.planned);
+        let mut places = 0..named.len();
+        let returned = std::iter::from_fn(|| {
+            (!reader.is_empty()).then(|| {
+                let place = places.nth(reader.number()?);
+                let place = place.ok_or(Malformed("a row was returned that was not lent"))?;
+                Ok((named.get(place), reader.optional()?))
+            })
+        });
+        rows.set_all::<Malformed>(returned, named.len(), time)?;
         let Some(Request { ask, addresses }) = request else { return Ok(false) };
-        self.named = Named::read(&addresses, is_planned.then_some(&self.cells))?;
+        self.asked = Some(read_asked(addresses, is_planned.then_some(&self.planned))?);
         (self.redirected, self.writing) = (Redirected::default(), Writing::new(ask));
         Ok(true)
     }
 }
 
-impl Named {
-    fn read(addresses: &Bytes, planned: Option<&Vec<CellId>>) -> Result<Named, Malformed> {
-        let (mut reader, mut cells, mut keys) = (Reader(addresses), Vec::new(), Vec::new());
-        while !reader.is_empty() {
-            let Some(planned) = planned else {
-                keys.push(addresses.slice_ref(reader.stored_key()?));
+/// The rows that an executor asks for: by their places in the plan's loan, or else by key.
+fn read_asked(addresses: Bytes, planned: Option<&Addresses>) -> Result<Addresses, Malformed> {
+    const NOT_PLANNED: Malformed = Malformed("a row is asked for that is not in the plan");
+    let Some(planned) = planned else {
+        let mut keys = Addresses::new(addresses);
+        return keys.place_more(usize::MAX, |keys| vec![None; keys.len()]).map(|()| keys);
+    };
+    let (mut reader, mut places) = (Reader(&addresses), Vec::new());
+    while !reader.is_empty() {
+        let place = reader.bytes()?.try_into().map_err(|_| NOT_PLANNED)?;
+        places.push(u32::from_le_bytes(place) as usize);
+    }
+    planned.select(places.into_iter()).ok_or(NOT_PLANNED)
+}
+
+/// The quick way through a loan, for as long as its rows are in memory and none is withheld.
+struct Lender<'a> {
+    named: &'a Addresses,
+    redirected: &'a Redirected,
+    rows: &'a Rows,
+    time: LedgerTime,
+}
+
+impl Lender<'_> {
+    /// Each thread writes a piece of the body, within an even share of `most_bytes`. The first
+    /// piece that it does not manage is left to the slow way, with all after it.
+    fn write_in_pieces(&self, writing: &mut Writing, most_bytes: usize, threads: &Threads) {
+        let (count, shares) = (self.named.len(), threads.worth(self.named.len()));
+        let places = |piece| count * piece / shares..count * (piece + 1) / shares;
+        let mut pieces: Vec<_> = (0..shares).map(|piece| (places(piece), None)).collect();
+        threads.for_each(shares, &mut pieces, |(places, written)| {
+            *written = self.write_piece(places.clone(), most_bytes / shares);
+        });
+        writing.body.reserve(count * 16);
+        for (places, written) in pieces {
+            let Some((body, row_bytes)) = written else { break };
+            writing.body.extend_from_slice(&body);
+            (writing.rows, writing.row_bytes) = (places.end, writing.row_bytes + row_bytes);
+        }
+    }
+
+    /// Returns a piece of the body, and the size of its rows.
+    fn write_piece(&self, places: Range<usize>, most_bytes: usize) -> Option<(Vec<u8>, usize)> {
+        let (mut body, mut row_bytes) = (Vec::with_capacity(places.len() * 16), 0);
+        let mut holders = self.redirected.holders_from(places.start);
+        for place in places {
+            if let Some((_, holder)) = holders.next_if(|(at, _)| *at == place) {
+                Redirected::write_row(holder, &mut body);
                 continue;
-            };
-            let place = reader.bytes()?.try_into().ok().map(u32::from_le_bytes);
-            let cell = place.and_then(|place| planned.get(place as usize));
-            cells.push(*cell.ok_or(Malformed("a row is asked for that is not in the plan"))?);
+            }
+            let address = self.named.get(place);
+            let stored = self.rows.get(address)?;
+            let row = stored.and_then(|stored| self.rows.live(address.key, stored, self.time));
+            row_bytes += row.map_or(0, <[u8]>::len);
+            if row_bytes >= most_bytes {
+                return None;
+            }
+            Lent::Row(row).write(&mut body);
         }
-        Ok(if planned.is_some() { Named::Cells(cells) } else { Named::Keys(keys) })
-    }
-
-    fn count(&self, planned: &[CellId]) -> usize {
-        match self {
-            Named::Planned => planned.len(),
-            Named::Cells(cells) => cells.len(),
-            Named::Keys(keys) => keys.len(),
-        }
-    }
-
-    #[inline]
-    fn address(&self, planned: &[CellId], place: usize) -> Address<'_> {
-        match self {
-            Named::Planned => Address::Cell(planned[place]),
-            Named::Cells(cells) => Address::Cell(cells[place]),
-            Named::Keys(keys) => Address::Key(&keys[place]),
-        }
+        Some((body, row_bytes))
     }
 }

@@ -7,20 +7,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 
 use super::loan::Loan;
-use crate::codec::{Malformed, Reader};
+use crate::codec::Malformed;
 use crate::exchange::Gather;
-use crate::index::CellId;
 use crate::jobs::forwarding::Away;
 use crate::jobs::plan::Plan;
 use crate::shard::Shard;
 use crate::{Epoch, Name, Payload, Step, Stop};
-
-/// Reserving goes in steps of this many keys, so that rows that come back don't wait for it.
-const KEYS_PER_STEP: usize = 2048;
 
 pub(super) struct Owner {
     /// The last epoch whose rows have all come back.
@@ -133,7 +128,9 @@ impl Owner {
             if !newest.reserve_more(shard)? {
                 newest.fetch_and_redirect(self.away.take(), shard)?;
                 let writing = newest.loans.iter().filter(|loan| loan.writes);
-                self.away = newest.forwards_rows.then(|| Away::new(writing.map(Loan::parts)));
+                let holders = writing.map(|loan| (loan.executor, loan.planned.clone()));
+                let seed = shard.context.setup.ledger;
+                self.away = newest.forwards_rows.then(|| Away::new(holders.collect(), seed));
             }
             return Ok(true);
         }
@@ -163,8 +160,8 @@ impl Owner {
     /// were any.
     fn fetch_speculated(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Malformed> {
         let mut loans = self.speculated.get_mut(&epoch).into_iter().flatten();
-        let Some(loan) = loans.find(|loan| !loan.keys_left.is_empty()) else { return Ok(false) };
-        reserve_some(&mut loan.keys_left, (epoch, loan.row_bytes), &mut Vec::new(), shard)?;
+        let Some(loan) = loans.find(|loan| !loan.planned.are_placed()) else { return Ok(false) };
+        loan.reserve_some(epoch, shard)?;
         shard.rows.fetch_reserved(epoch, &mut shard.context);
         Ok(true)
     }
@@ -172,14 +169,14 @@ impl Owner {
 
 impl Lending {
     fn next_unreserved(&mut self) -> Option<&mut Loan> {
-        self.loans.iter_mut().find(|loan| !loan.keys_left.is_empty())
+        self.loans.iter_mut().find(|loan| !loan.planned.are_placed())
     }
 
     /// Finds cells for some more keys, and says whether any are left after those.
     fn reserve_more(&mut self, shard: &mut Shard) -> Result<bool, Malformed> {
         let epoch = self.epoch;
         let Some(loan) = self.next_unreserved() else { return Ok(false) };
-        reserve_some(&mut loan.keys_left, (epoch, loan.row_bytes), &mut loan.cells, shard)?;
+        loan.reserve_some(epoch, shard)?;
         Ok(self.next_unreserved().is_some())
     }
 
@@ -188,7 +185,7 @@ impl Lending {
         self.stage = Stage::Fetching;
         shard.rows.fetch_reserved(self.epoch, &mut shard.context);
         let Some(away) = away else { return Ok(()) };
-        let loans = self.loans.iter().map(Loan::parts);
+        let loans = self.loans.iter().map(|loan| (loan.executor, &*loan.planned));
         let (redirected, requests) = away.redirect((self.epoch, shard.context.shard()), loans);
         self.loans.iter_mut().zip(redirected).for_each(|(loan, rows)| loan.redirected = rows);
         requests.into_iter().try_for_each(|request| shard.send(request))
@@ -217,20 +214,4 @@ impl Lending {
         shard.context.trace(epoch).lent = Some(shard.context.now);
         shard.exchange.lend(epoch, loans, &mut shard.context)
     }
-}
-
-/// Takes one step's keys off the front, and finds their cells.
-fn reserve_some(
-    keys_left: &mut Bytes,
-    (epoch, row_bytes): (Epoch, usize),
-    cells: &mut Vec<CellId>,
-    shard: &mut Shard,
-) -> Result<(), Malformed> {
-    let (mut reader, mut keys) = (Reader(keys_left), Vec::new());
-    while !reader.is_empty() && keys.len() < KEYS_PER_STEP {
-        keys.push(reader.stored_key()?);
-    }
-    shard.rows.reserve(&keys, (epoch, row_bytes), cells, &mut shard.context);
-    *keys_left = keys_left.slice_ref(reader.0);
-    Ok(())
 }

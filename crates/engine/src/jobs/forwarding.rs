@@ -10,14 +10,16 @@
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lending::Lent;
 use super::worked::Worked;
+use crate::address::Addresses;
 use crate::codec::{Malformed, Put, Reader};
-use crate::index::CellId;
 use crate::{Epoch, Layout, Name, Payload, Setup, ShardId, Step};
 
 /// Smaller epochs come back soon enough, and are spared the messages.
@@ -33,11 +35,12 @@ pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
 }
 
 /// The rows that an owner has lent in one epoch and that may have changed.
-#[derive(Default)]
 pub(crate) struct Away {
-    holders: Vec<ShardId>,
-    /// Each cell, with its holder's index and its place in that loan.
-    places: HashTable<(CellId, u16, u32)>,
+    seed: u64,
+    /// Each holder, with its loan.
+    holders: Vec<(ShardId, Arc<Addresses>)>,
+    /// Each row's holder's index, and its place in that loan.
+    places: HashTable<(u16, u32)>,
 }
 
 /// The rows of one loan that the executor gets from elsewhere.
@@ -50,36 +53,38 @@ pub(crate) struct Redirected {
 }
 
 impl Away {
-    /// `loans` are those whose rows may be written.
-    pub fn new<'a>(loans: impl Iterator<Item = (ShardId, &'a [CellId])> + Clone) -> Away {
-        let count = loans.clone().map(|(_, cells)| cells.len()).sum();
-        let mut away = Away { holders: Vec::new(), places: HashTable::with_capacity(count) };
-        for (index, (executor, cells)) in (0..).zip(loans) {
-            away.holders.push(executor);
-            for (place, &cell) in (0..).zip(cells) {
+    /// `holders` have the loans whose rows may be written. `seed` is for hashing their keys.
+    pub fn new(holders: Vec<(ShardId, Arc<Addresses>)>, seed: u64) -> Away {
+        let mut places = HashTable::with_capacity(holders.iter().map(|it| it.1.len()).sum());
+        let hash = |held: &(u16, u32)| xxh3_64_with_seed(key_at(&holders, *held), seed);
+        for (index, (_, loan)) in (0..).zip(&holders) {
+            for held in (0..loan.len() as u32).map(|place| (index, place)) {
                 // A row that several executors hold is written by none, so any copy will do.
-                let entry = away.places.entry(hash(cell), |it| it.0 == cell, |it| hash(it.0));
-                entry.or_insert((cell, index, place));
+                let is_same = |other: &_| key_at(&holders, *other) == key_at(&holders, held);
+                places.entry(hash(&held), is_same, hash).or_insert(held);
             }
         }
-        away
+        Away { seed, holders, places }
     }
 
     /// Finds what is away of each of the next epoch's loans, and asks every holder to forward that.
     pub fn redirect<'a>(
         &self,
         (epoch, owner): (Epoch, ShardId),
-        loans: impl Iterator<Item = (ShardId, &'a [CellId])>,
+        loans: impl Iterator<Item = (ShardId, &'a Addresses)>,
     ) -> (Vec<Redirected>, Vec<Payload>) {
         let mut bodies = vec![Vec::new(); self.holders.len()];
-        let redirect_loan = |(executor, cells): (ShardId, &[CellId])| {
+        let redirect_loan = |(executor, loan): (ShardId, &Addresses)| {
             let mut redirected = Redirected::default();
             let mut wanted = vec![Vec::new(); self.holders.len()];
-            for (place, &cell) in cells.iter().enumerate() {
-                if let Some(&(_, holder, held_at)) = self.places.find(hash(cell), |it| it.0 == cell)
+            for place in 0..loan.len() {
+                let key = loan.get(place).key;
+                let is_same = |held: &_| key_at(&self.holders, *held) == key;
+                if let Some(&(holder, held_at)) =
+                    self.places.find(xxh3_64_with_seed(key, self.seed), is_same)
                 {
                     wanted[usize::from(holder)].put_number(held_at.into());
-                    redirected.add(place, self.holders[usize::from(holder)]);
+                    redirected.add(place, self.holders[usize::from(holder)].0);
                 }
             }
             for (body, places) in bodies.iter_mut().zip(wanted).filter(|(_, it)| !it.is_empty()) {
@@ -92,14 +97,14 @@ impl Away {
         let name =
             |to: &ShardId| Name { epoch, slice: 0, step: Step::Redirect, from: owner.0, to: to.0 };
         let requests =
-            self.holders.iter().zip(bodies).map(|(to, body)| Payload::new(name(to), body));
+            self.holders.iter().zip(bodies).map(|((to, _), body)| Payload::new(name(to), body));
         (redirected, requests.collect())
     }
 }
 
 #[inline]
-fn hash(cell: CellId) -> u64 {
-    u64::from(cell).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+fn key_at(holders: &[(ShardId, Arc<Addresses>)], (holder, place): (u16, u32)) -> &[u8] {
+    holders[usize::from(holder)].1.get(place as usize).key
 }
 
 impl Redirected {

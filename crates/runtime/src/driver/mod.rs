@@ -4,6 +4,7 @@
 //! into a queue, so no disk, socket or client can hold it up.
 
 mod pool;
+mod threads;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use ledgerline_support::Inputs;
 use tokio::sync::oneshot;
 
 use self::pool::Pool;
+pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
 use crate::checkpoint::Checkpointer;
 use crate::gateway::Gateway;

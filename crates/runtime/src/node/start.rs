@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
 use crate::checkpoint::{self, Checkpointer};
-use crate::driver::{Driver, Shell, Workers};
+use crate::driver::{Driver, Shell, Workers, start_threads};
 use crate::gateway::Running;
 use crate::log::Log;
 use crate::log::cluster::ClusterLog;
@@ -96,6 +96,7 @@ impl Node {
                 self.budget(role).spill_bytes(),
                 self.memory(),
             ),
+            threads: start_threads(self.config.cores())?,
         };
         if !setup.settings.publishes {
             release_posted_results(checkpoint_store, &identity.layout);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Fetch, Input, LogCommand, NodeId, Output};
-use ledgerline_engine::{Partition, Replica, Setup, Spill, Stop};
+use ledgerline_engine::{Partition, Replica, Setup, Spill, Stop, Threads};
 use ledgerline_publisher::{self as publisher, Publisher};
 
 use super::World;
@@ -50,6 +50,17 @@ pub struct Process {
     pub connections: Vec<Option<u64>>,
     pub checkpointer: Checkpointer,
     pub done: Epoch,
+}
+
+/// Every process has its own number of threads, whose tasks run in an order of its own. Replicas
+/// compare their payloads, so anything that depends on either shows as a disagreement.
+fn threads_of(seed: u64, id: ProcessId) -> Threads {
+    let mut dice = Dice::new(seed.rotate_left(32) ^ id as u64);
+    let (count, least_rows) = (dice.pick(&[1, 2, 3, 8]), dice.pick(&[1, 1, 4, 1000]));
+    let first = dice.index(count);
+    Threads::new(count, least_rows, move |tasks, run| {
+        (0..tasks).rev().for_each(|task| run((first + task) % tasks));
+    })
 }
 
 impl World<'_> {
@@ -130,6 +141,7 @@ impl World<'_> {
             node,
             settings,
             spill: Spill::default(),
+            threads: threads_of(scenario.seed, id),
         };
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {

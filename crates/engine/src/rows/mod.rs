@@ -1,0 +1,259 @@
+//! The rows that a shard has touched since the checkpoint in its state store: the write-back cache.
+//!
+//! Rows live in *generations*, one for each stretch between two checkpoints. Only the newest is
+//! open. A row gets a cell there when an epoch first needs it, and its value comes from an older
+//! generation or else from the state store. A checkpoint seals the generation, which then *is* that
+//! checkpoint's changes; once the state store has taken them in, it is dropped whole. So nothing is
+//! ever pinned, copied out or evicted row by row, and a fetched value cannot be stale: no
+//! generation held the key, and nothing can write it before it has been lent.
+//!
+//! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
+//! *closing*: it takes no new cells, and what the open one needs of it is copied at the seal.
+//!
+//! An epoch prefetches only so many bytes. A cell that is left over says that its row is in the
+//! state store, and a large one is fetched again for each loan that needs it, until it is written.
+//!
+//! Rows of expiring tables get their deadlines here, and lose them as they are lent. An expired
+//! one is lent as absent, so nobody can tell whether this replica's state store has dropped it yet.
+//!
+//! The shard's slots are cut into one range for each of the [`Threads`], and every range has
+//! generations of its own. This file deals keys out to the ranges, and puts their answers back in
+//! order.
+
+mod range;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, SLOTS, slot_of};
+
+use self::range::{Reserved, SlotRange, schema_of};
+use crate::address::Address;
+use crate::context::Context;
+use crate::generation::Generation;
+use crate::index::CellId;
+use crate::{Epoch, Fetch, Fetched, Output, Setup, Threads};
+
+/// Fetches are split so that several threads can share an epoch's cold reads.
+const KEYS_PER_FETCH: usize = 1024;
+
+const MOST_KEPT_ROW_BYTES: usize = 128;
+
+/// Every sealed generation makes lookups slower, so only a few may wait for the state store.
+const MOST_UNSTORED: usize = 4;
+
+pub(crate) struct Rows {
+    ranges: Vec<SlotRange>,
+    /// By slot, the number of its range.
+    range_numbers: Box<[u8; SLOTS as usize]>,
+    threads: Threads,
+    /// Keys that have a cell and are not yet asked for.
+    fetch: Fetch,
+    /// The epoch of every fetch under way.
+    fetching: Vec<Epoch>,
+    /// For each epoch, rows that a loan has asked for and has yet to take.
+    demanded: BTreeMap<Epoch, Fetched>,
+    /// The application, if any of its tables expires.
+    expiring: Option<Arc<Application>>,
+}
+
+impl Rows {
+    pub fn new(setup: &Setup) -> Rows {
+        let Setup { application, layout, node, threads, .. } = setup;
+        let slots = layout.slots_of(node.shard);
+        let count = threads.count().min(slots.len()).min(u8::MAX.into());
+        let mut range_numbers = Box::new([0; SLOTS as usize]);
+        for (index, slot) in slots.clone().enumerate() {
+            range_numbers[usize::from(slot)] = (index * count / slots.len()) as u8;
+        }
+        Rows {
+            ranges: (0..count).map(|_| SlotRange::new(setup, count)).collect(),
+            range_numbers,
+            threads: threads.clone(),
+            fetch: Fetch::default(),
+            fetching: Vec::new(),
+            demanded: BTreeMap::new(),
+            expiring: application.expiring_tables().next().map(|_| application.clone()),
+        }
+    }
+
+    #[inline]
+    fn range_number(&self, key: &[u8]) -> u8 {
+        self.range_numbers[usize::from(slot_of(key))]
+    }
+
+    /// An empty list for each range, with room for its share of so many items.
+    fn shares<T>(&self, items: usize) -> Vec<Vec<T>> {
+        let share = items / self.ranges.len();
+        self.ranges.iter().map(|_| Vec::with_capacity(share + share / 8 + 16)).collect()
+    }
+
+    /// Finds or makes each key's cell, which is good for this epoch. Epochs reserve in order, each
+    /// ending with [`Rows::fetch_reserved`]. It prefetches up to `row_bytes` a row, on average.
+    pub fn reserve(
+        &mut self,
+        keys: &[&[u8]],
+        (epoch, row_bytes): (Epoch, usize),
+        context: &mut Context,
+    ) -> Vec<Option<CellId>> {
+        let mut shares = self.shares(keys.len());
+        keys.iter().for_each(|&key| shares[usize::from(self.range_number(key))].push(key));
+        let ranges = self.ranges.iter_mut().zip(shares);
+        let mut tasks: Vec<_> = ranges.map(|(range, keys)| (range, keys, Vec::new())).collect();
+        let reserve = |(range, keys, reserved): &mut (&mut SlotRange, Vec<&[u8]>, _)| {
+            *reserved = range.reserve(keys);
+        };
+        self.threads.for_each(self.threads.worth(keys.len()), &mut tasks, reserve);
+
+        let mut reserved: Vec<_> = tasks.into_iter().map(|(.., it)| it.into_iter()).collect();
+        let cell_of = |&key: &&[u8]| {
+            let range = self.range_number(key);
+            let next = reserved[usize::from(range)].next();
+            let Reserved { cell, is_unfilled } = next.expect("a range answers each of its keys");
+            if is_unfilled {
+                self.fetch.cells.push((range, cell));
+                self.fetch.push(key);
+                self.fetch.most_bytes += row_bytes;
+                if self.fetch.count == KEYS_PER_FETCH {
+                    self.fetch_reserved(epoch, context);
+                }
+            }
+            Some(cell)
+        };
+        keys.iter().map(cell_of).collect()
+    }
+
+    /// Asks the state store for the reserved rows that no generation had.
+    pub fn fetch_reserved(&mut self, epoch: Epoch, context: &mut Context) {
+        if self.fetch.count > 0 {
+            self.fetch.epoch = epoch;
+            self.fetching.push(epoch);
+            context.output(Output::Fetch(std::mem::take(&mut self.fetch)));
+        }
+    }
+
+    /// Asks the state store for rows that are not in memory, up to about this size.
+    pub fn demand<'a>(
+        &mut self,
+        epoch: Epoch,
+        addresses: impl Iterator<Item = Address<'a>>,
+        most_bytes: usize,
+        context: &mut Context,
+    ) {
+        let most_bytes = most_bytes.min(context.layout().limits.slice_bytes);
+        let mut fetch = Fetch { epoch, most_bytes, ..Fetch::default() };
+        addresses.for_each(|address| fetch.push(address.key));
+        self.fetching.push(epoch);
+        context.output(Output::Fetch(fetch));
+    }
+
+    pub fn take_demanded(&mut self, epoch: Epoch) -> Option<Fetched> {
+        self.demanded.remove(&epoch)
+    }
+
+    /// Gives a cell the row that was demanded for it, if that takes little more than the cell does.
+    pub fn keep_if_small(&mut self, address: Address, row: Option<&[u8]>) {
+        if let Some(cell) = address.cell
+            && row.is_none_or(|row| row.len() <= MOST_KEPT_ROW_BYTES)
+        {
+            let range = usize::from(self.range_number(address.key));
+            self.ranges[range].keep(cell, row);
+        }
+    }
+
+    pub fn fill(&mut self, fetched: Fetched) {
+        assert!(fetched.bytes() > 0, "the state store must answer the first key of a fetch");
+        let index = self.fetching.iter().position(|&epoch| epoch == fetched.epoch);
+        self.fetching.swap_remove(index.expect("a fetch is answered once"));
+        if fetched.cells.is_empty() {
+            self.demanded.insert(fetched.epoch, fetched);
+            return;
+        }
+        let mut rows = fetched.rows();
+        for &(range, cell) in &fetched.cells {
+            let generation = self.ranges[usize::from(range)].generation_of(fetched.epoch);
+            match rows.next() {
+                Some(row) => generation.fill(cell, row),
+                None => generation.leave_in_store(cell),
+            }
+        }
+    }
+
+    /// Whether every row reserved up to this epoch has its value.
+    pub fn are_fetched(&self, epoch: Epoch) -> bool {
+        self.fetching.iter().all(|&fetching| fetching > epoch)
+    }
+
+    /// A row as it is stored, or its absence. `None` if only the state store knows.
+    #[inline]
+    pub fn get(&self, address: Address) -> Option<Option<&[u8]>> {
+        self.ranges[usize::from(self.range_number(address.key))].get(address)
+    }
+
+    /// A stored row without its deadline, unless that has passed.
+    #[inline]
+    pub fn live<'a>(&self, key: &[u8], stored: &'a [u8], now: LedgerTime) -> Option<&'a [u8]> {
+        let Some(application) = &self.expiring else { return Some(stored) };
+        schema_of(application, key)?.live_row(stored, now)
+    }
+
+    /// Writes rows that have come back, of which there are at most `most_rows`. After an error
+    /// none is written.
+    pub fn set_all<'a, E>(
+        &mut self,
+        rows: impl Iterator<Item = Result<(Address<'a>, Option<&'a [u8]>), E>>,
+        most_rows: usize,
+        now: LedgerTime,
+    ) -> Result<(), E> {
+        let mut shares = self.shares(most_rows);
+        for row in rows {
+            let (address, row) = row?;
+            shares[usize::from(self.range_number(address.key))].push((address, row));
+        }
+        let threads = self.threads.worth(shares.iter().map(Vec::len).sum());
+        let mut tasks: Vec<_> = self.ranges.iter_mut().zip(shares).collect();
+        self.threads.for_each(threads, &mut tasks, |(range, rows)| range.set_all(rows, now));
+        Ok(())
+    }
+
+    /// Does a little of what the next checkpoint will need. It is called once an epoch.
+    pub fn prepare_for_checkpoint(&mut self) {
+        self.ranges.iter_mut().for_each(SlotRange::prepare_for_checkpoint);
+    }
+
+    /// A checkpoint's epoch has all its cells. Says whether later epochs may now reserve, which
+    /// they can't while an earlier checkpoint is still closing.
+    pub fn close(&mut self, checkpoint: Epoch) -> bool {
+        self.ranges.iter_mut().all(|range| range.close(checkpoint))
+    }
+
+    /// A checkpoint's rows have all come back.
+    pub fn seal(&mut self, checkpoint: Epoch) {
+        assert!(self.are_fetched(checkpoint));
+        self.ranges.iter_mut().for_each(|range| range.seal(checkpoint));
+    }
+
+    /// The generations that ended at this epoch, by range, if it was a checkpoint.
+    pub fn sealed_at(&self, epoch: Epoch) -> Option<Vec<Arc<Generation>>> {
+        let sealed = |range: &SlotRange| Some(range.sealed().find(|it| it.0 == epoch)?.1.clone());
+        self.ranges.iter().map(sealed).collect()
+    }
+
+    pub fn forget_stored(&mut self, stored: Epoch) {
+        self.ranges.iter_mut().for_each(|range| range.forget_stored(stored));
+    }
+
+    /// The memory taken by the generations after a checkpoint.
+    pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
+        self.ranges.iter().map(|range| range.bytes_after(checkpoint)).sum()
+    }
+
+    /// Whether the state store is so far behind the complete checkpoints that no more epochs may
+    /// reserve. That is this node's own trouble, so it only falls behind, and holds up nobody else.
+    pub fn must_await_store(&self, context: &Context) -> bool {
+        let unstored = self.ranges[0].sealed().filter(|(at, _)| *at <= context.complete).count();
+        unstored >= MOST_UNSTORED
+            || (unstored > 0 && self.bytes_after(Epoch(0)) > context.settings().unsaved_bytes)
+    }
+}

@@ -1,0 +1,213 @@
+//! The rows of one range of a shard's slots. One thread at a time changes them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::address::Address;
+use crate::generation::{Generation, Overflow};
+use crate::index::{CellId, NextIndex};
+use crate::{Epoch, Setup};
+
+const KEYS_WARMED_TOGETHER: usize = 64;
+
+/// Threads change neighbouring ranges at once, so no two may share a cache line.
+#[repr(align(128))]
+pub(super) struct SlotRange {
+    /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
+    seed: u64,
+    open: Generation,
+    closing: Option<Closing>,
+    /// Oldest first, each with its checkpoint.
+    sealed: VecDeque<(Epoch, Arc<Generation>)>,
+    next_index: NextIndex,
+    /// How many cells the last generation came to, and so about how many the next will.
+    usual_cells: usize,
+    overflow: Overflow,
+    /// The application, if any of its tables expires.
+    expiring: Option<Arc<Application>>,
+    /// Where a row is put together with its deadline.
+    stamped: Vec<u8>,
+}
+
+struct Closing {
+    checkpoint: Epoch,
+    rows: Generation,
+    /// Its cells that the open generation needs, each with its cell there.
+    carried: Vec<(CellId, CellId)>,
+}
+
+/// A key's cell.
+#[derive(Clone, Copy)]
+pub(super) struct Reserved {
+    pub cell: CellId,
+    /// Whether no generation had the row, so that the cell waits for the state store.
+    pub is_unfilled: bool,
+}
+
+impl SlotRange {
+    /// One of so many ranges, which share the memory.
+    pub fn new(setup: &Setup, ranges: usize) -> SlotRange {
+        let Setup { application, ledger, settings, spill, .. } = setup;
+        let after_bytes = settings.unsaved_bytes / 2 / ranges as u64;
+        let overflow = Overflow { after_bytes, spill: spill.clone() };
+        SlotRange {
+            seed: *ledger,
+            open: Generation::new(NextIndex::default().take(0), overflow.clone()),
+            closing: None,
+            sealed: VecDeque::new(),
+            next_index: NextIndex::default(),
+            usual_cells: 0,
+            overflow,
+            expiring: application.expiring_tables().next().map(|_| application.clone()),
+            stamped: Vec::new(),
+        }
+    }
+
+    /// Finds or makes each key's cell in the open generation.
+    pub fn reserve(&mut self, keys: &[&[u8]]) -> Vec<Reserved> {
+        let mut reserved = Vec::with_capacity(keys.len());
+        let (mut hashes, mut found) = (Vec::new(), Vec::new());
+        for keys in keys.chunks(KEYS_WARMED_TOGETHER) {
+            hashes.clear();
+            hashes.extend(keys.iter().map(|key| xxh3_64_with_seed(key, self.seed)));
+            self.open.warm(&hashes, &mut found);
+            self.closing.iter().for_each(|closing| closing.rows.warm(&hashes, &mut found));
+            self.sealed.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
+            reserved.extend(keys.iter().zip(&hashes).map(|(key, &it)| self.reserve_one(key, it)));
+        }
+        reserved
+    }
+
+    #[inline]
+    fn reserve_one(&mut self, key: &[u8], hash: u64) -> Reserved {
+        if let Some(cell) = self.open.find(hash, key) {
+            return Reserved { cell, is_unfilled: false };
+        }
+        let cell = self.open.add(hash, key);
+        if let Some(closing) = &mut self.closing
+            && let Some(found) = closing.rows.find(hash, key)
+        {
+            closing.carried.push((found, cell));
+            return Reserved { cell, is_unfilled: false };
+        }
+        let row = find_sealed(&self.sealed, hash, key);
+        row.inspect(|&row| self.open.fill(cell, row));
+        Reserved { cell, is_unfilled: row.is_none() }
+    }
+
+    /// The generation that has an epoch's cells.
+    #[inline]
+    pub fn generation_of(&mut self, epoch: Epoch) -> &mut Generation {
+        let closing = self.closing.as_mut().filter(|closing| epoch <= closing.checkpoint);
+        closing.map_or(&mut self.open, |closing| &mut closing.rows)
+    }
+
+    /// Rows are lent from the oldest generation that is not sealed, and come back to it.
+    #[inline]
+    fn lending(&self) -> &Generation {
+        self.closing.as_ref().map_or(&self.open, |closing| &closing.rows)
+    }
+
+    /// Gives a cell its row, unless it has one.
+    pub fn keep(&mut self, cell: CellId, row: Option<&[u8]>) {
+        let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        if rows.get(cell).is_none() {
+            rows.fill(cell, row);
+        }
+    }
+
+    /// A row as it is stored, or its absence. `None` if only the state store knows.
+    #[inline]
+    pub fn get(&self, Address { key, cell }: Address) -> Option<Option<&[u8]>> {
+        if let Some(cell) = cell {
+            return self.lending().get(cell);
+        }
+        let hash = xxh3_64_with_seed(key, self.seed);
+        match self.lending().find(hash, key) {
+            Some(cell) => self.lending().get(cell),
+            None => find_sealed(&self.sealed, hash, key),
+        }
+    }
+
+    /// Writes rows that have come back, in order.
+    pub fn set_all(&mut self, rows: &[(Address, Option<&[u8]>)], now: LedgerTime) {
+        rows.iter().for_each(|&(address, row)| self.set(address, row, now));
+    }
+
+    #[inline]
+    fn set(&mut self, Address { key, cell }: Address, row: Option<&[u8]>, now: LedgerTime) {
+        let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        let cell = cell.unwrap_or_else(|| {
+            let hash = xxh3_64_with_seed(key, self.seed);
+            rows.find(hash, key).unwrap_or_else(|| rows.add(hash, key))
+        });
+        let table = self.expiring.as_ref().and_then(|it| schema_of(it, key));
+        let Some((table, row)) = table.zip(row) else { return rows.set(cell, row) };
+        row.clone_into(&mut self.stamped);
+        table.add_deadline(&mut self.stamped, now);
+        rows.set(cell, Some(&self.stamped));
+    }
+
+    pub fn prepare_for_checkpoint(&mut self) {
+        if self.open.cells() > self.usual_cells / 2 && self.usual_cells > 0 {
+            self.next_index.prepare(self.usual_cells.max(self.open.cells()));
+        }
+    }
+
+    pub fn close(&mut self, checkpoint: Epoch) -> bool {
+        let closing = self.closing.get_or_insert_with(|| {
+            self.usual_cells = self.open.cells();
+            let next =
+                Generation::new(self.next_index.take(self.usual_cells), self.overflow.clone());
+            let rows = std::mem::replace(&mut self.open, next);
+            Closing { checkpoint, rows, carried: Vec::new() }
+        });
+        closing.checkpoint == checkpoint
+    }
+
+    pub fn seal(&mut self, checkpoint: Epoch) {
+        assert!(self.close(checkpoint));
+        let Closing { rows, carried, .. } = self.closing.take().expect("it has just been closed");
+        for (from, to) in carried {
+            match rows.get(from) {
+                Some(row) => self.open.fill(to, row),
+                None => self.open.leave_in_store(to),
+            }
+        }
+        self.sealed.push_back((checkpoint, Arc::new(rows)));
+    }
+
+    /// The checkpoints that the state store has yet to take in, oldest first.
+    pub fn sealed(&self) -> impl Iterator<Item = &(Epoch, Arc<Generation>)> {
+        self.sealed.iter()
+    }
+
+    pub fn forget_stored(&mut self, stored: Epoch) {
+        self.sealed.retain(|(checkpoint, _)| *checkpoint > stored);
+    }
+
+    pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
+        let sealed = self.sealed.iter().filter(|(at, _)| *at > checkpoint);
+        let closing = self.closing.as_ref().map_or(0, |closing| closing.rows.bytes());
+        self.open.bytes() + closing + sealed.map(|(_, rows)| rows.bytes()).sum::<u64>()
+    }
+}
+
+/// A key's row or absence, if a sealed generation knows it.
+#[inline]
+fn find_sealed<'a>(
+    sealed: &'a VecDeque<(Epoch, Arc<Generation>)>,
+    hash: u64,
+    key: &[u8],
+) -> Option<Option<&'a [u8]>> {
+    sealed.iter().rev().find_map(|(_, older)| older.get(older.find(hash, key)?))
+}
+
+#[inline]
+pub(super) fn schema_of<'a>(application: &'a Application, key: &[u8]) -> Option<&'a TableSchema> {
+    application.tables().get(usize::from(table_of(key).0))
+}

@@ -20,7 +20,8 @@ pub struct Delta {
 }
 
 impl Delta {
-    /// Copies and sorts `changes`, whose keys are distinct. The order they come in has no effect.
+    /// Copies and sorts `changes`, and keeps only the last of each key. Apart from that, the order
+    /// that they come in has no effect.
     pub fn new<'a>(changes: impl IntoIterator<Item = Row<'a>>) -> Self {
         Self::paced(changes, &Pace::default())
     }
@@ -28,20 +29,18 @@ impl Delta {
     pub(super) fn paced<'a>(changes: impl IntoIterator<Item = Row<'a>>, pace: &Pace) -> Self {
         let mut pacer = pace.pass(0.5);
         let mut tables: Vec<Vec<Vec<u8>>> = Vec::new();
-        let mut rows = 0;
         for (key, value) in changes {
             let table = usize::from(table_of(key).0);
             if table >= tables.len() {
                 tables.resize_with(table + 1, || vec![Vec::new(); SLOTS.into()]);
             }
             put_row(&mut tables[table][usize::from(slot_of(key))], key, value);
-            rows += 1;
             pacer.count(1);
         }
         let mut sorter = SlotSorter::default();
-        let mut hasher = Xxh3::new();
+        let (mut hasher, mut rows) = (Xxh3::new(), 0);
         for bucket in tables.iter_mut().flatten().filter(|bucket| !bucket.is_empty()) {
-            assert!(sorter.sort(bucket).is_none(), "a checkpoint changes each key once");
+            rows += sorter.sort_keeping_last(bucket);
             hasher.update(bucket);
             pacer.count(sorter.entries.len());
         }
@@ -53,7 +52,9 @@ impl Delta {
     /// copy to `spill` piece by piece.
     pub fn spilled<'a>(changes: impl IntoIterator<Item = Row<'a>>, spill: &Spill) -> Self {
         let mut rows: Vec<_> = changes.into_iter().collect();
-        rows.sort_unstable_by_key(|(key, _)| *key);
+        rows.reverse();
+        rows.sort_by_key(|(key, _)| *key);
+        rows.dedup_by_key(|(key, _)| *key);
         let (mut tables, mut hasher, mut piece) = (Vec::new(), Xxh3::new(), Vec::new());
         for (index, &(key, value)) in rows.iter().enumerate() {
             put_row(&mut piece, key, value);
@@ -121,11 +122,34 @@ struct Entry {
     bytes: u32,
 }
 
+impl Entry {
+    #[inline]
+    fn key<'a>(&self, rows: &'a [u8]) -> &'a [u8] {
+        &rows[self.offset + usize::from(self.key_offset)..][..self.key_bytes.into()]
+    }
+}
+
 impl SlotSorter {
     /// Sorts encoded rows in place. Returns a key that appears twice, if there is one.
     pub fn sort(&mut self, rows: &mut [u8]) -> Option<Vec<u8>> {
+        let (_, repeated) = self.copy_sorted(rows);
+        if repeated.is_none() {
+            rows.copy_from_slice(&self.sorted);
+        }
+        repeated.map(|entry| entry.key(rows).to_vec())
+    }
+
+    /// Sorts encoded rows, keeps the last of each key, and returns how many that leaves.
+    fn sort_keeping_last(&mut self, rows: &mut Vec<u8>) -> usize {
+        let (count, _) = self.copy_sorted(rows);
+        rows.clone_from(&self.sorted);
+        count
+    }
+
+    /// Copies the last row of each key to `sorted`. Returns their number, and one that it left out.
+    fn copy_sorted(&mut self, rows: &[u8]) -> (usize, Option<Entry>) {
         self.entries.clear();
-        let (mut rest, mut offset) = (&*rows, 0);
+        let (mut rest, mut offset) = (rows, 0);
         while let Some((key, value)) = take_row(&mut rest) {
             let bytes = rows.len() - rest.len() - offset;
             self.entries.push(Entry {
@@ -137,22 +161,18 @@ impl SlotSorter {
             });
             offset += bytes;
         }
-        let key = |entry: &Entry| {
-            &rows[entry.offset + usize::from(entry.key_offset)..][..entry.key_bytes.into()]
-        };
         self.entries.sort_unstable_by_key(|entry| entry.leading);
-        let ties = self.entries.chunk_by_mut(|left, right| left.leading == right.leading);
-        for tie in ties.filter(|tie| tie.len() > 1) {
-            tie.sort_unstable_by_key(key);
-            if let Some(pair) = tie.windows(2).find(|pair| key(&pair[0]) == key(&pair[1])) {
-                return Some(key(&pair[0]).to_vec());
+        self.sorted.clear();
+        let (mut count, mut repeated) = (0, None);
+        for tie in self.entries.chunk_by_mut(|left, right| left.leading == right.leading) {
+            tie.sort_unstable_by_key(|entry| (entry.key(rows), entry.offset));
+            for same in tie.chunk_by(|left, right| left.key(rows) == right.key(rows)) {
+                let last = same[same.len() - 1];
+                self.sorted.extend_from_slice(&rows[last.offset..][..last.bytes as usize]);
+                repeated = repeated.or((same.len() > 1).then_some(last));
+                count += 1;
             }
         }
-        self.sorted.clear();
-        for entry in &self.entries {
-            self.sorted.extend_from_slice(&rows[entry.offset..][..entry.bytes as usize]);
-        }
-        rows.copy_from_slice(&self.sorted);
-        None
+        (count, repeated)
     }
 }

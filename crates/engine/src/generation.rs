@@ -1,5 +1,6 @@
 //! A *generation* holds the rows that a shard has touched between two checkpoints. It is a map that
-//! only grows, in small steps, and is freed all at once.
+//! only grows, in small steps, and is freed all at once. The rows of resident tables have no cells
+//! here, only a log of their writes.
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
@@ -8,6 +9,7 @@ use bytes::Bytes;
 
 use crate::Spill;
 use crate::index::{CellId, Index};
+use crate::write_log::WriteLog;
 
 const INDEX_BYTES_PER_CELL: usize = 16;
 const CELLS_PER_BLOCK: usize = 8192;
@@ -19,6 +21,8 @@ pub(crate) struct Generation {
     cells: Vec<Vec<Cell>>,
     count: usize,
     arena: Arena,
+    /// A row that is both here and in a written cell has its last value in the cell.
+    pub log: WriteLog,
 }
 
 #[derive(Clone, Copy)]
@@ -45,7 +49,7 @@ enum State {
 impl Generation {
     pub fn new(index: Index, overflow: Overflow) -> Generation {
         let arena = Arena { overflow, ..Arena::default() };
-        Generation { index, cells: Vec::new(), count: 0, arena }
+        Generation { index, cells: Vec::new(), count: 0, arena, log: WriteLog::default() }
     }
 
     /// Where its bytes have gone, if it has outgrown its share of the memory.
@@ -58,7 +62,8 @@ impl Generation {
     }
 
     pub fn bytes(&self) -> u64 {
-        (self.count * (size_of::<Cell>() + INDEX_BYTES_PER_CELL) + self.arena.bytes) as u64
+        let cell_bytes = self.count * (size_of::<Cell>() + INDEX_BYTES_PER_CELL);
+        (cell_bytes + self.arena.bytes + self.log.bytes) as u64
     }
 
     #[inline]
@@ -78,6 +83,11 @@ impl Generation {
             self.arena.blocks[block as usize].get(offset as usize).copied().unwrap_or(0)
         };
         black_box(cells.fold(0, |all, cell| all ^ touch(cell.key) ^ touch(cell.row)));
+    }
+
+    #[inline]
+    pub fn find_or_add(&mut self, hash: u64, key: &[u8]) -> CellId {
+        self.find(hash, key).unwrap_or_else(|| self.add(hash, key))
     }
 
     /// Adds an unfilled cell for a key that has none.
@@ -125,9 +135,29 @@ impl Generation {
         self.put(cell, row, true);
     }
 
+    /// The rows that have a cell and a value, whether or not they were written.
+    pub fn known_rows(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        let is_known = |cell: &&Cell| matches!(cell.state, State::Present | State::Absent);
+        self.cells.iter().flatten().filter(is_known).map(|cell| (self.key(cell), self.row(cell)))
+    }
+
+    /// Moves the writes to some keys from their cells to the log, where later ones will follow them.
+    pub fn log_writes(&mut self, is_moved: impl Fn(&[u8]) -> bool) {
+        let Generation { cells, arena, log, .. } = self;
+        for cell in cells.iter_mut().flatten().filter(|cell| cell.written) {
+            let key = arena.get(cell.key, cell.key_bytes.into());
+            if is_moved(key) {
+                let is_present = cell.state == State::Present;
+                log.push(key, is_present.then(|| arena.get(cell.row, cell.row_bytes as usize)));
+                cell.written = false;
+            }
+        }
+    }
+
+    /// The writes, of which a key's last counts.
     pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
         let written = self.cells.iter().flatten().filter(|cell| cell.written);
-        written.map(|cell| (self.key(cell), self.row(cell)))
+        self.log.iter().chain(written.map(|cell| (self.key(cell), self.row(cell))))
     }
 
     #[inline]

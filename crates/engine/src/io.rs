@@ -1,11 +1,13 @@
 //! Everything that goes into a [`crate::Replica`] and comes out of it.
 
 use bytes::Bytes;
+use ledgerline_api::erased::TableId;
 
 use crate::mark::Published;
 use crate::{
-    Chunk, Decision, Epoch, Fetch, Fetched, Finished, Job, LaneId, Message, Name, NodeId, Part,
-    Partition, Payload, Position, Post, PostReply, Proposal, Read, Reply, Results, Trace,
+    Chunk, Decision, Epoch, EvictedTable, Fetch, Fetched, Finished, Job, LaneId, Message, Name,
+    NodeId, Part, Partition, Payload, Position, Post, PostReply, Proposal, Read, Reply,
+    ResidentTable, Results, Trace,
 };
 
 /// Something that happened.
@@ -31,6 +33,11 @@ pub enum Input {
     Finished(Finished),
     /// Rows from the state store.
     Fetched(Fetched),
+    /// A table that is not resident is to become so. It must come before the state store's next
+    /// [`Input::CheckpointStored`]. It goes back by [`Output::Evicted`], or when the replica ends.
+    Resident(ResidentTable),
+    /// The state store needs this table's memory. It is ignored unless the table is resident.
+    Evict(TableId),
     /// A client of this node wants to read. The reply may never come; then ask with a new ticket.
     Read(Read),
     /// A client of this node has posted events. The replica sees to it that they run once, and
@@ -70,6 +77,9 @@ pub enum Output {
     Job(Job),
     /// Read these rows from the state store on any thread, and answer with [`Input::Fetched`].
     Fetch(Fetch),
+    /// A table is resident no longer. If the state store keeps its rows, it must have them before
+    /// the replica is polled again, so that it misses no checkpoint.
+    Evicted(EvictedTable),
     /// Answers to this node's reads and proposals. One may come twice, or be meant for an earlier
     /// process.
     Replies(Vec<Reply>),

@@ -36,10 +36,12 @@ mod index;
 mod io;
 mod jobs;
 mod lane;
+pub mod packed;
 mod part;
 mod replica;
 mod report;
 mod request_keys;
+mod resident;
 mod rows;
 mod saving;
 mod setup;
@@ -47,6 +49,7 @@ mod shard;
 mod spill;
 mod threads;
 mod transaction;
+mod write_log;
 
 use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results, source};
 
@@ -75,6 +78,9 @@ pub use part::Part;
 pub use replica::Replica;
 pub use report::{Report, Trace, Wait};
 pub use request_keys::{KeyRecords, RestoredKeys};
+pub use resident::{
+    EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
+};
 pub use setup::Setup;
 pub use spill::Spill;
 pub use threads::Threads;

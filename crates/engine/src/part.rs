@@ -71,11 +71,11 @@ impl Part {
 
     /// No more rows than this were written since `previous`.
     pub fn most_rows(&self) -> usize {
-        self.rows.iter().map(|rows| rows.cells()).sum()
+        self.rows.iter().map(|rows| rows.cells() + rows.log.writes).sum()
     }
 
-    /// Each row written since `previous`, once, with its last value; `None` if it was deleted.
-    /// The order differs from replica to replica.
+    /// The rows written since `previous`; `None` if one was deleted. A key may come several times,
+    /// and then its last value counts. The order and the repeats differ from replica to replica.
     pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
         self.rows.iter().flat_map(|rows| rows.changes())
     }

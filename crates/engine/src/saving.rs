@@ -95,7 +95,10 @@ impl Saving {
 
     /// What this replica must keep until another checkpoint is complete.
     pub fn unsaved_bytes(&self, shard: &Shard) -> u64 {
-        if shard.context.complete > shard.context.done {
+        // A table that is evicted fills the open generation, also while no epoch runs. Counting that
+        // could hold back the very epoch that the next checkpoint needs.
+        let Context { complete, done, begun, .. } = shard.context;
+        if complete > done || complete == begun {
             return 0;
         }
         let handed_over: u64 = self.incomplete.iter().map(|(_, bytes)| bytes).sum();

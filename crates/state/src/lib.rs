@@ -1,7 +1,8 @@
 //! A shard's tables on this node's disk, as of a complete checkpoint.
 //!
 //! The tables lie in RocksDB under a read cache. They change only through a [`Writer`], by whole
-//! sorted files; what is newer than the last stored checkpoint is the engine's to hold. The folder
+//! sorted files; what is newer than the last stored checkpoint is the engine's to hold. A table
+//! that fits in memory is handed to the engine whole, and is then not in the cache. The folder
 //! is only a copy of the checkpoint store, and can be lost at any time.
 
 mod cache;
@@ -10,6 +11,7 @@ mod error;
 mod expiry;
 mod folder;
 mod manifest;
+mod resident;
 mod sorted_file;
 mod tables;
 mod warmer;
@@ -58,6 +60,8 @@ pub struct StateStore {
     /// As in the mark, but also kept while there is none.
     newest: Mutex<Stamp>,
     newest_writer: RwLock<u64>,
+    /// By table, the last epoch that any cached row may be from, if the engine has written it.
+    cached_ahead: Mutex<Vec<Epoch>>,
 }
 
 impl StateStore {
@@ -99,6 +103,7 @@ impl StateStore {
         Ok(Arc::new(StateStore {
             warmer: Warmer::start(tables.clone(), resources.cores),
             tables,
+            cached_ahead: Mutex::new(vec![Epoch(0); names.len()]),
             names: names.into_iter().map(String::from).collect(),
             resources,
             mark: Mutex::new(mark),
@@ -180,6 +185,7 @@ impl StateStore {
             disk_bytes: database.disk_bytes(table),
             cache_bytes: cache.used_bytes(table) as u64,
             whole: cache.is_whole(table),
+            resident: cache.is_resident(table),
         };
         StateStoreReport {
             epoch: self.epoch(),
@@ -240,6 +246,10 @@ pub struct TableReport {
     pub disk_bytes: u64,
     /// The memory of its cached rows and filters.
     pub cache_bytes: u64,
-    /// Whether all its rows are cached.
+    /// Whether all its rows are in memory.
     pub whole: bool,
+    /// Whether the engine holds them, and changes them in place. `cache_bytes` is then what they
+    /// took when it got them.
+    #[serde(default)]
+    pub resident: bool,
 }

@@ -56,6 +56,8 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "reads deferred",
         "replicas done without",
         "requests split",
+        "resident tables evicted",
+        "resident tables overflowed",
         "result backlogs",
         "result batches refused",
         "result batches repeated",

@@ -1,5 +1,6 @@
 //! Creating a ledger, completing checkpoints, and reading them back.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use ledgerline_api::erased::SLOTS;
@@ -25,6 +26,27 @@ proptest! {
         let (forwards, backwards) = (Delta::new(rows.clone()), Delta::new(rows.clone().rev()));
         prop_assert!(backwards.rows().eq(rows));
         prop_assert_eq!(forwards.digest(), backwards.digest());
+    }
+
+    #[test]
+    fn a_delta_keeps_the_last_change_of_each_key(
+        changes in vec(
+            (
+                (0..2u8, 0..2u8, vec(0..2u8, 0..3), any::<bool>()).prop_map(|(t, s, key, is_long)| {
+                    [vec![t, 0, s], vec![0; 9 * usize::from(is_long)], key].concat()
+                }),
+                prop::option::of(vec(any::<u8>(), 0..20)),
+            ),
+            0..300,
+        )
+    ) {
+        let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        let last: BTreeMap<_, _> = rows.clone().collect();
+        let digest = Delta::new(last.clone()).digest();
+        for delta in [Delta::new(rows.clone()), Delta::spilled(rows, &Default::default())] {
+            prop_assert!(delta.rows().eq(last.clone()));
+            prop_assert_eq!((delta.len(), delta.digest()), (last.len(), digest));
+        }
     }
 }
 

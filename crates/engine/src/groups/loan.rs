@@ -25,7 +25,7 @@ const ROWS_PER_FETCH: usize = 1024;
 
 /// Reserving goes in steps of this many keys for each thread, so that rows that come back don't
 /// wait for it.
-const KEYS_PER_STEP: usize = 2048;
+const KEYS_PER_STEP: usize = 4096;
 
 pub(super) struct Loan {
     pub executor: ShardId,
@@ -143,7 +143,7 @@ impl Loan {
         &mut self,
         body: &Bytes,
         is_planned: bool,
-        time: LedgerTime,
+        (epoch, time): (Epoch, LedgerTime),
         rows: &mut Rows,
     ) -> Result<bool, Malformed> {
         let mut reader = Reader(body);
@@ -157,7 +157,7 @@ impl Loan {
                 Ok((named.get(place), reader.optional()?))
             })
         });
-        rows.set_all::<Malformed>(returned, named.len(), time)?;
+        rows.set_all::<Malformed>(returned, named.len(), (epoch, time))?;
         let Some(Request { ask, addresses }) = request else { return Ok(false) };
         self.asked = Some(read_asked(addresses, is_planned.then_some(&self.planned))?);
         (self.redirected, self.writing) = (Redirected::default(), Writing::new(ask));
@@ -210,20 +210,16 @@ impl Lender<'_> {
     fn write_piece(&self, places: Range<usize>, most_bytes: usize) -> Option<(Vec<u8>, usize)> {
         let (mut body, mut row_bytes) = (Vec::with_capacity(places.len() * 16), 0);
         let mut holders = self.redirected.holders_from(places.start);
-        for place in places {
+        self.rows.get_each(self.named, places, |place, stored| {
             if let Some((_, holder)) = holders.next_if(|(at, _)| *at == place) {
                 Redirected::write_row(holder, &mut body);
-                continue;
+                return Some(());
             }
-            let address = self.named.get(place);
-            let stored = self.rows.get(address)?;
-            let row = stored.and_then(|stored| self.rows.live(address.key, stored, self.time));
+            let live = |stored| self.rows.live(self.named.get(place).key, stored, self.time);
+            let row = stored?.and_then(live);
             row_bytes += row.map_or(0, <[u8]>::len);
-            if row_bytes >= most_bytes {
-                return None;
-            }
-            Lent::Row(row).write(&mut body);
-        }
+            (row_bytes < most_bytes).then(|| Lent::Row(row).write(&mut body))
+        })?;
         Some((body, row_bytes))
     }
 }

@@ -103,7 +103,7 @@ impl Owner {
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
         for (mut loan, body) in std::mem::take(&mut oldest.loans).into_iter().zip(&bodies) {
-            if loan.take_back(body, oldest.is_planned, oldest.time, &mut shard.rows)? {
+            if loan.take_back(body, oldest.is_planned, (epoch, oldest.time), &mut shard.rows)? {
                 oldest.loans.push(loan);
             }
         }
@@ -133,6 +133,10 @@ impl Owner {
                 self.away = newest.forwards_rows.then(|| Away::new(holders.collect(), seed));
             }
             return Ok(true);
+        }
+        // An address is good only for as long as its table stays where it is.
+        if shard.rows.has_tables_to_move() {
+            return Ok(self.reserved.is_empty() && shard.rows.move_tables(&mut shard.context));
         }
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
         let is_known = self.planned.contains_key(&epoch) || self.speculated.contains_key(&epoch);

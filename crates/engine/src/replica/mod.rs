@@ -21,7 +21,8 @@ use crate::rows::Rows;
 use crate::saving::Saving;
 use crate::shard::Shard;
 use crate::{
-    Checkpoint, Epoch, Input, LaneId, Message, Output, Progress, RestoredKeys, Setup, Stop, Trace,
+    Checkpoint, Epoch, EvictedTable, Input, LaneId, Message, Output, Progress, RestoredKeys, Setup,
+    Stop, Trace,
 };
 
 /// One replica of one shard. Times are measured from any fixed moment, and never step back.
@@ -102,7 +103,7 @@ impl Replica {
     /// Takes in something that happened.
     pub fn handle(&mut self, input: Input, now: Duration) {
         self.shard.context.now = now;
-        if !self.ended {
+        if !self.ended || matches!(input, Input::Resident(_)) {
             self.route(input).unwrap_or_else(|stop| self.stop(stop));
         }
     }
@@ -119,6 +120,17 @@ impl Replica {
             }
         }
         self.shard.context.outputs.pop_front()
+    }
+
+    /// Ends the replica, and returns the tables that it was given. Their rows may be from an epoch
+    /// that no checkpoint holds yet.
+    pub fn into_tables(mut self) -> Vec<EvictedTable> {
+        let outputs = self.shard.context.outputs.drain(..);
+        let evicted = outputs.filter_map(|output| match output {
+            Output::Evicted(table) => Some(table),
+            _ => None,
+        });
+        evicted.chain(self.shard.rows.into_tables()).collect()
     }
 
     /// When to poll again if no input comes.
@@ -275,7 +287,7 @@ impl Replica {
     fn stop(&mut self, stop: Stop) {
         let context = &mut self.shard.context;
         self.ended = true;
-        context.outputs.clear();
+        context.outputs.retain(|output| matches!(output, Output::Evicted(_)));
         if let Stop::Diverged(reason) = &stop {
             context.tell_everyone(Message::Diverged(reason.clone()));
         }

@@ -1,6 +1,7 @@
-//! The rows that a shard has touched since the checkpoint in its state store: the write-back cache.
+//! A shard's rows in the replica: all those of its [resident](crate::resident) tables, and of the
+//! others those that it has touched since the checkpoint in its state store.
 //!
-//! Rows live in *generations*, one for each stretch between two checkpoints. Only the newest is
+//! The latter live in *generations*, one for each stretch between two checkpoints. Only the newest is
 //! open. A row gets a cell there when an epoch first needs it, and its value comes from an older
 //! generation or else from the state store. A checkpoint seals the generation, which then *is* that
 //! checkpoint's changes; once the state store has taken them in, it is dropped whole. So nothing is
@@ -20,19 +21,23 @@
 //! generations of its own. This file deals keys out to the ranges, and puts their answers back in
 //! order.
 
+mod moves;
 mod range;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, SLOTS, slot_of};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, SLOTS, slot_of, table_of};
 
+use self::moves::Moves;
 use self::range::{Reserved, SlotRange, schema_of};
-use crate::address::Address;
+use crate::address::{Address, Addresses};
 use crate::context::Context;
 use crate::generation::Generation;
 use crate::index::CellId;
+use crate::packed::{PackedRows, WARMED_TOGETHER};
 use crate::{Epoch, Fetch, Fetched, Output, Setup, Threads};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
@@ -48,6 +53,9 @@ pub(crate) struct Rows {
     /// By slot, the number of its range.
     range_numbers: Box<[u8; SLOTS as usize]>,
     threads: Threads,
+    moves: Moves,
+    /// The last epoch that has written any row.
+    written: Epoch,
     /// Keys that have a cell and are not yet asked for.
     fetch: Fetch,
     /// The epoch of every fetch under way.
@@ -71,6 +79,8 @@ impl Rows {
             ranges: (0..count).map(|_| SlotRange::new(setup, count)).collect(),
             range_numbers,
             threads: threads.clone(),
+            moves: Moves::new(slots),
+            written: Epoch(0),
             fetch: Fetch::default(),
             fetching: Vec::new(),
             demanded: BTreeMap::new(),
@@ -89,8 +99,9 @@ impl Rows {
         self.ranges.iter().map(|_| Vec::with_capacity(share + share / 8 + 16)).collect()
     }
 
-    /// Finds or makes each key's cell, which is good for this epoch. Epochs reserve in order, each
-    /// ending with [`Rows::fetch_reserved`]. It prefetches up to `row_bytes` a row, on average.
+    /// Finds or makes each key's cell, which is good for this epoch, unless its table is resident.
+    /// Epochs reserve in order, each ending with [`Rows::fetch_reserved`]. It prefetches up to
+    /// `row_bytes` a row, on average.
     pub fn reserve(
         &mut self,
         keys: &[&[u8]],
@@ -98,16 +109,21 @@ impl Rows {
         context: &mut Context,
     ) -> Vec<Option<CellId>> {
         let mut shares = self.shares(keys.len());
-        keys.iter().for_each(|&key| shares[usize::from(self.range_number(key))].push(key));
+        let stored = keys.iter().filter(|key| !self.moves.is_resident(table_of(key)));
+        stored.for_each(|&key| shares[usize::from(self.range_number(key))].push(key));
+        let threads = self.threads.worth(shares.iter().map(Vec::len).sum());
         let ranges = self.ranges.iter_mut().zip(shares);
         let mut tasks: Vec<_> = ranges.map(|(range, keys)| (range, keys, Vec::new())).collect();
         let reserve = |(range, keys, reserved): &mut (&mut SlotRange, Vec<&[u8]>, _)| {
             *reserved = range.reserve(keys);
         };
-        self.threads.for_each(self.threads.worth(keys.len()), &mut tasks, reserve);
+        self.threads.for_each(threads, &mut tasks, reserve);
 
         let mut reserved: Vec<_> = tasks.into_iter().map(|(.., it)| it.into_iter()).collect();
         let cell_of = |&key: &&[u8]| {
+            if self.moves.is_resident(table_of(key)) {
+                return None;
+            }
             let range = self.range_number(key);
             let next = reserved[usize::from(range)].next();
             let Reserved { cell, is_unfilled } = next.expect("a range answers each of its keys");
@@ -191,6 +207,43 @@ impl Rows {
         self.ranges[usize::from(self.range_number(address.key))].get(address)
     }
 
+    /// Gives `each` what [`Rows::get`] would for some places, until it returns `None`. The waits
+    /// for resident rows overlap.
+    #[inline]
+    pub fn get_each<'a>(
+        &'a self,
+        addresses: &Addresses,
+        places: Range<usize>,
+        mut each: impl FnMut(usize, Option<Option<&'a [u8]>>) -> Option<()>,
+    ) -> Option<()> {
+        let mut lookups = Vec::with_capacity(WARMED_TOGETHER);
+        for first in places.clone().step_by(WARMED_TOGETHER) {
+            let (places, mut in_place) = (first..places.end.min(first + WARMED_TOGETHER), 0u64);
+            for place in places.clone() {
+                let address = addresses.get(place);
+                let range = &self.ranges[usize::from(self.range_number(address.key))];
+                if let Some(lookup) = range.locate(address) {
+                    lookups.push(lookup);
+                    in_place |= 1 << (place - first);
+                }
+            }
+            PackedRows::aim(&mut lookups);
+            let mut lookups = lookups.drain(..);
+            for place in places {
+                let address = addresses.get(place);
+                let lookup = (in_place >> (place - first) & 1 == 1).then(|| lookups.next());
+                let row = match lookup.flatten() {
+                    Some((slot, aim)) => {
+                        Some(slot.get_aimed(aim, &address.key[KEY_PREFIX_BYTES..]))
+                    }
+                    None => self.get(address),
+                };
+                each(place, row)?;
+            }
+        }
+        Some(())
+    }
+
     /// A stored row without its deadline, unless that has passed.
     #[inline]
     pub fn live<'a>(&self, key: &[u8], stored: &'a [u8], now: LedgerTime) -> Option<&'a [u8]> {
@@ -204,7 +257,7 @@ impl Rows {
         &mut self,
         rows: impl Iterator<Item = Result<(Address<'a>, Option<&'a [u8]>), E>>,
         most_rows: usize,
-        now: LedgerTime,
+        (epoch, now): (Epoch, LedgerTime),
     ) -> Result<(), E> {
         let mut shares = self.shares(most_rows);
         for row in rows {
@@ -214,6 +267,8 @@ impl Rows {
         let threads = self.threads.worth(shares.iter().map(Vec::len).sum());
         let mut tasks: Vec<_> = self.ranges.iter_mut().zip(shares).collect();
         self.threads.for_each(threads, &mut tasks, |(range, rows)| range.set_all(rows, now));
+        self.written = epoch;
+        self.judge_resident_tables();
         Ok(())
     }
 
@@ -240,8 +295,13 @@ impl Rows {
         self.ranges.iter().map(sealed).collect()
     }
 
+    /// Drops the generations that the state store has taken in, unless tables are about to move.
+    /// One that arrives has yet to catch up with them, and one that is stale is read through them.
     pub fn forget_stored(&mut self, stored: Epoch) {
-        self.ranges.iter_mut().for_each(|range| range.forget_stored(stored));
+        self.moves.stored = self.moves.stored.max(stored);
+        if !self.has_tables_to_move() {
+            self.ranges.iter_mut().for_each(|range| range.forget_stored(stored));
+        }
     }
 
     /// The memory taken by the generations after a checkpoint.

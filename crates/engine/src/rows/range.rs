@@ -4,21 +4,23 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ledgerline_api::Application;
-use ledgerline_api::erased::{LedgerTime, TableSchema, table_of};
+use ledgerline_api::erased::{LedgerTime, TableId, TableSchema, table_of};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::address::Address;
 use crate::generation::{Generation, Overflow};
 use crate::index::{CellId, NextIndex};
+use crate::packed::{Aim, PackedRows, WARMED_TOGETHER};
+use crate::resident::Resident;
 use crate::{Epoch, Setup};
-
-const KEYS_WARMED_TOGETHER: usize = 64;
 
 /// Threads change neighbouring ranges at once, so no two may share a cache line.
 #[repr(align(128))]
 pub(super) struct SlotRange {
     /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
     seed: u64,
+    /// By table, up to the last that is resident.
+    resident: Vec<Option<Resident>>,
     open: Generation,
     closing: Option<Closing>,
     /// Oldest first, each with its checkpoint.
@@ -29,8 +31,6 @@ pub(super) struct SlotRange {
     overflow: Overflow,
     /// The application, if any of its tables expires.
     expiring: Option<Arc<Application>>,
-    /// Where a row is put together with its deadline.
-    stamped: Vec<u8>,
 }
 
 struct Closing {
@@ -56,6 +56,7 @@ impl SlotRange {
         let overflow = Overflow { after_bytes, spill: spill.clone() };
         SlotRange {
             seed: *ledger,
+            resident: Vec::new(),
             open: Generation::new(NextIndex::default().take(0), overflow.clone()),
             closing: None,
             sealed: VecDeque::new(),
@@ -63,7 +64,6 @@ impl SlotRange {
             usual_cells: 0,
             overflow,
             expiring: application.expiring_tables().next().map(|_| application.clone()),
-            stamped: Vec::new(),
         }
     }
 
@@ -71,7 +71,7 @@ impl SlotRange {
     pub fn reserve(&mut self, keys: &[&[u8]]) -> Vec<Reserved> {
         let mut reserved = Vec::with_capacity(keys.len());
         let (mut hashes, mut found) = (Vec::new(), Vec::new());
-        for keys in keys.chunks(KEYS_WARMED_TOGETHER) {
+        for keys in keys.chunks(WARMED_TOGETHER) {
             hashes.clear();
             hashes.extend(keys.iter().map(|key| xxh3_64_with_seed(key, self.seed)));
             self.open.warm(&hashes, &mut found);
@@ -120,12 +120,32 @@ impl SlotRange {
         }
     }
 
+    #[inline]
+    pub fn resident(&self, table: TableId) -> Option<&Resident> {
+        self.resident.get(usize::from(table.0))?.as_ref()
+    }
+
+    /// Where a row is, if it is read and written in place.
+    #[inline]
+    pub fn locate(&self, Address { key, cell }: Address) -> Option<(&PackedRows, Aim)> {
+        let table = self.resident(table_of(key)).filter(|table| cell.is_none() && !table.is_stale);
+        Some(table?.locate(key))
+    }
+
     /// A row as it is stored, or its absence. `None` if only the state store knows.
     #[inline]
     pub fn get(&self, Address { key, cell }: Address) -> Option<Option<&[u8]>> {
         if let Some(cell) = cell {
             return self.lending().get(cell);
         }
+        match self.resident(table_of(key)) {
+            Some(table) if !table.is_stale => Some(table.get(key)),
+            table => self.find(key).or_else(|| Some(table?.get(key))),
+        }
+    }
+
+    /// A key's row or absence, if a generation knows it.
+    fn find(&self, key: &[u8]) -> Option<Option<&[u8]>> {
         let hash = xxh3_64_with_seed(key, self.seed);
         match self.lending().find(hash, key) {
             Some(cell) => self.lending().get(cell),
@@ -135,21 +155,102 @@ impl SlotRange {
 
     /// Writes rows that have come back, in order.
     pub fn set_all(&mut self, rows: &[(Address, Option<&[u8]>)], now: LedgerTime) {
-        rows.iter().for_each(|&(address, row)| self.set(address, row, now));
+        let (expiring, mut stamped) = (self.expiring.clone(), Vec::new());
+        for rows in rows.chunks(WARMED_TOGETHER) {
+            for (&(address, mut row), aim) in rows.iter().zip(self.aim_at(rows)) {
+                let table = expiring.as_ref().and_then(|it| schema_of(it, address.key));
+                if let Some((table, live)) = table.zip(row) {
+                    live.clone_into(&mut stamped);
+                    table.add_deadline(&mut stamped, now);
+                    row = Some(&stamped);
+                }
+                if !aim.is_some_and(|aim| self.set_in_place(aim, address.key, row)) {
+                    self.set_in_generation(address, row);
+                }
+            }
+        }
+    }
+
+    /// An aim for each of a few rows that is written in place.
+    #[inline]
+    fn aim_at(&self, rows: &[(Address, Option<&[u8]>)]) -> [Option<Aim>; WARMED_TOGETHER] {
+        let (mut aims, mut lookups) = ([None; WARMED_TOGETHER], Vec::with_capacity(rows.len()));
+        for (&(address, _), aim) in rows.iter().zip(&mut aims) {
+            *aim = self.locate(address).inspect(|&lookup| lookups.push(lookup)).map(|it| it.1);
+        }
+        PackedRows::aim(&mut lookups);
+        aims.iter_mut().flatten().zip(lookups).for_each(|(aim, (_, taken))| *aim = taken);
+        aims
     }
 
     #[inline]
-    fn set(&mut self, Address { key, cell }: Address, row: Option<&[u8]>, now: LedgerTime) {
+    fn set_in_generation(&mut self, Address { key, cell }: Address, row: Option<&[u8]>) {
         let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
-        let cell = cell.unwrap_or_else(|| {
-            let hash = xxh3_64_with_seed(key, self.seed);
-            rows.find(hash, key).unwrap_or_else(|| rows.add(hash, key))
-        });
-        let table = self.expiring.as_ref().and_then(|it| schema_of(it, key));
-        let Some((table, row)) = table.zip(row) else { return rows.set(cell, row) };
-        row.clone_into(&mut self.stamped);
-        table.add_deadline(&mut self.stamped, now);
-        rows.set(cell, Some(&self.stamped));
+        let cell = cell.unwrap_or_else(|| rows.find_or_add(xxh3_64_with_seed(key, self.seed), key));
+        rows.set(cell, row);
+    }
+
+    /// Writes a resident table's row, and says whether it could. Neither the table nor the log can
+    /// spill to disk, so an oversized epoch soon goes on in a generation, which can.
+    #[inline]
+    fn set_in_place(&mut self, aim: Aim, key: &[u8], row: Option<&[u8]>) -> bool {
+        let table = self.resident[usize::from(table_of(key).0)].as_mut();
+        let Some(table) = table.filter(|table| !table.is_stale) else { return false };
+        let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        let most_bytes = self.overflow.after_bytes as usize;
+        if rows.log.bytes <= most_bytes && table.set(aim, key, row, most_bytes / 8) {
+            rows.log.push(key, row);
+            return true;
+        }
+        table.is_stale = true;
+        self.index_logged_writes(table_of(key));
+        false
+    }
+
+    /// Makes a table resident. Its rows catch up with the generations first.
+    pub fn adopt(&mut self, table: TableId, mut resident: Resident) {
+        assert!(self.closing.is_none(), "tables move only while no rows are lent");
+        let is_ours = |key: &[u8]| table_of(key) == table;
+        let generations = self.sealed.iter().map(|(_, rows)| &**rows).chain([&self.open]);
+        let rows = generations.flat_map(Generation::known_rows);
+        let set = |(key, row)| resident.set(resident.locate(key).1, key, row, 0);
+        resident.is_stale = !rows.filter(|(key, _)| is_ours(key)).all(set);
+        if !resident.is_stale {
+            self.open.log_writes(is_ours);
+        }
+        let index = usize::from(table.0);
+        self.resident.resize_with(self.resident.len().max(index + 1), || None);
+        assert!(self.resident[index].replace(resident).is_none(), "it was resident already");
+    }
+
+    /// Ends a table's residence, and leaves the generations with all that the state store lacks.
+    pub fn evict(&mut self, table: TableId) -> Resident {
+        let resident = self.take(table);
+        if !resident.is_stale {
+            self.index_logged_writes(table);
+        }
+        resident
+    }
+
+    /// Ends a table's residence, in a replica that will read it no more.
+    pub fn take(&mut self, table: TableId) -> Resident {
+        self.resident[usize::from(table.0)].take().expect("the table is resident")
+    }
+
+    /// Gives a cell to each of a table's rows that has been written in place since the stored
+    /// checkpoint. The writes stay in their logs, for their checkpoints.
+    #[cold]
+    fn index_logged_writes(&mut self, table: TableId) {
+        let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        let log = std::mem::take(&mut rows.log);
+        // An older generation's cells may have overwritten its log, if the table had left before.
+        let older = self.sealed.iter().flat_map(|(_, older)| older.changes());
+        let writes = older.chain(log.iter());
+        for (key, row) in writes.filter(|(key, _)| table_of(key) == table) {
+            let cell = rows.find_or_add(xxh3_64_with_seed(key, self.seed), key);
+            rows.fill(cell, row);
+        }
+        rows.log = log;
     }
 
     pub fn prepare_for_checkpoint(&mut self) {

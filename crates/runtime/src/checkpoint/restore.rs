@@ -127,7 +127,11 @@ async fn reach(
         );
         persist(STEP, || write(writer, Writer::disown)).await?;
     }
-    persist(STEP, || write(writer, move |writer| writer.begin(stamp))).await?;
+    let begin = move |writer: &Writer| {
+        writer.store().forget_rows_after(epoch);
+        writer.begin(stamp)
+    };
+    persist(STEP, || write(writer, begin)).await?;
     if state_store.epoch() != Some(epoch) {
         let plan = persist(STEP, || {
             checkpoint_store.plan(state_store.slots(), state_store.epoch(), target)

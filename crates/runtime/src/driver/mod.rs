@@ -45,6 +45,7 @@ pub(crate) struct Shell {
     pub checkpointer: Checkpointer,
     pub workers: Workers,
     pub memory: MemoryGauge,
+    pub state_store: Arc<StateStore>,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -128,16 +129,29 @@ impl Driver {
     fn drive(mut self) -> Result<Ending> {
         let ending = self.drive_to_end();
         self.shell.workers.sentry.note_end(&self.replica.report());
+        self.shell.state_store.take_back_all(self.replica.into_tables());
         ending
     }
 
+    /// Gives the replica the tables that should be resident, and asks for those that should not.
+    fn move_tables(&mut self, may_hand_over: bool) {
+        let (state_store, now) = (&self.shell.state_store, self.started.elapsed());
+        let arriving = if may_hand_over { state_store.hand_over_tables() } else { Vec::new() };
+        let leaving = state_store.recalled_tables().into_iter().map(Input::Evict);
+        for input in arriving.into_iter().map(Input::Resident).chain(leaving) {
+            self.replica.handle(input, now);
+        }
+    }
+
     fn drive_to_end(&mut self) -> Result<Ending> {
-        let mut has_caught_up = false;
+        let (mut has_caught_up, mut may_hand_over) = (false, true);
         loop {
             self.shell.memory.wait_for_room();
             for input in self.inputs.try_iter().take(INPUTS_PER_POLL) {
+                may_hand_over |= matches!(input, Ok(Input::CheckpointStored(_)));
                 self.replica.handle(input?, self.started.elapsed());
             }
+            self.move_tables(std::mem::take(&mut may_hand_over));
             while let Some(output) = self.replica.poll(self.started.elapsed()) {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
@@ -185,6 +199,7 @@ impl Shell {
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) => self.workers.other_jobs.run(job),
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),
+            Output::Evicted(table) => self.state_store.take_back(table),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),

@@ -10,7 +10,7 @@ const MOST_THREADS: usize = 8;
 /// The other cores declare, plan, execute and save meanwhile.
 const CORES_PER_THREAD: usize = 2;
 /// Waking a thread costs about as much as working on a few hundred rows.
-const LEAST_ROWS_PER_TASK: usize = 2048;
+const LEAST_ROWS_PER_TASK: usize = 4096;
 
 /// Starts the helpers that a node with so many cores is worth. They end with the replica.
 pub(crate) fn start_threads(cores: usize) -> Result<Threads> {

@@ -75,6 +75,7 @@ impl Node {
             log: log.clone(),
             mesh: mesh.clone(),
             memory: self.memory(),
+            state_store: state_store.clone(),
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),

@@ -4,37 +4,33 @@
 //! that does not fit keeps a filter of its keys and its recent rows. Memory goes to the smallest
 //! tables first, and every slot is built, grown and shrunk on its own, so nothing pauses them all.
 //!
+//! A table that is whole may be handed to the engine, which then changes it in place. Its memory
+//! still counts here. See [`residence`].
+//!
 //! A lookup never waits. Slots are changed by threads of low priority, which may lose the CPU while
 //! they hold one, so a key whose slot is busy is simply a miss.
 
 mod budget;
 mod filter;
-mod rows;
+mod residence;
 mod slot;
 
-use std::hash::{BuildHasher, RandomState};
 use std::hint::black_box;
 use std::iter::from_fn;
 use std::ops::Range;
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
+pub(super) use ledgerline_engine::packed::Size;
+use ledgerline_engine::packed::{MAX_BYTES, key_hash};
 use parking_lot::{Mutex, RwLock};
 
 use self::budget::{Demand, Lookups};
-pub(super) use self::rows::Size;
+use self::residence::Residence;
 use self::slot::{Answer, Limit, Scan, Slot};
 
 /// How many lookups advance in step, so that their waits for memory overlap.
 const GROUP_KEYS: usize = 32;
-
-/// Seeded per process, so that nobody can choose keys that collide.
-#[inline]
-fn key_hash(key: &[u8]) -> u64 {
-    static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
-    xxhash_rust::xxh3::xxh3_64_with_seed(key, *SEED)
-}
 
 /// The outcome of looking up one key.
 pub(super) enum Lookup<'a> {
@@ -57,6 +53,8 @@ pub(super) struct Cache {
     sharing_slots: AtomicUsize,
     /// How much of it they may use at the moment.
     usable_bytes: AtomicUsize,
+    /// Whether the memory of any resident table is needed.
+    has_recalls: AtomicBool,
 }
 
 #[derive(Default)]
@@ -70,6 +68,9 @@ struct Table {
     /// RocksDB's count, which includes overwritten rows and so errs on the large side.
     stored: Mutex<Size>,
     lookups: Lookups,
+    /// What its lookups showed at the last rebalance.
+    is_mostly_absent: AtomicBool,
+    residence: Residence,
 }
 
 impl Table {
@@ -85,10 +86,7 @@ impl Table {
             let free_bytes = allowance_bytes.saturating_sub(self.used_bytes.load(Relaxed));
             whole_bytes = whole_bytes.max(slot.memory_bytes() + free_bytes);
         }
-        Limit {
-            share_bytes: share_bytes.min(rows::MAX_BYTES),
-            whole_bytes: whole_bytes.min(rows::MAX_BYTES),
-        }
+        Limit { share_bytes: share_bytes.min(MAX_BYTES), whole_bytes: whole_bytes.min(MAX_BYTES) }
     }
 
     /// Changes a slot and keeps the table's counts true.
@@ -119,6 +117,7 @@ impl Cache {
             memory_bytes,
             sharing_slots,
             usable_bytes: memory_bytes.into(),
+            has_recalls: AtomicBool::new(false),
         }
     }
 
@@ -200,7 +199,8 @@ impl Cache {
     /// Follows sorted changes that RocksDB has already taken. No slot is held while `rows` runs.
     pub fn change<'a>(&self, rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>) {
         let (mut rows, mut group) = (rows.peekable(), Vec::with_capacity(GROUP_KEYS));
-        while let Some(&(first, _)) = rows.peek() {
+        // A resident table has these changes already, as the engine made them.
+        while let Some(&(first, _)) = rows.peek().filter(|it| !self.is_resident(table_of(it.0))) {
             let in_slot = |(key, _): &(&[u8], _)| key.starts_with(&first[..KEY_PREFIX_BYTES]);
             group.extend(from_fn(|| rows.next_if(in_slot)).take(GROUP_KEYS).map(|(key, value)| {
                 (key_hash(&key[KEY_PREFIX_BYTES..]), &key[KEY_PREFIX_BYTES..], value)
@@ -227,19 +227,21 @@ impl Cache {
             used_bytes: table.used_bytes.load(Relaxed),
             mostly_absent: table.lookups.are_mostly_absent(),
             whole_bytes: match table.is_whole() {
-                true => table.used_bytes.load(Relaxed),
+                true => table.used_bytes.load(Relaxed) + table.residence.spare_bytes(),
                 false => stored.snug_bytes(),
             },
         };
         let demands: Vec<_> = self.tables.iter().zip(stored).map(demand).collect();
         let mut worth_scanning = Vec::new();
-        let slot_bytes = self.usable_bytes.load(Relaxed) / self.sharing_slots.load(Relaxed);
-        let share_bytes = slot_bytes * self.slots.len();
-        for (index, allowance_bytes) in budget::allowances(&demands, share_bytes) {
+        for (index, allowance_bytes) in budget::allowances(&demands, self.share_bytes()) {
             let table = &self.tables[index];
             *table.stored.lock() = stored[index];
             table.allowance_bytes.store(allowance_bytes, Relaxed);
             table.fits.store(demands[index].whole_bytes <= allowance_bytes, Relaxed);
+            table.is_mostly_absent.store(demands[index].mostly_absent, Relaxed);
+            if demands[index].whole_bytes > allowance_bytes {
+                self.recall(table);
+            }
             if table.used_bytes.load(Relaxed) > allowance_bytes {
                 table.fits.store(false, Relaxed);
                 table.slots.iter().for_each(|slot| table.edit(&mut slot.write(), Slot::trim));
@@ -279,6 +281,11 @@ impl Cache {
                 return Ok(());
             }
         }
+    }
+
+    /// What this cache may take at the moment.
+    fn share_bytes(&self) -> usize {
+        self.usable_bytes.load(Relaxed) / self.sharing_slots.load(Relaxed) * self.slots.len()
     }
 
     #[inline]

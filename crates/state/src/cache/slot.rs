@@ -1,18 +1,15 @@
 //! What the cache knows about one slot of one table, and how it gives way when memory runs short.
 
 use std::hint::black_box;
-use std::ops::{BitXor, Range};
+use std::ops::BitXor;
 
+use ledgerline_engine::packed::{PackedRows, ROOM_PERCENT, Records, Size, key_hash};
+
+use super::GROUP_KEYS;
 use super::filter::{Filter, LEAST_BITS_PER_ROW};
-use super::rows::{Records, Rows, Size};
-use super::{GROUP_KEYS, key_hash};
 
 /// Bounds the hashes that a scan holds before it can size a filter.
 const MAX_FILTERED_ROWS: usize = 16 << 20;
-
-/// The room that a rebuild leaves. Slots fill evenly, so with the same room they would all need
-/// their next rebuild, and its fresh memory, at one checkpoint.
-const ROOM_PERCENT: Range<usize> = 18..48;
 
 /// The memory that a slot may take now.
 #[derive(Clone, Copy)]
@@ -45,6 +42,8 @@ enum Coverage {
     Filtered(Filter),
     /// The row is absent.
     Whole,
+    /// Nothing: the engine has all the rows, which took this much when it got them.
+    Resident { bytes: usize },
 }
 
 /// The cache's answer for one key.
@@ -56,7 +55,7 @@ pub(super) enum Answer<'a> {
 
 #[derive(Default)]
 pub(super) struct Slot {
-    rows: Rows,
+    rows: PackedRows,
     coverage: Coverage,
     /// Rises with every change of the stored rows. What was read from RocksDB may be cached only
     /// if this has not moved since before the read.
@@ -70,12 +69,41 @@ impl Slot {
         self.version
     }
 
+    /// Whether all its rows are in memory, here or in the engine.
     pub fn is_whole(&self) -> bool {
-        matches!(self.coverage, Coverage::Whole)
+        matches!(self.coverage, Coverage::Whole | Coverage::Resident { .. })
+    }
+
+    fn is_resident(&self) -> bool {
+        matches!(self.coverage, Coverage::Resident { .. })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.rows.memory_bytes() + self.filter_bytes()
+        match self.coverage {
+            Coverage::Resident { bytes } => bytes,
+            _ => self.rows.memory_bytes() + self.filter_bytes(),
+        }
+    }
+
+    /// The rows that it holds.
+    pub fn size(&self) -> Size {
+        self.rows.live()
+    }
+
+    /// Gives the rows of a whole slot away. It then answers nothing and follows no change.
+    pub fn hand_over(&mut self) -> PackedRows {
+        self.coverage = Coverage::Resident { bytes: self.memory_bytes() };
+        self.version += 1;
+        std::mem::take(&mut self.rows)
+    }
+
+    /// Takes back the rows that it gave away, if they are up to date.
+    pub fn take_back(&mut self, rows: Option<PackedRows>) {
+        let was_resident = self.is_resident();
+        self.forget();
+        if let Some(rows) = rows.filter(|_| was_resident) {
+            (self.rows, self.coverage) = (rows, Coverage::Whole);
+        }
     }
 
     fn filter_bytes(&self) -> usize {
@@ -109,7 +137,7 @@ impl Slot {
         }
         match self.rows.get(hash, key, !self.is_whole()) {
             Some(value) => Answer::Present(value),
-            None if self.is_whole() => Answer::Absent,
+            None if matches!(self.coverage, Coverage::Whole) => Answer::Absent,
             None => Answer::Unknown,
         }
     }
@@ -135,6 +163,9 @@ impl Slot {
     /// Follows a change that RocksDB has already taken.
     pub fn change(&mut self, hash: u64, key: &[u8], value: Option<&[u8]>, limit: Limit) {
         self.version += 1;
+        if self.is_resident() {
+            return;
+        }
         let Some(value) = value else { return self.rows.remove(hash, key) };
         self.keep(hash, key, value, limit);
         if let Coverage::Filtered(filter) = &mut self.coverage
@@ -163,7 +194,7 @@ impl Slot {
     /// Shrinks the slot if it is over its limit.
     pub fn trim(&mut self, limit: Limit) {
         let most_bytes = if self.is_whole() { limit.whole_bytes } else { limit.share_bytes };
-        if self.memory_bytes() > most_bytes {
+        if self.memory_bytes() > most_bytes && !self.is_resident() {
             if self.filter_bytes() > limit.evicting_bytes() {
                 self.coverage = Coverage::Unknown;
             }
@@ -193,7 +224,7 @@ impl Slot {
             let bytes = roomy_bytes.min(self.evicting_room_bytes(limit));
             (bytes, needed.record_bytes * (roomy_bytes - bytes) / roomy_bytes.max(1))
         };
-        let mut rows = Rows::with_bytes(bytes, needed);
+        let mut rows = PackedRows::with_bytes(bytes, needed);
         self.rows.copy_to(&mut rows, evict_bytes);
         let is_complete = rows.live().rows == self.rows.live().rows;
         assert!(is_complete || !self.is_whole(), "a whole slot lost rows in a rebuild");
@@ -207,7 +238,7 @@ impl Slot {
         let fits = whole_bytes + whole_bytes / 4 <= limit.whole_bytes;
         let filter_bytes = Filter::bytes_for(self.stored.rows, limit.filter_bytes());
         match &self.coverage {
-            Coverage::Whole => false,
+            Coverage::Whole | Coverage::Resident { .. } => false,
             Coverage::Unknown => fits || filter_bytes.is_some(),
             Coverage::Filtered(filter) => {
                 let can_grow = filter_bytes >= Some(filter.memory_bytes() * 3 / 2);
@@ -283,7 +314,7 @@ impl Scan {
             _ if room_bytes < self.seen.snug_bytes() / 4 => return slot,
             _ => room_bytes,
         };
-        slot.rows = Rows::with_bytes(bytes, self.seen);
+        slot.rows = PackedRows::with_bytes(bytes, self.seen);
         for ((_, key, value), &hash) in self.records.iter().zip(&self.hashes) {
             if !slot.rows.add(hash, key, value) {
                 assert!(!slot.is_whole(), "a whole slot was built without room for its rows");

@@ -11,16 +11,16 @@ use tempfile::{TempDir, tempdir};
 
 use crate::fixture::*;
 
-struct Rig {
-    store: Arc<StateStore>,
+pub struct Rig {
+    pub store: Arc<StateStore>,
     writer: Writer,
-    model: Model,
+    pub model: Model,
     memory_bytes: u64,
     folder: TempDir,
 }
 
 impl Rig {
-    fn new(memory_bytes: u64) -> Rig {
+    pub fn new(memory_bytes: u64) -> Rig {
         Rig::open(tempdir().unwrap(), Model::new(), memory_bytes).warmed()
     }
 
@@ -44,7 +44,7 @@ impl Rig {
     }
 
     /// Takes in a checkpoint, lets the cache settle, and checks its bound.
-    fn write(&mut self, changes: &Changes) {
+    pub fn write(&mut self, changes: &Changes) {
         write(&self.writer, self.store.epoch().map_or(0, |epoch| epoch.0 + 1), changes);
         apply(&mut self.model, changes);
         self.store.wait_until_warm();
@@ -53,11 +53,11 @@ impl Rig {
         assert!(cache_bytes <= self.memory_bytes / 8 * 7, "the cache takes {cache_bytes} bytes");
     }
 
-    fn put(&mut self, keys: &[Vec<u8>], value_bytes: usize) {
+    pub fn put(&mut self, keys: &[Vec<u8>], value_bytes: usize) {
         self.write(&keys.iter().map(|key| (key.clone(), Some(vec![1; value_bytes]))).collect());
     }
 
-    fn misses(&self, keys: &[Vec<u8>]) -> u64 {
+    pub fn misses(&self, keys: &[Vec<u8>]) -> u64 {
         check(&self.store, &self.model, keys)
     }
 
@@ -66,7 +66,7 @@ impl Rig {
     }
 }
 
-fn keys(table: u8, numbers: Range<u64>) -> Vec<Vec<u8>> {
+pub fn keys(table: u8, numbers: Range<u64>) -> Vec<Vec<u8>> {
     numbers.map(|number| key_in_slot(table, number as u16 % USED_SLOTS, number)).collect()
 }
 

@@ -3,3 +3,4 @@
 mod cache;
 mod fixture;
 mod folder;
+mod resident;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{LedgerTime, table_of};
 use ledgerline_engine::{
     Checkpoint, Epoch, Input, KeyRecords, LaneState, Layout, Part, Partition, Results,
 };
@@ -144,7 +144,10 @@ impl World<'_> {
             keys: part.keys.clone(),
             changes: part.changes().map(|(key, row)| (copy(key), row.map(copy))).collect(),
         };
-        let distinct = content.changes.len() == part.changes().count();
+        let ever_resident = &self.process(id).residence.ever_resident;
+        let is_stored = |key: &[u8]| !ever_resident.contains(&table_of(key).0);
+        let distinct = content.changes.keys().filter(|key| is_stored(key)).count()
+            == part.changes().filter(|(key, _)| is_stored(key)).count();
         let owned =
             content.changes.keys().all(|key| self.layout_of(id).owner_of(key) == node.shard);
         check!(distinct && owned, Conduct, "{node} saved a row twice, or another shard's");
@@ -282,10 +285,15 @@ impl World<'_> {
         self.at_store(id, move |world| {
             let machine = world.process(id).machine;
             world.machines[machine].disk = Some(epoch);
+            let process = world.processes[id].as_mut().expect("only a live process has tasks");
+            let saved = &world.checkpoint_store.parts[&(epoch, process.node.shard)];
+            process.residence.follow(&saved.content.changes);
             world.later(id, telling, move |world| {
                 world.process(id).checkpointer.is_storing = false;
                 world.store_next(id);
-                world.give(id, Input::CheckpointStored(epoch))
+                world.queue(id, Input::CheckpointStored(epoch), Duration::ZERO);
+                world.hand_over_tables(id);
+                Ok(())
             });
             Ok(())
         });

@@ -18,6 +18,7 @@ mod order_log;
 mod other_writers;
 mod posting;
 mod process;
+mod residence;
 mod results_log;
 mod results_topic;
 mod sources;

@@ -13,6 +13,7 @@ use super::agenda::Action;
 use super::checkpoint_store::Checkpointer;
 use super::machine::{Machine, MachineId};
 use super::network::Kept;
+use super::residence::Residence;
 use super::sources::Reader;
 use crate::application;
 use crate::dice::{Dice, millis};
@@ -49,6 +50,7 @@ pub struct Process {
     /// For each broker, which of its lives the connection was made in.
     pub connections: Vec<Option<u64>>,
     pub checkpointer: Checkpointer,
+    pub residence: Residence,
     pub done: Epoch,
 }
 
@@ -161,9 +163,11 @@ impl World<'_> {
             lanes_at_end: vec![false; self.lanes.len()],
             connections: vec![None; scenario.brokers],
             checkpointer: Checkpointer::new(checkpoint.epoch),
+            residence: Residence::new(scenario.seed, id),
             done: checkpoint.epoch,
         })));
         self.machines[machine].process = Some(id);
+        self.hand_over_tables(id);
         self.connect_to_all(machine);
         self.watch_configurations(id);
         self.load_marks(id);
@@ -272,6 +276,7 @@ impl World<'_> {
                 }
                 return self.save(id, &part);
             }
+            Output::Evicted(table) => return self.take_back_table(id, table),
             Output::Complete(epoch) => return self.learn_complete(id, epoch),
             Output::Job(job) => {
                 let delay = self.delay(self.scenario.latencies.job);
@@ -352,7 +357,8 @@ impl World<'_> {
         for key in fetch.keys() {
             let owns = self.layout_of(id).owner_of(key) == node.shard;
             check!(owns, Conduct, "{node} fetched another shard's row");
-            fetched.push(self.row_on_disk(disk, key).as_deref());
+            let cached = self.process(id).residence.cached_row(key);
+            fetched.push(cached.unwrap_or_else(|| self.row_on_disk(disk, key)).as_deref());
             if fetched.bytes() >= fetch.most_bytes() {
                 self.coverage.note("fetches cut short");
                 break;

@@ -1,16 +1,25 @@
-//! The cached rows of one slot: records packed in one buffer, found through four-byte cells.
+//! The rows of one table and slot in memory: records packed in one buffer, found through four-byte
+//! cells. The state store's cache holds rows in this form, and so does the engine's resident table.
 //!
-//! A row costs its own bytes, two for its lengths and five for its cell. Nothing here grows. When
-//! the buffer or the index is full, the owner asks for a rebuild at a size of its choice, which also
-//! drops overwritten records and, if need be, the oldest rows that nobody has read.
+//! A row costs its own bytes, two for its lengths and five for its cell. Nothing grows bit by bit.
+//! When the buffer or the index is full, the rows are copied to larger ones, which also drops
+//! overwritten records and, if the cache needs that, the oldest rows that nobody has read.
 
+use std::hash::{BuildHasher, RandomState};
+use std::hint::black_box;
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use super::key_hash;
+/// The room that a rebuild leaves. Slots fill evenly, so with the same room they would all need
+/// their next rebuild, and its fresh memory, at the same moment.
+pub const ROOM_PERCENT: Range<usize> = 18..48;
 
 /// The most that one slot's rows may take. A cell must hold an offset and still have a tag.
-pub(super) const MAX_BYTES: usize = 256 << 20;
+pub const MAX_BYTES: usize = 256 << 20;
+
+/// How many lookups are worth loading into the CPU's cache together.
+pub(crate) const WARMED_TOGETHER: usize = 64;
 
 // A cell is [OCCUPIED][READ][tag][offset], and the tag takes the bits that the offset leaves.
 const EMPTY: u32 = 0;
@@ -25,10 +34,20 @@ const SPARE_BYTES: usize = 32;
 /// A length byte with this value is followed by the real length, in four bytes.
 const LONG: u8 = u8::MAX;
 
+/// Hashes a key without its table and slot. It is seeded per process, so that nobody can choose
+/// keys that collide. The seed decides only which cell a row has: never a size, nor any order.
+#[inline]
+pub fn key_hash(key: &[u8]) -> u64 {
+    static SEED: LazyLock<u64> = LazyLock::new(|| RandomState::new().hash_one(()));
+    xxhash_rust::xxh3::xxh3_64_with_seed(key, *SEED)
+}
+
 /// A number of rows, and the bytes of their records.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Size {
+pub struct Size {
+    /// How many rows there are.
     pub rows: usize,
+    /// Their keys and values, with the lengths of both.
     pub record_bytes: usize,
 }
 
@@ -38,17 +57,21 @@ impl Size {
         Size { rows, record_bytes: bytes + 2 * rows }
     }
 
-    pub(super) fn of_row(key: &[u8], value: &[u8]) -> Size {
+    /// One row.
+    #[inline]
+    pub fn of_row(key: &[u8], value: &[u8]) -> Size {
         let bytes = |part: &[u8]| part.len() + if part.len() < LONG.into() { 1 } else { 5 };
         Size { rows: 1, record_bytes: bytes(key) + bytes(value) }
     }
 
-    pub(super) fn plus(self, other: Size) -> Size {
+    /// Both together.
+    #[inline]
+    pub fn plus(self, other: Size) -> Size {
         Size { rows: self.rows + other.rows, record_bytes: self.record_bytes + other.record_bytes }
     }
 
     /// The memory that these rows take when there is no room for one more.
-    pub(super) fn packed_bytes(self) -> usize {
+    pub fn packed_bytes(self) -> usize {
         match self.rows {
             0 => 0,
             rows => self.record_bytes + rows * INDEX_BYTES_PER_ROW + SPARE_BYTES,
@@ -56,16 +79,17 @@ impl Size {
     }
 
     /// The least memory worth giving them: with less, every few writes would need a rebuild.
-    pub(super) fn snug_bytes(self) -> usize {
+    pub fn snug_bytes(self) -> usize {
         self.packed_bytes() + self.packed_bytes() / 8
     }
 }
 
 /// Records laid end to end: the key's length, the key, the value's length, the value.
 #[derive(Default)]
-pub(super) struct Records(Vec<u8>);
+pub struct Records(Vec<u8>);
 
 impl Records {
+    /// Adds a record.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         for part in [key, value] {
@@ -104,9 +128,35 @@ impl Records {
     }
 }
 
+/// A key's hash, and a guess at its cell.
+#[derive(Clone, Copy)]
+pub(crate) struct Aim {
+    pub hash: u64,
+    cell: usize,
+}
+
+impl Aim {
+    #[inline]
+    pub fn at(key: &[u8]) -> Aim {
+        Aim { hash: key_hash(key), cell: 0 }
+    }
+}
+
+/// Most keys are a few bytes long, and comparing them here is quicker than calling the C library.
+#[inline]
+fn is_same(left: &[u8], right: &[u8]) -> bool {
+    let ends = |bytes: &[u8]| Some((*bytes.first_chunk::<4>()?, *bytes.last_chunk::<4>()?));
+    left.len() == right.len()
+        && match left.len() {
+            ..4 => left.iter().zip(right).all(|(left, right)| left == right),
+            4..=8 => ends(left) == ends(right),
+            _ => left == right,
+        }
+}
+
 /// A hash table of rows with a fixed size and linear probing.
 #[derive(Default)]
-pub(super) struct Rows {
+pub struct PackedRows {
     /// Atomic only so that readers can set `READ`.
     cells: Box<[AtomicU32]>,
     records: Records,
@@ -116,18 +166,18 @@ pub(super) struct Rows {
     live: Size,
 }
 
-impl Rows {
+impl PackedRows {
     /// An empty table of at most `bytes`, shaped for rows as long as those of `sample`.
-    pub fn with_bytes(bytes: usize, sample: Size) -> Rows {
+    pub fn with_bytes(bytes: usize, sample: Size) -> PackedRows {
         if sample.rows == 0 || bytes <= SPARE_BYTES {
-            return Rows::default();
+            return PackedRows::default();
         }
         let bytes = bytes.min(MAX_BYTES);
         let sample_bytes = sample.packed_bytes() - SPARE_BYTES;
         let rows = (bytes - SPARE_BYTES) * sample.rows / sample_bytes;
         let cells = rows * INDEX_BYTES_PER_ROW / size_of::<u32>() + 1;
         let buffer_bytes = bytes - cells * size_of::<u32>();
-        Rows {
+        PackedRows {
             cells: (0..cells).map(|_| AtomicU32::new(EMPTY)).collect(),
             records: Records(Vec::with_capacity(buffer_bytes)),
             offset_mask: buffer_bytes.next_power_of_two() as u32 - 1,
@@ -136,10 +186,14 @@ impl Rows {
         }
     }
 
+    /// The rows, without overwritten records.
+    #[inline]
     pub fn live(&self) -> Size {
         self.live
     }
 
+    /// What the index and the buffer take.
+    #[inline]
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&*self.cells) + self.records.0.capacity()
     }
@@ -147,7 +201,7 @@ impl Rows {
     /// Loads the cell where the search for `hash` starts, so that it is in the CPU's cache later.
     #[inline]
     pub fn touch_cell(&self, hash: u64) -> u32 {
-        self.cells.get(self.first_cell(hash)).map_or(0, |cell| cell.load(Relaxed))
+        self.bits_in(self.first_cell(hash))
     }
 
     /// The offset of the record that most likely has this hash.
@@ -174,6 +228,7 @@ impl Rows {
     }
 
     /// Sets a row, or returns false if there is no room. Either way its old value is gone.
+    #[inline]
     pub fn put(&mut self, hash: u64, key: &[u8], value: &[u8]) -> bool {
         match self.find(hash, key) {
             Ok(cell) => {
@@ -189,13 +244,82 @@ impl Rows {
         }
     }
 
-    /// As [`Rows::put`], for a key that is known to be new.
+    /// As [`PackedRows::put`], for a key that is known to be new.
     #[inline]
     pub fn add(&mut self, hash: u64, key: &[u8], value: &[u8]) -> bool {
         let (Ok(cell) | Err(cell)) = self.search(hash, |_| false);
         self.occupy_empty(cell, hash, key, value)
     }
 
+    /// Sets a row, making room if need be. It returns false, and the row's old value is gone, if
+    /// the rows would outgrow [`MAX_BYTES`]. Neighbouring slots should differ in `stagger`.
+    #[inline]
+    pub fn set(&mut self, hash: u64, key: &[u8], value: &[u8], stagger: usize) -> bool {
+        self.put(hash, key, value) || self.grow_and_add(hash, key, value, stagger)
+    }
+
+    #[cold]
+    fn grow_and_add(&mut self, hash: u64, key: &[u8], value: &[u8], stagger: usize) -> bool {
+        let needed = self.live.plus(Size::of_row(key, value));
+        let room_percent = ROOM_PERCENT.start + stagger % ROOM_PERCENT.len();
+        let bytes = needed.packed_bytes() * (100 + room_percent) / 100;
+        if bytes > MAX_BYTES {
+            return false;
+        }
+        let mut grown = PackedRows::with_bytes(bytes, needed);
+        self.copy_to(&mut grown, 0);
+        grown.add(hash, key, value);
+        assert_eq!(grown.live.rows, needed.rows, "a slot lost rows as it grew");
+        *self = grown;
+        true
+    }
+
+    /// Finds the cell that each lookup most likely wants, and loads its record into the CPU's cache.
+    /// Each pass loads what the next one reads, and its loads don't depend on one another, so they
+    /// are awaited together.
+    #[inline]
+    pub(crate) fn aim(lookups: &mut [(&PackedRows, Aim)]) {
+        black_box(lookups.iter().fold(0, |all, (rows, aim)| all ^ rows.touch_cell(aim.hash)));
+        for (rows, aim) in lookups.iter_mut() {
+            let (Ok(cell) | Err(cell)) = rows.search(aim.hash, |_| true);
+            aim.cell = cell;
+        }
+        let offset = |rows: &PackedRows, cell| rows.bits_in(cell) & rows.offset_mask;
+        let records = lookups.iter().map(|(rows, aim)| (rows, offset(rows, aim.cell) as usize));
+        black_box(records.fold(0, |all, (rows, offset)| all ^ rows.touch_record(offset)));
+    }
+
+    /// Where the value under `key` is, if the aim is true. It need not be, as two keys can have one
+    /// tag, and the rows may have changed since.
+    #[inline]
+    fn value_at(&self, aim: Aim, key: &[u8]) -> Option<Range<usize>> {
+        let bits = Some(self.bits_in(aim.cell)).filter(|bits| bits & OCCUPIED != 0)?;
+        let found = self.records.part((bits & self.offset_mask) as usize);
+        is_same(&self.records.0[found.clone()], key).then(|| self.records.part(found.end))
+    }
+
+    /// As [`PackedRows::get`].
+    #[inline]
+    pub(crate) fn get_aimed(&self, aim: Aim, key: &[u8]) -> Option<&[u8]> {
+        match self.value_at(aim, key) {
+            Some(value) => Some(&self.records.0[value]),
+            None => self.get(aim.hash, key, false),
+        }
+    }
+
+    /// Overwrites a value with one of the same length, if the aim is true, and says whether it did.
+    #[inline]
+    pub(crate) fn overwrite(&mut self, aim: Aim, key: &[u8], value: &[u8]) -> bool {
+        let old = self.value_at(aim, key).filter(|old| old.len() == value.len());
+        old.map(|old| self.records.0[old].copy_from_slice(value)).is_some()
+    }
+
+    /// Every row's key and value, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.live_rows().map(|(_, key, value)| (key, value))
+    }
+
+    /// Deletes a row, if it is here.
     pub fn remove(&mut self, hash: u64, key: &[u8]) {
         if let Ok(cell) = self.find(hash, key) {
             self.vacate(cell);
@@ -209,7 +333,7 @@ impl Rows {
 
     /// Copies the rows to an empty `target`, leaving out `evict_bytes` of records: the oldest that
     /// are unread.
-    pub fn copy_to(&self, target: &mut Rows, mut evict_bytes: usize) {
+    pub fn copy_to(&self, target: &mut PackedRows, mut evict_bytes: usize) {
         let mut left_bytes = self.live.record_bytes;
         for (read, key, value) in self.live_rows() {
             let bytes = Size::of_row(key, value).record_bytes;
@@ -268,7 +392,7 @@ impl Rows {
 
     #[inline]
     fn find(&self, hash: u64, key: &[u8]) -> Result<usize, usize> {
-        self.search(hash, |offset| &self.records.0[self.records.part(offset)] == key)
+        self.search(hash, |offset| is_same(&self.records.0[self.records.part(offset)], key))
     }
 
     /// The first cell with this hash's tag whose offset is accepted, or else the empty cell after.
@@ -277,7 +401,7 @@ impl Rows {
         let tag = self.tag(hash);
         let mut cell = self.first_cell(hash);
         loop {
-            let bits = self.cells.get(cell).map_or(EMPTY, |cell| cell.load(Relaxed));
+            let bits = self.bits_in(cell);
             if bits == EMPTY {
                 return Err(cell);
             }
@@ -288,6 +412,11 @@ impl Rows {
             }
             cell = if cell + 1 == self.cells.len() { 0 } else { cell + 1 };
         }
+    }
+
+    #[inline]
+    fn bits_in(&self, cell: usize) -> u32 {
+        self.cells.get(cell).map_or(EMPTY, |cell| cell.load(Relaxed))
     }
 
     #[inline]

@@ -1,0 +1,128 @@
+//! Choosing the tables that the engine holds and changes in place, and taking them back.
+//!
+//! RocksDB goes on taking in their checkpoints, so it can serve any table again at any moment.
+//! Rows that come back are ahead of it. That is harmless: the engine fetches no row that it has
+//! written since the stored checkpoint, and each later checkpoint sets the rows that it changes.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::time::Duration;
+
+use ledgerline_api::erased::TableId;
+use ledgerline_engine::packed::{PackedRows, Size};
+use ledgerline_engine::{MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable};
+
+use super::{Cache, Table};
+
+/// Lets a table that is nearly empty have rows in each of its slots.
+const LEAST_SPARE_BYTES_PER_SLOT: usize = 256;
+/// The engine's thread does not wait for one of low priority. It tries again at the next checkpoint.
+const LONGEST_WAIT: Duration = Duration::from_millis(2);
+/// A table that was evicted sits out twice as many checkpoints each time, up to this many.
+const LONGEST_REST: u32 = 256;
+
+#[derive(Default)]
+pub(super) struct Residence {
+    is_resident: AtomicBool,
+    /// The room that a resident table may grow into.
+    spare_bytes: AtomicUsize,
+    is_recalled: AtomicBool,
+    /// How many more offers it sits out, and how many it did the last time.
+    rest_left: AtomicU32,
+    last_rest: AtomicU32,
+}
+
+impl Residence {
+    pub fn spare_bytes(&self) -> usize {
+        self.spare_bytes.load(Relaxed)
+    }
+}
+
+impl Cache {
+    pub fn is_resident(&self, table: TableId) -> bool {
+        self.table(table).residence.is_resident.load(Relaxed)
+    }
+
+    /// Gives a table away, if it is whole, has small rows that are mostly found, and has room to
+    /// grow by a third. One thread does this, and takes tables back.
+    pub fn hand_over(&self, id: TableId) -> Option<ResidentTable> {
+        let table @ Table { residence, .. } = self.table(id);
+        let rests = residence.rest_left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1));
+        if rests.is_ok() || self.is_resident(id) || !table.is_whole() {
+            return None;
+        }
+        let used_bytes = table.used_bytes.load(Relaxed);
+        let least_spare_bytes = self.slots.len() * LEAST_SPARE_BYTES_PER_SLOT;
+        let free_bytes = self.room_for(table).saturating_sub(used_bytes);
+        if table.is_mostly_absent.load(Relaxed) || free_bytes < used_bytes / 3 + least_spare_bytes {
+            return None;
+        }
+        let slots = table.slots.iter().map(|slot| slot.try_write_for(LONGEST_WAIT));
+        let mut slots: Vec<_> = slots.collect::<Option<_>>()?;
+        let size = slots.iter().map(|slot| slot.size()).fold(Size::default(), Size::plus);
+        let is_unfit = size.record_bytes > size.rows * MOST_RESIDENT_ROW_BYTES / 2
+            || slots.iter().any(|it| it.memory_bytes() > MOST_RESIDENT_SLOT_BYTES / 2);
+        if is_unfit {
+            residence.rest();
+        }
+        if is_unfit || !slots.iter().all(|slot| slot.is_whole()) {
+            return None;
+        }
+        let spare_bytes = (free_bytes / 4).clamp(used_bytes / 3, used_bytes) + least_spare_bytes;
+        residence.spare_bytes.store(spare_bytes, Relaxed);
+        residence.is_recalled.store(false, Relaxed);
+        residence.is_resident.store(true, Relaxed);
+        let slots = slots.iter_mut().map(|slot| slot.hand_over()).collect();
+        Some(ResidentTable { table: id, slots, spare_bytes })
+    }
+
+    /// What a table may take as a resident. A quarter of the cache stays free to give way at once,
+    /// since a table comes back only when the epochs in flight are over.
+    fn room_for(&self, table: &Table) -> usize {
+        let resident = self.tables.iter().filter(|it| it.residence.is_resident.load(Relaxed));
+        let taken = resident.map(|it| it.used_bytes.load(Relaxed) + it.residence.spare_bytes());
+        let left_bytes = (self.share_bytes() / 4 * 3).saturating_sub(taken.sum());
+        left_bytes.min(table.allowance_bytes.load(Relaxed))
+    }
+
+    /// Takes a table back, with its rows if they are up to date. Unless the engine has `ended`, it
+    /// did not want the table, and is not offered it again at once.
+    pub fn take_back(&self, id: TableId, rows: Option<Vec<PackedRows>>, has_ended: bool) {
+        let (table, mut rows) = (self.table(id), rows.into_iter().flatten());
+        for slot in &table.slots {
+            table.edit(&mut slot.write(), |slot, _| slot.take_back(rows.next()));
+        }
+        table.residence.is_resident.store(false, Relaxed);
+        table.residence.spare_bytes.store(0, Relaxed);
+        if !has_ended {
+            table.residence.rest();
+        }
+    }
+
+    pub(super) fn recall(&self, table: &Table) {
+        if table.residence.is_resident.load(Relaxed) {
+            table.residence.is_recalled.store(true, Relaxed);
+            self.has_recalls.store(true, Release);
+        }
+    }
+
+    /// The resident tables whose memory has come to be needed since the last call.
+    pub fn take_recalls(&self) -> Vec<TableId> {
+        if !self.has_recalls.swap(false, Acquire) {
+            return Vec::new();
+        }
+        let tables = (0..=u8::MAX).map(TableId).zip(&self.tables);
+        tables
+            .filter(|(_, it)| it.residence.is_recalled.swap(false, Relaxed))
+            .map(|it| it.0)
+            .collect()
+    }
+}
+
+impl Residence {
+    fn rest(&self) {
+        let rest = (2 * self.last_rest.load(Relaxed)).clamp(1, LONGEST_REST);
+        self.last_rest.store(rest, Relaxed);
+        self.rest_left.store(rest, Relaxed);
+    }
+}

@@ -29,6 +29,7 @@ those changes read them all, up to 1768a1e, and then those that followed up to 7
 | planted bugs | Seven patches followed the code. | The same bugs. An eighth, `a-batch-need-not-follow-the-last`, no longer applied at 1768a1e, and has been mended. |
 | simulator: `Expired` (e76171e) | Only a passed window excuses it. | Stricter. |
 | simulator: `Progress` (d668ce9) | Each answered piece of a long request counts as progress. | Accepted. It is more patient with one long request, but every line must still be answered. |
+| simulator: a row saved twice (83224ca) | Tables that are held in memory may log a row several times. | Accepted. The part's final content is still compared between replicas, and with the serial run. |
 | independent check | A steady foreign writer replaces one record and a stop. Results may move only in the partition that the check itself wrote to. | As strict. But it did not know `.posted` topics or log servers, so it could not pass at 1768a1e. |
 
 ## The tests that the guarantees cite
@@ -48,4 +49,5 @@ It now holds a copy with an `Idempotency-Time` to the window in both directions.
 woke from a pause called new requests expired. The simulator had excused exactly that, and a review found it at the same time (e76171e).
 
 A wrong guess: when librdkafka 2.16 crashed the recorder, we pinned 2.4, which lacks the faulty code. Its consumer then stuck while it validated
-a leader's epoch, and failed a run. The live consumers now run in child processes, which are replaced if they crash.
+a leader's epoch, and failed a run. The live consumers now run in child processes, which are replaced if they crash. Those that read the topics back
+in the end do not, so that crash can still cost a record, as it did in seed 8111. They are now closed as soon as they have finished.

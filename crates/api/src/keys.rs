@@ -6,6 +6,7 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::erased::{KEY_PREFIX_BYTES, MAX_KEYS, Slots, TableSchema};
+use crate::short_key::ShortKey;
 use crate::{Record, Rejection, Table};
 
 /// Up to this many keys are found by scanning, which beats hashing them.
@@ -54,7 +55,9 @@ impl<'a> Keys<'a> {
         key: &K,
         access: Access,
     ) -> &mut Self {
-        if self.fault.is_none() {
+        if self.declared.takes_short && let Some(short) = ShortKey::of(table, key) {
+            self.declared.adopt_short(short, access);
+        } else if self.fault.is_none() {
             let start = self.declared.bytes.len();
             let added = TableSchema::append_key(
                 self.tables,
@@ -85,6 +88,8 @@ pub(crate) struct KeySet {
     keys: Vec<(Range<usize>, Access)>,
     /// Indexes into `keys`. Empty until there are more than [`SCANNED_KEYS`].
     lookup: HashTable<usize>,
+    pub takes_short: bool,
+    shorts: Vec<(ShortKey, usize)>,
 }
 
 impl KeySet {
@@ -92,6 +97,7 @@ impl KeySet {
         self.bytes.clear();
         self.keys.clear();
         self.lookup.clear();
+        self.shorts.clear();
     }
 
     pub fn len(&self) -> usize {
@@ -119,6 +125,23 @@ impl KeySet {
             (0..self.keys.len()).find(matches)
         } else {
             self.lookup.find(xxh3_64(key), matches).copied()
+        }
+    }
+
+    #[inline(always)]
+    pub fn find_short(&self, key: &ShortKey) -> Option<usize> {
+        self.shorts.iter().find(|(known, _)| known == key).map(|&(_, index)| index)
+    }
+
+    #[inline(always)]
+    fn adopt_short(&mut self, key: ShortKey, access: Access) {
+        if let Some(index) = self.find_short(&key) {
+            let known = &mut self.keys[index].1;
+            known.reads |= access.reads;
+            known.writes |= access.writes;
+        } else {
+            self.shorts.push((key, self.keys.len()));
+            self.keys.push((0..0, access));
         }
     }
 

@@ -52,6 +52,7 @@ mod keys;
 mod outcome;
 mod panics;
 mod rejection;
+mod short_key;
 mod stored;
 mod table;
 mod transaction;

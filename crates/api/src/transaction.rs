@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Slots, TableSchema};
 use crate::keys::KeySet;
+use crate::short_key::ShortKey;
 use crate::{Record, Rejection, Table, stored};
 
 /// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
@@ -137,6 +138,18 @@ impl<'a> Transaction<'a> {
 
     #[inline]
     fn find<K: Record, R: Record>(
+        &mut self,
+        table: Table<K, R>,
+        key: &K,
+    ) -> Result<Option<usize>, Rejection> {
+        if let Some(short) = ShortKey::of(table, key) && let Some(index) = self.declared.find_short(&short) {
+            return Ok(Some(index));
+        }
+        self.find_stored(table, key)
+    }
+
+    #[inline(never)]
+    fn find_stored<K: Record, R: Record>(
         &mut self,
         table: Table<K, R>,
         key: &K,

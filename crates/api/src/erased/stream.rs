@@ -200,6 +200,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         let unpacked = self.codec.unpack(packed);
         let event =
             unpacked.ok_or_else(|| Rejection::encoding_failed("the event can't be unpacked"))?;
+        out.keys.takes_short = keys <= 16;
         Keys::collect(tables, Slots::Zero, &mut out.keys, |keys| event.declare(keys))?;
         if out.keys.len() != keys {
             let detail =

@@ -11,8 +11,8 @@ use ledgerline_api::erased::{Declaration, Effects, EventPayload, StreamId, table
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-const EVENTS: usize = 20_000;
-const ROUNDS: usize = 100;
+const EVENTS: usize = 4_000;
+const ROUNDS: usize = 500;
 
 struct Case {
     stream: StreamId,

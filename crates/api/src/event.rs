@@ -11,7 +11,10 @@ use crate::{Keys, Rejection, Transaction};
 ///
 /// Every method must be a pure function of its arguments: no clock, randomness, I/O, global state
 /// or hash-map order. They run on several replicas and again in recovery, and must always agree.
-pub trait Event: 'static {
+///
+/// Nor may they change the event. That is why it must be [`Sync`], which rules out a `Cell` or a
+/// `RefCell`; do not put a key behind a `Mutex` instead.
+pub trait Event: Sync + 'static {
     /// What an applied event reports. The fields of a struct become fields of the result, and `()`
     /// adds none. Any other value, or a struct that uses one of the result's own names (`offset`,
     /// `epoch`, `position`, `id`, `status`), appears whole under `output`.
@@ -24,6 +27,9 @@ pub trait Event: 'static {
     }
 
     /// Names every key that [`apply`](Self::apply) may touch.
+    ///
+    /// A key that is passed as a field, such as `&self.from`, both here and in `apply`, is encoded
+    /// only once and reaches its row quickest. A copy or a computed key means the same row.
     fn declare(&self, keys: &mut Keys);
 
     /// Runs the event on the rows it declared. All of its writes take effect, or none.

@@ -6,8 +6,7 @@
 use std::ops::Range;
 
 use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Slots, TableSchema};
-use crate::keys::KeySet;
-use crate::short_key::ShortKey;
+use crate::key_set::{Field, KeySet};
 use crate::{Record, Rejection, Table, stored};
 
 /// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
@@ -16,23 +15,28 @@ use crate::{Record, Rejection, Table, stored};
 /// for that reason and leaves nothing behind, whatever the application goes on to do or return.
 pub struct Transaction<'a> {
     tables: &'a [TableSchema],
-    declared: &'a KeySet,
+    declared: &'a mut KeySet,
+    encode_keys: EncodeKeys<'a>,
     row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
     writes: &'a mut Writes,
     fault: &'a mut Option<Rejection>,
 }
 
+/// Declares the event once more, and this time encodes all of its keys.
+type EncodeKeys<'a> = &'a dyn Fn(&mut KeySet) -> Result<(), Rejection>;
+
 impl<'a> Transaction<'a> {
     /// `fault` outlives the transaction, so that it survives a panic that it caused.
+    #[inline]
     pub(crate) fn new(
         tables: &'a [TableSchema],
-        declared: &'a KeySet,
+        (declared, encode_keys): (&'a mut KeySet, EncodeKeys<'a>),
         row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
         writes: &'a mut Writes,
         fault: &'a mut Option<Rejection>,
     ) -> Self {
         writes.changes.resize(declared.len(), Change::Untouched);
-        Self { tables, declared, row, writes, fault }
+        Self { tables, declared, encode_keys, row, writes, fault }
     }
 
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
@@ -142,21 +146,32 @@ impl<'a> Transaction<'a> {
         table: Table<K, R>,
         key: &K,
     ) -> Result<Option<usize>, Rejection> {
-        if let Some(short) = ShortKey::of(table, key) && let Some(index) = self.declared.find_short(&short) {
-            return Ok(Some(index));
+        match self.declared.find_field(Field::of(table, key)) {
+            Some(index) => Ok(Some(index)),
+            None => self.find_by_bytes(table, key),
         }
-        self.find_stored(table, key)
     }
 
     #[inline(never)]
-    fn find_stored<K: Record, R: Record>(
+    fn find_by_bytes<K: Record, R: Record>(
         &mut self,
         table: Table<K, R>,
         key: &K,
     ) -> Result<Option<usize>, Rejection> {
-        self.writes.sought_key.clear();
-        TableSchema::append_key(self.tables, table, key, Slots::Zero, &mut self.writes.sought_key)?;
-        Ok(self.declared.find(&self.writes.sought_key))
+        let sought = &mut self.writes.sought_key;
+        sought.clear();
+        TableSchema::append_key(self.tables, table, key, Slots::Zero, sought)?;
+        let found = self.declared.find(sought);
+        if found.is_some() || !self.declared.lacks_bytes() {
+            return Ok(found);
+        }
+        // The key may be a copy of a field.
+        self.declared.clear_but_fields();
+        if let Err(fault) = (self.encode_keys)(self.declared) {
+            self.declared.clear();
+            return Err(fault);
+        }
+        Ok(self.declared.find(sought))
     }
 }
 
@@ -184,6 +199,7 @@ enum Change {
 }
 
 impl Writes {
+    #[inline]
     pub fn clear(&mut self) {
         self.changes.clear();
         self.bytes.clear();

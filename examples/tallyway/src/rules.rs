@@ -117,9 +117,9 @@ impl Movement {
         if let Some(limit) = limit {
             transaction.put(LIMITS, &self.payer, &limit);
         }
-        if let Some((bought, sold)) = positions {
+        if let Some(((bought, sold), fx)) = positions.zip(self.fx.as_ref()) {
             transaction.put(FX_POSITIONS, &self.currency, &bought);
-            transaction.put(FX_POSITIONS, &credit.currency, &sold);
+            transaction.put(FX_POSITIONS, &fx.currency, &sold);
         }
         Ok(Receipt { balance: payer.balance })
     }
@@ -159,7 +159,7 @@ impl Movement {
         &self,
         transaction: &mut Transaction,
     ) -> Result<Option<(FxPosition, FxPosition)>, Status> {
-        let Some(fx) = self.fx else { return Ok(None) };
+        let Some(fx) = &self.fx else { return Ok(None) };
         let mut bought =
             transaction.get(FX_POSITIONS, &self.currency).ok_or(Status::FxUnavailable)?;
         let mut sold = transaction.get(FX_POSITIONS, &fx.currency).ok_or(Status::FxUnavailable)?;

@@ -7,7 +7,7 @@ use std::fmt::Write;
 use std::marker::PhantomData;
 
 use super::{EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Slots, TableSchema};
-use crate::keys::KeySet;
+use crate::key_set::KeySet;
 use crate::transaction::Writes;
 use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, panics};
 
@@ -179,7 +179,7 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
             }
             out.has_id = true;
         }
-        Keys::collect(tables, Slots::Placed, &mut out.keys, |keys| event.declare(keys))?;
+        Keys::encode(tables, Slots::Placed, &event, &mut out.keys)?;
         self.codec.pack(&event, value, &mut out.packed);
         if out.packed.len() > MAX_EVENT_BYTES {
             let bytes = out.packed.len() as u64;
@@ -197,19 +197,27 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let unpacked = self.codec.unpack(packed);
-        let event =
-            unpacked.ok_or_else(|| Rejection::encoding_failed("the event can't be unpacked"))?;
-        out.keys.takes_short = keys <= 16;
-        Keys::collect(tables, Slots::Zero, &mut out.keys, |keys| event.declare(keys))?;
-        if out.keys.len() != keys {
-            let detail =
-                format!("the event declared {keys} keys, and {} once unpacked", out.keys.len());
-            return Err(Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail));
+        let Some(event) = &self.codec.unpack(packed) else {
+            return Err(Rejection::encoding_failed("the event can't be unpacked"));
+        };
+        let encode_keys = |declared: &mut KeySet| {
+            Keys::encode(tables, Slots::Zero, event, declared)?;
+            if declared.len() == keys { Ok(()) } else { Err(miscounted(keys, declared.len())) }
+        };
+        // The sequencer counted distinct keys. If there are as many now, no two name the same row.
+        if Keys::note(tables, event, &mut out.keys).is_err() || out.keys.len() != keys {
+            out.keys.clear();
+            encode_keys(&mut out.keys)?;
         }
-        let row = |index| row(index);
+        let (declared, row) = ((&mut out.keys, &encode_keys as _), |index| row(index));
         let output =
-            event.apply(&mut Transaction::new(tables, &out.keys, &row, &mut out.writes, fault))?;
+            event.apply(&mut Transaction::new(tables, declared, &row, &mut out.writes, fault))?;
         outcome::write_applied(&output, &mut out.outcome)
     }
+}
+
+#[cold]
+fn miscounted(declared: usize, unpacked: usize) -> Rejection {
+    let detail = format!("the event declared {declared} keys, and {unpacked} once unpacked");
+    Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail)
 }

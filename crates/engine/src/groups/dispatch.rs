@@ -76,12 +76,17 @@ impl Dispatch {
     }
 
     /// Deals a batch's transactions out to the route's executors.
-    fn split(&mut self, declared: &Declared, route: &Route) -> Result<Vec<Vec<u8>>, Malformed> {
-        let share_bytes = declared.transactions.len() / route.executors.len().max(1);
+    fn split(&mut self, declared: &Declared, route: &Route) -> Result<Vec<Bytes>, Malformed> {
+        if self.is_planned && route.executors.len() == 1 {
+            self.executor_of = vec![0; declared.count];
+            return Ok(vec![declared.for_executor.clone()]);
+        }
+        let (mut transactions, mut keys) = (Reader(&declared.for_executor), Reader(&declared.keys));
+        let is_limited = transactions.byte()?;
+        let share_bytes = transactions.0.len() / route.executors.len().max(1);
         let mut bodies: Vec<_> =
             route.executors.iter().map(|_| Vec::with_capacity(share_bytes + 1)).collect();
-        bodies.iter_mut().for_each(|body| body.push(declared.is_limited.into()));
-        let (mut transactions, mut keys) = (Reader(&declared.transactions), Reader(&declared.keys));
+        bodies.iter_mut().for_each(|body| body.push(is_limited));
         let mut executor_of = Reader(&route.executor_of);
         self.executor_of.reserve(declared.count);
         for _ in 0..declared.count {
@@ -96,7 +101,7 @@ impl Dispatch {
             Transaction::read(&mut transactions)?.write(body);
             self.executor_of.push(executor);
         }
-        Ok(bodies)
+        Ok(bodies.into_iter().map(Bytes::from).collect())
     }
 }
 

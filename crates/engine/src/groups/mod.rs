@@ -83,7 +83,7 @@ impl Groups {
         declared: Arc<Declared>,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        let declaration = declared.for_planner(epoch, lane, shard.context.layout());
+        let declaration = declared.for_planner.clone();
         match shard.context.is_speculating() {
             true => shard.confirm(declaration)?,
             false => shard.send(declaration)?,

@@ -4,37 +4,31 @@ use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
 
-use crate::batch::Batch;
-use crate::boundary::Boundary;
+use crate::batch::{Batch, Header};
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::source::Record;
 use crate::transaction::{Key, Transaction};
-use crate::{Epoch, LaneId, Layout, Name, Partition, Payload, Setup, Step, Ticket};
+use crate::{LaneId, Name, Partition, Payload, Setup, Step, Ticket};
 
 /// A batch, made ready to be planned and run.
 ///
 /// Its transactions are its events, less those rejected while being declared, and then its reads.
 pub(crate) struct Declared {
-    /// What ends with the epoch, if this lane is the one that says so.
-    pub boundary: Boundary,
-    /// Likewise, the ledger's time.
-    pub time: LedgerTime,
     /// How many transactions there are.
     pub count: usize,
+    /// What the planner needs: the epoch's boundary and time, whether keys are left out, and `keys`.
+    pub for_planner: Payload,
     /// For each transaction, a count and that many [`Key`]s.
     pub keys: Bytes,
-    /// Each [`Transaction`].
-    pub transactions: Bytes,
+    /// What an executor needs to run them all: whether the limits on a transaction's bytes apply,
+    /// and then each [`Transaction`].
+    pub for_executor: Bytes,
     /// How many keys the events declare in all.
     pub event_keys: usize,
     /// What those keys take in memory, with what the events grew by in being packed.
     pub event_bytes: usize,
-    /// Whether that was too much, so that the later events are [`Transaction::Undeclared`].
-    is_incomplete: bool,
-    /// Whether the limits on a transaction's bytes apply.
-    pub is_limited: bool,
     pub(super) runs: Vec<(Partition, u32)>,
     /// An [`Envelope`] for each event.
     pub(super) envelopes: Vec<u8>,
@@ -46,16 +40,6 @@ pub(crate) struct Declared {
 }
 
 impl Declared {
-    /// What the planner needs of it.
-    pub fn for_planner(&self, epoch: Epoch, lane: LaneId, layout: &Layout) -> Payload {
-        let mut body = vec![self.boundary as u8];
-        body.put_number(self.time.0);
-        body.push(self.is_incomplete.into());
-        body.extend_from_slice(&self.keys);
-        let to = layout.planner_of(epoch).0;
-        Payload::new(Name { epoch, slice: 0, step: Step::Declare, from: lane.0, to }, body)
-    }
-
     pub fn events(&self) -> usize {
         self.runs.iter().map(|(_, count)| *count as usize).sum()
     }
@@ -100,6 +84,12 @@ pub(crate) fn declare(
         most_bytes: layout.declared_bytes(),
         ..Buffers::default()
     };
+    let Header { epoch, lane, boundary, time, is_limited, .. } = batch.header;
+    out.keys.push(boundary as u8);
+    out.keys.put_number(if lane == LaneId(0) { time } else { LedgerTime::START }.0);
+    out.keys.push(false.into());
+    out.transactions.push(is_limited.into());
+    let keys_start = out.keys.len();
     for run in &batch.runs {
         if usize::from(run.partition.stream.0) >= application.streams().len() {
             return Err(Malformed("a batch holds events of an unknown stream").into());
@@ -116,16 +106,21 @@ pub(crate) fn declare(
         Transaction::Read.write(&mut out.transactions);
     }
     let posted = batch.runs.iter().filter(|run| run.partition.is_posted());
+    // If the keys took too much, the later events are `Transaction::Undeclared`.
+    out.keys[keys_start - 1] = (out.event_bytes > out.most_bytes).into();
+    // Payloads may be kept until the next checkpoint, and are charged only for their length.
+    out.keys.shrink_to_fit();
+    out.transactions.shrink_to_fit();
+    let (from, to) = (lane.0, layout.planner_of(epoch).0);
+    let for_planner =
+        Payload::new(Name { epoch, slice: 0, step: Step::Declare, from, to }, out.keys);
     Ok(Declared {
-        boundary: batch.header.boundary,
-        time: if batch.header.lane == LaneId(0) { batch.header.time } else { LedgerTime::START },
         count: out.count,
-        keys: out.keys.into(),
-        transactions: out.transactions.into(),
+        keys: for_planner.body.slice(keys_start..),
+        for_planner,
+        for_executor: out.transactions.into(),
         event_keys: out.event_keys,
         event_bytes: out.event_bytes,
-        is_incomplete: out.event_bytes > out.most_bytes,
-        is_limited: batch.header.is_limited,
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
         reads: batch.reads.iter().map(|read| read.ticket).collect(),

@@ -147,7 +147,7 @@ impl Replica {
         match product? {
             Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
             Product::DeclaredEarly(lane, digest, declared) => {
-                let speculation = declared.for_planner(epoch, lane, shard.context.layout());
+                let speculation = declared.for_planner.clone();
                 for planner in shard.context.layout().nodes_of(ShardId(speculation.name.to)) {
                     shard.exchange.send_speculation(
                         speculation.clone(),

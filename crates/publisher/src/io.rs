@@ -252,6 +252,8 @@ pub struct Hold {
 pub struct Settings {
     /// How long a replica that is not leading gives its sibling to report a result as published.
     pub hedge_after: Duration,
+    /// The least time between two writes of the results of posted events, unless they are behind.
+    pub posted_linger: Duration,
     /// How long a partition's end is trusted. Far less than a broker takes to forget a producer.
     pub fresh_for: Duration,
     /// How often an idle partition is checked for a lost tail.
@@ -277,6 +279,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             hedge_after: Duration::from_millis(30),
+            posted_linger: Duration::from_millis(50),
             fresh_for: Duration::from_secs(3),
             check_interval: Duration::from_secs(1),
             retry_after: Duration::from_millis(10),

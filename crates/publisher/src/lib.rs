@@ -28,7 +28,7 @@ mod survey;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ledgerline_protocol::{Checkpoint, Decision, Epoch, LaneState, Layout, Partition, ShardId};
+use ledgerline_protocol::{Checkpoint, Decision, Epoch, LaneState, Layout, Partition, Results, ShardId};
 
 pub use io::{
     Author, Batch, Broker, Doubt, End, Found, Hold, Input, Leader, Look, Outcome, Output, Request,
@@ -43,6 +43,9 @@ pub struct Publisher {
     outlets: BTreeMap<Partition, Outlet>,
     links: BTreeMap<Broker, Link>,
     outputs: VecDeque<Output>,
+    /// Results of posted events that no outlet has yet, each with whether this replica leads.
+    lingering: Vec<(Results, bool)>,
+    linger_until: Duration,
     checkpointed: Epoch,
     backlogged: bool,
     /// Whether a request has failed since leaders were last asked for.
@@ -81,6 +84,8 @@ impl Publisher {
             settings,
             links: BTreeMap::new(),
             outputs: VecDeque::new(),
+            lingering: Vec::new(),
+            linger_until: Duration::ZERO,
             checkpointed: checkpoint.epoch,
             backlogged: false,
             leaders_in_doubt: true,
@@ -105,7 +110,10 @@ impl Publisher {
         match input {
             Input::Publish { results, leading } => {
                 for results in results {
-                    self.outlet(results.partition).keep(results, leading, now);
+                    match results.partition.is_posted() {
+                        true => self.lingering.push((results, leading)),
+                        false => self.outlet(results.partition).keep(results, leading, now),
+                    }
                 }
             }
             Input::PublishedElsewhere(all) => {
@@ -145,6 +153,7 @@ impl Publisher {
     /// The next thing for the shell to do. Call it until it gives `None`.
     pub fn poll(&mut self, now: Duration) -> Option<Output> {
         if self.outputs.is_empty() {
+            self.end_linger(now);
             self.send_requests(now);
             self.recall(now);
             self.report();
@@ -163,7 +172,22 @@ impl Publisher {
         let is_free = |leader: Leader| self.links[&leader.broker].under_way.is_none();
         let free = self.outlets.values().filter(|outlet| outlet.leader().is_some_and(is_free));
         free.map(|outlet| outlet.read_at(&self.settings))
+            .chain((!self.lingering.is_empty()).then_some(self.linger_until))
             .fold(self.find_leaders_at(), Duration::min)
+    }
+
+    /// Hands the results of posted events to their outlets, at most once in each linger. Their
+    /// clients have had their answers, so nobody waits for them, and brokers pay for each request.
+    fn end_linger(&mut self, now: Duration) {
+        if self.lingering.is_empty() || now < self.linger_until {
+            return;
+        }
+        self.linger_until = now + self.settings.posted_linger;
+        // The leading sibling may hold the same results for a whole linger more.
+        let hedge_from = self.linger_until;
+        for (results, leading) in std::mem::take(&mut self.lingering) {
+            self.outlet(results.partition).keep(results, leading, hedge_from);
+        }
     }
 
     fn outlet(&mut self, partition: Partition) -> &mut Outlet {

@@ -46,7 +46,7 @@ pub struct Tuning {
     /// rest. By default 8,192.
     pub offer_from_bytes: Option<usize>,
     /// After an epoch of this many events, the next are planned while they are being logged. By
-    /// default 4,000.
+    /// default 1,000.
     #[serde(alias = "guess_from_events")]
     pub speculate_from_events: Option<u32>,
     /// A checkpoint is begun early once a node has this much to save. By default 256.

@@ -93,7 +93,7 @@ impl Default for Settings {
             takeover_after: Duration::from_millis(25),
             append_again_after: Duration::from_millis(400),
             offer_from_bytes: 8 << 10,
-            speculate_from_events: 4000,
+            speculate_from_events: 1000,
             most_strands: 1,
             strand_events: 1500,
             hedge_after: Duration::from_millis(6),

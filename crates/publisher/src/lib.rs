@@ -28,7 +28,9 @@ mod survey;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ledgerline_protocol::{Checkpoint, Decision, Epoch, LaneState, Layout, Partition, Results, ShardId};
+use ledgerline_protocol::{
+    Checkpoint, Decision, Epoch, LaneState, Layout, Partition, Results, ShardId,
+};
 
 pub use io::{
     Author, Batch, Broker, Doubt, End, Found, Hold, Input, Leader, Look, Outcome, Output, Request,

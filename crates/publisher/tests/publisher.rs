@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
-use ledgerline_protocol::{Checkpoint, Epoch, Layout, Partition, Position, Results, ShardId};
+use ledgerline_protocol::{
+    Checkpoint, Epoch, LaneId, Layout, Partition, Position, Results, ShardId,
+};
 use ledgerline_publisher::{
     Author, Batch, Broker, End, Found, Hold, Input, Leader, Mark, Marks, Outcome, Output, Place,
     Published, Publisher, Request, Sequence, Settings, Stored,
@@ -208,6 +210,29 @@ fn the_leading_replica_writes_at_once_and_gathers_what_arrives_meanwhile() {
     assert_eq!(story.publish(3, 5..9, true), "");
     assert_eq!(story.commit(0), "write 0: 3..9");
     assert!(story.said(|it| matches!(it, Output::Published(all) if all[0].mark == mark(3))));
+}
+
+#[test]
+fn the_results_of_posted_events_are_gathered_for_a_linger() {
+    let posted = Partition::posted(StreamId(0), LaneId(0));
+    let publish = |epoch, counts, leading| Input::Publish {
+        results: vec![results(posted, epoch, counts)],
+        leading,
+    };
+    let [mut leader, mut sibling] = [(); 2].map(|()| {
+        let mut story = Story::new();
+        story.leader(posted, BROKER, 0);
+        story.ends_at(BROKER, &[FIRST, posted], 0, 0);
+        story
+    });
+    assert_eq!(leader.handle(publish(1, 0..3, true)), "write 0: 0..3");
+    leader.handle(Input::Produced(BROKER, [(posted, Outcome::Committed { offset: 0 })].into()));
+    assert_eq!(leader.handle(publish(2, 3..5, true)), "");
+    assert_eq!(leader.handle(publish(3, 5..9, true)), "");
+    assert_eq!(leader.wait(), ("write 0: 3..9".into(), 50));
+
+    assert_eq!(sibling.handle(publish(1, 0..3, false)), "");
+    assert_eq!(sibling.wait(), ("read 0".into(), 50 + 30));
 }
 
 #[test]

@@ -94,3 +94,4 @@ Older entries use the project's first words, which gave way to the field's:
 - [busy-hosts](busy-hosts.md): measuring on VMs that lose time to their hosts, and sending brokers fewer requests.
 - [one-machine-tuning](one-machine-tuning.md): brokers and nodes that share one disk.
 - [one-shared-disk](one-shared-disk.md): what made the order log's fsyncs wait, and pacing the disk.
+- [quorum-log-on-one-machine](quorum-log-on-one-machine.md): where a posted event's time goes, and what fsynced sources cost on one disk.

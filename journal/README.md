@@ -83,6 +83,7 @@ Older entries use the project's first words, which gave way to the field's:
 
 - [crates](crates.md): how the node crate was split, so that imports point one way.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
+- [simulating-real-nodes](simulating-real-nodes.md): the unchanged runtime under a seed, by standing in for the C library.
 - [simulation](simulation.md): the engine in a simulated world, and the bugs that this found.
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [chaos](chaos.md): real processes under faults, checked from outside.

@@ -55,6 +55,17 @@ pub fn build(
     lifetime: Option<Duration>,
     flaw: Option<Flaw>,
 ) -> Application {
+    build_upgrading(None, version, partitions, lifetime, flaw)
+}
+
+/// The same, in a binary that also holds the `earlier` versions.
+pub fn build_upgrading(
+    earlier: Option<Application>,
+    version: u32,
+    partitions: &[u32],
+    lifetime: Option<Duration>,
+    flaw: Option<Flaw>,
+) -> Application {
     let (cells, notes) = match lifetime.map(|lifetime| lifetime / version) {
         Some(lifetime) => (CELLS.expires_after(lifetime), NOTES.expires_after(lifetime * 3)),
         None => (CELLS, NOTES),
@@ -64,7 +75,8 @@ pub fn build(
         let codec = Scripts { packs: stream % 2 == 1, version, flaw };
         builder.stream_with(&format!("stream-{stream}"), partitions, codec)
     });
-    streams.build().expect("the application is well formed")
+    let versions = earlier.into_iter().fold(streams, |builder, it| builder.upgrades(it));
+    versions.build().expect("the application is well formed")
 }
 
 struct Scripts {

@@ -13,6 +13,8 @@
 //!
 //! `docs/testing.md` describes a run, and says which check holds which promise.
 
+#![expect(missing_docs, reason = "much of `shared` is plain, and serves one other tool")]
+
 mod application;
 mod dice;
 mod fault;
@@ -25,6 +27,18 @@ mod times;
 mod verdict;
 mod workload;
 mod world;
+
+/// The application, traffic and checks, which the simulator of real nodes uses too.
+#[doc(hidden)]
+pub mod shared {
+    pub use crate::application::build_upgrading;
+    pub use crate::dice::{Dice, millis};
+    pub use crate::history::History;
+    pub use crate::model::{Model, Row, Tables, locate, stored_key};
+    pub use crate::script::{Access, Content, Key, Script, Step};
+    pub use crate::workload::Workload;
+    pub use crate::world::value_of;
+}
 
 pub use application::Flaw;
 pub use fault::Fault;

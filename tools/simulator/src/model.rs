@@ -148,7 +148,7 @@ pub fn money(application: &Application, tables: &Tables) -> i64 {
     rows.filter_map(|(_, row)| postcard::from_bytes(row).ok()).fold(0, i64::wrapping_add)
 }
 
-fn locate(application: &Application, key: Key) -> (&TableSchema, String) {
+pub fn locate(application: &Application, key: Key) -> (&TableSchema, String) {
     let (table, text) = match key {
         Key::Account(id) => ("accounts", id.to_string()),
         Key::Cell(number) => ("cells", format!("cell-{number}")),

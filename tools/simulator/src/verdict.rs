@@ -78,7 +78,8 @@ pub(crate) use {broken, check};
 pub struct Coverage(pub BTreeMap<&'static str, u64>);
 
 impl Coverage {
-    pub(crate) fn note(&mut self, what: &'static str) {
+    /// Counts one more of something.
+    pub fn note(&mut self, what: &'static str) {
         *self.0.entry(what).or_default() += 1;
     }
 

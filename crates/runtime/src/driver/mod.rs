@@ -214,6 +214,7 @@ impl Shell {
                 // The sample holds row keys, which are clients' data. Take it out before the trace
                 // is logged.
                 self.gateway.metrics.record_sample(std::mem::take(&mut trace.sample));
+                // The simulator of real nodes reads each epoch's number and time from this line.
                 tracing::trace!(?trace);
                 self.gateway.metrics.record_epoch(&trace);
             }

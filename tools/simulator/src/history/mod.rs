@@ -78,6 +78,8 @@ pub struct History {
     pub unanswered: usize,
     pub longest_wait: Duration,
     pub times: Times,
+    /// Whether clients cannot tell which lane their posted events go to, as over HTTP.
+    pub hides_lanes: bool,
 }
 
 impl History {
@@ -220,7 +222,12 @@ impl History {
                 fields.offset.and_then(|offset| self.nameless.get(&(partition, offset)).copied())
             }
         };
-        let is_here = |id: &usize| self.events.get(*id).is_some_and(|e| e.partition == partition);
+        let is_here = |id: &usize| {
+            self.events.get(*id).map(|event| event.partition).is_some_and(|own| {
+                let may_be = self.hides_lanes && own.is_posted() && partition.is_posted();
+                own == partition || may_be && own.stream == partition.stream
+            })
+        };
         let Some(id) = id.filter(is_here) else {
             broken!(ExactlyOnce, "{} belongs to no event of {partition:?}", text(json));
         };

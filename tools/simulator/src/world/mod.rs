@@ -45,7 +45,7 @@ use self::posting::Posting;
 use self::process::{Process, ProcessId};
 use self::results_topic::ResultsTopic;
 use self::sources::Source;
-pub(crate) use self::sources::value_of;
+pub use self::sources::value_of;
 use self::trace::Trace;
 use crate::Scenario;
 use crate::dice::{Dice, millis};

@@ -1,0 +1,43 @@
+# Simulating real nodes, by standing in for the C library
+
+**Problem.** [The simulation](simulation.md) runs the engine inside a model of the shell. Nearly every serious bug so far was in the real shell:
+[a damaged manifest](lost-manifest-tails.md), [foreign results](foreign-results.md), and most of what [chaos](chaos.md) found. Tests on real
+processes meet a few rare orders of events a minute, and cannot repeat one.
+
+## Options
+
+Only the last was built. The others were judged from their documentation and our code, and have no numbers.
+
+| option | verdict |
+| --- | --- |
+| tokio's paused clock on one seeded thread, as SlateDB does | Everything must be a task. But the engine, its pools, restores, merges and the log's writer are threads that block, `checkpoints` calls `block_on`, and RocksDB has threads of its own. Each would need a second version, and those versions would be a model again. |
+| turmoil 0.7, with mad-turmoil 0.2 for clocks and chance | The same limit. Its sockets are types of its own, so the mesh, hyper, reqwest and both clients would need a switch or a connector. |
+| madsim 0.2 | It replaces tokio throughout the build, under a compiler flag, so all is compiled twice. It too has no threads that block. |
+| Shadow or Hermit, which simulate below the process | The right level. Neither is a crate or a Debian package, so our set-up could not install them. |
+| **Define the C library's functions in the simulator's own program** | **Chosen.** It is mad-turmoil's trick, taken on to threads, futexes, `epoll`, sockets and `fsync`. corosensei provides the coroutines. |
+
+The cost is about 2,100 lines of our own, much of it unsafe, for x86-64 Linux only. In return production code has no seam at all, and a
+rewrite of the driver or the state store is simulated on the day that it lands.
+
+Two choices within it were reasoned as well.
+
+- **Coroutines, and not real threads that pass a baton.** A run changes threads hundreds of thousands of times, and on a busy machine each
+  real change waits for the system's scheduler. Each coroutine gets thread-local variables from glibc's loader.
+- **A copy of the statics for each process, and not `fork`.** RocksDB's pools, `parking_lot`'s queues and our own runtime for S3 are statics, and
+  a killed process must take them along. Copying the 245 KB at each change of process is at most 16% of a run's CPU (all of `memmove`).
+
+## What failed, and wrong guesses
+
+- The first runs replayed to the nanosecond, and still sent other bytes. An import names its objects by the file's inode and change time. We
+  first blamed its modification time. The starting tables are now staged without files.
+- One seed of 32 then took another course in one of 20 runs. We take the cause to be `parking_lot`, which hashes a lock's address to decide when
+  to unlock fairly, but did not prove that. Runs now have fixed addresses, and allocate the same with a trace as without.
+- Three failures among the first 600 seeds were the world's. It checked the results of an application that was flawed on purpose. It paused a log
+  server before a new order log had been created, which needs them all. And it let a forgery under the ledger's producer id land within a round
+  trip of the ledger's own batch, which [is not promised](../docs/guarantees.md) to be noticed. That last one did lose a result.
+
+## Why the engine's simulation stays
+
+It was to be deleted once this one caught all that it does. This one does not. It sets nodes up only by their configuration file, so it never
+reaches the tiny limits under which epochs run in slices. It cannot see a payload's size, forge a message, or afford 512 nodes. And a seed costs
+about 2 s of CPU, against 0.05 s, which matters for bugs that need thousands of seeds.

@@ -1,0 +1,74 @@
+//! Deterministic simulation of the real runtime.
+//!
+//! Nodes and log servers run here as they do in production, with their HTTP API, mesh, RocksDB, Raft,
+//! Kafka client and S3 client, each as a process of `ledgerline-simulated-os`. Only what they talk to
+//! is played: clients, an operator, Kafka's brokers and the object store. A seed decides the cluster,
+//! the traffic, the faults and the order in which all threads run, so a failure replays exactly.
+//!
+//! Each seed gets a real process of its own, which `seeds.rs` starts and `run/` is the inside of.
+//! `docs/testing.md` describes a run.
+
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+mod run;
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+mod seeds;
+
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Simulates real Ledgerline nodes and log servers under faults, and checks every promise.
+#[derive(Parser)]
+struct Arguments {
+    /// One seed, such as `17`, or a range without its end, such as `0..2000`.
+    #[arg(value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// Prints each scenario, its faults, and what the processes log. Meant for one seed.
+    #[arg(long)]
+    trace: bool,
+    /// Leaves out the faults, to see whether a failure needs them.
+    #[arg(long)]
+    without_faults: bool,
+    /// Gives one replica of each shard another application, so that the ledger must halt.
+    #[arg(long)]
+    flawed: bool,
+    /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
+    #[arg(long)]
+    twice: bool,
+    /// Starts no more seeds once this many have failed.
+    #[arg(long, default_value_t = 10)]
+    most_failures: usize,
+    /// Starts no more seeds after this many seconds.
+    #[arg(long, value_name = "SECONDS")]
+    stop_after: Option<u64>,
+    /// How many seeds run at once. By default, one for each core.
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Runs the first seed in this process, with its disks in the current folder.
+    #[arg(long, hide = true)]
+    here: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
+    match text.split_once("..") {
+        Some((first, end)) => Ok(first.parse()?..end.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1)),
+    }
+}
+
+#[cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+fn main() -> anyhow::Result<ExitCode> {
+    let arguments = Arguments::parse();
+    if arguments.here {
+        let prints_trace = std::env::var(seeds::TRACE_VARIABLE).is_ok_and(|it| it == "1");
+        run::run(arguments, prints_trace);
+    }
+    ledgerline_simulated_os::fix_childrens_addresses();
+    seeds::run_all(&arguments)
+}
+
+#[cfg(not(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu")))]
+fn main() -> anyhow::Result<ExitCode> {
+    anyhow::bail!("this simulator runs only on x86-64 Linux with glibc")
+}

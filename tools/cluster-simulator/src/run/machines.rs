@@ -1,0 +1,241 @@
+//! The machines of nodes and log servers: their configuration files, processes and disks.
+
+use std::fmt::Write;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline_config::Config;
+use ledgerline_engine::{NodeId, ShardId};
+use ledgerline_server::{Server, listen, log_server};
+use ledgerline_simulated_os::{self as os, MachineId, ProcessId};
+use ledgerline_simulator::Promise;
+use ledgerline_simulator::shared::millis;
+
+use super::scenario::{Scenario, Shape};
+use super::{World, address, kafka, object_store, world};
+
+/// Machine 0 has the clients and the operator.
+pub const STORE: MachineId = 1;
+pub const FIRST_BROKER: MachineId = 2;
+/// The machine of `World::machines[0]`.
+const FIRST_OWN: MachineId = 5;
+pub const MOST_MACHINES: usize = 100;
+const SUPERVISOR_INTERVAL: Duration = millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Node(NodeId),
+    LogServer(u16),
+}
+
+pub struct Machine {
+    pub id: MachineId,
+    pub role: Role,
+    /// Whether it runs under another machine's name, so that nobody dials it.
+    pub is_twin: bool,
+    pub process: Option<Process>,
+    /// How many faults keep it stopped, without power, paused and without space.
+    pub downs: u32,
+    pub power_cuts: u32,
+    pub pauses: u32,
+    pub fillings: u32,
+    pub has_halted: bool,
+    /// Whether its disk has ever been damaged.
+    pub is_damaged: bool,
+}
+
+pub struct Process {
+    pub id: ProcessId,
+    pub is_asked_to_end: bool,
+    outcome: Arc<OnceLock<Result<(), String>>>,
+}
+
+impl Role {
+    pub fn name(self) -> String {
+        match self {
+            Role::Node(NodeId { shard, replica }) => format!("node-{}-{replica}", shard.0),
+            Role::LogServer(number) => format!("log-{number}"),
+        }
+    }
+
+    /// Its peers' port is the next.
+    pub fn http_port(self) -> u16 {
+        match self {
+            Role::Node(NodeId { shard, replica }) => 1_000 + shard.0 * 10 + u16::from(replica) * 2,
+            Role::LogServer(number) => 2_000 + number * 2,
+        }
+    }
+}
+
+impl Shape {
+    pub fn nodes(self) -> impl Iterator<Item = Role> {
+        let of = move |shard| (0..self.replicas).map(move |replica| NodeId { shard, replica });
+        (0..self.shards).map(ShardId).flat_map(of).map(Role::Node)
+    }
+}
+
+impl Machine {
+    pub fn new(index: usize, role: Role, is_twin: bool) -> Machine {
+        let (process, downs, power_cuts, pauses, fillings, has_halted, is_damaged) =
+            Default::default();
+        let id = FIRST_OWN + index;
+        Machine {
+            id,
+            role,
+            is_twin,
+            process,
+            downs,
+            power_cuts,
+            pauses,
+            fillings,
+            has_halted,
+            is_damaged,
+        }
+    }
+
+    pub fn is_node(&self) -> bool {
+        matches!(self.role, Role::Node(_))
+    }
+
+    pub fn disk(&self) -> PathBuf {
+        format!("machine-{}", self.id).into()
+    }
+
+    /// Where a copy of its disk is kept, to come back to.
+    pub fn old_disk(&self) -> PathBuf {
+        self.disk().with_extension("old")
+    }
+}
+
+/// One for each log server, and for each node of any configuration.
+pub fn all(scenario: &Scenario) -> Vec<Machine> {
+    let mut roles: Vec<_> = (0..scenario.log_servers as u16).map(Role::LogServer).collect();
+    for role in scenario.shapes.iter().flat_map(|shape| shape.nodes()) {
+        roles.extend((!roles.contains(&role)).then_some(role));
+    }
+    let machines = roles.into_iter().enumerate().map(|(at, role)| Machine::new(at, role, false));
+    let route = |machine: &Machine| {
+        (0..2).for_each(|next| os::route(machine.role.http_port() + next, machine.id));
+    };
+    machines.inspect(route).collect()
+}
+
+impl Scenario {
+    /// The configuration file for a shape, as the machine with this disk has it.
+    pub fn config(&self, shape: Shape, tuning: usize, disk: &Path) -> Config {
+        let (store, dir) = (address(object_store::PORT), disk.display());
+        let mut text = format!(
+            "[checkpoints]\nurl = 's3://{}'\nendpoint = 'http://{store}'\nregion = 'here'\n\
+             anonymous = true\n",
+            object_store::BUCKET
+        );
+        let mut add = |line: String| writeln!(text, "{line}").expect("a string has room");
+        if self.log_servers > 0 {
+            add(format!("[order_log]\nlanes = {}", self.lanes));
+        }
+        if self.brokers > 0 {
+            let brokers: Vec<_> = (0..self.brokers).map(|it| address(kafka::port_of(it))).collect();
+            let (replication, lanes) = (self.brokers, self.lanes);
+            add(format!("[kafka]\nbrokers = {brokers:?}\nreplication = {replication}"));
+            add(format!("lanes = {lanes}\nallow_event_loss_on_power_cut = true"));
+        }
+        for role in (0..self.log_servers as u16).map(Role::LogServer).chain(shape.nodes()) {
+            let [http, peers] = [0, 1].map(|next| address(role.http_port() + next));
+            add(match role {
+                Role::LogServer(_) => format!("[[log_servers]]\naddress = '{peers}'"),
+                Role::Node(_) if self.log_servers == 0 => "[[nodes]]\nshard = 0".into(),
+                Role::Node(id) => format!("[[nodes]]\nshard = {}\nmesh = '{peers}'", id.shard.0),
+            });
+            add(format!("name = '{}'\ndir = '{dir}'\nhttp = '{http}'", role.name()));
+        }
+        let config = toml::from_str(&text).expect("the configuration is well formed");
+        Config { tuning: self.tunings[tuning].clone(), ..config }
+    }
+}
+
+/// What the commands `node` and `log-server` do.
+async fn serve(scenario: &'static Scenario, config: Config, role: Role) -> Result<()> {
+    let (ask, asked) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        os::wait_for_termination();
+        ask.send(())
+    });
+    let shutdown = async { drop(asked.await) };
+    let (name, listener) = (role.name(), listen(&address(role.http_port())).await?);
+    let Role::Node(id) = role else {
+        return log_server::run(&config, &name, listener, shutdown).await;
+    };
+    let flaw = scenario.flaw.filter(|_| id.replica + 1 == scenario.shapes[0].replicas);
+    Server::new(scenario.application(flaw), config, &name, listener)?.run(shutdown).await
+}
+
+/// Starts the processes that should run, for ever, and looks at why those that have ended did.
+pub async fn supervise() {
+    loop {
+        world(|world| (0..world.machines.len()).for_each(|index| world.supervise(index)));
+        tokio::time::sleep(SUPERVISOR_INTERVAL).await;
+    }
+}
+
+impl World {
+    pub(super) fn supervise(&mut self, index: usize) {
+        self.check_ending(index);
+        let Machine { ref process, downs, pauses, has_halted, .. } = self.machines[index];
+        if process.is_none() && downs == 0 && pauses == 0 && !has_halted {
+            self.start_process(index);
+        }
+    }
+
+    pub(super) fn check_ending(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        let Some(process) = machine.process.take_if(|it| it.outcome.get().is_some()) else {
+            return;
+        };
+        let role = machine.role;
+        let waits_for_room = machine.is_node() && self.scenario.log_servers > 0;
+        let may_retire = machine.is_node()
+            && self.scenario.shapes.iter().any(|shape| !shape.nodes().any(|it| it == role));
+        match process.outcome.get().expect("it has ended") {
+            Ok(()) if process.is_asked_to_end || may_retire => {}
+            Ok(()) => self.fail(Promise::Progress, format!("{} ended unasked", role.name())),
+            Err(_) if self.scenario.flaw.is_some() => machine.has_halted = true,
+            Err(error) if error.contains("No space left") && !waits_for_room => {
+                self.note("stops for want of space")
+            }
+            Err(error) if machine.is_damaged && error.contains("orrupt") => {
+                self.note("stops for corruption")
+            }
+            Err(error) => {
+                self.fail(Promise::Agreement, format!("{} stopped: {error}", role.name()))
+            }
+        }
+    }
+
+    fn start_process(&mut self, index: usize) {
+        let (scenario, witness, machine) = (self.scenario, self.witness, &mut self.machines[index]);
+        let (role, disk) = (machine.role, machine.disk());
+        // A node's file may be of any layout that it has had by now, or else of its first.
+        let lists = |shape: &&Shape| !machine.is_node() || shape.nodes().any(|it| it == role);
+        let (so_far, later) = scenario.shapes.split_at(self.configuration + 1);
+        let mut shapes: Vec<_> = so_far.iter().filter(lists).copied().collect();
+        shapes.extend(later.iter().find(lists).filter(|_| shapes.is_empty()));
+        let (shape, tuning) = (self.dice.pick(&shapes), self.dice.index(scenario.tunings.len()));
+        let name = role.name() + if machine.is_twin { "'s twin" } else { "" };
+        witness.say(format_args!("=== {name} starts on machine {}", machine.id));
+        let outcome = Arc::new(OnceLock::new());
+        let told = outcome.clone();
+        let id = os::spawn(machine.id, move || {
+            witness.watch_process(&name);
+            let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build();
+            let runtime = runtime.expect("a runtime starts");
+            let config = scenario.config(shape, tuning, &disk);
+            let ended = runtime.block_on(serve(scenario, config, role));
+            runtime.shutdown_background();
+            witness.say(format_args!("=== {name} ends with {ended:?}"));
+            let _ = told.set(ended.map_err(|error| format!("{error:#}")));
+        });
+        machine.process = Some(Process { id, is_asked_to_end: false, outcome });
+    }
+}

@@ -1,0 +1,193 @@
+//! The operator, who creates the ledger, reconfigures it, and releases held results partitions.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline_api::Application;
+use ledgerline_api::erased::{LedgerTime, TableSchema, slot_of, table_of};
+use ledgerline_checkpoints::{CheckpointStore, Proposal, StartingTables, Verdict, patiently};
+use ledgerline_config::identity::{Configuration, Identity};
+use ledgerline_engine::{Checkpoint, Decision, Layout, Partition};
+use ledgerline_kafka_connector as connector;
+use ledgerline_publisher::{Hold, Mark};
+use ledgerline_runtime::ORDER_LOG_FOLDER;
+use ledgerline_runtime::log::embedded::Segments;
+use ledgerline_runtime::status::Status;
+use ledgerline_simulated_os as os;
+use ledgerline_simulator::Promise;
+use ledgerline_simulator::shared::{Tables, millis};
+use reqwest::Method;
+use tokio::time::sleep;
+
+use super::clients::success_of;
+use super::machines::Role;
+use super::scenario::Scenario;
+use super::{World, world};
+
+const POLL_INTERVAL: Duration = millis(100);
+const HOLDS_INTERVAL: Duration = millis(700);
+
+/// What `init` does, and the first start of an embedded ledger.
+pub async fn create_ledger(scenario: &'static Scenario) -> Result<()> {
+    let (config, application) =
+        (scenario.config(scenario.shapes[0], 0, "".as_ref()), scenario.version(1));
+    let store = CheckpointStore::open(&config.checkpoints)?;
+    let (kafka, starts) = match &config.kafka {
+        Some(brokers) => {
+            let prepared = connector::prepare(brokers, &application, &store).await?;
+            (Some(prepared.identity), prepared.starts)
+        }
+        None => (None, Vec::new()),
+    };
+    let identity = Identity::draw(&application, &config, kafka);
+    if !config.is_cluster() {
+        let disk = world(|world| world.machines[0].disk());
+        std::fs::create_dir(&disk)?;
+        Segments::create(&disk.join(ORDER_LOG_FOLDER), identity.ledger)?;
+        os::count_as_synced(&disk);
+    }
+    let (rows, layout) = (world(|it| it.starting_model().checkpoint()), identity.layout.clone());
+    let target = store.clone();
+    let stage = move || stage_tables(&application, &layout, &rows, &target);
+    let tables = tokio::task::spawn_blocking(stage).await??;
+    let genesis = Checkpoint::genesis(&identity.layout, starts);
+    store.create_ledger(&identity, &genesis, &tables).await?;
+    Ok(())
+}
+
+/// An import of files would name its objects by their inodes, which differ from run to run.
+fn stage_tables(
+    application: &Application,
+    layout: &Layout,
+    rows: &Tables,
+    store: &CheckpointStore,
+) -> Result<StartingTables> {
+    let mut tables = StartingTables::of(application, layout, LedgerTime::START);
+    let ranges: Vec<_> = layout.all_shards().map(|shard| layout.slots_of(shard)).collect();
+    for table in application.tables().iter().map(TableSchema::id) {
+        let staged = store.staged_table(layout, table, "the seed");
+        for slots in &ranges {
+            let mut writer = staged.writer(slots);
+            let is_here = |key: &[u8]| table_of(key) == table && slots.contains(&slot_of(key));
+            let mut own = rows.iter().filter(|(key, _)| is_here(key));
+            own.try_for_each(|(key, row)| writer.push(key, Some(row)))?;
+            staged.record(slots, writer)?;
+        }
+        tables.add(&staged, &ranges)?;
+    }
+    Ok(tables)
+}
+
+/// Moves the ledger through the scenario's configurations. Unlike `layout apply`, it approves each
+/// without waiting until the nodes are ready, as only speed may depend on that.
+pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
+    let a_while = |longest| sleep(world(|world| world.dice.up_to(longest)));
+    for (number, &shape) in scenario.shapes.iter().enumerate().skip(1) {
+        a_while(scenario.storm / (scenario.shapes.len() as u32 - 1)).await;
+        let (config, version) =
+            (scenario.config(shape, 0, "".as_ref()), scenario.version(shape.version));
+        let store = CheckpointStore::open(&config.checkpoints)?;
+        let running = patiently(|| store.current_identity()).await?;
+        let members = running.configuration.with_members(&config);
+        let identity = Identity {
+            fingerprint: version.fingerprint(),
+            layout: config.layout(&version),
+            configuration: Configuration { version: shape.version, ..members },
+            ..running.clone()
+        };
+        let tables = version.tables().iter().map(|table| table.name().into()).collect();
+        let expiring = version.expiring_tables().collect();
+        let mut proposal = Proposal { identity, tables, expiring, starts: Vec::new() };
+        let upgrades = shape.version > running.configuration.version;
+        while let Some(brokers) = config.kafka.as_ref().filter(|_| upgrades) {
+            if let Ok(prepared) =
+                connector::prepare_version(brokers, &version, &running, &store).await
+            {
+                (proposal.identity.kafka, proposal.starts) =
+                    (Some(prepared.identity), prepared.starts);
+                break;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        let is_cancelled_once = world(|world| world.dice.one_in(5));
+        for verdict in [Verdict::Cancelled, Verdict::Approved]
+            .into_iter()
+            .skip(usize::from(!is_cancelled_once))
+        {
+            let propose = || store.propose(running.configuration.number, proposal.clone());
+            let proposed = patiently(propose).await?.configuration();
+            world(World::prompt_nodes);
+            a_while(world(|world| world.dice.pick(&[millis(10), millis(1_500)]))).await;
+            patiently(|| store.decide(proposed, verdict)).await?;
+            world(World::prompt_nodes);
+        }
+        // Traffic goes on during the switch.
+        world(|world| world.plan_traffic(30, millis(300) + scenario.store_latency * 20));
+        while patiently(|| store.current_identity()).await? == running {
+            sleep(POLL_INTERVAL).await;
+        }
+        world(|world| {
+            world.configuration = number;
+            world.note(if upgrades { "versions activated" } else { "layouts changed" });
+        });
+    }
+    Ok(())
+}
+
+impl World {
+    /// A node that misses this finds out by itself, later.
+    fn prompt_nodes(&mut self) {
+        for role in self.nodes() {
+            if !self.dice.one_in(20) {
+                tokio::spawn(success_of(self.request(Method::POST, role, "/v1/changes/look")));
+            }
+        }
+    }
+
+    fn nodes(&self) -> Vec<Role> {
+        self.machines.iter().filter(|it| it.is_node() && !it.is_twin).map(|it| it.role).collect()
+    }
+}
+
+pub async fn status_of(role: Role) -> Option<Status> {
+    let body = success_of(world(|world| world.request(Method::GET, role, "/v1/status"))).await?;
+    Some(serde_json::from_slice(&body).expect("a status can be read"))
+}
+
+/// Watches every node for held results partitions, and releases each with its true count.
+pub fn release_holds(world: &mut World) {
+    for role in world.nodes() {
+        tokio::spawn(async move {
+            loop {
+                sleep(HOLDS_INTERVAL).await;
+                for held in status_of(role).await.into_iter().flat_map(|it| it.held_results) {
+                    if let Some(request) =
+                        super::world(|it| it.release(role, held.partition, held.hold))
+                    {
+                        // The hold may have ended meanwhile.
+                        let _ = tokio::time::timeout(HOLDS_INTERVAL * 2, request.send()).await;
+                    }
+                }
+            }
+        });
+    }
+}
+
+impl World {
+    fn release(
+        &mut self,
+        role: Role,
+        partition: Partition,
+        hold: Hold,
+    ) -> Option<reqwest::RequestBuilder> {
+        let (log, Hold { resume, least, most, .. }) = (self.kafka.results_log(partition), hold);
+        let count = log.results_before(resume.place).filter(|it| (least..=most).contains(it));
+        if !log.may_be_held {
+            self.fail(Promise::Progress, format!("{partition:?} is held for no reason: {hold:?}"));
+        }
+        let decision =
+            Decision::ReleaseResults { partition, mark: Mark { count: count?, ..resume } };
+        self.note("results partitions released");
+        Some(self.request(Method::POST, role, "/v1/decisions").json(&decision))
+    }
+}

@@ -1,0 +1,185 @@
+//! All that a seed decides before a run starts.
+//!
+//! Each run has only some kinds of fault. With all at once, runs would spend their time stalled in
+//! the same way. Nodes are set up only by what a configuration file can say.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_api::Application;
+use ledgerline_config::Tuning;
+use ledgerline_simulated_os::Weather;
+use ledgerline_simulator::Flaw;
+use ledgerline_simulator::shared::{Dice, Workload, build_upgrading, millis};
+
+use super::faults::Fault;
+use crate::Arguments;
+
+/// How many partitions the stream has that each version adds.
+const ADDED_PARTITIONS: u32 = 2;
+
+/// What one configuration of the ledger is to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    pub shards: u16,
+    pub replicas: u8,
+    pub version: u32,
+}
+
+#[derive(Debug)]
+pub struct Scenario {
+    /// The first configuration, and those that the operator moves to during the storm.
+    pub shapes: Vec<Shape>,
+    pub lanes: u16,
+    /// An embedded ledger has none.
+    pub log_servers: usize,
+    /// With none, all events are posted.
+    pub brokers: usize,
+    /// How many partitions each stream of the first version starts with.
+    pub partitions: Vec<u32>,
+    /// Each process takes one of these at its start. They agree on what all nodes must.
+    pub tunings: Vec<Tuning>,
+    pub idempotency_window: Duration,
+    /// About how long rows live, if two of the three tables expire. Clocks then leap.
+    pub lifetime: Option<Duration>,
+    /// How the last replica of each shard differs from the others. The run must then halt.
+    pub flaw: Option<Flaw>,
+    pub workload: Workload,
+
+    pub faults: Vec<Fault>,
+    pub storm: Duration,
+    pub storm_events: u64,
+    pub storm_faults: u64,
+    /// Whether some replicas then stay out of action while the rest must carry on.
+    pub loses_replicas: bool,
+    /// For how much longer they do. The longest outlasts keys and pins.
+    pub lull: Duration,
+    /// The share of requests to the object store that fail in the storm, before or after their effect.
+    pub failed_percent: u64,
+    /// The share of its requests, and of Kafka's, that take up to seconds.
+    pub late_percent: u64,
+    pub store_latency: Duration,
+    pub kafka_latency: Duration,
+    /// The weather in the storm. Otherwise nothing is late or broken.
+    pub weather: Weather,
+}
+
+impl Scenario {
+    pub fn from_seed(seed: u64, &Arguments { without_faults, flawed, .. }: &Arguments) -> Scenario {
+        let dice = &mut Dice::new(!seed);
+        let log_servers = dice.pick(&[0, 1, 1, 1, 3, 3, 3, 3]);
+        let log_servers = log_servers.max(usize::from(flawed));
+        let mut shapes = draw_shapes(dice, log_servers == 0);
+        let flaw = flawed.then(|| dice.pick(&Flaw::ALL));
+        if flawed {
+            shapes = vec![Shape { replicas: shapes[0].replicas.max(2), ..shapes[0] }];
+        }
+        let brokers = if log_servers == 0 { 0 } else { dice.pick(&[0, 0, 1, 3]) };
+        let (is_calm, percent) = (without_faults || flaw.is_some(), dice.pick(&[10, 25, 50, 100]));
+        let has_other_writers = dice.one_in(4);
+        let faults = Fault::ALL.into_iter().filter(|_| dice.percent(percent) && !is_calm);
+        let fits = |fault: &Fault| fault.fits(log_servers, brokers, has_other_writers);
+        let faults = faults.filter(fits).collect();
+        let idempotency_window = Duration::from_secs(dice.pick(&[1, 5, 120, 120]));
+        let shared = Tuning {
+            idempotency_window_s: Some(idempotency_window.as_secs()),
+            events_per_executor: Some(dice.pick(&[1, 3, 10, 1_500])),
+            relay_above_shards: Some(dice.pick(&[1, 48, 48])),
+            ..Tuning::default()
+        };
+        let stormy = |dice: &mut Dice, choices: &[u32]| dice.pick(choices) * u32::from(!is_calm);
+        let micros = |dice: &mut Dice, choices: &[u64]| Duration::from_micros(dice.pick(choices));
+        let lifetime = dice.one_in(5).then(|| millis(dice.pick(&[4, 40, 400, 4_000, 70_000])));
+        Scenario {
+            shapes,
+            lanes: if log_servers == 0 { 1 } else { dice.pick(&[1, 2, 2, 3, 4]) },
+            log_servers,
+            brokers,
+            partitions: (0..dice.within(1..=2)).map(|_| dice.within(1..=3) as u32).collect(),
+            tunings: (0..dice.pick(&[1, 3])).map(|_| draw_tuning(dice, &shared)).collect(),
+            idempotency_window,
+            lifetime: lifetime.filter(|_| flaw.is_none()),
+            flaw,
+            workload: Workload::draw(dice),
+            faults,
+            storm: millis(dice.pick(&[1_000, 3_000, 6_000, 15_000])),
+            storm_events: dice.pick(&[60, 300, 1_000]),
+            storm_faults: dice.pick(&[3, 8, 20]),
+            loses_replicas: dice.percent(70) && !is_calm,
+            lull: millis(if dice.one_in(12) { 70_000 } else { dice.pick(&[0, 0, 6_000]) }),
+            failed_percent: stormy(dice, &[0, 0, 2, 20]).into(),
+            late_percent: stormy(dice, &[0, 1, 5]).into(),
+            store_latency: millis(dice.pick(&[1, 5, 40])),
+            kafka_latency: millis(dice.pick(&[1, 8, 40])),
+            weather: Weather {
+                network: micros(dice, &[100, 500, 4_000]),
+                sync: micros(dice, &[100, 2_000, 10_000]),
+                scheduling: micros(dice, &[50, 500, 4_000]),
+                held_up_ppm: dice.pick(&[0, 20_000, 200_000]),
+                late_ppm: stormy(dice, &[0, 300, 5_000]),
+                reset_ppm: stormy(dice, &[0, 0, 300, 5_000]),
+                window_bytes: dice.pick(&[16 << 10, 1 << 20]),
+            },
+        }
+    }
+
+    pub fn calm_weather(&self) -> Weather {
+        Weather { late_ppm: 0, reset_ppm: 0, ..self.weather }
+    }
+
+    /// A binary that holds every version of the run.
+    pub fn application(&self, flaw: Option<Flaw>) -> Arc<Application> {
+        let (mut partitions, mut earlier) = (self.partitions.clone(), None);
+        for version in 1..=self.shapes[self.shapes.len() - 1].version {
+            earlier = Some(build_upgrading(earlier, version, &partitions, self.lifetime, flaw));
+            partitions.push(ADDED_PARTITIONS);
+        }
+        Arc::new(earlier.expect("there is a first version"))
+    }
+
+    /// One of those versions.
+    pub fn version(&self, version: u32) -> Arc<Application> {
+        let all = self.application(None);
+        all.versions().find(|it| it.version() == version).expect("the binary holds it").clone()
+    }
+
+    /// How many streams a configuration has.
+    pub fn streams(&self, configuration: usize) -> usize {
+        self.partitions.len() + self.shapes[configuration].version as usize - 1
+    }
+}
+
+fn draw_shapes(dice: &mut Dice, is_embedded: bool) -> Vec<Shape> {
+    let draw = |dice: &mut Dice, version| match is_embedded {
+        true => Shape { shards: 1, replicas: 1, version },
+        false => {
+            let shards = dice.pick(&[1, 1, 2, 2, 2, 2, 3, 5]);
+            Shape {
+                shards,
+                replicas: dice.pick(&[1, 2, 2, if shards < 3 { 3 } else { 2 }]),
+                version,
+            }
+        }
+    };
+    let mut shapes = vec![draw(dice, 1)];
+    for _ in 0..dice.pick(&[0, 0, 0, 1, 1, 2]) {
+        let last = shapes[shapes.len() - 1];
+        let next = if dice.one_in(3) { last } else { draw(dice, last.version) };
+        shapes.push(Shape { version: last.version + u32::from(next == last), ..next });
+    }
+    shapes
+}
+
+fn draw_tuning(dice: &mut Dice, shared: &Tuning) -> Tuning {
+    Tuning {
+        memory_mib: Some(dice.pick(&[64, 256, 1_024])),
+        cores: Some(dice.pick(&[1, 2, 4, 8])),
+        epoch_interval_ms: Some(dice.pick(&[2, 10, 10, 25])),
+        epoch_events: dice.pick(&[None, None, Some(12), Some(60)]),
+        epochs_in_flight: Some(dice.pick(&[1, 2, 5, 8, 16])),
+        offer_from_bytes: dice.pick(&[None, None, Some(0), Some(40)]),
+        speculate_from_events: Some(dice.pick(&[0, 0, 3, 4_000])),
+        checkpoint_interval_ms: Some(dice.pick(&[100, 400, 400, 2_000, 10_000])),
+        ..shared.clone()
+    }
+}

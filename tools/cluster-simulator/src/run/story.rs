@@ -1,0 +1,251 @@
+//! The course of a run.
+//!
+//! 1. A storm: traffic under faults, and perhaps reconfigurations. The ledger may stall, but never err.
+//! 2. Some replicas stay out of action. The others must finish the storm's work, and more.
+//! 3. All come back. They must catch up, answer every request, take a snapshot and come to rest.
+//! 4. All that was ever answered, published or saved is compared with the serial run.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use ledgerline_simulated_os as os;
+use ledgerline_simulator::Promise;
+use ledgerline_simulator::shared::millis;
+use reqwest::Method;
+use tokio::time::sleep;
+
+use super::clients::success_of;
+use super::machines::{self, Role};
+use super::operator::{self, status_of};
+use super::posting::MOST_SKEW;
+use super::scenario::Scenario;
+use super::{World, audit, kafka, object_store, world};
+
+/// How often a goal is looked at.
+const GLANCE: Duration = millis(100);
+/// The ledger has stalled if this passes without one step towards a goal.
+const PATIENCE: Duration = millis(30_000);
+/// The object that says that the order log has been created.
+const CREATED: &str = "order-log.json";
+const REST: Duration = millis(1_500);
+const IDLE: Duration = millis(40_000);
+
+pub async fn tell() {
+    let scenario = world(|world| world.scenario);
+    os::set_weather(scenario.calm_weather());
+    object_store::start().await;
+    kafka::start(scenario.brokers).await;
+    operator::create_ledger(scenario).await.expect("a ledger can be created");
+    world(|world| {
+        for machine in &world.machines {
+            os::with_machine(machine.id, |it| it.wall_clock_lead = world.dice.up_to(MOST_SKEW));
+        }
+    });
+    tokio::spawn(machines::supervise());
+    // Some storms strike a ledger that is starting for the first time.
+    if scenario.flaw.is_some() || !world(|world| world.dice.one_in(5)) {
+        reach("starting", catching_up_left).await;
+    }
+    if scenario.flaw.is_some() {
+        return expect_halt().await;
+    }
+    weather_storm(scenario).await;
+    finish(scenario).await;
+    audit::check(scenario).await;
+}
+
+fn say(line: &str) {
+    world(|world| world.witness.say(format_args!("=== {line}")));
+}
+
+async fn weather_storm(scenario: &'static Scenario) {
+    say("the storm begins");
+    os::set_weather(scenario.weather);
+    world(|world| {
+        world.is_stormy = true;
+        world.plan_traffic(scenario.storm_events, scenario.storm);
+        world.plan_faults();
+        if scenario.brokers > 0 {
+            operator::release_holds(world);
+        }
+    });
+    tokio::spawn(async { operator::reconfigure(scenario).await.expect("it can be proposed") });
+    sleep(scenario.storm + millis(5)).await;
+
+    say("the storm is over");
+    os::set_weather(scenario.calm_weather());
+    world(|world| world.is_stormy = false);
+    // A log server that has restarted counts only once it has caught up.
+    reach("the log servers' return", log_servers_left).await;
+    let remedies =
+        world(|it| if scenario.loses_replicas { it.lose_replicas() } else { Vec::new() });
+    world(|world| world.plan_traffic(scenario.storm_events / 4, scenario.storm / 4));
+    reach("finishing with the replicas that are left", work_left).await;
+    world(|world| world.plan_traffic(scenario.lull.as_secs(), scenario.lull));
+    sleep(scenario.lull).await;
+
+    say("every replica is back");
+    world(|world| remedies.into_iter().for_each(|remedy| world.apply(remedy)));
+}
+
+async fn finish(scenario: &'static Scenario) {
+    reach("catching up", async || catching_up_left().await + log_servers_left().await).await;
+    world(|world| world.plan_traffic(scenario.storm_events / 10, millis(100)));
+    reach("the last traffic", work_left).await;
+    if scenario.lifetime.is_none() {
+        expect_rest().await;
+    } else if world(|world| world.dice.one_in(8)) {
+        expect_time_to_pass().await;
+    }
+    // Requests whose clients gave up may run unseen, so only a checkpoint has all results.
+    world(|world| world.want_checkpoint(world.witness.newest_epoch()));
+    reach("a snapshot", async || work_left().await + catching_up_left().await).await;
+}
+
+/// The flaw may show in one event only, and in no result. The ledger must halt all the same.
+async fn expect_halt() {
+    world(|world| {
+        let script = r#"{"id":0,"declared":[[{"Cell":999},"Write"]],"steps":[{"Set":999}]}"#;
+        tokio::spawn(world.post_anywhere("/v1/streams/stream-0/events").body(script).send());
+    });
+    let is_left = |it: &&machines::Machine| it.is_node() && !it.has_halted;
+    let end = os::now() + PATIENCE;
+    while let running @ 1.. = world(|world| world.machines.iter().filter(is_left).count()) {
+        if os::now() > end {
+            world(|world| world.fail(Promise::Halts, format!("{running} nodes still run")));
+        }
+        sleep(GLANCE).await;
+    }
+    world(|world| match world.bucket.objects.contains_key("HALTED") {
+        true => world.note("halts"),
+        false => world.fail(Promise::Halts, "the nodes stopped, and left no marker".into()),
+    });
+}
+
+/// Requests that were sent again may still be queued, and a checkpoint may still be due. After that
+/// no more epochs may begin.
+async fn expect_rest() {
+    let newest = || world(|world| world.witness.newest_epoch());
+    for _ in 0..8 {
+        let before = newest();
+        sleep(REST).await;
+        if newest() == before {
+            return;
+        }
+    }
+    world(|world| world.fail(Promise::Conduct, "epochs keep running with no traffic".into()));
+}
+
+/// With no traffic at all, epochs must still show the time passing if tables expire.
+async fn expect_time_to_pass() {
+    let before = world(World::note_times);
+    sleep(IDLE).await;
+    let after = world(World::note_times);
+    if after < before.plus(IDLE / 2) {
+        world(|it| it.fail(Promise::Time, format!("idle, it went from {before:?} to {after:?}")));
+    }
+}
+
+/// Runs until nothing is left of a goal. What is left must keep reaching new lows.
+pub async fn reach(goal: &str, left: impl AsyncFn() -> u64) {
+    let (mut least, mut since) = (u64::MAX, os::now());
+    loop {
+        match left().await {
+            _ if world(|world| world.clients.planned > 0) => (least, since) = (u64::MAX, os::now()),
+            0 => return say(&format!("done with {goal}")),
+            left if left < least => (least, since) = (left, os::now()),
+            _ if os::now() < since + PATIENCE => {}
+            _ => {
+                let evidence = format!("stalled on {goal}{}", describe().await);
+                world(|world| world.fail(Promise::Progress, evidence));
+            }
+        }
+        sleep(GLANCE).await;
+    }
+}
+
+impl World {
+    fn open_requests(&self) -> u64 {
+        self.clients.requests.iter().filter(|request| request.is_open).count() as u64
+    }
+
+    /// One reconfiguration outweighs all other work, so that finishing it always counts as a step.
+    fn reconfigurations_left(&self) -> u64 {
+        ((self.scenario.shapes.len() - 1 - self.configuration) as u64) << 32
+    }
+}
+
+pub async fn work_left() -> u64 {
+    world(|world| {
+        // An event that gets its result may then be unpublished, and that must count as a step.
+        2 * world.history.unanswered as u64
+            + world.unpublished()
+            + world.clients.waiting
+            + world.open_requests()
+            + world.reconfigurations_left()
+    })
+}
+
+async fn log_servers_left() -> u64 {
+    // A new order log is created only once every log server is there.
+    let mut left = world(|world| {
+        u64::from(world.scenario.log_servers > 0 && !world.bucket.objects.contains_key(CREATED))
+    });
+    for role in (0..world(|world| world.scenario.log_servers) as u16).map(Role::LogServer) {
+        let request = world(|world| world.request(Method::GET, role, "/readyz"));
+        left += u64::from(success_of(request).await.is_none());
+    }
+    left
+}
+
+async fn catching_up_left() -> u64 {
+    let (shape, epoch, checkpoint) = world(|world| {
+        let shape = world.scenario.shapes[world.configuration];
+        (shape, world.history.newest_epoch().0, world.bucket.newest_checkpoint())
+    });
+    let mut left = 0;
+    for role in shape.nodes() {
+        let status = status_of(role).await.filter(|it| it.version == Some(shape.version));
+        left += match status.as_ref().and_then(|it| Some((it, it.engine.as_ref()?))) {
+            None => epoch + 3,
+            Some((status, engine)) => {
+                epoch.saturating_sub(engine.done.0)
+                    + u64::from(!status.is_ready())
+                    + u64::from(engine.stored.0 < checkpoint)
+            }
+        };
+    }
+    left
+}
+
+async fn describe() -> String {
+    let mut text = world(|world| {
+        let unpublished = world.unpublished();
+        format!(
+            ": {} events, {} results, {} reads or snapshots, {} requests and {} reconfigurations \
+             are owed; checkpoint {} is complete",
+            world.history.unanswered,
+            unpublished,
+            world.clients.waiting,
+            world.open_requests(),
+            world.reconfigurations_left() >> 32,
+            world.bucket.newest_checkpoint(),
+        )
+    });
+    let roles: Vec<_> =
+        world(|it| it.machines.iter().filter(|it| !it.is_twin).map(|it| it.role).collect());
+    for role in roles {
+        let status = match role {
+            Role::Node(_) => status_of(role).await.map(|it| {
+                format!("{:?} {:?} {:?} {:?}", it.phase, it.problems, it.alerts, it.engine)
+            }),
+            Role::LogServer(_) => {
+                let body =
+                    success_of(world(|it| it.request(Method::GET, role, "/v1/status"))).await;
+                body.map(|body| String::from_utf8_lossy(&body).into())
+            }
+        };
+        let _ = write!(text, "\n  {}: {}", role.name(), status.as_deref().unwrap_or("no answer"));
+    }
+    text
+}

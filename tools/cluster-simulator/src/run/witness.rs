@@ -1,0 +1,179 @@
+//! Hears what every process logs, and writes the run's report.
+//!
+//! It is the only thing that processes share. No thread waits while it holds the lock.
+
+use std::fmt::{self, Write};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use ledgerline_api::erased::LedgerTime;
+use ledgerline_engine::Epoch;
+use ledgerline_simulated_os as os;
+use ledgerline_simulator::{Coverage, Failure, Promise};
+use tracing::field::{Field, Visit};
+use tracing::span::{Attributes, Id, Record};
+use tracing::{Event, Level, Metadata, Subscriber};
+
+use crate::seeds::{REPORT_FILE, Report};
+
+/// The field in which a node logs each epoch that it has done, beginning with its number and time.
+const EPOCH_FIELD: &str = "trace";
+const LINE_CHARACTERS: usize = 400;
+/// Lines of the log that show a rare path being taken, and the name that each is counted under.
+const RARE_PATHS: [(&str, &str); 16] = [
+    ("beginning a state sync", "state syncs"),
+    ("restored the tables", "restores"),
+    ("restoring the tables is delayed", "restores delayed"),
+    ("merged layers", "layers merged"),
+    ("waiting to learn of a newer checkpoint", "reads of a trimmed order log"),
+    ("opening the state store again", "state stores reopened"),
+    ("setting corrupt tables aside", "state stores set aside"),
+    ("the process was paused", "pauses noticed"),
+    ("standing by", "standbys"),
+    ("was removed from the layout", "nodes retired"),
+    ("the leader is silent", "elections"),
+    ("changing the membership", "log memberships changed"),
+    ("all members run", "order logs resumed"),
+    ("this copy is damaged", "log copies damaged"),
+    ("filling it from checkpoints", "results recalled"),
+    ("closed the connection from", "mesh connections dropped"),
+];
+
+pub struct Witness {
+    prints_trace: bool,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    coverage: Coverage,
+    /// Each epoch that any node has done, with the ledger's time in it, and when that was.
+    epochs: Vec<(Epoch, LedgerTime, Duration)>,
+    newest_epoch: Epoch,
+}
+
+impl Witness {
+    pub fn start(prints_trace: bool) -> &'static Witness {
+        Box::leak(Box::new(Witness { prints_trace, seen: Mutex::default() }))
+    }
+
+    fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.seen.try_lock().expect("nobody waits while holding this")
+    }
+
+    /// Takes the log and the panics of the calling process.
+    pub fn watch_process(&'static self, name: &str) {
+        let (listener, name) = (Listener { witness: self, name: name.into() }, name.to_owned());
+        // This allocates its buffer, so that printing a trace allocates nothing more.
+        let _ = std::io::stdout();
+        tracing::subscriber::set_global_default(listener).expect("the process is new");
+        std::panic::set_hook(Box::new(move |panic| {
+            if self.prints_trace {
+                println!("{}", std::backtrace::Backtrace::force_capture());
+            }
+            let evidence = format!("{name} {}", panic.to_string().replace('\n', " "));
+            self.conclude(Some(Failure { promise: Promise::Agreement, evidence }))
+        }));
+    }
+
+    pub fn say(&self, line: fmt::Arguments) {
+        if self.prints_trace {
+            println!("{:>10.6} {line}", os::now().as_secs_f64());
+        }
+    }
+
+    pub fn note(&self, what: &'static str) {
+        self.seen().coverage.note(what);
+    }
+
+    pub fn add(&self, coverage: &Coverage) {
+        self.seen().coverage.add(coverage);
+    }
+
+    pub fn newest_epoch(&self) -> Epoch {
+        self.seen().newest_epoch
+    }
+
+    pub fn take_epochs(&self) -> Vec<(Epoch, LedgerTime, Duration)> {
+        std::mem::take(&mut self.seen().epochs)
+    }
+
+    /// Ends the run.
+    pub fn conclude(&self, failure: Option<Failure>) -> ! {
+        let (simulated, digest) = (os::now(), os::digest());
+        let failure = failure.map(|Failure { promise, evidence }| {
+            Failure { promise, evidence: format!("at {simulated:.3?}, {evidence}") }.to_string()
+        });
+        let coverage = self.seen().coverage.0.iter().map(|(&it, &n)| (it.into(), n)).collect();
+        let report = serde_json::to_vec(&Report { failure, digest, simulated, coverage });
+        os::exit(|| std::fs::write(REPORT_FILE, report?))
+    }
+}
+
+struct Listener {
+    witness: &'static Witness,
+    name: String,
+}
+
+#[derive(Default)]
+struct Line {
+    text: String,
+    is_epoch: bool,
+}
+
+impl Visit for Line {
+    fn record_debug(&mut self, field: &Field, value: &dyn fmt::Debug) {
+        self.is_epoch |= field.name() == EPOCH_FIELD;
+        // This stops early, once the line is long enough.
+        let _ = match field.name() {
+            "message" | EPOCH_FIELD => write!(self, "{value:?}"),
+            name => write!(self, " {name}={value:?}"),
+        };
+    }
+}
+
+impl Write for Line {
+    fn write_str(&mut self, more: &str) -> fmt::Result {
+        self.text.push_str(more);
+        let most = if self.is_epoch { 80 } else { LINE_CHARACTERS };
+        if self.text.len() < most { Ok(()) } else { Err(fmt::Error) }
+    }
+}
+
+impl Subscriber for Listener {
+    fn enabled(&self, metadata: &Metadata) -> bool {
+        let is_wanted =
+            *metadata.level() <= Level::DEBUG || metadata.fields().field(EPOCH_FIELD).is_some();
+        metadata.is_event() && metadata.target().starts_with("ledgerline") && is_wanted
+    }
+
+    fn event(&self, event: &Event) {
+        let (mut line, Listener { witness, name }) = (Line::default(), self);
+        event.record(&mut line);
+        let Line { text, is_epoch } = line;
+        if is_epoch {
+            let mut numbers = text.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse);
+            let [epoch, time] = [(); 2].map(|()| numbers.next().expect("it names both"));
+            let mut seen = witness.seen();
+            seen.epochs.push((Epoch(epoch), LedgerTime(time), os::now()));
+            seen.newest_epoch = seen.newest_epoch.max(Epoch(epoch));
+            drop(seen);
+            return witness.say(format_args!("{name}: did epoch {epoch}"));
+        }
+        let paths = RARE_PATHS.iter().filter(|(words, _)| text.contains(words));
+        paths.for_each(|(_, what)| witness.note(what));
+        witness.say(format_args!("{name}: {text}"));
+    }
+
+    fn new_span(&self, _: &Attributes) -> Id {
+        Id::from_u64(1)
+    }
+
+    fn record(&self, _: &Id, _: &Record) {}
+
+    fn record_follows_from(&self, _: &Id, _: &Id) {}
+
+    fn enter(&self, _: &Id) {}
+
+    fn exit(&self, _: &Id) {}
+}

@@ -1,0 +1,57 @@
+//! Real nodes and log servers under simulation. Replay a failing seed with `simulate-cluster SEED --trace`.
+
+#![cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+
+use std::process::Command;
+
+/// Returns what the simulator printed, if every seed passed.
+fn simulate(arguments: &[&str]) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_simulate-cluster")).args(arguments).output();
+    let output = output.expect("the simulator starts");
+    let [text, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{text}{errors}");
+    text.into()
+}
+
+#[test]
+fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
+    let text = simulate(&["0..200"]);
+    let rare_paths = [
+        "clock leaps",
+        "copies expired",
+        "disks damaged",
+        "disks emptied",
+        "elections",
+        "keys reused",
+        "layers merged",
+        "layouts changed",
+        "nodes retired",
+        "objects collected",
+        "old disks",
+        "order logs resumed",
+        "pauses noticed",
+        "result batches repeated",
+        "results recalled",
+        "rows expired",
+        "source batches lost",
+        "state syncs",
+        "twins",
+        "unsynced writes lost",
+        "versions activated",
+    ];
+    for what in rare_paths {
+        let count = text.lines().find_map(|line| line.strip_suffix(what)?.trim().parse().ok());
+        assert!(count >= Some(10), "the seeds show `{what}` only {count:?} times");
+    }
+}
+
+#[test]
+fn an_application_that_is_not_deterministic_stops_every_real_node() {
+    simulate(&["0..100", "--flawed"]);
+}
+
+/// Every thread must run at the same nanosecond, and every byte that is sent must be the same.
+#[test]
+fn a_seed_of_real_nodes_replays_exactly_also_with_a_trace() {
+    simulate(&["200..220", "--twice"]);
+}

@@ -194,6 +194,13 @@ impl Gateway {
         }
     }
 
+    pub(crate) fn mesh(&self) -> Option<Arc<Mesh>> {
+        match &*self.state.borrow() {
+            State::Running(running) | State::Draining(running) => running.mesh.clone(),
+            State::Waiting(_) => None,
+        }
+    }
+
     pub(crate) fn note_complete(&self, epoch: Epoch) {
         self.note_logged(epoch);
         let raise = |newest: &mut Epoch| std::mem::replace(newest, epoch.max(*newest)) < epoch;

@@ -43,6 +43,7 @@ const KEPT_PAYLOADS_FOLDER: &str = "kept";
 
 /// How long each step of a shutdown may take. Cutting one short loses nothing that had a result.
 const SHUTDOWN_STEP: Duration = Duration::from_secs(3);
+const LAST_MESSAGE_WITHIN: Duration = Duration::from_millis(200);
 const REOPEN_AFTER: Duration = Duration::from_millis(500);
 
 /// A node without its HTTP API. Clients reach it through its [`Gateway`].
@@ -274,13 +275,19 @@ impl Node {
                 driving.await
             }
         };
+        // A replica's last message tells its peers that it has diverged, and the mesh must outlive
+        // the replica to send it.
+        let has_diverged = matches!(ending, Ok(Ending::Stop(Stop::Diverged(_))));
+        let _mesh = self.gateway.mesh().filter(|_| has_diverged);
         self.gateway.close(Phase::Restoring);
         match ending? {
             Ending::Dismissed => {}
             Ending::StateSync => tracing::info!("beginning a state sync to the newest checkpoint"),
             Ending::Stop(stop) => {
-                if let Stop::Diverged(_) = stop {
-                    checkpoint::halt(&ledger.checkpoint_store, &stop.to_string()).await;
+                if has_diverged {
+                    let reason = stop.to_string();
+                    let halt = checkpoint::halt(&ledger.checkpoint_store, &reason);
+                    tokio::join!(halt, sleep(LAST_MESSAGE_WITHIN));
                 }
                 return Err(stop.into());
             }

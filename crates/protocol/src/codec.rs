@@ -111,14 +111,25 @@ impl<'a> Reader<'a> {
     }
 
     /// What [`Put::put_number`] wrote, if it fits into `T`.
-    #[inline]
+    #[inline(always)]
     pub fn number<T: TryFrom<u64>>(&mut self) -> Result<T, Malformed> {
+        // Most numbers are lengths of one byte, and the general case is too large to inline.
+        let number;
+        (number, self.0) = match *self.0 {
+            [byte @ ..0x80, ref rest @ ..] => (byte.into(), rest),
+            _ => self.long_number()?,
+        };
+        T::try_from(number).map_err(|_| OUT_OF_RANGE)
+    }
+
+    #[inline(never)]
+    fn long_number(mut self) -> Result<(u64, &'a [u8]), Malformed> {
         let mut number = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.byte()?;
             number |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {
-                return T::try_from(number).map_err(|_| OUT_OF_RANGE);
+                return Ok((number, self.0));
             }
         }
         Err(OUT_OF_RANGE)

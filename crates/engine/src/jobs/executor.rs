@@ -140,7 +140,7 @@ impl<'a> Executor<'a> {
         ran: &mut Ran,
     ) -> Result<Option<usize>, Unfinished> {
         let before = self.bytes(ran);
-        let has_rows = self.find_rows(strand, true)?;
+        let has_rows = self.find_rows(strand)?;
         let with_rows = self.bytes(ran);
         match transaction {
             Transaction::Read if self.read(has_rows, &mut ran.outcomes) => {}
@@ -238,24 +238,41 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    /// Works out which rows the next transaction declared, and says whether they are all here. It
-    /// belongs to `strand`, and the values of its new rows are dropped unless they `are_needed`.
+    /// Passes over the next transaction, which is another strand's. The values of the rows that it
+    /// is the first to use are dropped, unless they `are_needed` here too.
     #[inline]
-    pub fn find_rows(&mut self, strand: u8, are_needed: bool) -> Result<bool, Malformed> {
+    pub fn pass_over(&mut self, strand: u8, are_needed: bool) -> Result<(), Malformed> {
+        let mut uses = self.uses;
+        for _ in 0..uses.count()? {
+            if let RowRef::NextFrom(lender) = Use::read(&mut uses)?.row {
+                self.borrow(lender, strand, are_needed)?;
+            }
+        }
+        self.uses = uses;
+        Ok(())
+    }
+
+    /// Takes a lender's next row, and returns its number.
+    #[inline(always)]
+    fn borrow(&mut self, lender: usize, strand: u8, is_needed: bool) -> Result<usize, Malformed> {
+        let lent = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
+        let number = self.rows.entries.len();
+        self.has_withheld_rows |= matches!(lent, Lent::Withheld);
+        self.rows.add(lent, strand, is_needed);
+        self.loans[lender].1.push(number as u32);
+        Ok(number)
+    }
+
+    /// Works out which rows the next transaction declared, and says whether they are all here.
+    #[inline]
+    fn find_rows(&mut self, strand: u8) -> Result<bool, Malformed> {
         self.declared.clear();
         for _ in 0..self.uses.count()? {
-            let (Use { row, writes }, known) =
-                (Use::read(&mut self.uses)?, self.rows.entries.len());
+            let Use { row, writes } = Use::read(&mut self.uses)?;
             let number = match row {
-                RowRef::Again(number) if number < known => number,
+                RowRef::Again(number) if number < self.rows.entries.len() => number,
                 RowRef::Again(_) => return Err(NOT_LENT),
-                RowRef::NextFrom(lender) => {
-                    let lent = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
-                    self.has_withheld_rows |= matches!(lent, Lent::Withheld);
-                    self.rows.add(lent, strand, are_needed);
-                    self.loans[lender].1.push(known as u32);
-                    known
-                }
+                RowRef::NextFrom(lender) => self.borrow(lender, strand, true)?,
             };
             self.declared.push((number, writes));
         }

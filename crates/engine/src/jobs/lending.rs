@@ -58,7 +58,7 @@ impl<'a> Lent<'a> {
     }
 
     /// Reads one, or else the index of the holder that has it.
-    #[inline]
+    #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Result<Lent<'a>, usize>, Malformed> {
         Ok(match reader.number::<usize>()? {
             0 => Ok(Lent::Row(None)),
@@ -95,7 +95,7 @@ impl<'a> LoanReader<'a> {
         Ok(LoanReader { lent, forwarded })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn next_row(&mut self) -> Result<Lent<'a>, Malformed> {
         Lent::read(&mut self.lent)?.or_else(|holder| {
             let forwarded = self.forwarded.get_mut(holder).ok_or(NOT_FORWARDED)?;

@@ -114,7 +114,7 @@ impl Deal {
             for turn in turns.by_ref().take(stretch.count as usize) {
                 let transaction = Transaction::read(&mut transactions).ok()?;
                 if turn.strand != strand {
-                    executor.find_rows(turn.strand, turn.borrows_for_others).ok()?;
+                    executor.pass_over(turn.strand, turn.borrows_for_others).ok()?;
                     continue;
                 }
                 let produced_bytes =

@@ -37,7 +37,7 @@ pub(super) struct Borrowed {
 
 impl Rows {
     /// Adds a row that `strand` is the first to use, with its value if that is needed here.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, lent: Lent, strand: u8, is_needed: bool) {
         let (value, withheld) = match lent {
             Lent::Row(value) => (value.filter(|_| is_needed), false),

@@ -6,9 +6,6 @@
 /// Objects and arrays may nest this deep.
 const MAX_DEPTH: usize = 64;
 
-/// Times a byte, this is eight copies of that byte.
-const EACH: u64 = u64::from_le_bytes([1; 8]);
-
 /// Room to decode the escapes of any name or string that Tallyway knows.
 pub(crate) type Scratch = [u8; 64];
 
@@ -97,12 +94,6 @@ impl<'a> Reader<'a> {
         self.skip_space();
         let mut rest = self.rest;
         let mut number = 0_u64;
-        while let Some((word, after)) = rest.split_first_chunk()
-            && let Some(digits) = eight_digits(*word)
-        {
-            number = number.wrapping_mul(100_000_000).wrapping_add(digits);
-            rest = after;
-        }
         while let [digit @ b'0'..=b'9', after @ ..] = rest {
             number = number.wrapping_mul(10).wrapping_add(u64::from(digit & 0xf));
             rest = after;
@@ -262,6 +253,7 @@ fn unescape(bytes: &[u8]) -> Option<(u32, &[u8])> {
 /// Counts leading bytes that are printable ASCII other than a quote or a backslash.
 #[inline(always)]
 fn plain_length(bytes: &[u8]) -> usize {
+    const EACH: u64 = u64::from_le_bytes([1; 8]);
     let (words, tail) = bytes.as_chunks::<8>();
     for (index, word) in words.iter().enumerate() {
         // Each term sets a byte's top bit if the byte is special. Borrows can set others too, but
@@ -277,18 +269,4 @@ fn plain_length(bytes: &[u8]) -> usize {
     }
     let is_plain = |byte: &&u8| matches!(byte, 0x20..0x80) && !matches!(byte, b'"' | b'\\');
     words.len() * 8 + tail.iter().take_while(is_plain).count()
-}
-
-/// The value of eight bytes, if all are digits. Times and account ids are long, and one digit at a
-/// time each multiplication would wait for the last.
-#[inline(always)]
-fn eight_digits(bytes: [u8; 8]) -> Option<u64> {
-    // A digit becomes 0 to 9, and any other byte has its top bit set before or after the addition.
-    let digits = u64::from_le_bytes(bytes) ^ (EACH * u64::from(b'0'));
-    if (digits | digits.wrapping_add(EACH * (0x80 - 10))) & (EACH * 0x80) != 0 {
-        return None;
-    }
-    let pairs = (digits.wrapping_mul(10) + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
-    let fours = (pairs.wrapping_mul(100) + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
-    Some((fours & 0xffff_ffff) * 10_000 + (fours >> 32))
 }

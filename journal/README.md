@@ -22,6 +22,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, and brought back.
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
+- [strands](strands.md): an executor's groups run on several cores, and give up for a serial run when bytes matter.
 - [fresh-memory](fresh-memory.md): the stalls that we blamed on the VMs were page faults.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
 - [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.

@@ -39,3 +39,29 @@ a stored entry in 314 ns.
 
 **Wrong guesses.** Parsing was expected to be the dear step, but `apply` was twice `declare`. And `memmove` topped the
 profile at 18%, yet avoiding the calls gained nothing: the time moved to the callers. Writing fewer varints did help.
+
+## Revisited: encoding each key once
+
+`apply` ran `declare` again, and encoded every key there, in `get` and in `put`. Figures are `apply` in the `cost` example, now with 4,000
+events, as the best of six runs side by side on a shared AMD EPYC VM.
+
+| option | ns | |
+| --- | --- | --- |
+| as it was | 440 | |
+| `declare` returns handles, which `apply` takes | not built | A trial outside the engine took 235 against 880, with no access checks or result. Every application would have to change, and the bank would grow. |
+| keys of up to 24 bytes are built in registers and compared as numbers (24f9160) | 370 | It still encodes three times, and went to 400 when the compiler inlined differently. |
+| **a key that is a field of its event is told by its address and type (d56c5be)** | **305** | The API is as it was. |
+
+In the `stages` example, the whole of executing went from 585 to 418 ns an event.
+
+The executor notes where each declared key lies. If that gives as many keys as the sequencer counted distinct ones, no two are the same row,
+and the *n*th is row *n*. Otherwise, as in a transfer to oneself, it encodes them all as before. It also does so when `get` or `put` names
+a key that it does not find, so a copy of a field still reaches its row, and an undeclared key gets the same rejection. A property test
+compares events that use fields with events that use copies.
+
+**The price.** An address stands for a value only while the event does not change. Rust cannot yet demand that a type has no interior
+mutability, so `Event` now requires `Sync`. That refuses a `Cell` or a `RefCell` when the application is compiled, and also an `Rc`, which is
+the one way in which an application for 0.1 can fail to compile. A key behind a `Mutex` inside the event, overwritten in `apply`, is not
+caught: the access goes to the row that was declared through that field. The tutorial forbids it. Keys in a `Vec`, and computed keys, gain nothing.
+
+**Wrong guess.** Encoding more cheaply was expected to come close to not encoding. It gave half the gain.

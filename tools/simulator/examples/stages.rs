@@ -133,7 +133,10 @@ impl Rig {
     fn post(&mut self, generator: &mut Generator, events: usize, epoch: u32) {
         let mut streams: BTreeMap<StreamId, Vec<String>> = BTreeMap::new();
         let mut declaration = Declaration::default();
-        self.currencies.clear();
+        // The first batches are small, so the first events wait for later epochs.
+        if epoch > 10 {
+            self.currencies.clear();
+        }
         for _ in 0..events {
             let draft = generator.next(1_798_761_600_000);
             let json = draft.json();

@@ -1,0 +1,62 @@
+# Running one executor's groups on several cores
+
+**The problem.** Lending, running and returning are serial between epochs. On one shard a single job ran the whole epoch, at 585 ns an
+event, and 1,500,000 events/s leave 667 ns for all three steps.
+
+**Method.** `cargo run --release -p ledgerline-simulator --example stages` (52a202b) posts the standard load to one real replica, in
+epochs of 8,000 events, with no disk or socket. It prints the thread's CPU time for each kind of job. Unless they say otherwise, figures
+here are its best tenth of epochs, in ns an event, on an AMD EPYC VM that others were building on. One binary gave up to 1.6 times as much
+from run to run there, so each figure is the best of four runs that were made beside the version before. They are a guide, and not rates.
+
+## The options
+
+Replicas compare payloads, and may have different cores. So whatever is done must give the same bytes, cut the same slices, and defer the
+same reads. The first three options were only reasoned about.
+
+| option | why not |
+| --- | --- |
+| The planner splits an executor's work, the same for every node | It changes the protocol, every part needs slices of its own, and a node with one core pays for the split too. |
+| The executor copies each part's transactions and renumbers its rows | That copy costs about what it saves with up to four parts, and rows that several parts read need an account of their own. |
+| Fork and join inside one job, on the owners' threads | A poison event would hang a thread that the engine waits for, and the guard names only calls on a job's own thread. |
+| **Strands: ordinary jobs that each read everything, and run their own groups** (c741894) | |
+
+A job deals the groups into strands while the rows are on their way. A last job joins the strands' outcomes and rows. A strand gives up if a
+serial run *might* have ended its slice or deferred a read, if a row is withheld, or if the guard holds an event. The slice then runs
+serially, so the rules of slices exist once. That wastes at most one slice, and loans of over half a slice are never tried in strands.
+
+| load, at 15385b5 | serial | all strands | the longest strand | join |
+| --- | --- | --- | --- | --- |
+| standard, 3 strands | 405 | 440 | about 155 | 28 |
+| uniform, 4 strands | | 428 | 113 | 25 |
+| hot-merchant | | 460 | 119 | 27 |
+| zipf-wallets | | 535 | 329 | 38 |
+| one-group; all-fx | 396; 529 | not split | | |
+
+Only the first row's totals are the best of four; the rest are single runs. Dealing takes 21 more. So strands cost about a fifth more CPU,
+and take the serial path from 405 to under 200. Every strand passes over the others' transactions, which is why there are four at most.
+An executor splits only work of over 1,500 events that is a third larger than the epoch's largest group, and only with four cores or more.
+
+**Checks.** The simulator gives every process its own number of strands, so a difference shows as a disagreement. In 400 seeds, 21,053
+epochs were joined and 3,560 gave up. Four planted bugs are each caught by seed 2. A real process names two events that hang in one epoch,
+and takes their rejections in either order.
+
+## What was not built
+
+- **The largest group by its dependency graph.** That group now takes about a quarter of the 667 ns, and would become the limit near
+  5,000,000 events/s. Even an epoch that is all one group runs in 400 to 530 ns. A hand-over between cores for each edge would add CPU,
+  which is the scarcer budget. It will matter for applications whose `apply` takes microseconds.
+- **Splitting the planner, or a batch's declaration.** Neither is serial between epochs: several epochs are declared and planned at once, on
+  the pool. They take 295 and 130 ns an event, which for an epoch of 3,000 events is 1.3 ms of latency. What was serial was the engine's thread
+  copying and hashing a batch's keys and transactions. The job now does that for the keys, and a lone executor takes the transactions
+  uncopied (7d1daa7).
+
+## Smaller steps
+
+| step | before | after |
+| --- | --- | --- |
+| a number of one byte is read without a call (3f13370): strands; deal; plan | 475; 37; 140 | 449; 21; 129 |
+| a loop of its own for passing over a transaction (15385b5): strands | 449 | 437 |
+| Tallyway reads eight digits at a time (c1d4752, dropped): declare | 301 | 294, within the noise |
+| escaping an event for `.posted` without branches (dropped, not committed): answer | 214 | 235 |
+
+**Wrong guesses.** The last two looked like the largest items in their profiles, and gained nothing.

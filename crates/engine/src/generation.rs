@@ -20,7 +20,9 @@ pub(crate) struct Generation {
     index: Index,
     cells: Vec<Vec<Cell>>,
     count: usize,
-    arena: Arena,
+    /// Apart from the rows, so that finding and sorting keys does not page in rows that are spilled.
+    keys: Arena,
+    rows: Arena,
     /// A row that is both here and in a written cell has its last value in the cell.
     pub log: WriteLog,
 }
@@ -48,13 +50,17 @@ enum State {
 
 impl Generation {
     pub fn new(index: Index, overflow: Overflow) -> Generation {
-        let arena = Arena { overflow, ..Arena::default() };
-        Generation { index, cells: Vec::new(), count: 0, arena, log: WriteLog::default() }
+        let overflow = Overflow { after_bytes: overflow.after_bytes / 2, ..overflow };
+        let keys = Arena { overflow: overflow.clone(), ..Arena::default() };
+        // A cell that has no row yet points into this empty block.
+        let rows = Arena { blocks: vec![Vec::new()], overflow, ..Arena::default() };
+        Generation { index, cells: Vec::new(), count: 0, keys, rows, log: WriteLog::default() }
     }
 
     /// Where its bytes have gone, if it has outgrown its share of the memory.
     pub fn spill(&self) -> Option<&Spill> {
-        (!self.arena.spilled.is_empty()).then_some(&self.arena.overflow.spill)
+        let has_spilled = !self.keys.spilled.is_empty() || !self.rows.spilled.is_empty();
+        has_spilled.then_some(&self.rows.overflow.spill)
     }
 
     pub fn cells(&self) -> usize {
@@ -63,7 +69,7 @@ impl Generation {
 
     pub fn bytes(&self) -> u64 {
         let cell_bytes = self.count * (size_of::<Cell>() + INDEX_BYTES_PER_CELL);
-        (cell_bytes + self.arena.bytes + self.log.bytes) as u64
+        (cell_bytes + self.keys.bytes + self.rows.bytes + self.log.bytes) as u64
     }
 
     #[inline]
@@ -79,10 +85,14 @@ impl Generation {
         found.extend(hashes.iter().filter_map(|&hash| self.index.candidates(hash).next()));
         let cells = found.iter().map(|&cell| self.cell(cell));
         black_box(cells.clone().fold(0, |all, cell| all ^ cell.key_bytes));
-        let touch = |Place { block, offset }| {
-            self.arena.blocks[block as usize].get(offset as usize).copied().unwrap_or(0)
+        let touch = |arena: &Arena, Place { block, offset }| {
+            arena.blocks[block as usize].get(offset as usize).copied().unwrap_or(0)
         };
-        black_box(cells.fold(0, |all, cell| all ^ touch(cell.key) ^ touch(cell.row)));
+        black_box(
+            cells.fold(0, |all, cell| {
+                all ^ touch(&self.keys, cell.key) ^ touch(&self.rows, cell.row)
+            }),
+        );
     }
 
     #[inline]
@@ -97,10 +107,10 @@ impl Generation {
         if self.count.is_multiple_of(CELLS_PER_BLOCK) {
             self.cells.push(Vec::with_capacity(CELLS_PER_BLOCK));
         }
-        let place = self.arena.push(key, key.len());
+        let place = self.keys.push(key, key.len());
         self.cells[self.count / CELLS_PER_BLOCK].push(Cell {
             key: place,
-            row: place,
+            row: Place { block: 0, offset: 0 },
             row_bytes: 0,
             room_bytes: 0,
             key_bytes: u16::try_from(key.len()).expect("keys are short"),
@@ -143,12 +153,12 @@ impl Generation {
 
     /// Moves the writes to some keys from their cells to the log, where later ones will follow them.
     pub fn log_writes(&mut self, is_moved: impl Fn(&[u8]) -> bool) {
-        let Generation { cells, arena, log, .. } = self;
+        let Generation { cells, keys, rows, log, .. } = self;
         for cell in cells.iter_mut().flatten().filter(|cell| cell.written) {
-            let key = arena.get(cell.key, cell.key_bytes.into());
+            let key = keys.get(cell.key, cell.key_bytes.into());
             if is_moved(key) {
                 let is_present = cell.state == State::Present;
-                log.push(key, is_present.then(|| arena.get(cell.row, cell.row_bytes as usize)));
+                log.push(key, is_present.then(|| rows.get(cell.row, cell.row_bytes as usize)));
                 cell.written = false;
             }
         }
@@ -172,13 +182,13 @@ impl Generation {
         cell.state = State::Present;
         cell.row_bytes = row.len() as u32;
         if cell.row_bytes <= cell.room_bytes
-            && let Some(room) = self.arena.get_mut(cell.row, row.len())
+            && let Some(room) = self.rows.get_mut(cell.row, row.len())
         {
             room.copy_from_slice(row);
         } else {
             // With some slack, a row that keeps growing leaves little garbage behind.
             let room_bytes = row.len() + row.len() / 8 + 2;
-            cell.row = self.arena.push(row, room_bytes);
+            cell.row = self.rows.push(row, room_bytes);
             cell.room_bytes = room_bytes as u32;
         }
     }
@@ -190,13 +200,13 @@ impl Generation {
 
     #[inline]
     fn key(&self, cell: &Cell) -> &[u8] {
-        self.arena.get(cell.key, cell.key_bytes.into())
+        self.keys.get(cell.key, cell.key_bytes.into())
     }
 
     #[inline]
     fn row(&self, cell: &Cell) -> Option<&[u8]> {
         match cell.state {
-            State::Present => Some(self.arena.get(cell.row, cell.row_bytes as usize)),
+            State::Present => Some(self.rows.get(cell.row, cell.row_bytes as usize)),
             State::Absent => None,
             State::Unfilled | State::InStore => panic!("a row was used before it was fetched"),
         }

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledgerline_runtime::MemoryGauge;
 use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
@@ -25,6 +25,10 @@ static GAUGE: OnceLock<MemoryGauge> = OnceLock::new();
 const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 20 * 24 * 3_600_000;
 const LEAST_PURGE_KIB: std::ffi::c_long = 64;
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Many threads that copy large rows at once take fresh memory about this fast.
+const FASTEST_GROWTH_BYTES_PER_MS: u64 = 4 << 20;
+/// The process may grow this far past its high mark before that is seen.
+const OVERSHOOT_BYTES: u64 = 24 << 20;
 
 /// The allocator deals memory out in chunks of 32 MiB, and a block of this size takes a whole one.
 const BLOCK_BYTES: usize = (32 << 20) - (128 << 10);
@@ -58,7 +62,25 @@ fn keep() {
             resident_bytes().unwrap_or(bytes)
         };
         GAUGE.get().inspect(|gauge| gauge.report(bytes, give_back));
-        std::thread::sleep(WATCH_INTERVAL);
+        wait_unless_growing_past(high_bytes);
+    }
+}
+
+/// Waits until the next report is due, which is at once if the process grows past `high_bytes`. The
+/// nearer it is to that, the more often it looks.
+fn wait_unless_growing_past(high_bytes: u64) {
+    let (due, mut bytes) = (Instant::now() + WATCH_INTERVAL, resident_bytes().unwrap_or(0));
+    // A process that stays above it is not to be purged without a pause.
+    let alarm_bytes = high_bytes.max(bytes + OVERSHOOT_BYTES / 2);
+    while bytes <= alarm_bytes {
+        let left = due.saturating_duration_since(Instant::now());
+        let room_bytes = (alarm_bytes - bytes).saturating_add(OVERSHOOT_BYTES);
+        let safe = Duration::from_millis(room_bytes / FASTEST_GROWTH_BYTES_PER_MS);
+        std::thread::sleep(safe.min(left));
+        if safe >= left {
+            return;
+        }
+        bytes = resident_bytes().unwrap_or(0);
     }
 }
 

@@ -64,7 +64,7 @@ impl MemoryGauge {
         self.bound_bytes - HEADROOM_BYTES.clamp(self.bound_bytes / 8, self.bound_bytes / 4)
     }
 
-    /// Takes the process's size, ten times a second. If that is [high](Self::high_bytes), this
+    /// Takes the process's size, ten times a second and whenever it has grown too far. If that is [high](Self::high_bytes), this
     /// blocks while it makes room: first by `give_back`, which is to have the allocator return its
     /// free memory and to measure again, and then in the cache.
     pub fn report(&self, resident_bytes: u64, mut give_back: impl FnMut() -> u64) {

@@ -23,7 +23,8 @@ Usage: scripts/benchmark.sh [OPTIONS]
   --warmup N          seconds before the first run is measured                       [20]
   --search            finds the highest held rate, starting from --rate
   --fault KIND-ROLE   kill, pause or wipe one node, broker or log server halfway through
-                      the first run: kill-node, pause-broker, wipe-log and so on
+                      the first run: kill-node, pause-broker, wipe-log and so on;
+                      kill-nodes kills every node of a cluster
   --fault-seconds N   how long it stays down                                         [5]
   --tune NAME=VALUE   a line for a cluster's [tuning] section; may be repeated
   --up 'WORDS'        more arguments for `ledgerline local up` or `ledgerline serve`
@@ -76,7 +77,7 @@ parse_options() {
     shift
   done
   [[ $seconds$warmup$fault_seconds =~ ^[0-9]+$ ]] || fail "times are whole seconds"
-  [[ $fault =~ ^((kill|pause|wipe)-(node|broker|log))?$ ]] || fail "--fault $fault is unknown; see --help"
+  [[ $fault =~ ^((kill|pause|wipe)-(node|broker|log)|kill-nodes)?$ ]] || fail "--fault $fault is unknown; see --help"
   if [[ -n $embedded || $brokers == 0 ]]; then posted=yes; fi
   [[ -n $embedded || -z $cpus ]] || fail "--cpus goes with --embedded"
   [[ -z $embedded || $fault =~ ^((kill|pause)-node)?$ ]] ||
@@ -92,10 +93,10 @@ build_binary() (
   if [[ -z $embedded ]]; then "$built" local fetch >/dev/null; fi
 )
 
-# Prints one field of the first process with this role in cluster.json.
+# Prints one field of the first process with this role in cluster.json, or of those in a range.
 process_field() {
   tr -d '\n' <"$ledger/cluster.json" | grep -o "{[^{}]*\"role\": *\"$1\"[^{}]*}" |
-    sed -nE "1s/.*\"$2\": *\"?([^\",}]*[^\",} ]).*/\1/p"
+    sed -nE "${3:-1}s/.*\"$2\": *\"?([^\",}]*[^\",} ]).*/\1/p"
 }
 
 is_alive() {
@@ -130,19 +131,22 @@ bring_up() {
 }
 
 inject_fault() {
-  local role=${fault#*-} pid folder
-  pid=$(process_field "$role" pid)
-  folder=$(process_field "$role" dir)
+  local role=${fault#*-} pid folder pids
+  pid=$(process_field "${role%s}" pid)
+  mapfile -t pids < <(if [[ $role == nodes ]]; then process_field node pid '1,$'; else echo "$pid"; fi)
+  folder=$(process_field "${role%s}" dir)
   sleep $((warmup + seconds / 2))
-  echo "Fault: $fault, process $pid, for $fault_seconds s"
+  echo "Fault: $fault, process ${pids[*]}, for $fault_seconds s"
   if [[ $fault == pause-* ]]; then
     kill -STOP "$pid"
     sleep "$fault_seconds"
     kill -CONT "$pid"
     return
   fi
-  kill -KILL "$pid"
-  while is_alive "$pid"; do sleep 0.05; done
+  kill -KILL "${pids[@]}"
+  for pid in "${pids[@]}"; do
+    while is_alive "$pid"; do sleep 0.05; done
+  done
   if [[ $fault == wipe-* ]]; then
     [[ $folder == "$ledger"/* ]] || fail "refusing to wipe $folder, which is not in $ledger"
     rm -rf "$folder"

@@ -94,7 +94,7 @@ pub enum Author {
 /// What a broker did with a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// The batch, or an earlier copy of it, is under the high watermark.
+    /// The batch, or an earlier one of the ledger's with its sequence, is under the high watermark.
     Committed {
         /// Its first record's offset.
         offset: u64,
@@ -245,6 +245,23 @@ pub struct Hold {
     pub most: u64,
     /// The count that the broker's sequence suggests, which falls short of a proof.
     pub likely: Option<u64>,
+    /// Whether batches that could not be read may have moved the sequence on from that in `resume`,
+    /// and the broker has not said how far.
+    #[serde(default)]
+    pub is_sequence_unknown: bool,
+}
+
+impl Hold {
+    /// The mark for [`ledgerline_protocol::Decision::ReleaseResults`], if `count` results are published.
+    ///
+    /// A broker that has forgotten the producer takes any sequence. Its followers may remember it,
+    /// though, and so may the ledger's other replica. So the release names the sequence that those
+    /// results have left, and does not use an earlier one again.
+    pub fn release(&self, count: u64) -> Mark {
+        let Mark { count: proven, next, .. } = self.resume;
+        let unread = if self.is_sequence_unknown { count.wrapping_sub(proven) } else { 0 };
+        Mark { count, next: next.after(unread), ..self.resume }
+    }
 }
 
 /// How a publisher paces itself.

@@ -224,14 +224,16 @@ impl Publisher {
         for (partition, leader, counts, sequence) in sent.partitions {
             let Some(outlet) = led_by(&mut self.outlets, partition, leader) else { continue };
             match outcomes.get(&partition) {
-                Some(Outcome::Committed { offset }) => {
+                Some(&Outcome::Committed { offset }) if !outlet.has_counted(offset) => {
                     let records = counts.end - counts.start;
                     let place =
                         Place { offset: offset + records, leader_epoch: Some(leader.epoch) };
                     let mark = Mark { count: counts.end, place, next: sequence.after(records) };
                     outlet.wrote(mark, sent.at, now, &self.settings)
                 }
-                Some(Outcome::Unconfirmed) => outlet.unconfirmed(counts.end, now),
+                Some(Outcome::Committed { .. } | Outcome::Unconfirmed) => {
+                    outlet.unconfirmed(counts, now)
+                }
                 Some(Outcome::Denied) => outlet.denied(now, &self.settings),
                 Some(Outcome::OutOfSequence) => outlet.refused(counts.start, now, &self.settings),
                 None => {

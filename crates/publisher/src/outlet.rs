@@ -1,6 +1,7 @@
 //! One results partition: the results in hand, and what is known about its end.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, Partition, Results};
@@ -219,8 +220,10 @@ impl Outlet {
         };
         let resume = Mark { next: end.producer.unwrap_or(reached.next), ..reached };
         let most = most.min(self.made).max(least);
-        self.hold =
-            Some(Hold { doubt, resume, least, most, likely: likely.filter(|&it| it <= most) });
+        let likely = likely.filter(|&it| it <= most);
+        let is_sequence_unknown =
+            end.producer.is_none() && matches!(doubt, Doubt::Deleted | Doubt::Damaged);
+        self.hold = Some(Hold { doubt, resume, least, most, likely, is_sequence_unknown });
         (self.end, self.spilling) = (None, true);
     }
 
@@ -249,15 +252,26 @@ impl Outlet {
     }
 
     /// The broker has a batch with the sequence that was sent, and a read must say whose it is.
-    pub fn unconfirmed(&mut self, count: u64, now: Duration) {
-        self.covering = !self.leading && self.hinted < count;
+    /// If the count turns out not to have moved, the broker took it for a repeat of an older batch.
+    pub fn unconfirmed(&mut self, counts: Range<u64>, now: Duration) {
+        self.covering = !self.leading && self.hinted < counts.end;
         (self.end, self.awaited, self.check_at) = (None, None, now);
+        self.count_refusal(counts.start);
+    }
+
+    /// Whether the record at `offset` was counted before the batch that is under way was made.
+    pub fn has_counted(&self, offset: u64) -> bool {
+        offset < self.survey.reached().place.offset
     }
 
     /// Another batch under the ledger's producer id got there first, usually a sibling's.
     pub fn refused(&mut self, count: u64, now: Duration, settings: &Settings) {
         (self.end, self.awaited, self.covering) = (None, None, false);
         self.retry_at = if self.leading { now } else { now + settings.hedge_after };
+        self.count_refusal(count);
+    }
+
+    fn count_refusal(&mut self, count: u64) {
         let earlier = if self.refusals.0 == count { self.refusals.1 } else { 0 };
         self.refusals = (count, REFUSALS_TO_HOLD.min(earlier + 1));
     }

@@ -412,6 +412,17 @@ fn a_count_from_under_an_earlier_leader_is_no_lower_bound_once_its_place_is_dele
 }
 
 #[test]
+fn a_release_continues_the_sequence_even_if_the_broker_has_forgotten_it() {
+    for (producer, count, number) in [(None, 7, 7), (None, 3, 3), (Some(mark(8).next), 7, 8)] {
+        let mut story = Story::at(5, Settings::default());
+        story.leader(FIRST, BROKER, 1);
+        story.publish(1, 5..9, true);
+        story.finds(8..8, Found::OutOfRange { start: 8 }, producer);
+        assert_eq!(story.hold().release(count).next, Sequence { epoch: 0, number });
+    }
+}
+
+#[test]
 fn an_older_mark_stands_in_when_kafka_loses_the_only_results_that_it_still_had() {
     let mut story = Story::unread(7, Settings::default());
     let marks = Marks { newest: mark(7), settled: mark(5) };
@@ -483,6 +494,19 @@ fn refusals_that_no_race_explains_hold_the_partition() {
     for next in ["write 0: 0..5", "write 0: 0..5", "read 0, hold Refused"] {
         assert_eq!(story.answer(Outcome::OutOfSequence), "read 0");
         assert_eq!(story.ends(0, 0), next);
+    }
+}
+
+#[test]
+fn a_batch_that_the_broker_takes_for_an_older_one_is_not_published_and_holds_the_partition() {
+    for outcome in [Outcome::Committed { offset: 1 }, Outcome::Unconfirmed] {
+        let mut story = Story::at(4, Settings::default());
+        story.publish(1, 4..5, true);
+        for next in ["write 0: 4..5", "write 0: 4..5", "read 0, hold Refused"] {
+            assert_eq!(story.answer(outcome), "read 0");
+            assert!(!story.said(|it| matches!(it, Output::Published(_))));
+            assert_eq!(story.ends(4, 4), next);
+        }
     }
 }
 

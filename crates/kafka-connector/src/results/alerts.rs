@@ -91,7 +91,7 @@ impl Foreign {
 }
 
 fn alert_of_hold(HeldResults { name, hold, .. }: &HeldResults) -> Alert {
-    let Hold { doubt, resume, least, most, likely } = hold;
+    let Hold { doubt, resume, least, most, likely, .. } = hold;
     let likely = likely.map(|count| format!(", most likely {count}")).unwrap_or_default();
     let message = format!(
         "results partition {name} is held, because {doubt}. Its events still run, and their \

@@ -18,7 +18,7 @@ use ledgerline_kafka::{
 };
 use ledgerline_kafka_connector::results::{Destinations, Publishing};
 use ledgerline_local::TestCluster;
-use ledgerline_publisher::Hold;
+use ledgerline_publisher::{Doubt, Hold};
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
@@ -330,6 +330,12 @@ impl Replica {
         let held =
             eventually(|| self.publishing.held().pop().filter(|it| it.hold.likely.is_some()));
         (held.partition, held.hold)
+    }
+
+    /// Waits until a partition is held for this reason, and the broker has given its sequence.
+    pub fn await_doubt(&self, doubt: Doubt) -> Hold {
+        let is_wanted = |hold: &Hold| hold.doubt == doubt && hold.resume.next.number > 0;
+        eventually(|| self.publishing.held().pop().map(|it| it.hold).filter(is_wanted))
     }
 }
 

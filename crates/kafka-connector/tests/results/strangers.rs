@@ -197,10 +197,30 @@ fn a_count_that_cannot_be_proven_holds_one_partition_until_it_is_released() {
     replica.await_published_but_first(7);
     ledger.assert_first_holds(4..4);
 
-    replica.publishing.release(partition, Mark { count: 120, ..hold.resume });
+    replica.publishing.release(partition, hold.release(120));
     replica.await_published(7);
     ledger.assert_first_holds(4..8);
     assert_eq!(replica.publishing.held(), []);
+}
+
+/// A broker that had forgotten the producer can leave it with a sequence that another one remembers.
+#[test]
+fn a_batch_that_the_broker_takes_for_an_older_one_does_not_count_as_published() {
+    let ledger = disturbed(TestCluster::steady_broker());
+    let mut replica = ledger.replica();
+    for epoch in 1..=2 {
+        replica.publish(epoch..epoch + 1, true);
+        replica.await_published(epoch);
+    }
+    ledger.impersonate(ledger.sequence(0, 2 * PER_EPOCH), 1);
+    let (partition, hold) = replica.await_hold();
+    replica.publishing.release(partition, Mark { next: Default::default(), ..hold.resume });
+    replica.publish(3..4, true);
+    let hold = replica.await_doubt(Doubt::Refused);
+    assert_eq!((hold.least, hold.most), (2 * PER_EPOCH, 2 * PER_EPOCH));
+    replica.publishing.release(partition, hold.resume);
+    replica.await_published(3);
+    ledger.assert_holds(1..4);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_config::Config;
 use ledgerline_engine::Decision;
-use ledgerline_publisher::{Hold, Mark};
+use ledgerline_publisher::Hold;
 use ledgerline_runtime::status::{Status, Surveyor};
 use ledgerline_support::HeldResults;
 
@@ -41,7 +41,7 @@ impl Results {
         // it leaves the least room for a wrong count.
         let best = (holds.filter(|held| held.name == name))
             .max_by_key(|HeldResults { hold, .. }| (hold.least, hold.most));
-        let &HeldResults { partition, hold: Hold { resume, least, most, .. }, .. } = best
+        let &HeldResults { partition, hold: hold @ Hold { resume, least, most, .. }, .. } = best
             .with_context(|| format!("no node holds {name}; `status` lists those that are held"))?;
         let offset = resume.place.offset;
         if !(least..=most).contains(&count) {
@@ -50,7 +50,7 @@ impl Results {
                  cannot be {count}. If the nodes are still catching up, try again afterwards"
             );
         }
-        let mark = Mark { count, ..resume };
+        let mark = hold.release(count);
         decisions::record(&config, &Decision::ReleaseResults { partition, mark }).await?;
         println!("Released {name}: result number {count} is the next, after offset {offset}");
         Ok(())

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_engine::{Decision, Input, Partition, Proposal};
-use ledgerline_publisher::{Author, Hold, Mark, Sequence};
+use ledgerline_publisher::{Author, Hold, Sequence};
 
 use super::World;
 use super::clients::Purpose;
@@ -81,10 +81,8 @@ impl World<'_> {
     /// The operator knows the true count, and gives it once the node's range includes it.
     fn release_later(&mut self, id: ProcessId, partition: Partition) {
         self.later(id, OPERATOR_INTERVAL, move |world| {
-            let Some(&Hold { resume, least, most, .. }) = world.process(id).holds.get(&partition)
-            else {
-                return Ok(());
-            };
+            let Some(&hold) = world.process(id).holds.get(&partition) else { return Ok(()) };
+            let Hold { resume, least, most, .. } = hold;
             world.release_later(id, partition);
             let count = world.results.partitions[&partition].results_before(resume.place);
             let Some(count) = count.filter(|count| (least..=most).contains(count)) else {
@@ -92,7 +90,7 @@ impl World<'_> {
             };
             world.coverage.note("results partitions released");
             let node = world.process(id).node;
-            let decision = Decision::ReleaseResults { partition, mark: Mark { count, ..resume } };
+            let decision = Decision::ReleaseResults { partition, mark: hold.release(count) };
             let ticket = world.ticket(node, Purpose::Decision);
             world.give(id, Input::Propose(Proposal { ticket, decision }))
         });

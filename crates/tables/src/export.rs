@@ -16,7 +16,7 @@ use ledgerline_engine::Epoch;
 use parking_lot::Mutex;
 
 use super::parquet_writer::{ParquetFile, RowGroup};
-use super::snapshot::{SNAPSHOT_FILE, files_of_export};
+use super::snapshot::{SNAPSHOT_FILE, checksum_of, files_of_export};
 use super::{
     Draft, Format, MAX_RESTARTS, Snapshot, csv, is_missing, progress_bar, source_positions, workers,
 };
@@ -74,7 +74,7 @@ fn write(
     let unwritable = |path: &Path| format!("cannot export to {}", path.display());
     check_nothing_stale(application, out, format).with_context(|| unwritable(out))?;
     let progress = progress_bar(plan.pieces.iter().map(|piece| piece.bytes).sum());
-    let mut rows = BTreeMap::new();
+    let (mut rows, mut checksums) = (BTreeMap::new(), BTreeMap::new());
     for table in application.tables() {
         progress.set_message(format!("exporting {}", table.name()));
         let path = format.path(&draft.dir(), table.name());
@@ -90,6 +90,7 @@ fn write(
                 written => {
                     written.with_context(|| unwritable(out))?;
                     rows.insert(table.name().to_owned(), source.rows.into_inner());
+                    checksums.insert(table.name().to_owned(), checksum_of(&path)?);
                     break;
                 }
             }
@@ -98,7 +99,8 @@ fn write(
     block_on(plan.finish());
     let sources = source_positions(application, &identity, &manifest.checkpoint);
     let application = application.name().to_owned();
-    let snapshot = Snapshot { epoch: manifest.epoch(), application, format, rows, sources };
+    let snapshot =
+        Snapshot { epoch: manifest.epoch(), application, format, rows, checksums, sources };
     let text = serde_json::to_string_pretty(&snapshot)? + "\n";
     fs::write(draft.dir().join(SNAPSHOT_FILE), text).with_context(|| unwritable(out))?;
     Ok(snapshot)

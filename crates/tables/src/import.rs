@@ -5,7 +5,6 @@
 //! brings any repeated key together, and uploads it. A load that was interrupted leaves out the
 //! ranges that it had uploaded.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -20,7 +19,7 @@ use ledgerline_checkpoints::{
 use ledgerline_engine::Layout;
 
 use super::generate::Recipe;
-use super::snapshot::{SNAPSHOT_FILE, unfinished};
+use super::snapshot::{SNAPSHOT_FILE, checksum_of, unfinished};
 use super::spill::{Spill, SpilledRange};
 use super::{
     Draft, Format, ReadRow, Snapshot, csv, cut_slots, parquet_reader, progress_bar, workers,
@@ -29,7 +28,8 @@ use super::{
 /// A range is about this large, unless one slot alone is larger.
 const RANGE_BYTES: u64 = 24 << 20;
 const DAMAGED_EXPORT: &str = "The export is incomplete or was changed, so copy or export it \
-    again. If you changed it on purpose, correct `rows` in snapshot.json";
+    again. If you changed it on purpose, correct the table's number under `rows` in \
+    snapshot.json, and delete its entry under `checksums`";
 
 /// Checks the table files in `folder` and writes them to the checkpoint store. A table without a
 /// file is empty, as all are without a folder. An export must be whole. It blocks.
@@ -81,14 +81,15 @@ fn recipe_path(folder: &Path, table: &TableSchema) -> PathBuf {
     folder.join(format!("{}.recipe", table.name()))
 }
 
-/// Refuses an export that is unfinished or lacks a file, and notes how many rows each file must have.
+/// Refuses an export that is unfinished or lacks a file, and notes what each file must hold.
 fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<TableFile<'a>>> {
     let snapshot = Snapshot::of_folder(folder)?;
     let mut files = find_files(application, folder)?;
     ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));
-    for (table, rows) in snapshot.map_or_else(BTreeMap::new, |snapshot| snapshot.rows) {
+    let Some(Snapshot { rows, mut checksums, .. }) = snapshot else { return Ok(files) };
+    for (table, rows) in rows {
         match files.iter_mut().find(|file| file.table.name() == table) {
-            Some(file) => file.exported_rows = Some(rows),
+            Some(file) => file.exported = Some((rows, checksums.remove(&table))),
             None => ensure!(
                 rows == 0,
                 "{} has no file of the table `{table}`, but its {SNAPSHOT_FILE} counts {rows} \
@@ -118,7 +119,7 @@ fn find_files<'a>(application: &'a Application, folder: &Path) -> Result<Vec<Tab
                 bail!("{first} and {second} are both the table `{}`; keep one", table.name());
             }
             let bytes = fs::metadata(&path).with_context(|| path.display().to_string())?.len();
-            files.push(TableFile { table, format, path, bytes, exported_rows: None });
+            files.push(TableFile { table, format, path, bytes, exported: None });
             continue;
         }
         if application.tables().iter().any(|table| recipe_path(folder, table) == path) {
@@ -145,8 +146,8 @@ struct TableFile<'a> {
     format: Format,
     path: PathBuf,
     bytes: u64,
-    /// The number of rows that an export wrote to it.
-    exported_rows: Option<u64>,
+    /// The number of rows that an export wrote to it, and its checksum if the export has one.
+    exported: Option<(u64, Option<String>)>,
 }
 
 impl TableFile<'_> {
@@ -154,8 +155,7 @@ impl TableFile<'_> {
     fn source(&self, application: &Application) -> Result<String> {
         let describe = || {
             let (file, path) = (fs::metadata(&self.path)?, self.path.canonicalize()?);
-            let stamp =
-                (file.len(), file.ino(), file.ctime(), file.ctime_nsec(), self.exported_rows);
+            let stamp = (file.len(), file.ino(), file.ctime(), file.ctime_nsec(), &self.exported);
             anyhow::Ok(format!("{} {} {stamp:?}", application.fingerprint(), path.display()))
         };
         describe().with_context(|| self.path.display().to_string())
@@ -197,12 +197,12 @@ impl TableFile<'_> {
 
     fn check_whole(&self, rows: u64) -> Result<()> {
         let path = self.path.display();
-        let Some(exported) = self.exported_rows else {
+        let Some((exported, checksum)) = &self.exported else {
             tracing::info!("read {rows} rows from {path}; no {SNAPSHOT_FILE} says how many it had");
             return Ok(());
         };
         ensure!(
-            rows == exported,
+            rows == *exported,
             "{path} has {rows} rows, but {SNAPSHOT_FILE} counts {exported}. {DAMAGED_EXPORT}"
         );
         // A last row that is cut short may still parse, as a smaller number.
@@ -212,6 +212,13 @@ impl TableFile<'_> {
             self.format != Format::Csv || last == *b"\n",
             "{path} ends in the middle of a line, so it was cut short; copy or export it again"
         );
+        if let Some(checksum) = checksum {
+            ensure!(
+                checksum_of(&self.path)? == *checksum,
+                "{path} does not have the checksum that {SNAPSHOT_FILE} gives, so it is damaged or \
+                 from another export. {DAMAGED_EXPORT}"
+            );
+        }
         Ok(())
     }
 

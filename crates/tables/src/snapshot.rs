@@ -1,8 +1,8 @@
 //! `snapshot.json`: what an export holds, and how far its ledger had read each source.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::io::ErrorKind;
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +10,7 @@ use ledgerline_api::Application;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Epoch, Position};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{Draft, Format};
 
@@ -28,6 +29,10 @@ pub struct Snapshot {
     pub format: Format,
     /// Each table's number of rows.
     pub rows: BTreeMap<String, u64>,
+    /// The 64-bit XXH3 of each table's file, in hexadecimal. A table has none if somebody has edited
+    /// it on purpose, or the export was made by Ledgerline 0.1.
+    #[serde(default)]
+    pub checksums: BTreeMap<String, String>,
     /// Empty if the ledger has no Kafka, or the export was made by Ledgerline 0.1.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sources: SourcePositions,
@@ -55,6 +60,20 @@ impl Snapshot {
         ensure!(snapshot.is_some() || !folder.join(UNFINISHED_FILE).exists(), unfinished(folder));
         Ok(snapshot)
     }
+}
+
+/// What [`Snapshot::checksums`] says about the file at `path`.
+pub(super) fn checksum_of(path: &Path) -> Result<String> {
+    let read = || {
+        let (mut file, mut hasher) =
+            (BufReader::with_capacity(1 << 20, File::open(path)?), Xxh3::new());
+        while !file.fill_buf()?.is_empty() {
+            hasher.update(file.buffer());
+            file.consume(file.buffer().len());
+        }
+        anyhow::Ok(format!("{:016x}", hasher.digest()))
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub(super) fn unfinished(folder: &Path) -> String {

@@ -319,6 +319,31 @@ fn an_export_that_lacks_a_file_a_row_or_a_byte_is_refused() {
 }
 
 #[test]
+fn a_file_of_another_export_with_as_many_rows_is_refused_until_its_checksum_is_deleted() {
+    for (format, file) in [(Format::Csv, "notes.csv"), (Format::Parquet, "notes.parquet")] {
+        let [out, other] = ["1,ours,,100,true\n", "1,ours,,900,true\n"].map(|row| {
+            let from = folder_with(&[("notes.csv", format!("{HEADER}{row}").as_bytes())]);
+            convert(&notebook(), from.path(), format).unwrap().0
+        });
+        let load = || convert(&notebook(), out.path(), Format::Csv).map(|it| it.1.rows["notes"]);
+        assert_eq!(load(), Ok(1));
+        fs::copy(other.path().join(file), out.path().join(file)).unwrap();
+        assert!(load().unwrap_err().starts_with(&format!("{file} does not have the checksum")));
+
+        let path = out.path().join("snapshot.json");
+        let mut json: serde_json::Value =
+            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        json["checksums"].as_object_mut().unwrap().remove("notes").unwrap();
+        fs::write(&path, json.to_string()).unwrap();
+        assert_eq!(load(), Ok(1));
+        // Ledgerline 0.1 wrote no checksums at all.
+        json.as_object_mut().unwrap().remove("checksums").unwrap();
+        fs::write(&path, json.to_string()).unwrap();
+        assert_eq!(load(), Ok(1));
+    }
+}
+
+#[test]
 fn one_writer_at_a_time_drafts_a_folders_tables_and_readers_get_the_earlier_ones_meanwhile() {
     let out = exported_notes(2, Format::Csv);
     let draft = tables::Draft::begin(out.path()).unwrap();

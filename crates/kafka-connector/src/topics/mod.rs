@@ -5,6 +5,7 @@
 
 mod audit;
 mod brokers;
+mod claims;
 mod placement;
 mod settings;
 mod slow_brokers;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::audit::Audit;
 pub use self::audit::fix;
+use self::claims::{check_unused, claim};
 use self::placement::Wanted;
 use self::settings::Role;
 pub(super) use self::slow_brokers::demote_slow_brokers;
@@ -209,6 +211,7 @@ async fn create_streams(
         create_stream(client, config, (source, results), schema.partitions, (lanes, lane_of), mark)
             .await?;
         check_unused(client, results).await?;
+        claim(client, results, mark).await?;
         create_posted(client, config, names.posted(stream)).await?;
         for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
             starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
@@ -290,16 +293,6 @@ pub async fn create_for_trial(
     Ok(())
 }
 
-async fn check_unused(client: &Client, name: &str) -> anyhow::Result<()> {
-    ensure!(
-        client.offsets(name, OffsetOf::End).await?.iter().all(|end| *end == 0),
-        "topic `{name}` has been written to, probably by another ledger, and this one needs it \
-         unused. Give a second ledger another `topic_prefix` under [kafka]. To replace the other \
-         ledger, follow \"Starting over\" in docs/operations.md",
-    );
-    Ok(())
-}
-
 /// Checks an existing ledger's topics, as a starting node does, but without waiting for brokers.
 pub async fn check(
     config: &KafkaConfig,
@@ -326,6 +319,7 @@ async fn create(
         let placement = placement.filter(|_| !config.let_kafka_place_partitions);
         let mut settings = settings::for_new_topic(role, config);
         settings.extend((role == Role::Source).then(|| settings::creator_label(mark)));
+        settings.extend((role == Role::Results).then(|| settings::claim(mark)));
         let topic = NewTopic {
             name: name.to_owned(),
             partitions: partitions as i32,

@@ -9,6 +9,9 @@ const MAX_BATCH_BYTES: &str = "max.message.bytes";
 /// Kafka has no labels for topics, so this setting serves as one. It has no effect on a topic that
 /// is not compacted.
 const CREATOR_LABEL: &str = "delete.retention.ms";
+/// The label of a results topic counts from here, which is 222 years. So no value that a person has
+/// chosen passes for one.
+const FIRST_CLAIM: i64 = 7_000_000_000_000;
 
 /// What a topic is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +126,17 @@ pub fn for_new_topic(role: Role, config: &KafkaConfig) -> Vec<(String, String)> 
 /// The setting by which a later `init` knows a source that an interrupted one created.
 pub fn creator_label(mark: u32) -> (String, String) {
     (CREATOR_LABEL.to_owned(), (25 * HOUR_MS + i64::from(mark)).to_string())
+}
+
+/// The setting by which a ledger claims a results topic, before it has published anything there.
+pub fn claim(mark: u32) -> (String, String) {
+    (CREATOR_LABEL.to_owned(), (FIRST_CLAIM + i64::from(mark)).to_string())
+}
+
+/// The mark of the ledger that has claimed a topic, if one has.
+pub fn claimant(settings: &Settings) -> Option<u32> {
+    let label: i64 = settings.get(CREATOR_LABEL)?.parse().ok()?;
+    label.checked_sub(FIRST_CLAIM)?.try_into().ok()
 }
 
 /// The values that would make a topic's unsafe settings safe.

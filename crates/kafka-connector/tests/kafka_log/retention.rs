@@ -118,6 +118,7 @@ async fn a_ledger_owns_the_sources_of_its_interrupted_init_and_nobody_elses() {
     assert_eq!(ledger.created_sources(), [ledger.source()]);
 
     std::fs::remove_dir_all(ledger.kafka.dir().join(&ledger.config.topic_prefix)).unwrap();
+    ledger.delete_topic(ledger.names.results(STREAM)).await;
     ledger.config.created_sources = vec![ledger.source().into()];
     ledger.create().await.unwrap();
     assert_eq!(ledger.created_sources(), [""; 0], "another checkpoint store is another ledger");

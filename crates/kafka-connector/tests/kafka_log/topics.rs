@@ -2,6 +2,7 @@
 
 use ledgerline_kafka::{BatchWriter, Compression, TopicPartition};
 
+use super::retention::eventually;
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -76,6 +77,28 @@ async fn the_topics_of_another_ledger_are_refused() {
     let leader = ledger.client.connect_to_leader(&partition).await.unwrap();
     leader.produce_one(&partition, batch.finish(None, Compression::None)).await.unwrap();
     assert_says(ledger.create().await.unwrap_err(), &[&results, "topic_prefix"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_topics_of_a_ledger_that_has_published_nothing_are_refused_whoever_created_them() {
+    for is_created_by_hand in [false, true] {
+        let mut ledger = Ledger::planned(shared_broker(), 1);
+        let (results, label) = (ledger.names.results(STREAM).to_owned(), "delete.retention.ms");
+        let week = "604800000";
+        if is_created_by_hand {
+            let settings = [("message.timestamp.type", "LogAppendTime"), (label, week)];
+            ledger.create_topic(&results, 2, &settings).await;
+        }
+        ledger.create().await.unwrap();
+        let is_claimed =
+            async || ledger.client.topic_settings(&results).await.unwrap()[label] != week;
+        eventually("the broker knows of the claim", is_claimed).await;
+
+        std::fs::remove_dir_all(ledger.kafka.dir().join(&ledger.config.topic_prefix)).unwrap();
+        assert_says(ledger.create().await.unwrap_err(), &[&results, "claimed", "topic_prefix"]);
+        ledger.delete_topic(&results).await;
+        ledger.create().await.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -42,11 +42,43 @@ Marks differ between replicas, so they cannot be in the parts that replicas comp
 A release goes on under the same producer id, from whatever sequence the broker expects. A fresh id would be tidier, but a replica
 that had not yet heard of the release could still write under the old one, and the broker would take both.
 
+## A release used old sequences again
+
+Seed 700371 at c741894 made a publisher announce a false mark. A partition had had three results, with
+the sequences 0, 1 and 2, and all were deleted. Its leader had forgotten the producer, so the release went on from sequence 0. Then a broker that
+remembered those batches took over. It took the next batch, of sequence 1, for a repeat, and acknowledged it with the old offset.
+The publisher counted a result that was never written.
+
+**Real Kafka does this.** Each replica keeps its own memory of producers, and a follower does not check sequences. A test on a real broker
+gets that acknowledgement. The shell doubts it at first, because of its old time. But the read that followed found nothing wrong, so the same batch
+was sent again without end, and without an alert. By the code, the shell could also have come to believe it: it learns the broker's clock from
+such answers, so a retry within 2 ms passes. The simulated broker was therefore left as it is.
+
+**How it got past the tests.** It takes a deletion, a forgetful leader, a release, and a change of leader within five batches of the same size.
+The tests of releases all had brokers that remembered the producer.
+
+| option (reasoned) | verdict |
+| --- | --- |
+| A release raises the producer's epoch | Kafka takes the first batch of a new epoch whatever came before, so it could repeat a sibling's results. |
+| A release takes its sequence from the offset | Two releases of one count would differ beside a foreign writer, and one's batch could pass for the other's successor. |
+| **A release names the sequence that its count implies** | **Chosen** (9f62dd4). It is the true one, unless somebody wrote under the ledger's id among the unread records. |
+
+The restart at 0 had two relatives, which this cures too. A replica with an older mark takes "the broker still expects my sequence" as proof that
+deleted records were all foreign, which is false if the sequence has come round again. And a sibling that still had a proof wrote with the true
+sequence, so a forgetful broker could take both replicas' copies of a result. We found both by reading, and reproduced neither.
+
+Another writer under the ledger's id can still bring an old sequence back. So the publisher also refuses any acknowledgement whose offset it had
+already counted. Three acknowledgements that do not move the count hold the partition, as three refusals do.
+
 ## What remains
+
+A batch that the broker mistakes for an older one passes only with another number of records. If the release finds no more results waiting, the hold
+comes back, and lasts until the partition's leader changes or the node restarts.
 
 A broker acknowledges any batch whose sequences repeat those of a recent one, whatever it holds. So a forgery of the right size
 swallows the ledger's next batch. The acknowledgement then bears the forgery's time, and the publisher reads back whenever that is
-earlier than its own request can have arrived. A forgery within about a round trip of the request still passes.
+earlier than its own request can have arrived. A forgery within about a round trip of the request still passes. So does an older one, if the
+shell learnt the broker's clock from an answer that held only such repeats.
 
 If Kafka loses a marked tail, others fill it, and records are then deleted up to exactly the marked offset, the loss does not show.
 

@@ -55,10 +55,22 @@ Posted events need no Kafka, but `/readyz` failed on all nodes as soon as one pa
 nowhere. The test of that outage spoke to a node directly. The outage is now the alert `kafka_unavailable` (89aad52). A node that has not reached Kafka
 since it loaded its checkpoint stays unready, or a rolling restart with a wrong `brokers` would go through every node.
 
+## Two holes that were closed afterwards
+
+**Files of two exports could be mixed,** if their row counts were equal, and a changed digit went unnoticed. Exports had no checksums, because people edit
+them. `snapshot.json` now has one for each table, and a person who edits a table deletes its entry (b448519). A flag that skips the check lost, since it would
+skip it for every table, and stay in scripts. The checksum is XXH3, as elsewhere in the ledger. It guards against accidents only.
+
+**Two ledgers could be created on the same topics** while neither had published. `init` now labels each results topic with its checkpoint store's random mark, as it
+does the sources, and refuses a topic with another mark (bf6bd84). The label is part of the topic's creation, so only one of two racing `init`s gets it.
+A first record in the topic lost, because every consumer would meet it. `init` still cannot tell a second ledger from a store that was emptied on purpose,
+so the error says to delete the results topics in that case.
+
+A results topic that somebody else created is labelled afterwards. That needs `AlterConfigs`, two `init`s in the same moment can both pass, and a tool that
+manages topics may take the label off again.
+
 ## What is left
 
-- Two ledgers can be created on the same topics while neither has published. `init` cannot tell that from a store that was wiped on purpose.
-- An export has row counts and no checksums, since people edit exports. Files of two exports with equal counts can be mixed unnoticed.
 - An unsafe topic setting stops a node that reloads a checkpoint, and not only one that starts.
 - The test `cluster::reads_and_events_over_many_large_rows` peaked at 958, 959 and 1,018 MiB against its bound of 1,024, on an overloaded machine.
   An earlier run of that suite failed, and its message was not kept. This margin is the likely cause, and is not cured.

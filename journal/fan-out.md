@@ -43,6 +43,10 @@ The first two columns are of the relay before 8dfcc15, measured ahead of a rebas
 Having the one relay wait for all returns and pass them on together was not tried: it would make every owner wait
 for the slowest executor. A test holds the growth from 128 to 512 nodes, and from 4 to 12 executors.
 
+That test first compared medians, and failed at cdc776a when the count for 4 executors *fell* to 90. An epoch's busiest node handles about 85 messages
+or about 110, and each in about half the epochs, so the median leaps between them: it was 110 on 500 nodes. The test now compares means, within the same bounds.
+They are 97 and 140 for 4 and 12 executors, and 163 and 301 with one relay a row, which fails.
+
 **What still grows faster.** These are known from the code, and not measured.
 
 - An owner gets one return, and a row's collector sends one bundle, for each executor.

@@ -158,7 +158,8 @@ fn the_busiest_nodes_messages_per_epoch_grow_with_the_square_root_of_the_node_co
         let summary = Scenario::fan_out(shards, executors).run().expect("answers are right");
         let busiest = summary.busiest_node_messages;
         assert!(busiest.len() >= 20, "only {} epochs were counted", busiest.len());
-        f64::from(busiest[busiest.len() / 2])
+        // The median would leap by a quarter, as two executors share a relay in about half the epochs.
+        f64::from(busiest.iter().sum::<u32>()) / busiest.len() as f64
     });
     let [small, large, more_executors] = runs.collect::<Vec<_>>()[..] else { unreachable!() };
     assert!(large < 2.2 * small, "{small} messages on 128 nodes, and {large} on 512");

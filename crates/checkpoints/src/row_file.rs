@@ -47,6 +47,14 @@ pub fn put_row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
     out.extend_from_slice(value.unwrap_or_default());
 }
 
+/// How many bytes [`put_row`] appends.
+#[inline]
+pub(crate) fn row_bytes(key: &[u8], value: Option<&[u8]>) -> usize {
+    let varint_bytes = |number: usize| (number | 1).ilog2() as usize / 7 + 1;
+    let value_bytes = value.map_or(1, |value| varint_bytes(value.len() + 1) + value.len());
+    varint_bytes(key.len()) + key.len() + value_bytes
+}
+
 /// Takes a row off the front of `input`. `None` at its end, or if what is there is not a row.
 #[inline]
 pub(crate) fn take_row<'a>(input: &mut &'a [u8]) -> Option<Row<'a>> {

@@ -1,7 +1,7 @@
 //! RocksDB, set up for one way of use: sorted files go in, and single rows and whole slots come out.
 
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -16,6 +16,7 @@ use rocksdb::{
 use super::cache::Size;
 use super::expiry::Expiry;
 use super::folder::{Damage, Folder};
+use super::overlay::Overlay;
 
 /// While the cache answers its lookups, a table may have this many sorted runs, and is rewritten
 /// seldom. Each state store draws its own number, so that a shard's replicas don't compact
@@ -23,6 +24,8 @@ use super::folder::{Damage, Folder};
 const LATE_SORTED_RUNS: Range<u32> = 17..21;
 /// For a table whose lookups reach RocksDB, where each asks every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
+/// An overlay's runs cost a reader little, as each has only one key for a slot.
+const OVERLAY_SORTED_RUNS: Range<u32> = 40..48;
 /// A sorted run of several files needs a level of its own, also while compaction lags.
 const LEVELS: i32 = 48;
 /// The size at which files are cut.
@@ -35,6 +38,24 @@ const WRITE_BACK_BYTES: u64 = 1 << 20;
 const LEAST_CACHE_BYTES: usize = 1 << 20;
 /// What RocksDB adds to each key that it counts.
 const KEY_TRAILER_BYTES: usize = 8;
+/// RocksDB cannot count an overlay's rows. Few take less than this.
+const OVERLAY_ROW_BYTES: usize = 16;
+const OVERLAY_PREFIX: &str = "overlay ";
+
+/// A column family.
+#[derive(Clone, Copy)]
+pub(super) enum Family {
+    /// A table's plain rows.
+    Rows(TableId),
+    Overlay(TableId),
+    /// It belongs to no table.
+    Seal,
+}
+
+/// A slot's key in an overlay.
+pub(super) fn slot_key(slot: u16) -> [u8; 2] {
+    slot.to_be_bytes()
+}
 
 /// When a table is compacted.
 #[derive(Clone, Copy)]
@@ -48,9 +69,12 @@ struct Compaction {
 
 pub(super) struct Database {
     database: DB,
-    /// Each table's column family.
+    /// The names of each table's column families.
     families: Vec<String>,
+    overlay_families: Vec<String>,
+    overlays: Vec<Overlay>,
     file_options: Options,
+    overlay_file_options: Options,
     late: Compaction,
     /// Whether each table follows [`EARLY`] instead.
     is_compacted_early: Box<[AtomicBool]>,
@@ -92,19 +116,28 @@ impl Database {
 
         let file_options = file_options(cache_bytes);
         let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
+        let overlay_families: Vec<_> =
+            tables.iter().map(|name| format!("{OVERLAY_PREFIX}{name}")).collect();
+        let overlays: Vec<_> = tables.iter().map(|_| Overlay::default()).collect();
         let mut found = DB::list_cf(&options, path).unwrap_or_default();
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
+        found.retain(|name| !overlay_families.contains(name));
         let sorted_runs = rand::random_range(LATE_SORTED_RUNS);
         let late = Compaction { sorted_runs, least_merged: 12, waste_percent: 200 };
         let table_options = || table_options(&file_options, late);
+        let found_options = |name: &str| match name.starts_with(OVERLAY_PREFIX) {
+            true => overlay_options(&Overlay::default()),
+            false => table_options(),
+        };
         let described = || {
             (0..=u8::MAX)
                 .map(TableId)
                 .zip(&families)
                 .map(|(table, name)| (name, with_expiry(table_options(), table, expiry)))
-                .chain(found.iter().map(|name| (name, table_options())))
+                .chain(overlay_families.iter().zip(overlays.iter().map(overlay_options)))
+                .chain(found.iter().map(|name| (name, found_options(name))))
         };
         // Only with paranoid checks does RocksDB refuse missing and truncated files. But with them
         // one failed compaction fails every later ingestion; without, it is just tried again.
@@ -112,7 +145,22 @@ impl Database {
         options.set_paranoid_checks(false);
         let database = DB::open_cf_with_opts(&options, path, described())?;
         let is_compacted_early = families.iter().map(|_| AtomicBool::new(false)).collect();
-        Ok(Database { database, families, file_options, late, is_compacted_early })
+        let database = Database {
+            database,
+            families,
+            overlay_families,
+            overlays,
+            file_options,
+            overlay_file_options: overlay_file_options(),
+            late,
+            is_compacted_early,
+        };
+        for table in database.tables() {
+            if database.file_bytes(Family::Overlay(table))? > 0 {
+                database.overlay(table).begin_use();
+            }
+        }
+        Ok(database)
     }
 
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
@@ -120,14 +168,32 @@ impl Database {
     }
 
     /// How to write a file that will be ingested.
-    pub fn file_options(&self) -> &Options {
-        &self.file_options
+    pub fn file_options(&self, family: Family) -> &Options {
+        match family {
+            Family::Overlay(_) => &self.overlay_file_options,
+            _ => &self.file_options,
+        }
+    }
+
+    pub fn overlay(&self, table: TableId) -> &Overlay {
+        &self.overlays[usize::from(table.0)]
+    }
+
+    pub fn get_overlay(&self, table: TableId, slot: u16) -> Result<Option<Vec<u8>>, Error> {
+        self.database.get_cf(self.handle(Family::Overlay(table)), slot_key(slot))
+    }
+
+    /// Merges all of an overlay's files, if it can.
+    pub fn compact_overlay(&self, table: TableId) {
+        let overlay = self.handle(Family::Overlay(table));
+        self.database.compact_range_cf(overlay, None::<&[u8]>, None::<&[u8]>);
     }
 
     pub fn sequence(&self) -> u64 {
         self.database.latest_sequence_number()
     }
 
+    /// Looks up plain rows.
     pub fn get<'a>(
         &self,
         table: TableId,
@@ -136,7 +202,7 @@ impl Database {
         self.database.batched_multi_get_cf(self.family(table), keys, false)
     }
 
-    /// A cursor on the first row of these slots, which leaves RocksDB's cache alone.
+    /// A cursor on the first plain row of these slots, which leaves RocksDB's cache alone.
     pub fn scan(&self, table: TableId, slots: &Range<u16>) -> DBRawIterator<'_> {
         let [start, end] = key_bounds(table, slots);
         let mut options = ReadOptions::default();
@@ -147,18 +213,14 @@ impl Database {
         cursor
     }
 
-    /// Moves files that don't overlap into a table, all at once and durably.
-    pub fn ingest(&self, table: TableId, files: &[PathBuf]) -> Result<(), Error> {
+    /// Moves files that don't overlap into RocksDB, all at once and durably.
+    pub fn ingest(&self, family: Family, files: &[PathBuf]) -> Result<(), Error> {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.database.ingest_external_file_cf_opts(self.family(table), &options, files.into())
-    }
-
-    /// Moves a file that belongs to no table into RocksDB, durably.
-    pub fn ingest_seal(&self, file: &Path) -> Result<(), Error> {
-        let mut options = IngestExternalFileOptions::default();
-        options.set_move_files(true);
-        self.database.ingest_external_file_opts(&options, vec![file])
+        // RocksDB could compact the new operands before readers may see them. Merged into those,
+        // all of a slot's older changes would be out of sight too. A snapshot keeps them apart.
+        let _apart = matches!(family, Family::Overlay(_)).then(|| self.database.snapshot());
+        self.database.ingest_external_file_cf_opts(self.handle(family), &options, files.into())
     }
 
     /// Sets whether a table is kept to few sorted runs.
@@ -182,30 +244,50 @@ impl Database {
 
     /// What a table would take in the cache if none of its files overwrote another's rows.
     pub fn size(&self, table: TableId) -> Size {
+        let (rows, bytes) = self.count(Family::Rows(table));
+        let bytes = bytes.saturating_sub(rows * (KEY_TRAILER_BYTES + KEY_PREFIX_BYTES));
+        let (_, overlay_bytes) = self.count(Family::Overlay(table));
+        Size::of_rows(rows + overlay_bytes / OVERLAY_ROW_BYTES, bytes + overlay_bytes)
+    }
+
+    /// The keys in a column family's files, and their bytes with those of their values.
+    fn count(&self, family: Family) -> (usize, usize) {
         let property = properties::AGGREGATED_TABLE_PROPERTIES;
-        let text = self.database.property_value_cf(self.family(table), property);
+        let text = self.database.property_value_cf(self.handle(family), property);
         let text = text.ok().flatten().unwrap_or_default();
         let number = |name: &str| -> usize {
             let value = |field: &str| field.trim().strip_prefix(name)?.parse().ok();
             text.split(';').find_map(value).unwrap_or(0)
         };
-        let rows = number("# entries=");
-        let bytes = number("raw key size=") + number("raw value size=");
-        Size::of_rows(rows, bytes.saturating_sub(rows * (KEY_TRAILER_BYTES + KEY_PREFIX_BYTES)))
+        (number("# entries="), number("raw key size=") + number("raw value size="))
     }
 
+    /// The size of a table's files, with its overlay's.
     pub fn disk_bytes(&self, table: TableId) -> u64 {
+        self.file_bytes(Family::Rows(table)).unwrap_or(0) + self.overlay_bytes(table)
+    }
+
+    pub fn overlay_bytes(&self, table: TableId) -> u64 {
+        self.file_bytes(Family::Overlay(table)).unwrap_or(0)
+    }
+
+    fn file_bytes(&self, family: Family) -> Result<u64, Error> {
         let property = properties::LIVE_SST_FILES_SIZE;
-        self.database
-            .property_int_value_cf(self.family(table), property)
-            .ok()
-            .flatten()
-            .unwrap_or(0)
+        let bytes = self.database.property_int_value_cf(self.handle(family), property)?;
+        Ok(bytes.expect("RocksDB has this property"))
     }
 
     fn family(&self, table: TableId) -> &ColumnFamily {
-        let name = &self.families[usize::from(table.0)];
-        self.database.cf_handle(name).expect("every table's column family was opened")
+        self.handle(Family::Rows(table))
+    }
+
+    fn handle(&self, family: Family) -> &ColumnFamily {
+        let name = match family {
+            Family::Rows(table) => &self.families[usize::from(table.0)],
+            Family::Overlay(table) => &self.overlay_families[usize::from(table.0)],
+            Family::Seal => DEFAULT_COLUMN_FAMILY_NAME,
+        };
+        self.database.cf_handle(name).expect("every column family was opened")
     }
 }
 
@@ -238,6 +320,24 @@ fn file_options(cache_bytes: usize) -> Options {
     options.set_block_based_table_factory(&blocks);
     // RocksDB gives each row a dozen bytes that are nearly always the same.
     options.set_compression_type(DBCompressionType::Lz4);
+    options
+}
+
+/// An overlay has few keys, each of which is in every file, and its slots are read once.
+fn overlay_file_options() -> Options {
+    let mut blocks = BlockBasedOptions::default();
+    blocks.disable_cache();
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&blocks);
+    options.set_compression_type(DBCompressionType::Lz4);
+    options
+}
+
+fn overlay_options(overlay: &Overlay) -> Options {
+    let sorted_runs = rand::random_range(OVERLAY_SORTED_RUNS);
+    let compaction = Compaction { sorted_runs, least_merged: 24, waste_percent: 200 };
+    let mut options = table_options(&overlay_file_options(), compaction);
+    overlay.add_merge_operator(&mut options);
     options
 }
 

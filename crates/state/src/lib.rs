@@ -9,8 +9,10 @@ mod cache;
 mod database;
 mod error;
 mod expiry;
+mod files;
 mod folder;
 mod manifest;
+mod overlay;
 mod resident;
 mod sorted_file;
 mod tables;
@@ -128,6 +130,7 @@ impl StateStore {
     /// Shrinks the cache to its share now. This blocks.
     pub fn trim_cache(&self) {
         self.tables.rebalance();
+        self.warmer.wake_to_flatten();
     }
 
     /// What the cache takes.
@@ -183,6 +186,7 @@ impl StateStore {
         let describe = |(table, name): (TableId, &String)| TableReport {
             name: name.clone(),
             disk_bytes: database.disk_bytes(table),
+            overlay_bytes: database.overlay_bytes(table),
             cache_bytes: cache.used_bytes(table) as u64,
             whole: cache.is_whole(table),
             resident: cache.is_resident(table),
@@ -244,6 +248,9 @@ pub struct TableReport {
     pub name: String,
     /// The size of its files.
     pub disk_bytes: u64,
+    /// How much of that is changes that are stored slot by slot, as a resident table's are.
+    #[serde(default)]
+    pub overlay_bytes: u64,
     /// The memory of its cached rows and filters.
     pub cache_bytes: u64,
     /// Whether all its rows are in memory.

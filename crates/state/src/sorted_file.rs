@@ -55,7 +55,18 @@ impl<'a> SortedFile<'a> {
             None => self.writer.delete(key),
         }
         .map_err(io::Error::other)?;
-        self.row_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
+        self.count(key.len() + value.map_or(0, <[u8]>::len))
+    }
+
+    /// Adds a merge operand for the next key.
+    pub fn merge(&mut self, key: &[u8], operand: &[u8]) -> io::Result<()> {
+        self.writer.merge(key, operand).map_err(io::Error::other)?;
+        self.count(key.len() + operand.len())
+    }
+
+    #[inline]
+    fn count(&mut self, bytes: usize) -> io::Result<()> {
+        self.row_bytes += bytes as u64;
         if self.row_bytes - self.relayed_row_bytes < RELAY_ROW_BYTES {
             return Ok(());
         }

@@ -7,12 +7,13 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_api::erased::{TableId, slot_of, table_of};
+use ledgerline_checkpoints::rows_in;
 use ledgerline_engine::{Fetch, Fetched};
 use parking_lot::Mutex;
 
 use super::cache::{Cache, Lookup, Miss};
-use super::database::Database;
+use super::database::{Database, Family};
 use super::error::Result;
 use super::expiry::Expiry;
 use super::folder::Folder;
@@ -114,6 +115,45 @@ impl Tables {
         rows: &mut FoundRows,
     ) -> Result<()> {
         self.recent_misses[usize::from(misses[0].0.0)].fetch_add(misses.len() as u64, Relaxed);
+        if self.database.overlay(misses[0].0).is_in_use() {
+            return self.read_overlaid(keys, misses, rows);
+        }
+        self.read_plain(keys, misses, rows)
+    }
+
+    fn read_overlaid(
+        &self,
+        keys: &[&[u8]],
+        misses: &[(TableId, usize, Miss)],
+        rows: &mut FoundRows,
+    ) -> Result<()> {
+        let (mut misses, mut plain) = (misses.to_vec(), Vec::new());
+        misses.sort_unstable_by_key(|miss| keys[miss.1]);
+        for misses in misses.chunk_by(|left, right| slot_of(keys[left.1]) == slot_of(keys[right.1]))
+        {
+            let overlay = self.read_overlay(misses[0].0, slot_of(keys[misses[0].1]))?;
+            let mut overlay = rows_in(&overlay).peekable();
+            for &(table, index, miss) in misses {
+                while overlay.next_if(|(key, _)| *key < keys[index]).is_some() {}
+                match overlay.peek().filter(|(key, _)| *key == keys[index]) {
+                    Some((key, Some(value))) => {
+                        rows.set(index, value);
+                        self.cache.fill(miss, key, value);
+                    }
+                    Some((_, None)) => {}
+                    None => plain.push((table, index, miss)),
+                }
+            }
+        }
+        self.read_plain(keys, &plain, rows)
+    }
+
+    fn read_plain(
+        &self,
+        keys: &[&[u8]],
+        misses: &[(TableId, usize, Miss)],
+        rows: &mut FoundRows,
+    ) -> Result<()> {
         // Each value pins its block in RocksDB's cache, so only a few are held at a time.
         for misses in misses.chunks(64) {
             if rows.is_over_bound {
@@ -129,6 +169,15 @@ impl Tables {
             }
         }
         Ok(())
+    }
+
+    /// Where a table's changes must go, for as long as its overlay is held.
+    pub fn family_for_changes(&self, table: TableId) -> Family {
+        let overlay = self.database.overlay(table);
+        if self.cache.is_resident(table) {
+            overlay.begin_use();
+        }
+        if overlay.is_in_use() { Family::Overlay(table) } else { Family::Rows(table) }
     }
 
     /// Lets a table that has just had so many rows changed be compacted late, unless its readers
@@ -147,26 +196,35 @@ impl Tables {
         self.database.disk_bytes(table) > 2 * self.cache.memory_bytes() as u64
     }
 
-    /// Gives the live rows of some slots to `each` in key order, until it returns false.
+    /// Gives the live rows of a slot to `each` in key order, until it returns false.
     fn scan(
         &self,
         table: TableId,
-        slots: &Range<u16>,
+        slot: u16,
         mut each: impl FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<()> {
-        let mut cursor = self.database.scan(table, slots);
-        while cursor
-            .item()
-            .is_some_and(|(key, row)| self.expiry.may_drop(table, row) || each(key, row))
-        {
-            cursor.next();
+        let overlay = self.read_overlay(table, slot)?;
+        let mut overlay = rows_in(&overlay).peekable();
+        let mut cursor = self.database.scan(table, &(slot..slot + 1));
+        loop {
+            let plain = cursor.item();
+            let newer = overlay.next_if(|(key, _)| plain.is_none_or(|(plain, _)| *key <= plain));
+            let Some((key, row)) = newer.or(plain.map(|(key, row)| (key, Some(row)))) else {
+                break;
+            };
+            if row.is_some_and(|row| !self.expiry.may_drop(table, row) && !each(key, row)) {
+                break;
+            }
+            if newer.is_none() || plain.is_some_and(|(plain, _)| plain == key) {
+                cursor.next();
+            }
         }
         cursor.status().map_err(|error| self.folder.tables_error("scan a table", error))
     }
 
     /// With `sweeps`, the slot is rebuilt even if it is warm, to be rid of its expired rows.
     pub fn warm(&self, table: TableId, slot: u16, sweeps: bool) -> Result<()> {
-        self.cache.warm(table, slot, sweeps, |each| self.scan(table, &(slot..slot + 1), each))
+        self.cache.warm(table, slot, sweeps, |each| self.scan(table, slot, each))
     }
 
     /// Shares the cache's memory anew. Returns the tables worth warming, in order.

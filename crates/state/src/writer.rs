@@ -9,9 +9,8 @@
 use std::cmp::Ordering;
 use std::fs;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use ledgerline_api::erased::{LedgerTime, TableId};
 use ledgerline_checkpoints::Stamp;
@@ -21,9 +20,10 @@ use parking_lot::RwLockReadGuard;
 use rocksdb::DBRawIterator;
 
 use super::StateStore;
-use super::database::FILE_BYTES;
+use super::database::Family;
 use super::error::{Result, StateStoreError};
-use super::folder::{Folder, Mark};
+use super::files::{Files, staging_path};
+use super::folder::Mark;
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
 
@@ -84,7 +84,8 @@ impl Writer {
         I: Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     {
         let tables = &self.store.tables;
-        let mut files = Files::new(tables, table);
+        let _overlay = tables.database.overlay(table).hold();
+        let mut files = Files::new(tables, tables.family_for_changes(table));
         let (mut pacer, mut count) = (self.pace.pass(FILE_SHARE), 0);
         for (key, value) in rows() {
             files.push(key, value)?;
@@ -105,8 +106,11 @@ impl Writer {
     pub fn load(&self, table: TableId, slots: Range<u16>, replace: bool) -> Result<Load<'_>> {
         drop(self.turn()?);
         let tables = &self.store.tables;
+        let _overlay = tables.database.overlay(table).hold();
+        let family = if replace { Family::Rows(table) } else { tables.family_for_changes(table) };
+        let files = Files::new(tables, family);
         let replaced = replace.then(|| tables.database.scan(table, &slots));
-        Ok(Load { writer: self, files: Files::new(tables, table), slots, replaced })
+        Ok(Load { writer: self, files, table, slots, replace, replaced, _overlay })
     }
 
     /// Lets rows be dropped that have expired by the time of a complete checkpoint. No replica may
@@ -139,7 +143,7 @@ impl Writer {
         let _turn = self.turn()?;
         let Tables { database, folder, .. } = &*self.store.tables;
         let write = |path: &Path| {
-            let mut file = SortedFile::create(path, database.file_options())?;
+            let mut file = SortedFile::create(path, database.file_options(Family::Seal))?;
             file.push(b"seal", Some(b""))?;
             file.finish()
         };
@@ -148,7 +152,10 @@ impl Writer {
             let path = staging_path(folder);
             let written =
                 write(&path).map_err(|error| folder.disk_error("stage a checkpoint", error));
-            let ingest = |()| database.ingest_seal(&path).map_err(|it| folder.ingestion_error(it));
+            let ingest = |()| {
+                let ingested = database.ingest(Family::Seal, std::slice::from_ref(&path));
+                ingested.map_err(|error| folder.ingestion_error(error))
+            };
             written.and_then(ingest).inspect_err(|_| drop(fs::remove_file(&path)))?;
         }
         Ok(database.sequence())
@@ -185,10 +192,13 @@ impl Writer {
 pub struct Load<'a> {
     writer: &'a Writer,
     files: Files<'a>,
+    table: TableId,
     slots: Range<u16>,
-    /// The old rows that the new ones have yet to pass. They are deleted one by one, because
+    replace: bool,
+    /// The old plain rows that the new ones have yet to pass. They are deleted one by one, because
     /// lookups that raced with an ingested range deletion missed the rows that came with it.
     replaced: Option<DBRawIterator<'a>>,
+    _overlay: RwLockReadGuard<'a, ()>,
 }
 
 impl Load<'_> {
@@ -204,8 +214,13 @@ impl Load<'_> {
         self.delete_replaced(None)?;
         self.files.finish()?;
         let _turn = self.writer.turn()?;
-        let ingested = self.files.ingest();
-        self.files.tables.cache.forget(self.files.table, self.slots);
+        let tables = &self.writer.store.tables;
+        let mut ingested = self.files.ingest();
+        // In the other order, a crash could uncover plain rows that are older than the label.
+        if self.replace && tables.database.overlay(self.table).is_in_use() {
+            ingested = ingested.and_then(|()| tables.clear_overlay(self.table, self.slots.clone()));
+        }
+        tables.cache.forget(self.table, self.slots);
         ingested
     }
 
@@ -223,72 +238,6 @@ impl Load<'_> {
         }
         let status = cursor.status();
         self.replaced = None;
-        status.map_err(|error| self.files.tables.folder.tables_error("scan a table", error))
-    }
-}
-
-/// A name that no file has had. An ingested file may keep its old name too, and must not be rewritten.
-fn staging_path(folder: &Folder) -> PathBuf {
-    static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
-    folder.staging().join(format!("{}.sst", NEXT_NUMBER.fetch_add(1, Relaxed)))
-}
-
-/// Sorted files in the staging folder, which are deleted with this.
-struct Files<'a> {
-    tables: &'a Tables,
-    table: TableId,
-    paths: Vec<PathBuf>,
-    /// Writes to the last of the paths.
-    open: Option<SortedFile<'a>>,
-}
-
-impl<'a> Files<'a> {
-    fn new(tables: &'a Tables, table: TableId) -> Files<'a> {
-        Files { tables, table, paths: Vec::new(), open: None }
-    }
-
-    #[inline]
-    fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        let file = match &mut self.open {
-            Some(file) if file.row_bytes() < FILE_BYTES => file,
-            _ => self.begin_file()?,
-        };
-        file.push(key, value).map_err(|error| self.failed(error))
-    }
-
-    #[cold]
-    fn begin_file(&mut self) -> Result<&mut SortedFile<'a>> {
-        self.finish()?;
-        let path = staging_path(&self.tables.folder);
-        self.paths.push(path.clone());
-        let file = SortedFile::create(&path, self.tables.database.file_options());
-        let file = file.map_err(|error| self.failed(error))?;
-        Ok(self.open.insert(file))
-    }
-
-    /// Ends and syncs the open file.
-    fn finish(&mut self) -> Result<()> {
-        self.open.take().map_or(Ok(()), SortedFile::finish).map_err(|error| self.failed(error))
-    }
-
-    fn ingest(&self) -> Result<()> {
-        if self.paths.is_empty() {
-            return Ok(());
-        }
-        let ingested = self.tables.database.ingest(self.table, &self.paths);
-        ingested.map_err(|error| self.tables.folder.ingestion_error(error))
-    }
-
-    fn failed(&self, reason: impl std::fmt::Display) -> StateStoreError {
-        self.tables.folder.disk_error("stage a checkpoint", reason)
-    }
-}
-
-impl Drop for Files<'_> {
-    fn drop(&mut self) {
-        for path in &self.paths {
-            // Those that were ingested are gone already, and the next start removes any that stay.
-            let _ = fs::remove_file(path);
-        }
+        status.map_err(|error| self.writer.store.tables.folder.tables_error("scan a table", error))
     }
 }

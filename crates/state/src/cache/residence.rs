@@ -20,6 +20,8 @@ const LEAST_SPARE_BYTES_PER_SLOT: usize = 256;
 const LONGEST_WAIT: Duration = Duration::from_millis(2);
 /// A table that was evicted sits out twice as many checkpoints each time, up to this many.
 const LONGEST_REST: u32 = 256;
+/// RocksDB counts overwritten rows too, which seldom makes a large table seem this much larger.
+const MOST_OVERCOUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Residence {
@@ -41,6 +43,16 @@ impl Residence {
 impl Cache {
     pub fn is_resident(&self, table: TableId) -> bool {
         self.table(table).residence.is_resident.load(Relaxed)
+    }
+
+    /// Whether a table is not resident, and is not merely waiting to be loaded and handed over.
+    pub fn has_left(&self, id: TableId) -> bool {
+        let table = self.table(id);
+        let is_hopeless =
+            table.stored.lock().snug_bytes() / MOST_OVERCOUNT > table.allowance_bytes.load(Relaxed);
+        let has_overflowed = || table.slots.iter().any(|slot| slot.read().has_overflowed());
+        let is_too_large = !table.is_whole() && (is_hopeless || has_overflowed());
+        !self.is_resident(id) && (table.is_mostly_absent.load(Relaxed) || is_too_large)
     }
 
     /// Gives a table away, if it is whole, has small rows that are mostly found, and has room to

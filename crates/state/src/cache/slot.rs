@@ -74,6 +74,11 @@ impl Slot {
         matches!(self.coverage, Coverage::Whole | Coverage::Resident { .. })
     }
 
+    /// Whether its rows were found not to fit.
+    pub fn has_overflowed(&self) -> bool {
+        !self.is_whole() && self.stored.rows > 0
+    }
+
     fn is_resident(&self) -> bool {
         matches!(self.coverage, Coverage::Resident { .. })
     }

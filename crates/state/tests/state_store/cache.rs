@@ -13,10 +13,10 @@ use crate::fixture::*;
 
 pub struct Rig {
     pub store: Arc<StateStore>,
-    writer: Writer,
+    pub writer: Writer,
     pub model: Model,
-    memory_bytes: u64,
-    folder: TempDir,
+    pub memory_bytes: u64,
+    pub folder: TempDir,
 }
 
 impl Rig {
@@ -34,11 +34,11 @@ impl Rig {
         self
     }
 
-    fn restart(self) -> Rig {
+    pub fn restart(self) -> Rig {
         self.reopen_cold().warmed()
     }
 
-    fn reopen_cold(self) -> Rig {
+    pub fn reopen_cold(self) -> Rig {
         drop((self.store, self.writer));
         Rig::open(self.folder, self.model, self.memory_bytes)
     }
@@ -142,7 +142,7 @@ fn a_change_made_while_its_slot_is_being_scanned_is_not_lost() {
 }
 
 /// Lets the readers finish even if the writer panics.
-struct EndOnDrop<'a>(&'a AtomicUsize, usize);
+pub struct EndOnDrop<'a>(pub &'a AtomicUsize, pub usize);
 
 impl Drop for EndOnDrop<'_> {
     fn drop(&mut self) {
@@ -150,7 +150,7 @@ impl Drop for EndOnDrop<'_> {
     }
 }
 
-fn replace(writer: &Writer, table: TableId, slots: Range<u16>, model: &Model) {
+pub fn replace(writer: &Writer, table: TableId, slots: Range<u16>, model: &Model) {
     let mut load = writer.load(table, slots.clone(), true).unwrap();
     for (key, value) in model {
         if table_of(key) == table && slots.contains(&slot_of(key)) {

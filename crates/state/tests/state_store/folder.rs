@@ -14,7 +14,7 @@ use crate::fixture::*;
 
 const NUMBERS: u64 = 4000;
 /// At about how many places a manifest is damaged.
-const STEPS: usize = 40;
+pub const STEPS: usize = 40;
 
 fn filled() -> TempDir {
     let folder = tempdir().unwrap();
@@ -30,13 +30,13 @@ fn refusal(folder: &Path, identity: &Identity) -> String {
 }
 
 /// The largest of RocksDB's files whose name holds `part`.
-fn file_named(folder: &Path, part: &str) -> PathBuf {
+pub fn file_named(folder: &Path, part: &str) -> PathBuf {
     let entries = fs::read_dir(folder.join("tables")).unwrap().flatten();
     let named = entries.filter(|entry| entry.file_name().to_str().unwrap().contains(part));
     named.max_by_key(|entry| entry.metadata().unwrap().len()).unwrap().path()
 }
 
-fn edit(path: PathBuf, edit: impl FnOnce(&mut Vec<u8>)) {
+pub fn edit(path: PathBuf, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(&path).unwrap();
     edit(&mut bytes);
     fs::write(path, bytes).unwrap();
@@ -186,7 +186,7 @@ fn a_manifest_with_a_record_of_any_other_type_is_refused_and_hangs_nothing() {
     }
 }
 
-fn copy_of(folder: &Path) -> TempDir {
+pub fn copy_of(folder: &Path) -> TempDir {
     let copy = tempdir().unwrap();
     fs::copy(folder.join("label"), copy.path().join("label")).unwrap();
     fs::create_dir(copy.path().join("tables")).unwrap();

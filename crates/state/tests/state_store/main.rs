@@ -3,4 +3,5 @@
 mod cache;
 mod fixture;
 mod folder;
+mod overlay;
 mod resident;

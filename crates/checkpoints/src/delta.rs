@@ -1,12 +1,14 @@
 //! Sorting rows. Slots are hashes, so bucketing by table and slot leaves small, even buckets that
 //! sort inside the processor's cache, by comparing integers.
 
-use std::mem::take;
+use std::convert::Infallible;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
 use ledgerline_engine::Spill;
-use ledgerline_support::Pace;
+use ledgerline_support::pace::Pacer;
+use ledgerline_support::{Pace, background};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::SlotSorter;
@@ -26,36 +28,31 @@ impl Delta {
     /// Copies and sorts `changes`, and keeps only the last of each key. Apart from that, the order
     /// that they come in has no effect.
     pub fn new<'a>(changes: impl IntoIterator<Item = Row<'a>>) -> Self {
-        Self::paced(Vec::from_iter(changes).iter().copied(), &Pace::default())
+        let changes = Vec::from_iter(changes);
+        Self::paced([changes.iter().copied()], &Pace::default(), 1)
     }
 
-    pub(super) fn paced<'a>(changes: impl Iterator<Item = Row<'a>> + Clone, pace: &Pace) -> Self {
-        let mut pacer = pace.pass(1.0 / 3.0);
-        let bucket_of = |key: &[u8]| {
-            usize::from(table_of(key).0) * usize::from(SLOTS) + usize::from(slot_of(key))
-        };
-        // Measuring the buckets first saves growing them, which cost as much as sorting.
-        let mut sizes: Vec<usize> = Vec::new();
-        changes.clone().for_each(|(key, value)| {
-            if bucket_of(key) >= sizes.len() {
-                sizes.resize((bucket_of(key) + 1).next_multiple_of(SLOTS.into()), 0);
+    /// The same for changes that come in separate ranges of slots, which some threads share.
+    pub fn paced<'a, R: Iterator<Item = Row<'a>> + Clone + Send>(
+        ranges: impl IntoIterator<Item = R, IntoIter: Send>,
+        pace: &Pace,
+        threads: usize,
+    ) -> Self {
+        let all = Mutex::new((Vec::<Bytes>::new(), 0));
+        let Ok(()) = background::share(threads, ranges, |changes| {
+            let (buckets, count) = sort(changes, pace.pass(threads as f64 / 3.0));
+            let (all, rows) = &mut *all.lock();
+            all.resize(all.len().max(buckets.len()), Bytes::new());
+            for (place, bucket) in all.iter_mut().zip(buckets).filter(|it| !it.1.is_empty()) {
+                assert!(place.is_empty(), "a slot is in one range");
+                *place = bucket.into();
             }
-            sizes[bucket_of(key)] += row_bytes(key, value);
-            pacer.count(1);
+            *rows += count;
+            Ok::<(), Infallible>(())
         });
-        let mut buckets: Vec<Vec<u8>> = sizes.into_iter().map(Vec::with_capacity).collect();
-        changes.for_each(|(key, value)| {
-            put_row(&mut buckets[bucket_of(key)], key, value);
-            pacer.count(1);
-        });
-        let (mut sorter, mut hasher, mut rows) = (SlotSorter::default(), Xxh3::new(), 0);
-        for bucket in buckets.iter_mut().filter(|bucket| !bucket.is_empty()) {
-            rows += sorter.sort_keeping_last(bucket).expect("the bucket holds only rows");
-            hasher.update(bucket);
-            pacer.count(sorter.rows_seen());
-        }
-        let pieces = |slots: &mut [Vec<u8>]| slots.iter_mut().map(take).map(Bytes::from).collect();
-        let tables = buckets.chunks_mut(SLOTS.into()).map(pieces).collect();
+        let ((buckets, rows), mut hasher) = (all.into_inner(), Xxh3::new());
+        buckets.iter().for_each(|bucket| hasher.update(bucket));
+        let tables = buckets.chunks(SLOTS.into()).map(Vec::from).collect();
         Self { tables, rows, digest: hasher.digest() }
     }
 
@@ -74,7 +71,7 @@ impl Delta {
             if ends_table || piece.len() >= SPILLED_PIECE_BYTES {
                 hasher.update(&piece);
                 tables.resize_with(usize::from(table.0) + 1, Vec::new);
-                tables[usize::from(table.0)].push(spill.keep(take(&mut piece)));
+                tables[usize::from(table.0)].push(spill.keep(std::mem::take(&mut piece)));
             }
         }
         Self { tables, rows: rows.len(), digest: hasher.digest() }
@@ -115,4 +112,34 @@ impl Delta {
     pub fn digest(&self) -> u64 {
         self.digest
     }
+}
+
+/// Returns the sorted rows of each table and slot, and their number. It makes three passes.
+fn sort<'a>(
+    changes: impl Iterator<Item = Row<'a>> + Clone,
+    mut pacer: Pacer,
+) -> (Vec<Vec<u8>>, usize) {
+    let bucket_of =
+        |key: &[u8]| usize::from(table_of(key).0) * usize::from(SLOTS) + usize::from(slot_of(key));
+    // Growing the buckets would cost as much as sorting them.
+    let mut sizes: Vec<usize> = Vec::new();
+    changes.clone().for_each(|(key, value)| {
+        let bucket = bucket_of(key);
+        if bucket >= sizes.len() {
+            sizes.resize((bucket + 1).next_multiple_of(SLOTS.into()), 0);
+        }
+        sizes[bucket] += row_bytes(key, value);
+        pacer.count(1);
+    });
+    let mut buckets: Vec<Vec<u8>> = sizes.into_iter().map(Vec::with_capacity).collect();
+    changes.for_each(|(key, value)| {
+        put_row(&mut buckets[bucket_of(key)], key, value);
+        pacer.count(1);
+    });
+    let (mut sorter, mut rows) = (SlotSorter::default(), 0);
+    for bucket in buckets.iter_mut().filter(|bucket| !bucket.is_empty()) {
+        rows += sorter.sort_keeping_last(bucket).expect("the bucket holds only rows");
+        pacer.count(sorter.rows_seen());
+    }
+    (buckets, rows)
 }

@@ -125,6 +125,7 @@ pub struct CheckpointStore {
     late_shard: Arc<AtomicUsize>,
     /// For uploading parts.
     pace: Pace,
+    threads: usize,
 }
 
 impl CheckpointStore {
@@ -132,13 +133,13 @@ impl CheckpointStore {
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
         let (released, awaited, marks, bases_asked, late_shard, pace) = Default::default();
-        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, pace })
+        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, pace, threads: 1 })
     }
 
-    /// This checkpoint store, slowed so that [`CheckpointStore::upload_part`] keeps a pace. A
-    /// result counts as a row.
-    pub fn paced(&self, pace: Pace) -> Self {
-        Self { pace, ..self.clone() }
+    /// This checkpoint store, slowed so that [`CheckpointStore::upload_part`] keeps a pace on
+    /// each of so many threads. A result counts as a row.
+    pub fn paced(&self, pace: Pace, threads: usize) -> Self {
+        Self { pace, threads, ..self.clone() }
     }
 
     /// Where it is, for messages.

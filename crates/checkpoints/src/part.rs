@@ -11,7 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_engine::{Checkpoint, Epoch, KeyRecords, LaneState, Part, Results, ShardId};
-use ledgerline_support::Pace;
+use ledgerline_support::{Pace, background};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::keys::{KeysFile, digest_keys, write_keys};
@@ -50,11 +51,11 @@ pub struct SortedPart {
 impl SortedPart {
     /// Sorts a part's rows, which keeps a core busy for a while.
     pub fn new(part: &Part) -> Self {
-        Self::paced(part, &Pace::default())
+        Self::paced(part, &Pace::default(), 1)
     }
 
-    /// As [`SortedPart::new`], at a pace.
-    pub fn paced(part: &Part, pace: &Pace) -> Self {
+    /// As [`SortedPart::new`], at a pace, and on some threads.
+    pub fn paced(part: &Part, pace: &Pace, threads: usize) -> Self {
         Self {
             epoch: part.epoch,
             previous: part.previous,
@@ -63,7 +64,7 @@ impl SortedPart {
             results: part.results.clone(),
             keys: part.keys.clone(),
             delta: Arc::new(match part.spill() {
-                None => Delta::paced(part.changes(), pace),
+                None => Delta::paced(part.changes_by_range(), pace, threads),
                 Some(spill) => Delta::spilled(part.changes(), spill),
             }),
         }
@@ -212,24 +213,36 @@ fn part_name(manifest: &Manifest, shard: ShardId, part: &SortedPart) -> LayerNam
 
 /// Writes the files and then the document, and returns the document that won.
 fn write(
-    CheckpointStore { objects, pace, .. }: &CheckpointStore,
+    CheckpointStore { objects, pace, threads, .. }: &CheckpointStore,
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,
 ) -> Result<Bytes> {
-    let (mut writer, mut pacer) = (LayerWriter::new(objects, name.clone()), pace.pass(1.0));
-    writer.uploads.spreads = pace.is_leisurely();
-    let results = write_results(&mut writer.uploads, name, &part.results, &mut pacer)?;
-    let keys = write_keys(&mut writer.uploads, name, &part.keys)?;
-    let mut files = Vec::new();
-    for table in part.delta.tables() {
-        for (key, value) in part.delta.rows_of(table) {
-            writer.push(key, value)?;
-            pacer.count(1);
+    let record = PartRecord { summary, files: Vec::new(), results: Vec::new(), keys: Vec::new() };
+    let record = Mutex::new(record);
+    // Each thread takes the results, or a table, at a time. So the files don't depend on the threads.
+    let tasks = Mutex::new(iter::once(None).chain(part.delta.tables().map(Some)));
+    background::share(*threads, 0..*threads, |_| {
+        let (mut writer, mut pacer) = (LayerWriter::new(objects, name.clone()), pace.pass(1.0));
+        writer.uploads.spreads = pace.is_leisurely();
+        for task in iter::from_fn(|| tasks.lock().next()) {
+            let Some(table) = task else {
+                let results = write_results(&mut writer.uploads, name, &part.results, &mut pacer)?;
+                let keys = write_keys(&mut writer.uploads, name, &part.keys)?;
+                let record = &mut *record.lock();
+                (record.results, record.keys) = (results, keys);
+                continue;
+            };
+            for (key, value) in part.delta.rows_of(table) {
+                writer.push(key, value)?;
+                pacer.count(1);
+            }
+            let files = writer.end_table()?;
+            record.lock().files.extend(files.into_iter().map(|file| (table.0, file)));
         }
-        files.extend(writer.end_table()?.into_iter().map(|file| (table.0, file)));
-    }
-    writer.uploads.finish()?;
-    let record = document::encode(&PartRecord { summary, files, results, keys });
-    block_on(objects.create(&name.index_path(), record))
+        writer.uploads.finish()
+    })?;
+    let mut record = record.into_inner();
+    record.files.sort_by_key(|(table, _)| *table);
+    block_on(objects.create(&name.index_path(), document::encode(&record)))
 }

@@ -77,6 +77,14 @@ impl Part {
     /// The rows written since `previous`; `None` if one was deleted. A key may come several times,
     /// and then its last value counts. The order and the repeats differ from replica to replica.
     pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        self.rows.iter().flat_map(|rows| rows.changes())
+        self.changes_by_range().flatten()
+    }
+
+    /// The same, in ranges of slots that don't overlap.
+    pub fn changes_by_range(
+        &self,
+    ) -> impl Iterator<Item = impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone + Send> + Clone + Send
+    {
+        self.rows.iter().map(|rows| rows.changes())
     }
 }

@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use ledgerline_api::erased::SLOTS;
-use ledgerline_checkpoints::Merged;
+use ledgerline_api::erased::{SLOTS, slot_of};
+use ledgerline_checkpoints::{Delta, Merged};
 use ledgerline_engine::ShardId;
+use ledgerline_support::Pace;
 use rand::RngExt;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
@@ -86,4 +87,24 @@ fn a_row_file_of_version_1_is_still_read() {
     part["checksum"] = json!(xxh3_64(part["content"].to_string().as_bytes()));
     fs::write(path, part.to_string()).unwrap();
     ledger.assert_kept_checkpoints_restore();
+}
+
+#[test]
+fn a_part_is_the_same_however_many_threads_sort_and_upload_it() {
+    let stored = [1, 2, 5].map(|threads| {
+        let mut ledger = Ledger::in_folder(1, 5);
+        let changes = ledger.random_changes(3000, 8 << 10);
+        let (shard, mut part) = ledger.parts(&changes).remove(0);
+        let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
+        let range = |range| rows.clone().filter(move |(key, _)| slot_of(key) / 512 == range);
+        let delta = Delta::paced((0..SLOTS / 512).map(range), &Pace::default(), threads);
+        assert!(delta.rows().eq(rows.clone()) && delta.len() == changes.len());
+        assert_eq!(delta.digest(), part.delta.digest());
+        part.delta = delta.into();
+        let checkpoint_store = ledger.checkpoint_store.paced(Pace::default(), threads);
+        assert!(wait(checkpoint_store.upload_part(shard, &part)).unwrap());
+        let files = ["parts", "data"].map(|folder| files_under(&ledger.folder().join(folder)));
+        files.concat().iter().map(|file| xxh3_64(&fs::read(file).unwrap())).collect::<Vec<_>>()
+    });
+    assert!(stored[0].len() >= 5 && stored.iter().all(|files| *files == stored[0]));
 }

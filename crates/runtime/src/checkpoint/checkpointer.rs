@@ -43,6 +43,10 @@ const SORTING: Step = Step { share: 0.12, most_per_row: Duration::from_nanos(400
 const UPLOADING: Step = Step { share: 0.25, most_per_row: Duration::from_nanos(700) };
 /// Written at once, a checkpoint would also hold up the order log's fsyncs on a shared disk.
 const INGESTING: Step = Step { share: 0.5, most_per_row: Duration::from_micros(5) };
+/// About what sorting a row, or uploading it, takes of a core's time.
+const WORK_PER_ROW: Duration = Duration::from_nanos(100);
+/// Fewer rows than this are not worth another thread, nor its buffers.
+const LEAST_ROWS_PER_THREAD: usize = 250_000;
 /// Bounds the wait for a large checkpoint that follows a quiet time.
 const LONGEST_GAP: Duration = Duration::from_secs(10);
 /// A node that must stop does not wait out an outage first.
@@ -63,6 +67,12 @@ impl Step {
 
     fn pace(&self, gap: Duration, rows: usize, hurry: &CancellationToken) -> Pace {
         Pace::new(self.time(gap, rows).div_f64(rows.max(1) as f64), hurry.clone())
+    }
+
+    /// How many threads it takes to keep that pace, up to a quarter of the cores.
+    fn threads(&self, gap: Duration, rows: usize, cores: usize) -> usize {
+        let needed = WORK_PER_ROW.mul_f64(rows as f64).div_duration_f64(self.time(gap, rows));
+        (needed.ceil() as usize).min(rows / LEAST_ROWS_PER_THREAD).min(cores / 4).max(1)
     }
 }
 
@@ -107,6 +117,7 @@ impl Checkpointer {
             checkpoint_store: checkpoint_store.clone(),
             node,
             replicas: layout.replicas,
+            cores: state_store.resources().cores,
             completions,
             inputs: inputs.clone(),
         };
@@ -183,6 +194,7 @@ struct Uploader {
     checkpoint_store: CheckpointStore,
     node: NodeId,
     replicas: u8,
+    cores: usize,
     completions: watch::Receiver<Epoch>,
     inputs: Inputs,
 }
@@ -233,12 +245,16 @@ impl Uploader {
             self.hears_of_completion(part.epoch, SORTING.time(gap, rows)).await;
         }
         let (unsorted, pace) = (part.clone(), SORTING.pace(gap, rows, hurry));
-        let sorted = background::run("sort", move || SortedPart::paced(&unsorted, &pace)).await;
+        let threads = SORTING.threads(gap, rows, self.cores);
+        let sort = move || SortedPart::paced(&unsorted, &pace, threads);
+        let sorted = background::run("sort", sort).await;
         let rows = sorted.delta.len() + results;
         let turn = TURN + TURN_PER_ROW.mul_f64(rows as f64) + UPLOADING.time(gap, rows);
         self.hears_of_completion(part.epoch, turn * place).await;
         persist(STEP, || self.checkpoint_store.check_not_halted()).await?;
-        let checkpoint_store = self.checkpoint_store.paced(UPLOADING.pace(gap, rows, hurry));
+        let (pace, threads) =
+            (UPLOADING.pace(gap, rows, hurry), UPLOADING.threads(gap, rows, self.cores));
+        let checkpoint_store = self.checkpoint_store.paced(pace, threads);
         let (shard, mut poll) = (self.node.shard, FIRST_POLL);
         // A repeated upload sends no rows. It writes the manifest if the node that should have done
         // so died first.

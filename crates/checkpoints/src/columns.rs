@@ -31,6 +31,10 @@ struct Census([[usize; WIDTH + 1]; 2]);
 struct Cursors {
     columns: [[usize; WIDTH]; 2],
     tails: usize,
+    rows: usize,
+    /// How many of the first columns of keys, and of values, have a byte of every row. A row's place
+    /// in those follows from its number, so their cursors stay where they are.
+    full: [usize; 2],
 }
 
 impl Census {
@@ -52,7 +56,9 @@ impl Census {
                 offset - longer
             })
         });
-        Cursors { columns, tails: offset }
+        let full =
+            self.0.each_ref().map(|counts| counts.iter().position(|&it| it > 0).unwrap_or(0));
+        Cursors { columns, tails: offset, rows: self.0[0].iter().sum(), full }
     }
 }
 
@@ -86,9 +92,15 @@ impl Packer {
         let (starts, mut next) = (census.cursors_from(out.len()), census.cursors_from(out.len()));
         out.resize(COUNT_BYTES + encoded.len(), 0);
         let out = out.as_mut_slice();
-        for (key, value) in rows_in(encoded) {
-            for (part, columns) in [key, value.unwrap_or_default()].iter().zip(&mut next.columns) {
-                for (&byte, at) in part.iter().zip(columns) {
+        for (row, (key, value)) in rows_in(encoded).enumerate() {
+            for (side, part) in [key, value.unwrap_or_default()].into_iter().enumerate() {
+                let (full, columns) = (next.full[side], &mut next.columns[side]);
+                let mut at = columns[0] + row;
+                for &byte in &part[..full] {
+                    out[at] = byte;
+                    at = at.wrapping_add(next.rows);
+                }
+                for (&byte, at) in part[full..].iter().zip(&mut columns[full..]) {
                     out[*at] = byte;
                     *at += 1;
                 }
@@ -140,14 +152,20 @@ pub(super) fn unpack(packed: &[u8], rows: &mut [u8]) -> Option<()> {
     }
     let (mut headers, mut out) = (&body[..body.len() - rest.len()], rows);
     let mut next = census.cursors_from(headers.len());
-    while !headers.is_empty() {
+    for row in 0..next.rows {
         let header = headers;
         let lengths = take_lengths(&mut headers)?;
         let header = &header[..header.len() - headers.len()];
         out.split_off_mut(..header.len())?.iter_mut().zip(header).for_each(|(to, &it)| *to = it);
-        for (length, columns) in lengths.into_iter().zip(&mut next.columns) {
+        for (side, length) in lengths.into_iter().enumerate() {
             let part = out.split_off_mut(..length)?;
-            for (byte, at) in part.iter_mut().zip(columns) {
+            let (full, columns) = (next.full[side], &mut next.columns[side]);
+            let mut at = columns[0] + row;
+            for byte in &mut part[..full] {
+                *byte = body[at];
+                at = at.wrapping_add(next.rows);
+            }
+            for (byte, at) in part[full..].iter_mut().zip(&mut columns[full..]) {
                 *byte = body[*at];
                 *at += 1;
             }

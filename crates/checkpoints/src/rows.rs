@@ -3,7 +3,7 @@
 //! Each layer is fetched by ranged requests, one request ahead, so memory does not grow with the
 //! tables and no request stays open while the reader is busy.
 
-use std::cmp::Ordering;
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -35,7 +35,8 @@ impl CheckpointStore {
             Cursor::new(piece.table, fetcher)
         });
         let Piece { replaces, time, .. } = *piece;
-        Rows { cursors: cursors.collect(), heap: None, key: Vec::new(), replaces, time }
+        let cursors = cursors.collect();
+        Rows { cursors, heap: None, key: Vec::new(), leading: 0, replaces, time, passed: 0 }
     }
 }
 
@@ -44,11 +45,21 @@ pub struct Rows {
     /// Oldest layer first.
     cursors: Vec<Cursor>,
     /// The cursors that have a row, as a heap with the least key's newest row on top.
-    heap: Option<Vec<usize>>,
-    /// The key last taken from the top, which older layers may repeat.
+    heap: Option<Vec<Head>>,
+    /// The key last taken from the top, which older layers may repeat, and its leading bytes.
     key: Vec<u8>,
+    leading: u64,
     replaces: bool,
     time: Option<LedgerTime>,
+    /// How many of the layers' rows lie behind, whether or not they were given out.
+    pub(super) passed: u64,
+}
+
+/// A cursor, and the leading bytes of its key. Those decide most comparisons.
+#[derive(Clone, Copy)]
+struct Head {
+    leading: u64,
+    cursor: usize,
 }
 
 impl Rows {
@@ -57,30 +68,31 @@ impl Rows {
     /// Blocks on the checkpoint store, so it must not be called from async code. After an error,
     /// drop the reader.
     pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
-        let Self { cursors, key, .. } = self;
+        let Self { cursors, key, leading, .. } = self;
         let heap = match &mut self.heap {
             Some(heap) => heap,
             heap @ None => heap.insert(start(cursors)?),
         };
-        while let Some(&top) = heap.first() {
-            if cursors[top].key() != key.as_slice() {
+        while let Some(&Head { cursor: top, .. }) = heap.first() {
+            let cursor = &mut cursors[top];
+            if !cursor.is_taken && (cursor.leading != *leading || cursor.key() != key.as_slice()) {
                 key.clear();
-                key.extend_from_slice(cursors[top].key());
-                if self
-                    .time
-                    .zip(cursors[top].row().1)
-                    .is_some_and(|(now, row)| now.has_expired(row))
-                {
-                    cursors[top].value = None;
+                key.extend_from_slice(cursor.key());
+                (*leading, cursor.is_taken) = (cursor.leading, true);
+                if self.time.zip(cursor.row().1).is_some_and(|(now, row)| now.has_expired(row)) {
+                    cursor.value = None;
                 }
-                if !self.replaces || cursors[top].value.is_some() {
+                if !self.replaces || cursor.value.is_some() {
                     return Ok(Some(cursors[top].row()));
                 }
             }
-            if !cursors[top].advance()? {
+            self.passed += 1;
+            if !cursor.advance()? {
                 heap.swap_remove(0);
-            } else if cursors[top].key() <= key.as_slice() {
-                return Err(cursors[top].corrupt("its rows are out of order"));
+            } else if cursor.leading.cmp(leading).then_with(|| cursor.key().cmp(key)).is_le() {
+                return Err(cursor.corrupt("its rows are out of order"));
+            } else {
+                heap[0].leading = cursor.leading;
             }
             sift_down(heap, cursors);
         }
@@ -88,33 +100,38 @@ impl Rows {
     }
 }
 
-fn start(cursors: &mut [Cursor]) -> Result<Vec<usize>> {
+fn start(cursors: &mut [Cursor]) -> Result<Vec<Head>> {
     let mut heap = Vec::new();
     for (number, cursor) in cursors.iter_mut().enumerate() {
         if cursor.advance()? {
-            heap.push(number);
+            heap.push(Head { leading: cursor.leading, cursor: number });
         }
     }
-    heap.sort_by(|&left, &right| compare(cursors, left, right));
+    heap.sort_by_key(|head| rank(cursors, *head));
     Ok(heap)
 }
 
-#[inline]
-fn compare(cursors: &[Cursor], left: usize, right: usize) -> Ordering {
-    let (first, second) = (&cursors[left], &cursors[right]);
-    let by_leading = first.leading.cmp(&second.leading);
-    by_leading.then_with(|| first.key().cmp(second.key()).then(right.cmp(&left)))
+fn rank(cursors: &[Cursor], head: Head) -> (&[u8], Reverse<usize>) {
+    (cursors[head.cursor].key(), Reverse(head.cursor))
 }
 
 #[inline]
-fn sift_down(heap: &mut [usize], cursors: &[Cursor]) {
+fn precedes(cursors: &[Cursor], left: Head, right: Head) -> bool {
+    if left.leading == right.leading {
+        return rank(cursors, left) < rank(cursors, right);
+    }
+    left.leading < right.leading
+}
+
+#[inline]
+fn sift_down(heap: &mut [Head], cursors: &[Cursor]) {
     let mut parent = 0;
     while parent * 2 + 1 < heap.len() {
         let mut child = parent * 2 + 1;
-        if child + 1 < heap.len() && compare(cursors, heap[child + 1], heap[child]).is_lt() {
-            child += 1;
+        if child + 1 < heap.len() {
+            child += usize::from(precedes(cursors, heap[child + 1], heap[child]));
         }
-        if compare(cursors, heap[parent], heap[child]).is_lt() {
+        if precedes(cursors, heap[parent], heap[child]) {
             break;
         }
         heap.swap(parent, child);
@@ -135,6 +152,8 @@ struct Cursor {
     value: Option<Range<usize>>,
     row_end: usize,
     leading: u64,
+    /// Whether the current row is the reader's last key, which saves comparing them.
+    is_taken: bool,
 }
 
 impl Cursor {
@@ -150,6 +169,7 @@ impl Cursor {
             value: None,
             row_end: 0,
             leading: 0,
+            is_taken: false,
         }
     }
 
@@ -180,7 +200,7 @@ impl Cursor {
                 let key_end = self.row_end - value.map_or(0, <[u8]>::len);
                 self.key = key_end - key.len()..key_end;
                 self.value = value.map(|_| key_end..self.row_end);
-                self.leading = leading_bytes(&key[1..]);
+                (self.leading, self.is_taken) = (leading_bytes(&key[1..]), false);
                 return Ok(true);
             }
         }

@@ -4,8 +4,9 @@
 //! Compaction is size-tiered, and each table has its own schedule. Every few checkpoints a table's
 //! deltas are merged into one layer, and an older layer is included only once the newer ones are
 //! several times its size. So a small table gets a new base every time, while a huge table that is
-//! only inserted into gets one when it has about tripled. Each of its rows is rewritten a
-//! logarithmic number of times.
+//! partly overwritten gets one when its layers have about tripled. Each of its rows is rewritten a
+//! logarithmic number of times. Merging a table that is only inserted into frees no space, so that
+//! waits much longer.
 
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering::Relaxed;
@@ -29,16 +30,27 @@ const DELTAS_PER_REPLICA: usize = 4;
 const LARGE_DELTA_BYTES: u64 = 2 << 20;
 /// Large deltas are merged only when there are this many times the usual number of them.
 const LARGE_DELTAS_FACTOR: usize = 4;
-/// A layer is merged once the newer ones are this many times its size.
-const GROWTH: f64 = 5.0;
-/// A base is rewritten at this lower ratio, because its overwritten rows are most of the wasted
-/// space.
-const BASE_GROWTH: f64 = 1.75;
+/// A base is rewritten sooner, because its overwritten rows are most of the wasted space.
+const USUAL: Growth = Growth { layer: 5.0, base: 1.75 };
+/// For layers whose merging would drop few rows, and so only save a reader requests.
+const PATIENT: Growth = Growth { layer: 10.0, base: 10.0 };
+/// That is fewer than one row in this many.
+const ROWS_PER_DROPPED: u64 = 8;
+/// It is judged by one slot in this many, and by no more rows than these.
+const SLOTS_PER_SAMPLED: u16 = 256;
+const MOST_SAMPLED_ROWS: u64 = 200_000;
 /// A layer up to this size is always merged.
 const SMALL_BYTES: u64 = 1 << 20;
 /// Another replica's merge is taken to be running if it wrote a file this recently.
 const RUNNING_WITHIN: Duration = Duration::from_secs(30);
 const PACE_BYTES: u64 = 64 << 10;
+
+/// A layer is merged once the newer ones are so many times its size.
+#[derive(Clone, Copy)]
+struct Growth {
+    layer: f64,
+    base: f64,
+}
 
 /// What a call to [`CheckpointStore::merge_layers`] wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -87,11 +99,11 @@ impl CheckpointStore {
         }
         let running = block_on(self.running_merges(&catalog, newest, node))?;
         let (chains, pin) = block_on(self.chains(slots, None, newest))?;
-        let merges = chains.into_iter().filter_map(|chain| match wants_bases {
-            true => (chain.layers.len() > 1).then_some(chain),
-            false => choose(chain, &running, due),
+        let merges = chains.into_iter().map(|chain| match wants_bases {
+            true => Ok((chain.layers.len() > 1).then_some(chain)),
+            false => self.choose(chain, &running, due),
         });
-        let mut merges: Vec<_> = merges.collect();
+        let mut merges: Vec<_> = merges.filter_map(Result::transpose).collect::<Result<_>>()?;
         merges.sort_by_key(|chain| chain.layers.iter().map(|layer| layer.bytes).sum::<u64>());
         for chain in merges {
             let table = &newest.tables[usize::from(chain.table.0)];
@@ -144,6 +156,36 @@ impl CheckpointStore {
         Ok(running)
     }
 
+    /// The end of a chain that should become one layer, if any.
+    fn choose(&self, mut chain: Chain, running: &[LayerName], due: usize) -> Result<Option<Chain>> {
+        let rivals =
+            running.iter().filter(|it| it.holds(chain.table) && overlap(&it.slots, &chain.slots));
+        let taken_to = rivals.map(|name| name.to).max();
+        chain.layers.retain(|layer| Some(layer.name.to) > taken_to);
+        if chain.layers.iter().filter(|layer| is_delta(layer)).count() < due {
+            return Ok(None);
+        }
+        chain.layers.drain(..first_outgrown(&chain.layers, USUAL));
+        let patient = first_outgrown(&chain.layers, PATIENT);
+        if patient > 0 && self.drops_few_rows(&chain)? {
+            chain.layers.drain(..patient);
+        }
+        Ok(Some(chain))
+    }
+
+    /// Tries merging a few slots, drawn anew each time. Slots without rows prove nothing.
+    fn drops_few_rows(&self, chain: &Chain) -> Result<bool> {
+        let count = (chain.slots.len() as u16).div_ceil(SLOTS_PER_SAMPLED);
+        let first = rand::random_range(chain.slots.start..=chain.slots.end - count);
+        let (mut rows, mut kept) = (self.read(&chain.piece(first..first + count)), 0);
+        while rows.passed < MOST_SAMPLED_ROWS
+            && let Some((_, value)) = rows.next_row()?
+        {
+            kept += u64::from(value.is_some());
+        }
+        Ok(rows.passed.saturating_sub(kept) * ROWS_PER_DROPPED < rows.passed)
+    }
+
     fn merge(
         &self,
         chain: &Chain,
@@ -193,25 +235,20 @@ impl CheckpointStore {
     }
 }
 
-/// The end of a chain that should become one layer, if any.
-fn choose(mut chain: Chain, running: &[LayerName], due: usize) -> Option<Chain> {
-    let rivals =
-        running.iter().filter(|it| it.holds(chain.table) && overlap(&it.slots, &chain.slots));
-    let taken_to = rivals.map(|name| name.to).max();
-    chain.layers.retain(|layer| Some(layer.name.to) > taken_to);
-    let is_delta = |layer: &Layer| layer.name.table.is_none();
-    if chain.layers.iter().filter(|layer| is_delta(layer)).count() < due {
-        return None;
-    }
+fn is_delta(layer: &Layer) -> bool {
+    layer.name.table.is_none()
+}
+
+/// The oldest layer that is a delta, is small, or has been outgrown by the newer ones.
+fn first_outgrown(layers: &[Layer], growth: Growth) -> usize {
     let (mut first, mut newer_bytes) = (0, 0);
-    for (index, layer) in chain.layers.iter().enumerate().rev() {
-        let growth = if layer.name.from.is_none() { BASE_GROWTH } else { GROWTH };
+    for (index, layer) in layers.iter().enumerate().rev() {
+        let growth = if layer.name.from.is_none() { growth.base } else { growth.layer };
         let is_outgrown = newer_bytes as f64 >= growth * layer.bytes as f64;
         if is_delta(layer) || layer.bytes <= SMALL_BYTES || is_outgrown {
             first = index;
         }
         newer_bytes += layer.bytes;
     }
-    chain.layers.drain(..first);
-    Some(chain)
+    first
 }

@@ -218,16 +218,20 @@ fn bytes_within(file: &RowFile, slots: &Range<u16>) -> u64 {
 
 impl Chain {
     pub fn pieces(&self) -> Vec<Piece> {
-        let replaces = self.layers.first().is_some_and(|layer| layer.name.from.is_none());
         let bytes: u64 = self.layers.iter().map(|layer| layer.bytes).sum();
         let slot_count = self.slots.len() as u64;
-        let piece_bytes = if replaces { PIECE_BYTES } else { CHANGES_PIECE_BYTES };
-        let count = bytes.div_ceil(piece_bytes).clamp(replaces.into(), slot_count);
+        let piece_bytes = if self.replaces() { PIECE_BYTES } else { CHANGES_PIECE_BYTES };
+        let count = bytes.div_ceil(piece_bytes).clamp(self.replaces().into(), slot_count);
         let edge = |piece: u64| self.slots.start + (piece * slot_count / count) as u16;
-        let pieces = (0..count).map(|piece| {
-            let layers = self.layers.iter().map(|layer| layer.files.as_slice());
-            Piece::new(self.table, self.time, edge(piece)..edge(piece + 1), replaces, layers)
-        });
-        pieces.collect()
+        (0..count).map(|piece| self.piece(edge(piece)..edge(piece + 1))).collect()
+    }
+
+    pub fn piece(&self, slots: Range<u16>) -> Piece {
+        let layers = self.layers.iter().map(|layer| layer.files.as_slice());
+        Piece::new(self.table, self.time, slots, self.replaces(), layers)
+    }
+
+    fn replaces(&self) -> bool {
+        self.layers.first().is_some_and(|layer| layer.name.from.is_none())
     }
 }

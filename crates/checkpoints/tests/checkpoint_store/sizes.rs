@@ -108,3 +108,30 @@ fn a_part_is_the_same_however_many_threads_sort_and_upload_it() {
     });
     assert!(stored[0].len() >= 5 && stored.iter().all(|files| *files == stored[0]));
 }
+
+#[test]
+fn a_base_is_rewritten_late_only_if_its_rows_are_not_overwritten() {
+    let mut ledger = Ledger::in_folder(1, 6);
+    for checkpoint in 0..48 {
+        // Each slot gets a row, so that any sample has some. Table 0's come round again.
+        let rounds = [(0, checkpoint % 8), (1, checkpoint)].into_iter();
+        let keys = rounds.flat_map(|(table, round)| {
+            (0..SLOTS).map(u16::to_be_bytes).map(move |[high, low]| vec![table, high, low, round])
+        });
+        let random = &mut ledger.random;
+        let changes = keys.map(|key| (key, Some((0..64).map(|_| random.random()).collect())));
+        let changes = changes.collect();
+        let previous = ledger.newest();
+        ledger.checkpoint(changes);
+        ledger.merge(ShardId(0));
+        ledger.history.remove(&previous);
+    }
+    let layers = files_under(&ledger.folder().join("layers"));
+    let bases = |table: u8| {
+        let name = format!("_base_0000-4096_{table}_");
+        layers.iter().filter(|layer| layer.to_string_lossy().contains(&name)).count()
+    };
+    // Each table has one from the start, and one from the first merge.
+    assert_eq!([bases(0), bases(1)], [4, 2]);
+    ledger.assert_restores(0..SLOTS, None, ledger.newest());
+}

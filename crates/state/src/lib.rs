@@ -10,6 +10,7 @@ mod database;
 mod error;
 mod expiry;
 mod files;
+mod flatten;
 mod folder;
 mod manifest;
 mod overlay;

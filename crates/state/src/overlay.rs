@@ -7,29 +7,51 @@
 //!
 //! A row in the overlay, or a deletion there, hides the plain row of the same key. So once a table
 //! has an overlay, all its changes go there. A lookup must then read a whole slot, which is too slow
-//! for a table that has left memory. That table is [flattened](Tables::flatten).
+//! for a table that has left memory. That table is [flattened](super::flatten).
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use ledgerline_api::erased::TableId;
-use ledgerline_checkpoints::{SlotSorter, rows_in};
+use ledgerline_api::erased::{TableId, slot_of};
+use ledgerline_checkpoints::{Row, SlotSorter, rows_in};
 use ledgerline_engine::MOST_RESIDENT_SLOT_BYTES;
-use ledgerline_support::background;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use rocksdb::{MergeOperands, Options};
 
 use super::database::Family;
-use super::error::{Result, StateStoreError};
+use super::error::Result;
 use super::files::Files;
 use super::tables::Tables;
 
 /// A slot of this size is flattened, since RocksDB holds a whole value in memory.
-const MOST_SLOT_BYTES: usize = 2 * MOST_RESIDENT_SLOT_BYTES;
+pub(super) const MOST_SLOT_BYTES: usize = 2 * MOST_RESIDENT_SLOT_BYTES;
 /// An overlay keeps its deletions. A slot may be mostly deletions while it has no more than these.
 const TOLERATED_DELETIONS: usize = 1000;
+
+/// How large a change of one table is.
+#[derive(Default)]
+pub(super) struct Extent {
+    pub rows: usize,
+    /// From its first row's slot to its last row's.
+    pub slots: Range<u16>,
+    pub largest_slot_bytes: usize,
+}
+
+impl Extent {
+    pub fn of<'a>(rows: impl Iterator<Item = Row<'a>>) -> Extent {
+        let (mut extent, mut slot_bytes) = (Extent::default(), 0);
+        rows.for_each(|(key, value)| {
+            let (slot, bytes) = (slot_of(key), key.len() + value.map_or(0, <[u8]>::len));
+            slot_bytes = if slot + 1 == extent.slots.end { slot_bytes + bytes } else { bytes };
+            extent.slots = if extent.rows == 0 { slot } else { extent.slots.start }..slot + 1;
+            extent.largest_slot_bytes = extent.largest_slot_bytes.max(slot_bytes);
+            extent.rows += 1;
+        });
+        extent
+    }
+}
 
 /// What is known about one table's overlay.
 #[derive(Default)]
@@ -49,6 +71,20 @@ impl Overlay {
 
     pub fn begin_use(&self) {
         self.is_in_use.store(true, SeqCst);
+    }
+
+    pub fn end_use(&self) {
+        self.is_in_use.store(false, SeqCst);
+        self.is_bloated.store(false, Relaxed);
+    }
+
+    pub fn is_bloated(&self) -> bool {
+        self.is_bloated.load(Relaxed)
+    }
+
+    /// Keeps the table from changing.
+    pub fn hold_alone(&self) -> RwLockWriteGuard<'_, ()> {
+        self.changing.write()
     }
 
     /// Keeps the overlay from being flattened.
@@ -89,48 +125,5 @@ impl Tables {
         slots.into_iter().try_for_each(|slot| files.clear_slot(slot))?;
         files.finish()?;
         files.ingest()
-    }
-
-    /// Whether a table has an overlay that does more harm than good.
-    pub fn should_flatten(&self, table: TableId) -> bool {
-        let overlay = self.database.overlay(table);
-        overlay.is_in_use() && (overlay.is_bloated.load(Relaxed) || self.cache.has_left(table))
-    }
-
-    /// Moves a table's overlay into its plain rows. Its changes wait meanwhile, and its readers don't.
-    ///
-    /// No row reads differently after any step. So this needs no [`Writer`](super::Writer), and may
-    /// end anywhere, as it does once `is_stopped`.
-    pub fn flatten(
-        &self,
-        table: TableId,
-        threads: usize,
-        is_stopped: impl Fn() -> bool + Sync,
-    ) -> Result<()> {
-        let overlay = self.database.overlay(table);
-        let alone = overlay.changing.write();
-        let staged = Mutex::new(Files::new(self, Family::Rows(table)));
-        let slots: Vec<u16> = self.slots.clone().collect();
-        background::share(threads, slots.chunks(slots.len().div_ceil(threads)), |slots| {
-            let mut files = Files::new(self, Family::Rows(table));
-            for &slot in slots {
-                if is_stopped() {
-                    return Err(StateStoreError::Superseded);
-                }
-                let rows = self.read_overlay(table, slot)?;
-                rows_in(&rows).try_for_each(|(key, value)| files.push(key, value))?;
-            }
-            files.finish()?;
-            staged.lock().append(files);
-            Ok(())
-        })?;
-        staged.into_inner().ingest()?;
-        self.clear_overlay(table, self.slots.clone())?;
-        overlay.is_in_use.store(false, SeqCst);
-        overlay.is_bloated.store(false, Relaxed);
-        drop(alone);
-        // An overlay that has any file is taken to be in use at the next start.
-        self.database.compact_overlay(table);
-        Ok(())
     }
 }

@@ -24,6 +24,7 @@ use super::database::Family;
 use super::error::{Result, StateStoreError};
 use super::files::{Files, staging_path};
 use super::folder::Mark;
+use super::overlay::{Extent, MOST_SLOT_BYTES};
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
 
@@ -78,26 +79,31 @@ impl Writer {
     }
 
     /// Applies changes to one table, given in key order, and keeps the cache warm. `rows` is called
-    /// twice. `None` deletes a row.
+    /// several times. `None` deletes a row.
     pub fn change<'a, I>(&self, table: TableId, rows: impl Fn() -> I) -> Result<()>
     where
         I: Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     {
         let tables = &self.store.tables;
+        let extent = Extent::of(rows());
+        let is_too_large = extent.largest_slot_bytes > MOST_SLOT_BYTES;
+        if is_too_large {
+            tables.flatten_slots(table, extent.slots.clone(), Pace::default().pass(1.0))?;
+        }
         let _overlay = tables.database.overlay(table).hold();
-        let mut files = Files::new(tables, tables.family_for_changes(table));
-        let (mut pacer, mut count) = (self.pace.pass(FILE_SHARE), 0);
+        let family =
+            if is_too_large { Family::Rows(table) } else { tables.family_for_changes(table) };
+        let (mut files, mut pacer) = (Files::new(tables, family), self.pace.pass(FILE_SHARE));
         for (key, value) in rows() {
             files.push(key, value)?;
             pacer.count(1);
-            count += 1;
         }
         files.finish()?;
         let _turn = self.turn()?;
         files.ingest()?;
         let mut pacer = self.pace.pass(1.0 - FILE_SHARE);
         tables.cache.change(rows().inspect(|_| pacer.count(1)));
-        tables.weigh_compaction(table, count);
+        tables.weigh_compaction(table, extent.rows as u64);
         Ok(())
     }
 
@@ -106,9 +112,11 @@ impl Writer {
     pub fn load(&self, table: TableId, slots: Range<u16>, replace: bool) -> Result<Load<'_>> {
         drop(self.turn()?);
         let tables = &self.store.tables;
+        if !replace {
+            tables.flatten_slots(table, slots.clone(), Pace::default().pass(1.0))?;
+        }
         let _overlay = tables.database.overlay(table).hold();
-        let family = if replace { Family::Rows(table) } else { tables.family_for_changes(table) };
-        let files = Files::new(tables, family);
+        let files = Files::new(tables, Family::Rows(table));
         let replaced = replace.then(|| tables.database.scan(table, &slots));
         Ok(Load { writer: self, files, table, slots, replace, replaced, _overlay })
     }

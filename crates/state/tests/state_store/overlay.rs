@@ -100,6 +100,19 @@ fn deletions_do_not_pile_up_in_an_overlay() {
 }
 
 #[test]
+fn a_change_that_is_too_large_for_an_overlay_still_hides_the_older_ones() {
+    let mut rig = overlaid();
+    let in_one_slot = (0..400).map(|number| key(2, number * u64::from(USED_SLOTS) + 3));
+    rig.write(
+        &in_one_slot
+            .map(|key| (key, Some((0..50_000).map(|_| rand::random()).collect())))
+            .collect(),
+    );
+    assert!(overlay_bytes(&rig.store) < 1 << 20);
+    rig.misses(&all_keys(NUMBERS));
+}
+
+#[test]
 fn compaction_keeps_an_overlay_small_and_each_rows_last_change() {
     let mut rig = overlaid();
     for seed in 4..70 {

@@ -20,7 +20,8 @@ impl Tables {
     /// Whether a table has an overlay that does more harm than good.
     pub fn should_flatten(&self, table: TableId) -> bool {
         let overlay = self.database.overlay(table);
-        overlay.is_in_use() && (overlay.is_bloated() || self.cache.has_left(table))
+        overlay.is_in_use()
+            && (overlay.is_bloated() || (!overlay.is_batched() && self.cache.has_left(table)))
     }
 
     /// Flattens a whole table, whose changes then go to its plain rows again. It gives up once

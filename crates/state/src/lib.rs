@@ -14,6 +14,7 @@ mod flatten;
 mod folder;
 mod manifest;
 mod overlay;
+mod overlay_keys;
 mod resident;
 mod sorted_file;
 mod tables;

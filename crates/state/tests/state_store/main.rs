@@ -1,5 +1,6 @@
 //! The state store against a model.
 
+mod batching;
 mod cache;
 mod fixture;
 mod folder;

@@ -118,7 +118,7 @@ impl Database {
         let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
         let overlay_families: Vec<_> =
             tables.iter().map(|name| format!("{OVERLAY_PREFIX}{name}")).collect();
-        let overlays: Vec<_> = tables.iter().map(|_| Overlay::new()).collect();
+        let overlays: Vec<_> = tables.iter().map(|_| Overlay::default()).collect();
         let mut found = DB::list_cf(&options, path).unwrap_or_default();
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
@@ -128,7 +128,7 @@ impl Database {
         let late = Compaction { sorted_runs, least_merged: 12, waste_percent: 200 };
         let table_options = || table_options(&file_options, late);
         let found_options = |name: &str| match name.starts_with(OVERLAY_PREFIX) {
-            true => overlay_options(&Overlay::new()),
+            true => overlay_options(&Overlay::default()),
             false => table_options(),
         };
         let described = || {

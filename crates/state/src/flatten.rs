@@ -8,7 +8,6 @@ use std::ops::Range;
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::rows_in;
 use ledgerline_support::background;
-use ledgerline_support::pace::Pacer;
 use parking_lot::Mutex;
 
 use super::database::Family;
@@ -20,8 +19,7 @@ impl Tables {
     /// Whether a table has an overlay that does more harm than good.
     pub fn should_flatten(&self, table: TableId) -> bool {
         let overlay = self.database.overlay(table);
-        overlay.is_in_use()
-            && (overlay.is_bloated() || (!overlay.is_batched() && self.cache.has_left(table)))
+        overlay.is_in_use() && (overlay.is_bloated() || self.cache.has_left(table))
     }
 
     /// Flattens a whole table, whose changes then go to its plain rows again. It gives up once
@@ -59,17 +57,15 @@ impl Tables {
     }
 
     /// Flattens some slots. Until they next change, their plain rows may be written.
-    pub fn flatten_slots(&self, table: TableId, slots: Range<u16>, mut pacer: Pacer) -> Result<()> {
+    pub fn flatten_slots(&self, table: TableId, slots: Range<u16>) -> Result<()> {
         let overlay = self.database.overlay(table);
         if !overlay.is_in_use() {
             return Ok(());
         }
         let (_alone, mut files) = (overlay.hold_alone(), Files::new(self, Family::Rows(table)));
         for slot in slots.clone() {
-            for (key, value) in rows_in(&self.read_overlay(table, slot)?) {
-                files.push(key, value)?;
-                pacer.count(1);
-            }
+            let rows = self.read_overlay(table, slot)?;
+            rows_in(&rows).try_for_each(|(key, value)| files.push(key, value))?;
         }
         files.finish()?;
         files.ingest()?;

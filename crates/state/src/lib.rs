@@ -14,7 +14,6 @@ mod flatten;
 mod folder;
 mod manifest;
 mod overlay;
-mod overlay_keys;
 mod resident;
 mod sorted_file;
 mod tables;

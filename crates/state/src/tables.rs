@@ -13,11 +13,10 @@ use ledgerline_engine::{Fetch, Fetched};
 use parking_lot::Mutex;
 
 use super::cache::{Cache, Lookup, Miss};
-use super::database::Database;
+use super::database::{Database, Family};
 use super::error::Result;
 use super::expiry::Expiry;
 use super::folder::Folder;
-use super::overlay_keys::Verdict;
 
 /// Asking a few more sorted runs for one key costs about as much as compacting this many rows.
 const ROWS_PER_MISS: u64 = 8;
@@ -38,8 +37,6 @@ pub(super) struct Tables {
     pub missed_keys: AtomicU64,
     /// How many keys of each table were missed since it last changed.
     recent_misses: Box<[AtomicU64]>,
-    /// How many of those had a row.
-    recently_found: Box<[AtomicU64]>,
     /// Two threads that shared the memory at once could each hand out the same bytes.
     rebalancing: Mutex<()>,
 }
@@ -55,7 +52,6 @@ impl Tables {
         Tables {
             cache: Cache::new(database.tables().count(), slots.clone(), cache_bytes),
             recent_misses: database.tables().map(|_| AtomicU64::new(0)).collect(),
-            recently_found: database.tables().map(|_| AtomicU64::new(0)).collect(),
             slots,
             database,
             folder,
@@ -118,15 +114,11 @@ impl Tables {
         misses: &[(TableId, usize, Miss)],
         rows: &mut FoundRows,
     ) -> Result<()> {
-        let table = misses[0].0;
-        match self.database.overlay(table).is_in_use() {
-            true => self.read_overlaid(keys, misses, rows)?,
-            false => self.read_plain(keys, misses, rows)?,
+        self.recent_misses[usize::from(misses[0].0.0)].fetch_add(misses.len() as u64, Relaxed);
+        if self.database.overlay(misses[0].0).is_in_use() {
+            return self.read_overlaid(keys, misses, rows);
         }
-        let found = misses.iter().filter(|miss| rows.ranges[miss.1].is_some()).count();
-        self.recent_misses[usize::from(table.0)].fetch_add(misses.len() as u64, Relaxed);
-        self.recently_found[usize::from(table.0)].fetch_add(found as u64, Relaxed);
-        Ok(())
+        self.read_plain(keys, misses, rows)
     }
 
     fn read_overlaid(
@@ -139,17 +131,7 @@ impl Tables {
         misses.sort_unstable_by_key(|miss| keys[miss.1]);
         for misses in misses.chunk_by(|left, right| slot_of(keys[left.1]) == slot_of(keys[right.1]))
         {
-            let (table, slot) = (misses[0].0, slot_of(keys[misses[0].1]));
-            let known = self.database.overlay(table).keys(slot);
-            let verdict = known.judge(misses.iter().map(|miss| keys[miss.1]));
-            if let Verdict::Absent = verdict {
-                plain.extend_from_slice(misses);
-                continue;
-            }
-            let overlay = self.read_overlay(table, slot)?;
-            if let Verdict::Unknown { version } = verdict {
-                known.learn(version, &overlay);
-            }
+            let overlay = self.read_overlay(misses[0].0, slot_of(keys[misses[0].1]))?;
             let mut overlay = rows_in(&overlay).peekable();
             for &(table, index, miss) in misses {
                 while overlay.next_if(|(key, _)| *key < keys[index]).is_some() {}
@@ -189,9 +171,13 @@ impl Tables {
         Ok(())
     }
 
-    /// How many of a table's rows lookups have found in RocksDB since the last call.
-    pub fn take_found_rows(&self, table: TableId) -> usize {
-        self.recently_found[usize::from(table.0)].swap(0, Relaxed) as usize
+    /// Where a table's changes must go, for as long as its overlay is held.
+    pub fn family_for_changes(&self, table: TableId) -> Family {
+        let overlay = self.database.overlay(table);
+        if self.cache.is_resident(table) {
+            overlay.begin_use();
+        }
+        if overlay.is_in_use() { Family::Overlay(table) } else { Family::Rows(table) }
     }
 
     /// Lets a table that has just had so many rows changed be compacted late, unless its readers

@@ -30,8 +30,6 @@ use super::tables::Tables;
 
 /// Writing a row to a file takes this share of its time, and putting it in the cache the rest.
 const FILE_SHARE: f64 = 0.65;
-/// A batched table's rows are written twice, and flattening gets this much of the files' share.
-const FLATTENING_SHARE: f64 = 0.5;
 
 /// The right to change a state store. Only the newest has it, so work that outlives a state sync
 /// does no harm.
@@ -87,42 +85,25 @@ impl Writer {
         I: Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     {
         let tables = &self.store.tables;
-        let (overlay, extent) = (tables.database.overlay(table), Extent::of(rows()));
-        tables.weigh_batching(table, &extent, tables.take_found_rows(table));
+        let extent = Extent::of(rows());
         let is_too_large = extent.largest_slot_bytes > MOST_SLOT_BYTES;
         if is_too_large {
-            tables.flatten_slots(table, extent.slots.clone(), Pace::default().pass(1.0))?;
+            tables.flatten_slots(table, extent.slots.clone())?;
         }
-        let is_batched = overlay.is_batched();
-        let file_share = if is_batched { FILE_SHARE - FLATTENING_SHARE } else { FILE_SHARE };
-
-        let held = overlay.hold();
+        let _overlay = tables.database.overlay(table).hold();
         let family =
             if is_too_large { Family::Rows(table) } else { tables.family_for_changes(table) };
-        let (mut files, mut pacer) = (Files::new(tables, family), self.pace.pass(file_share));
+        let (mut files, mut pacer) = (Files::new(tables, family), self.pace.pass(FILE_SHARE));
         for (key, value) in rows() {
             files.push(key, value)?;
             pacer.count(1);
         }
         files.finish()?;
-        let turn = self.turn()?;
+        let _turn = self.turn()?;
         files.ingest()?;
-        let mut pacer = self.pace.pass((1.0 - FILE_SHARE) / f64::from(1 + u8::from(is_batched)));
-        if let Family::Overlay(_) = family {
-            overlay.note(rows().inspect(|_| pacer.count(1)), extent.slots);
-        }
+        let mut pacer = self.pace.pass(1.0 - FILE_SHARE);
         tables.cache.change(rows().inspect(|_| pacer.count(1)));
         tables.weigh_compaction(table, extent.rows as u64);
-        drop((turn, held));
-
-        if is_batched {
-            let (slots, pacer) =
-                (overlay.take_turn(&tables.slots), self.pace.pass(FLATTENING_SHARE));
-            // The change is made, and repeating it would only fill the disk further.
-            if let Err(error) = tables.flatten_slots(table, slots, pacer) {
-                tracing::warn!(%error, "some slots stay in their overlay until their next turn");
-            }
-        }
         Ok(())
     }
 
@@ -132,7 +113,7 @@ impl Writer {
         drop(self.turn()?);
         let tables = &self.store.tables;
         if !replace {
-            tables.flatten_slots(table, slots.clone(), Pace::default().pass(1.0))?;
+            tables.flatten_slots(table, slots.clone())?;
         }
         let _overlay = tables.database.overlay(table).hold();
         let files = Files::new(tables, Family::Rows(table));

@@ -14,7 +14,7 @@ pub(super) const LEAST_BITS_PER_ROW: usize = 6;
 #[repr(align(32))]
 struct Block([u32; 8]);
 
-pub(crate) struct Filter {
+pub(super) struct Filter {
     blocks: Box<[Block]>,
 }
 

@@ -26,7 +26,6 @@ use ledgerline_engine::packed::{MAX_BYTES, key_hash};
 use parking_lot::{Mutex, RwLock};
 
 use self::budget::{Demand, Lookups};
-pub(super) use self::filter::Filter;
 use self::residence::Residence;
 use self::slot::{Answer, Limit, Scan, Slot};
 
@@ -138,11 +137,6 @@ impl Cache {
 
     pub fn is_whole(&self, table: TableId) -> bool {
         self.table(table).is_whole()
-    }
-
-    /// Whether most of a table's lookups found no row, as of the last rebalance.
-    pub fn is_mostly_absent(&self, table: TableId) -> bool {
-        self.table(table).is_mostly_absent.load(Relaxed)
     }
 
     /// Gives `each` the outcome for every key, in order.

@@ -1,6 +1,5 @@
 //! The state store against a model.
 
-mod batching;
 mod cache;
 mod fixture;
 mod folder;

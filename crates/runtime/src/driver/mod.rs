@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use crossbeam_channel::{Receiver, Select, TryRecvError};
+use crossbeam_channel::{Receiver, RecvError, select_biased};
 use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
@@ -145,9 +145,12 @@ impl Driver {
 
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut may_hand_over) = (false, true);
+        let mut first = None;
         loop {
             self.shell.memory.wait_for_room();
-            for input in self.inputs.try_iter().take(INPUTS_PER_POLL) {
+            for input in
+                first.take().into_iter().chain(self.inputs.try_iter()).take(INPUTS_PER_POLL)
+            {
                 may_hand_over |= matches!(input, Ok(Input::CheckpointStored(_)));
                 self.replica.handle(input?, self.started.elapsed());
             }
@@ -166,24 +169,17 @@ impl Driver {
                 has_caught_up = true;
                 self.shell.gateway.note_caught_up();
             }
-            match self.questions.try_recv() {
-                Ok(asker) => drop(asker.send(self.replica.report())),
-                Err(TryRecvError::Empty) => self.sleep(),
-                Err(TryRecvError::Disconnected) => return Ok(Ending::Dismissed),
+            // Unlike the channel's other ways to wait, this does not spin and yield first.
+            let timeout = self.replica.deadline().saturating_sub(self.started.elapsed());
+            select_biased! {
+                recv(self.questions) -> question => match question {
+                    Ok(asker) => drop(asker.send(self.replica.report())),
+                    Err(RecvError) => return Ok(Ending::Dismissed),
+                },
+                recv(self.inputs) -> input => first = input.ok(),
+                default(timeout.min(LONGEST_SLEEP)) => {}
             }
         }
-    }
-
-    /// Waits for an input, a question or the replica's deadline.
-    fn sleep(&self) {
-        if !self.inputs.is_empty() {
-            return;
-        }
-        let timeout = self.replica.deadline().saturating_sub(self.started.elapsed());
-        let mut either = Select::new();
-        either.recv(&self.inputs);
-        either.recv(&self.questions);
-        let _ = either.ready_timeout(timeout.min(LONGEST_SLEEP));
     }
 }
 

@@ -1,14 +1,29 @@
 //! Threads that work beside the engine's, and sleep when there is nothing to do.
+//!
+//! A task wakes the thread that went to sleep last, whose core and allocator still have warm
+//! caches. So a light load uses the same few threads, however many there are. No thread spins or
+//! yields before it sleeps, since the next task is usually milliseconds away.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread::{self, Thread};
 
 use anyhow::Result;
-use crossbeam_channel::Sender;
 use ledgerline_engine::Input;
 use ledgerline_support::Inputs;
+use parking_lot::{Mutex, MutexGuard};
 
 /// Turns tasks into inputs, on any of its threads. They end soon after it is dropped.
 ///
 /// The replica bounds the queue: it gives out work only for the epochs in its window.
-pub(super) struct Pool<Task>(Sender<Task>);
+pub(super) struct Pool<Task>(Arc<Mutex<Queue<Task>>>);
+
+struct Queue<Task> {
+    tasks: VecDeque<Task>,
+    /// The threads that wait for a task, the most recent last.
+    sleepers: Vec<Thread>,
+    is_closed: bool,
+}
 
 impl<Task: Send + 'static> Pool<Task> {
     /// An error or a panic in `work` stops the node.
@@ -18,20 +33,67 @@ impl<Task: Send + 'static> Pool<Task> {
         inputs: &Inputs,
         work: impl Fn(Task) -> Result<Option<Input>> + Clone + Send + 'static,
     ) -> Result<Self> {
-        let (sender, receiver) = crossbeam_channel::unbounded();
+        let queue = Queue { tasks: VecDeque::new(), sleepers: Vec::new(), is_closed: false };
+        let pool = Pool(Arc::new(Mutex::new(queue)));
         for _ in 0..threads {
-            let (tasks, work, answers) = (receiver.clone(), work.clone(), inputs.clone());
+            let (queue, work, answers) = (pool.0.clone(), work.clone(), inputs.clone());
             inputs.spawn(name, move || {
-                tasks.iter().try_for_each(|task| {
-                    work(task).map(|input| input.into_iter().for_each(|input| answers.send(input)))
-                })
+                while let Some(task) = wait_for_task(&queue) {
+                    work(task)?.into_iter().for_each(|input| answers.send(input));
+                }
+                Ok(())
             })?;
         }
-        Ok(Self(sender))
+        Ok(pool)
     }
 
     pub fn run(&self, task: Task) {
-        // With no thread left to take the task, an error is already on its way to the driver.
-        let _ = self.0.send(task);
+        let mut queue = self.0.lock();
+        queue.tasks.push_back(task);
+        let sleeper = queue.sleepers.pop();
+        drop(queue);
+        sleeper.inspect(Thread::unpark);
+    }
+}
+
+impl<Task> Drop for Pool<Task> {
+    fn drop(&mut self) {
+        let mut queue = self.0.lock();
+        queue.is_closed = true;
+        queue.sleepers.iter().for_each(Thread::unpark);
+    }
+}
+
+/// `None` once the pool is dropped and has no task left.
+fn wait_for_task<Task>(queue: &Mutex<Queue<Task>>) -> Option<Task> {
+    let (this, mut queue) = (thread::current(), queue.lock());
+    while queue.tasks.is_empty() && !queue.is_closed {
+        queue.sleepers.push(this.clone());
+        MutexGuard::unlocked(&mut queue, thread::park);
+        // A thread may also wake for no reason.
+        queue.sleepers.retain(|sleeper| sleeper.id() != this.id());
+    }
+    queue.tasks.pop_front()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn tasks_run_side_by_side_and_the_threads_end_with_the_pool() {
+        const THREADS: usize = 4;
+        const ROUNDS: usize = 2000;
+        let ((inputs, answers), all_here) = (Inputs::new(), Arc::new(Barrier::new(THREADS)));
+        let meet = move |()| Ok(Some(Input::Backlog(all_here.wait().is_leader())));
+        let pool = Pool::start("test", THREADS, &inputs, meet).unwrap();
+        for _ in 0..ROUNDS {
+            (0..THREADS).for_each(|_| pool.run(()));
+            assert_eq!(answers.iter().take(THREADS).count(), THREADS);
+        }
+        drop((pool, inputs));
+        assert_eq!(answers.iter().count(), 0);
     }
 }

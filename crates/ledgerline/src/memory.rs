@@ -49,11 +49,15 @@ pub(crate) fn stay_within(gauge: MemoryGauge) {
 }
 
 fn keep() {
-    let mut touched = BTreeSet::new();
+    let (mut touched, mut cpu_before) = (BTreeSet::new(), None);
     while let Some(bytes) = resident_bytes() {
         let high_bytes = GAUGE.get().map_or(u64::MAX, MemoryGauge::high_bytes);
         let ahead_bytes = (bytes / 4).min((high_bytes / 7 * 6).saturating_sub(bytes));
-        touch_ahead(MOST_BLOCKS_AHEAD.min(ahead_bytes / BLOCK_BYTES as u64), &mut touched);
+        // A process that has hardly run has used up nothing of what was touched.
+        let cpu = cpu_ticks();
+        if std::mem::replace(&mut cpu_before, cpu) != cpu {
+            touch_ahead(MOST_BLOCKS_AHEAD.min(ahead_bytes / BLOCK_BYTES as u64), &mut touched);
+        }
         let give_back = || {
             // Otherwise only whole huge pages go back, and few of those are wholly free.
             mimalloc::option_set(mi_option_arena_purge_min_size, LEAST_PURGE_KIB);
@@ -96,6 +100,13 @@ fn touch_ahead(blocks: u64, touched: &mut BTreeSet<usize>) {
             .for_each(|byte| _ = byte.write(0));
         black_box(block);
     }
+}
+
+/// The process's CPU time so far, in units of 10 ms.
+fn cpu_ticks() -> Option<u64> {
+    let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
+    let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    user_and_system.map(|ticks| ticks.parse::<u64>().ok()).sum()
 }
 
 /// `None` where the system does not say.

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::Tuning;
+use super::lull::Lull;
 use crate::Lane;
 use crate::wire::{Beat, Channel, Failure, Peers, Pulse, Request, Response};
 
@@ -28,6 +29,7 @@ const TICKS_BETWEEN_DIALS: u32 = 3;
 pub(super) struct Heartbeats {
     /// Marked whenever a peer falls silent, or what it leads or holds changes.
     pub news: watch::Sender<()>,
+    pub lull: Lull,
     period: Duration,
     election_timeout: Duration,
     peers: Arc<Peers>,
@@ -57,6 +59,7 @@ impl Heartbeats {
     pub fn new(tuning: &Tuning, peers: Arc<Peers>, runtime: Handle) -> Arc<Heartbeats> {
         Arc::new(Heartbeats {
             news: watch::Sender::new(()),
+            lull: Lull::new(),
             period: tuning.heartbeat,
             election_timeout: tuning.election_timeout,
             peers,
@@ -113,6 +116,8 @@ impl Heartbeats {
                 Some((answer, round_trip)) = answers.next() => {
                     if !self.note(&name, answer, round_trip) {
                         (answers, rest) = (FuturesOrdered::new(), TICKS_BETWEEN_DIALS);
+                    } else if answers.is_empty() {
+                        self.lull.rest(Duration::ZERO).await;
                     }
                 }
                 _ = ticks.tick() => {
@@ -130,6 +135,11 @@ impl Heartbeats {
         }
     }
 
+    fn announce(&self) {
+        self.lull.disturb();
+        self.news.send_replace(());
+    }
+
     /// Says whether the peer is still of interest.
     fn tick(&self, name: &str) -> bool {
         let mut watched = self.watched.lock();
@@ -142,7 +152,7 @@ impl Heartbeats {
         let was_trusted = peer.silence < self.election_timeout;
         peer.silence += self.period;
         if was_trusted && peer.silence >= self.election_timeout {
-            self.news.send_replace(());
+            self.announce();
         }
         true
     }
@@ -160,13 +170,13 @@ impl Heartbeats {
             }
             if peer.pulse.take().is_some() {
                 self.peers.disconnect(name);
-                self.news.send_replace(());
+                self.announce();
             }
             return false;
         };
         let gist = |(&lane, beat): (&Lane, &Beat)| (lane, beat.id, beat.leads);
         if !peer.pulse.iter().flatten().map(gist).eq(pulse.iter().map(gist)) {
-            self.news.send_replace(());
+            self.announce();
         }
         (peer.silence, peer.pulse, peer.misconfiguration) = (Duration::ZERO, Some(pulse), None);
         peer.round_trip = (7 * peer.round_trip + round_trip) / 8;

@@ -102,7 +102,7 @@ async fn steer(shared: &Arc<Shared>, copy: &LaneCopy) -> io::Result<()> {
     loop {
         let wait = keeper.step(shared, copy, raft).await?;
         tokio::select! {
-            () = sleep(wait) => {}
+            () = shared.pause(wait) => {}
             _ = news.changed() => {}
             changed = changes.changed() => changed.map_err(|_| stopped(raft))?,
         }
@@ -174,6 +174,7 @@ impl Keeper {
         (standing.first, standing.committed, standing.delay_ms) = (first, committed, delay_ms);
         drop(standing);
         if is_news {
+            shared.heartbeats.lull.disturb();
             shared.publish_view();
         }
         Ok(wait)

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use openraft::raft::Precondition;
 use openraft::{ChangeMembers, RaftMetrics};
-use tokio::time::sleep;
 
 use super::copy::LaneCopy;
 use super::keeper::CALM_TICK;
@@ -52,7 +51,7 @@ pub(super) async fn reconcile(shared: &Shared, copy: &LaneCopy) {
             }
         }
         tokio::select! {
-            () = sleep(wait) => {}
+            () = shared.pause(wait) => {}
             _ = news.changed() => {}
         }
     }

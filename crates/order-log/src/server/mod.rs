@@ -11,6 +11,7 @@ mod follower;
 mod heartbeats;
 mod keeper;
 mod leader;
+mod lull;
 mod machine;
 mod membership;
 mod network;
@@ -202,6 +203,14 @@ impl Shared {
         self.runtime.spawn(self.stopped.clone().run_until_cancelled_owned(task));
     }
 
+    /// Waits between two looks at a group. Only one in which nothing is changing may rest for longer.
+    async fn pause(&self, pause: Duration) {
+        if pause != keeper::CALM_TICK {
+            self.heartbeats.lull.disturb();
+        }
+        self.heartbeats.lull.rest(pause).await;
+    }
+
     fn fail(&self, error: Error) {
         tracing::error!("{error}");
         self.failure.lock().get_or_insert(error);
@@ -256,7 +265,7 @@ impl Shared {
             if let Ok(Err(cause)) = tokio::task::spawn_blocking(measure).await {
                 return self.fail_on_disk(cause);
             }
-            sleep(MEASURE_DISK_EVERY).await;
+            self.heartbeats.lull.rest(MEASURE_DISK_EVERY).await;
         }
     }
 

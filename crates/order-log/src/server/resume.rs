@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use openraft::{EntryPayload, Instant as _};
-use tokio::time::sleep;
 
 use super::copy::{Fate, LEASE, LaneCopy};
 use super::keeper::CALM_TICK;
@@ -73,6 +72,7 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
         if is_followed || copy.leads().is_some() || copy.store.last().is_none() {
             leaderless_since = Instant::now();
         } else {
+            shared.heartbeats.lull.disturb();
             let reports = survey(shared, copy).await;
             if reports.values().any(|report| report.leads) {
                 leaderless_since = Instant::now();
@@ -89,7 +89,7 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
             }
         }
         copy.standing.lock().stuck = stuck;
-        sleep(CALM_TICK).await;
+        shared.pause(CALM_TICK).await;
     }
 }
 

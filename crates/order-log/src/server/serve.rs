@@ -126,6 +126,9 @@ async fn take_requests(
     let (mut number, mut request) = first;
     loop {
         let place = places.clone().acquire_owned().await.map_err(io::Error::other)?;
+        if !is_routine(&request) {
+            shared.heartbeats.lull.disturb();
+        }
         timeout(LONGEST_HOLD, hold_back(shared, &request)).await?;
         let (server, answers) = (shared.clone(), answers.clone());
         let mut answering = Box::pin(async move {
@@ -137,6 +140,14 @@ async fn take_requests(
             shared.spawn(answering);
         }
         (number, request) = frame::read(reader).await?;
+    }
+}
+
+/// Whether an idle log gets such requests too.
+fn is_routine(request: &Request) -> bool {
+    match request {
+        Request::Raft { message: RaftMessage::Append(append), .. } => append.entries.is_empty(),
+        other => matches!(other, Request::Watch { .. } | Request::Status),
     }
 }
 

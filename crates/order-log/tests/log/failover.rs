@@ -38,6 +38,18 @@ async fn the_log_goes_on_without_a_leader_that_is_killed_paused_or_cut_off_eithe
     load.check(&cluster).await;
 }
 
+/// Idle servers ask for few heartbeats.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_idle_log_replaces_a_leader_that_is_paused() {
+    let cluster = Cluster::of_three(1).await;
+    let mut reader = cluster.client.read(0, 0);
+    sleep(Duration::from_secs(4)).await;
+    cluster.pause(cluster.roles(0).await[0]);
+    cluster.client.append(0, "after".into());
+    let read = async { while reader.next().await.unwrap().records.is_empty() {} };
+    tokio::time::timeout(crate::harness::PATIENCE, read).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_follower_that_loses_sight_of_the_leader_does_not_depose_it() {
     let cluster = Cluster::created(3, 3, 1, patient()).await;

@@ -18,8 +18,9 @@ use crate::load::Draft;
 use crate::model::{Answer, EventId};
 use crate::verify::recording::Recorder;
 
-/// With a batch every 5 ms, a client is free until the ledger has stalled for 320 ms.
-const CLIENTS_PER_STREAM: usize = 64;
+/// Even at a million events a second in one stream, a client is free until the ledger is 256 ms
+/// behind. With fewer, they and not the ledger would limit the rate that can be held.
+const CLIENTS_PER_STREAM: usize = 256;
 const MAX_BATCH_EVENTS: usize = 1_000;
 
 /// The HTTP API of an embedded ledger, or of a cluster's nodes.

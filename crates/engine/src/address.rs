@@ -75,6 +75,13 @@ impl Addresses {
         self.places.len()
     }
 
+    /// The keys that have a place, in order.
+    #[inline]
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        let keys = &self.keys[..];
+        self.places.iter().map(|place| &keys[place.start as usize..][..place.key_bytes.into()])
+    }
+
     #[inline]
     pub fn get(&self, place: usize) -> Address<'_> {
         let Place { start, key_bytes, cell } = self.places[place];

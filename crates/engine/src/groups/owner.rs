@@ -189,8 +189,9 @@ impl Lending {
         self.stage = Stage::Fetching;
         shard.rows.fetch_reserved(self.epoch, &mut shard.context);
         let Some(away) = away else { return Ok(()) };
-        let loans = self.loans.iter().map(|loan| (loan.executor, &*loan.planned));
-        let (redirected, requests) = away.redirect((self.epoch, shard.context.shard()), loans);
+        let loans: Vec<_> = self.loans.iter().map(|loan| (loan.executor, &*loan.planned)).collect();
+        let (owner, threads) = (shard.context.shard(), &shard.context.setup.threads);
+        let (redirected, requests) = away.redirect((self.epoch, owner), &loans, threads);
         self.loans.iter_mut().zip(redirected).for_each(|(loan, rows)| loan.redirected = rows);
         requests.into_iter().try_for_each(|request| shard.send(request))
     }

@@ -7,6 +7,8 @@
 //! An owner can then lend all other rows while the last epoch still runs. So only running, and one
 //! small hop, are serial; lending and returning have two epochs' time. Which rows are redirected
 //! follows from the two plans alone, and never from what happens to have come back already.
+//!
+//! A ledger of one shard forwards to itself, so that its owner and its executor work side by side.
 
 use std::collections::BTreeMap;
 use std::iter::Peekable;
@@ -14,13 +16,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
+use ledgerline_api::erased::slot_of;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lending::Lent;
 use super::worked::Worked;
 use crate::address::Addresses;
 use crate::codec::{Malformed, Put, Reader};
-use crate::{Epoch, Layout, Name, Payload, Setup, ShardId, Step};
+use crate::{Epoch, Layout, Name, Payload, Setup, ShardId, Step, Threads};
 
 /// Smaller epochs come back soon enough, and are spared the messages.
 const LEAST_EXECUTORS_WORTH: usize = 3;
@@ -29,7 +32,7 @@ const LEAST_EXECUTORS_WORTH: usize = 3;
 pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
     let layout = &setup.layout;
     transactions >= LEAST_EXECUTORS_WORTH * layout.events_per_executor as usize
-        && (2..=layout.relay_above_shards).contains(&layout.shards)
+        && layout.shards <= layout.relay_above_shards
         // Only its owner can tell whether a row has expired from one epoch to the next.
         && setup.application.expiring_tables().next().is_none()
 }
@@ -39,8 +42,6 @@ pub(crate) struct Away {
     seed: u64,
     /// Each holder, with its loan.
     holders: Vec<(ShardId, Arc<Addresses>)>,
-    /// Each row's holder's index, and its place in that loan.
-    places: HashTable<(u16, u32)>,
 }
 
 /// The rows of one loan that the executor gets from elsewhere.
@@ -52,40 +53,47 @@ pub(crate) struct Redirected {
     rows: Vec<(usize, usize)>,
 }
 
+/// A row that is away, and that the next epoch needs. They sort into the order of the loans.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Common {
+    loan: usize,
+    place: usize,
+    /// Its holder's index, and its place in that holder's loan.
+    held: (u16, u32),
+}
+
 impl Away {
     /// `holders` have the loans whose rows may be written. `seed` is for hashing their keys.
     pub fn new(holders: Vec<(ShardId, Arc<Addresses>)>, seed: u64) -> Away {
-        let mut places = HashTable::with_capacity(holders.iter().map(|it| it.1.len()).sum());
-        let hash = |held: &(u16, u32)| xxh3_64_with_seed(key_at(&holders, *held), seed);
-        for (index, (_, loan)) in (0..).zip(&holders) {
-            for held in (0..loan.len() as u32).map(|place| (index, place)) {
-                // A row that several executors hold is written by none, so any copy will do.
-                let is_same = |other: &_| key_at(&holders, *other) == key_at(&holders, held);
-                places.entry(hash(&held), is_same, hash).or_insert(held);
-            }
-        }
-        Away { seed, holders, places }
+        Away { seed, holders }
     }
 
     /// Finds what is away of each of the next epoch's loans, and asks every holder to forward that.
-    pub fn redirect<'a>(
+    pub fn redirect(
         &self,
         (epoch, owner): (Epoch, ShardId),
-        loans: impl Iterator<Item = (ShardId, &'a Addresses)>,
+        loans: &[(ShardId, &Addresses)],
+        threads: &Threads,
     ) -> (Vec<Redirected>, Vec<Payload>) {
+        let shares = threads.worth(loans.iter().map(|(_, loan)| loan.len()).sum());
+        let shares = 1 << shares.ilog2();
+        let mut found: Vec<_> = (0..shares).map(|share| (share, Vec::new())).collect();
+        threads.for_each(shares, &mut found, |(share, common)| {
+            *common = self.find_common(loans, *share, shares);
+        });
+        let mut common: Vec<_> = found.into_iter().flat_map(|(_, common)| common).collect();
+        common.sort();
+
+        let mut common = common.into_iter().peekable();
         let mut bodies = vec![Vec::new(); self.holders.len()];
-        let redirect_loan = |(executor, loan): (ShardId, &Addresses)| {
+        let redirect_loan = |(loan, (executor, _)): (usize, &(ShardId, _))| {
             let mut redirected = Redirected::default();
             let mut wanted = vec![Vec::new(); self.holders.len()];
-            for place in 0..loan.len() {
-                let key = loan.get(place).key;
-                let is_same = |held: &_| key_at(&self.holders, *held) == key;
-                if let Some(&(holder, held_at)) =
-                    self.places.find(xxh3_64_with_seed(key, self.seed), is_same)
-                {
-                    wanted[usize::from(holder)].put_number(held_at.into());
-                    redirected.add(place, self.holders[usize::from(holder)].0);
-                }
+            while let Some(Common { place, held: (holder, held_at), .. }) =
+                common.next_if(|row| row.loan == loan)
+            {
+                wanted[usize::from(holder)].put_number(held_at.into());
+                redirected.add(place, self.holders[usize::from(holder)].0);
             }
             for (body, places) in bodies.iter_mut().zip(wanted).filter(|(_, it)| !it.is_empty()) {
                 body.put_number(executor.0.into());
@@ -93,18 +101,44 @@ impl Away {
             }
             redirected
         };
-        let redirected = loans.map(redirect_loan).collect();
+        let redirected = loans.iter().enumerate().map(redirect_loan).collect();
         let name =
             |to: &ShardId| Name { epoch, slice: 0, step: Step::Redirect, from: owner.0, to: to.0 };
         let requests =
             self.holders.iter().zip(bodies).map(|((to, _), body)| Payload::new(name(to), body));
         (redirected, requests.collect())
     }
-}
 
-#[inline]
-fn key_at(holders: &[(ShardId, Arc<Addresses>)], (holder, place): (u16, u32)) -> &[u8] {
-    holders[usize::from(holder)].1.get(place as usize).key
+    /// Joins the two epochs' keys in one share of the slots. `shares` is a power of two.
+    fn find_common(
+        &self,
+        loans: &[(ShardId, &Addresses)],
+        share: usize,
+        shares: usize,
+    ) -> Vec<Common> {
+        let is_ours = |key: &[u8]| usize::from(slot_of(key)) & (shares - 1) == share;
+        let key_at = |&(holder, place): &(u16, u32)| {
+            self.holders[usize::from(holder)].1.get(place as usize).key
+        };
+        let hash = |key: &[u8]| xxh3_64_with_seed(key, self.seed);
+        let rows: usize = self.holders.iter().map(|(_, loan)| loan.len()).sum();
+        let mut away = HashTable::with_capacity(rows / shares * 9 / 8);
+        for (holder, (_, loan)) in (0..).zip(&self.holders) {
+            for (place, key) in loan.keys().enumerate().filter(|(_, key)| is_ours(key)) {
+                // A row that several executors hold is written by none, so any copy will do.
+                let entry = away.entry(hash(key), |it| key_at(it) == key, |it| hash(key_at(it)));
+                entry.or_insert((holder, place as u32));
+            }
+        }
+        let mut common = Vec::new();
+        for (loan, (_, addresses)) in loans.iter().enumerate() {
+            for (place, key) in addresses.keys().enumerate().filter(|(_, key)| is_ours(key)) {
+                let held = away.find(hash(key), |it| key_at(it) == key);
+                common.extend(held.map(|&held| Common { loan, place, held }));
+            }
+        }
+        common
+    }
 }
 
 impl Redirected {

@@ -30,8 +30,10 @@ const FASTEST_GROWTH_BYTES_PER_MS: u64 = 4 << 20;
 /// The process may grow this far past its high mark before that is seen.
 const OVERSHOOT_BYTES: u64 = 24 << 20;
 
-/// The allocator deals memory out in chunks of 32 MiB, and a block of this size takes a whole one.
-const BLOCK_BYTES: usize = (32 << 20) - (128 << 10);
+/// The allocator deals memory out in chunks of 32 MiB, and a block of this size takes exactly one. It
+/// rounds a size up to whole MiB and then adds its header, so a larger block would take two chunks
+/// and leave the second untouched.
+const BLOCK_BYTES: usize = 31 << 20;
 const MOST_BLOCKS_AHEAD: u64 = 8;
 const PAGE_BYTES: usize = 4096;
 

@@ -94,12 +94,13 @@ fn wait_unless_growing_past(high_bytes: u64) {
 fn touch_ahead(blocks: u64, touched: &mut BTreeSet<usize>) {
     let mut blocks: Vec<Vec<u8>> = (0..blocks).map(|_| Vec::with_capacity(BLOCK_BYTES)).collect();
     blocks.retain(|block| touched.insert(block.as_ptr().addr()));
+    // A kernel that is short of memory takes back pages that hold only zeros.
     for mut block in blocks {
         block
             .spare_capacity_mut()
             .iter_mut()
             .step_by(PAGE_BYTES)
-            .for_each(|byte| _ = byte.write(0));
+            .for_each(|byte| _ = byte.write(1));
         black_box(block);
     }
 }

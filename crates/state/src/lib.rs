@@ -24,6 +24,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use ledgerline_api::Application;
 use ledgerline_api::erased::TableId;
@@ -43,6 +44,7 @@ pub use self::writer::{Load, Writer};
 
 /// RocksDB's cache gets one part in this many of the memory. It mostly holds indexes and filters.
 const DATABASE_MEMORY_PARTS: usize = 8;
+const WARMING_POLL: Duration = Duration::from_millis(5);
 
 /// What a state store may use.
 #[derive(Clone, Copy, Debug)]
@@ -165,9 +167,15 @@ impl StateStore {
         self.resources
     }
 
-    /// Reads rows of this shard. It blocks on the disk for rows that are not cached, and never on a
-    /// writer. After an error the node must stop.
+    /// Reads rows of this shard. It blocks on the disk for rows that are not cached. After an error
+    /// the node must stop.
+    ///
+    /// A fetch that would read much of an overlay first waits while that table is being loaded or
+    /// flattened. It would take about as long itself, and starve the threads that do so once for all.
     pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
+        while self.tables.would_read_much_overlay(fetch) && self.is_worth_waiting_for() {
+            std::thread::sleep(WARMING_POLL);
+        }
         self.tables.fetch(fetch)
     }
 

@@ -14,9 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use ledgerline_api::erased::{TableId, slot_of};
+use ledgerline_api::erased::{TableId, slot_of, table_of};
 use ledgerline_checkpoints::{Row, SlotSorter, rows_in};
-use ledgerline_engine::MOST_RESIDENT_SLOT_BYTES;
+use ledgerline_engine::{Fetch, MOST_RESIDENT_SLOT_BYTES};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use rocksdb::{MergeOperands, Options};
 
@@ -29,6 +29,8 @@ use super::tables::Tables;
 pub(super) const MOST_SLOT_BYTES: usize = 2 * MOST_RESIDENT_SLOT_BYTES;
 /// An overlay keeps its deletions. A slot may be mostly deletions while it has no more than these.
 const TOLERATED_DELETIONS: usize = 1000;
+/// Reading the overlays of so many keys' slots can take a quarter of a second.
+const MANY_KEYS: usize = 256;
 
 /// How large a change of one table is.
 #[derive(Default)]
@@ -109,6 +111,15 @@ impl Overlay {
 }
 
 impl Tables {
+    /// Whether many of a fetch's keys are of tables that have an overlay and are not in memory.
+    pub fn would_read_much_overlay(&self, fetch: &Fetch) -> bool {
+        let is_cold = |table: TableId| {
+            self.database.overlay(table).is_in_use() && !self.cache.is_whole(table)
+        };
+        self.database.tables().any(is_cold)
+            && fetch.keys().filter(|key| is_cold(table_of(key))).count() >= MANY_KEYS
+    }
+
     /// A slot's overlay, as encoded rows in key order. It must be read before the plain rows, which
     /// flattening changes first.
     pub fn read_overlay(&self, table: TableId, slot: u16) -> Result<Vec<u8>> {

@@ -60,6 +60,15 @@ fn a_restart_loads_the_overlay_over_the_plain_rows_and_keeps_it() {
 }
 
 #[test]
+fn a_large_fetch_waits_for_the_cache_instead_of_reading_the_overlay() {
+    let mut rig = overlaid();
+    rig.put(&keys(2, 0..200_000), 10);
+    let rig = rig.reopen_cold();
+    rig.writer.commit(rig.store.epoch().unwrap()).unwrap();
+    assert_eq!(rig.misses(&keys(2, 0..1000)), 0);
+}
+
+#[test]
 fn a_table_that_no_longer_fits_is_flattened() {
     for memory_bytes in [0, 12 << 10] {
         let mut rig = overlaid();
@@ -170,7 +179,9 @@ fn a_fetch_that_races_with_an_overlays_changes_compaction_and_flattening_is_neve
     }
     let read_until_the_end = || {
         while let first @ ..EPOCHS = stored.load(SeqCst) {
-            let rows = fetch(&rig.store, &keys);
+            // A larger fetch would wait for the flattening.
+            let rows = keys.chunks(250).flat_map(|keys| fetch(&rig.store, keys));
+            let rows: Vec<_> = rows.collect();
             let possible = &history[first..=EPOCHS.min(stored.load(SeqCst) + 1)];
             for (key, row) in keys.iter().zip(&rows) {
                 let is_possible = possible.iter().any(|model| model.get(key) == row.as_ref());

@@ -31,6 +31,8 @@ func settings() []kgo.Opt {
 		kgo.RequestTimeoutOverhead(100 * time.Millisecond),
 		kgo.DialTimeout(150 * time.Millisecond),
 		kgo.MetadataMinAge(20 * time.Millisecond),
+		// A deposed leader whose disk is slow may not know it yet, and gives consumers no error.
+		kgo.MetadataMaxAge(250 * time.Millisecond),
 		kgo.RetryBackoffFn(func(int) time.Duration { return 20 * time.Millisecond }),
 		// Retries now come so fast that the usual few would not outlast a broker's restart.
 		kgo.UnknownTopicRetries(-1),

@@ -40,6 +40,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [kafka-client](kafka-client.md): a thin client of our own that works in whole batches.
 - [stock-producers](stock-producers.md): why librdkafka's events were slow, and which broker leads what.
 - [kafkas-two-legs](kafkas-two-legs.md): the cost of fsynced sources, broker triples, quick fencing, and a minute's silence after a power cut.
+- [slow-brokers](slow-brokers.md): the nodes take the lead away from a broker with a slow disk; a busy host cannot be hidden.
 - [source-retention](source-retention.md): old timestamps lost events unread, and so did power cuts; the ledger now trims its own sources.
 - [http-edges-review](http-edges-review.md): what an independent review of HTTP, the order log and the commands found, and what it left.
 - [kafka-edges-review](kafka-edges-review.md): what an independent review of the Kafka and file edges found, and what it left.
@@ -48,6 +49,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [forged-tickets](forged-tickets.md): a producer could make an HTTP client get another event's result.
 - [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
 - [odd-batches](odd-batches.md): one odd batch stopped the ledger; reading as Java does, holding a partition, and skipping exactly.
+- [kafka-or-raft-order-log](kafka-or-raft-order-log.md): the two order logs, timed in turn on the same machines.
 - [order-log-restarts](order-log-restarts.md): a new Raft id at every start, so that no old disk ever votes.
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.
 - [order-log-store](order-log-store.md): raft-log's traps, and one fsync for each lane.

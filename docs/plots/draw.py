@@ -18,7 +18,7 @@ for name, plot in json.loads((folder / "figures.json").read_text()).items():
         axes.plot(x, line["y"], label=label, marker="o" if "x" in line else None)
     for label, x in plot.get("marks", {}).items():
         axes.axvline(x, color="grey", linestyle=":")
-        axes.annotate(f" {label}", (x, 0.03), xycoords=("data", "axes fraction"), fontsize=8)
+        axes.annotate(f" {label}", (x, 0.03), xycoords=("data", "axes fraction"), fontsize=8, rotation=90)
     if "limit" in plot:
         axes.axhline(plot["limit"], color="grey", linestyle="--", linewidth=1)
     if plot.get("log"):

@@ -22,7 +22,7 @@ broker. It would act sooner, but a trial before this round, which judged brokers
 | | longest wait, in ms, with the disk slow for 7 to 15 s |
 | --- | --- |
 | the nodes demote the broker (`7e27b91`) | 15,040; 14,280 |
-| and look again just before they reorder (`COMMIT`) | 6,998; 6,795; 6,240; 8,052; 5,750; 5,816 |
+| and look again just before they reorder (`f007753`) | 6,998; 6,795; 6,240; 8,052; 5,750; 5,816 |
 | and franz-go refreshes its metadata every 250 ms | 1,051; 954; 1,050; 959 |
 
 In the first two rows only one or two partitions waited, but for the whole fault. The others had moved within half a second.

@@ -72,3 +72,9 @@ again at once. The code of `4d75eaa` replayed the same log within a second and 3
 
 Three simulated seeds in four scale the limits down to hundreds of bytes, and the check `Bounded` measures what is sent. Seven planted bugs cover
 the new paths. The `heavy` test runs the bursts above on real processes and reads their peak memory. `chaos` has the fault `huge-reads`.
+
+## A replay waited for a dead replica at every slice
+
+Seed 701444 at c741894 stalled. An executor that replayed an epoch of over 100 slices asked only the one lender that it knew to be past that
+epoch, and that one had died. It asked the other after 400 ms, and did the same for the next slice. A replica that has once failed to answer is
+now no longer asked alone. That seed passes with this change. It took 3,000 seeds to find, and no test keeps it, as seeds change with the code.

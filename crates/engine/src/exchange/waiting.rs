@@ -127,7 +127,11 @@ impl Exchange {
                     self.peers.note_missed(partner_of(by, context), now);
                     Some(by)
                 }
-                _ => self.peers.best_to_ask(sender, name.epoch),
+                // The only one that is known to have it may be dead, and each slice would wait for it.
+                _ => self
+                    .peers
+                    .best_to_ask(sender, name.epoch)
+                    .filter(|&it| !self.peers.is_missed(it)),
             };
             if let Some(silent) = std::mem::replace(&mut wanted.asked_only, only) {
                 self.peers.note_missed(silent, now);

@@ -53,8 +53,9 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
                 }
             }
             SYS_write | SYS_writev | SYS_pwrite64 if machine.is_full && descriptor > 2 => {
+                let error = if machine.limits_files { EFBIG } else { ENOSPC };
                 // A file without a name is most likely in memory.
-                return (status_of(descriptor).st_nlink > 0).then_some(Err(ENOSPC));
+                return (status_of(descriptor).st_nlink > 0).then_some(Err(error));
             }
             // Programs hash their own file, which is slow, and differs from build to build.
             SYS_open if path_at(a) == b"/proc/self/exe" => {
@@ -75,7 +76,7 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
             SYS_statfs => {
                 let disk = &mut *(b as *mut statfs);
                 *disk = std::mem::zeroed();
-                let free = if machine.is_full { 0 } else { DISK_BLOCKS };
+                let free = if machine.is_full && !machine.limits_files { 0 } else { DISK_BLOCKS };
                 (disk.f_bsize, disk.f_frsize) = (BLOCK_BYTES, BLOCK_BYTES);
                 (disk.f_blocks, disk.f_bfree, disk.f_bavail) = (DISK_BLOCKS, free, free);
             }

@@ -69,6 +69,8 @@ pub struct Machine {
     pub is_off: bool,
     /// Whether writes to its files fail for want of space.
     pub is_full: bool,
+    /// Whether they then fail as under a limit on the size of files, and not as on a full disk.
+    pub limits_files: bool,
     /// No `fsync` returns before this time.
     pub syncs_stalled_until: Duration,
     /// How far its wall clock is ahead.

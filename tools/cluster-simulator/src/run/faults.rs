@@ -38,7 +38,7 @@ pub enum Fault {
     Reset,
     /// A machine's syncs do not return.
     StalledDisk,
-    /// A machine's disk has no space.
+    /// A machine's disk has no space, or its files may not grow.
     FullDisk,
     /// The object store is out of reach or refuses requests, for one machine or all.
     StoreOutage,
@@ -201,7 +201,8 @@ impl World {
             Fault::FullDisk => {
                 self.witness.say(format_args!("=== the disk of {} is full", self.name_of(any)));
                 self.machines[any].fillings += 1;
-                os::with_machine(any_id, |it| it.is_full = true);
+                let limits_files = self.dice.one_in(2);
+                os::with_machine(any_id, |it| (it.is_full, it.limits_files) = (true, limits_files));
                 remedies.push(Remedy::MakeRoom(any));
             }
             Fault::StoreOutage if self.dice.one_in(2) => {

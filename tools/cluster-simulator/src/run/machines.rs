@@ -8,10 +8,11 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_config::Config;
 use ledgerline_engine::{NodeId, ShardId};
+use ledgerline_runtime::MemoryGauge;
 use ledgerline_server::{Server, listen, log_server};
 use ledgerline_simulated_os::{self as os, MachineId, ProcessId};
 use ledgerline_simulator::Promise;
-use ledgerline_simulator::shared::millis;
+use ledgerline_simulator::shared::{Dice, millis};
 
 use super::scenario::{Scenario, Shape};
 use super::{World, address, kafka, object_store, world};
@@ -22,6 +23,8 @@ pub const FIRST_BROKER: MachineId = 2;
 /// The machine of `World::machines[0]`.
 const FIRST_OWN: MachineId = 5;
 pub const MOST_MACHINES: usize = 100;
+const NO_ROOM: [&str; 2] = ["No space left", "File too large"];
+const MEMORY_INTERVAL: Duration = millis(100);
 const SUPERVISOR_INTERVAL: Duration = millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,7 +171,21 @@ async fn serve(scenario: &'static Scenario, config: Config, role: Role) -> Resul
         return log_server::run(&config, &name, listener, shutdown).await;
     };
     let flaw = scenario.flaw.filter(|_| id.replica + 1 == scenario.shapes[0].replicas);
-    Server::new(scenario.application(flaw), config, &name, listener)?.run(shutdown).await
+    let server = Server::new(scenario.application(flaw), config, &name, listener)?;
+    if scenario.has_large_rows {
+        let (gauge, dice) = (server.memory(), Dice::new(os::now().as_nanos() as u64));
+        std::thread::spawn(move || report_sizes(&gauge, dice));
+    }
+    server.run(shutdown).await
+}
+
+/// Says now and then that the process is far too large, so that its caches must give way.
+fn report_sizes(gauge: &MemoryGauge, mut dice: Dice) {
+    loop {
+        let bytes = if dice.one_in(20) { gauge.high_bytes() * 2 } else { 0 };
+        gauge.report(bytes, || bytes);
+        std::thread::sleep(MEMORY_INTERVAL);
+    }
 }
 
 /// Starts the processes that should run, for ever, and looks at why those that have ended did.
@@ -201,7 +218,7 @@ impl World {
             Ok(()) if process.is_asked_to_end || may_retire => {}
             Ok(()) => self.fail(Promise::Progress, format!("{} ended unasked", role.name())),
             Err(_) if self.scenario.flaw.is_some() => machine.has_halted = true,
-            Err(error) if error.contains("No space left") && !waits_for_room => {
+            Err(error) if NO_ROOM.iter().any(|it| error.contains(it)) && !waits_for_room => {
                 self.note("stops for want of space")
             }
             Err(error) if machine.is_damaged && error.contains("orrupt") => {

@@ -76,7 +76,7 @@ pub fn run(arguments: Arguments, prints_trace: bool) -> ! {
         WORLD.set(Some(World {
             scenario,
             witness,
-            starting_rows: scenario.workload.starting_rows(&mut dice),
+            starting_rows: scenario.starting_rows(&mut dice),
             dice,
             is_stormy: false,
             machines: machines::all(scenario),

@@ -10,7 +10,7 @@ use ledgerline_api::Application;
 use ledgerline_config::Tuning;
 use ledgerline_simulated_os::Weather;
 use ledgerline_simulator::Flaw;
-use ledgerline_simulator::shared::{Dice, Workload, build_upgrading, millis};
+use ledgerline_simulator::shared::{Dice, Key, Row, Workload, build_upgrading, millis};
 
 use super::faults::Fault;
 use crate::Arguments;
@@ -45,6 +45,8 @@ pub struct Scenario {
     /// How the last replica of each shard differs from the others. The run must then halt.
     pub flaw: Option<Flaw>,
     pub workload: Workload,
+    /// Whether one table has megabytes of large rows, and nodes run short of memory.
+    pub has_large_rows: bool,
 
     pub faults: Vec<Fault>,
     pub storm: Duration,
@@ -120,7 +122,15 @@ impl Scenario {
                 reset_ppm: stormy(dice, &[0, 0, 300, 5_000]),
                 window_bytes: dice.pick(&[16 << 10, 1 << 20]),
             },
+            has_large_rows: dice.one_in(10),
         }
+    }
+
+    pub fn starting_rows(&self, dice: &mut Dice) -> Vec<(Key, Row)> {
+        let mut rows = self.workload.starting_rows(dice);
+        let large = |number| (Key::Note(number, 1), Row::Text("large".repeat(4_000)));
+        rows.extend((0..if self.has_large_rows { 500 } else { 0 }).map(large));
+        rows
     }
 
     pub fn calm_weather(&self) -> Weather {

@@ -85,7 +85,14 @@ async fn weather_storm(scenario: &'static Scenario) {
     sleep(scenario.lull).await;
 
     say("every replica is back");
-    world(|world| remedies.into_iter().for_each(|remedy| world.apply(remedy)));
+    world(|world| {
+        remedies.into_iter().for_each(|remedy| world.apply(remedy));
+        // These reach nodes that are still far behind.
+        for _ in 0..20 {
+            let span = world.dice.any_scale_up_to(millis(300));
+            world.plan(span, |world| world.post_request(1));
+        }
+    });
 }
 
 async fn finish(scenario: &'static Scenario) {

@@ -278,8 +278,7 @@ impl World {
                 "old disks"
             }
             3 if may_lose_disk && machine.is_node() => {
-                machine.is_damaged = true;
-                damage_state_store(&disk, &mut self.dice);
+                self.damage(index);
                 "disks damaged"
             }
             _ if may_lose_disk && !old_disk.exists() => {
@@ -292,6 +291,23 @@ impl World {
         let name = self.name_of(index);
         self.witness.say(format_args!("=== {name} dies (power cut: {cuts_power}; {what})"));
         Remedy::Start { index, had_no_power: cuts_power }
+    }
+
+    fn damage(&mut self, index: usize) {
+        self.machines[index].is_damaged = true;
+        damage_state_store(&self.machines[index].disk(), &mut self.dice);
+    }
+
+    /// A state store is least like any other just after it has been restored from nothing.
+    fn damage_after_restore(&mut self, index: usize) {
+        let delay = self.dice.up_to(millis(300) + self.scenario.store_latency * 20);
+        after(delay, move |world| {
+            if world.is_stormy {
+                let remedy = world.crash(index, false);
+                world.damage(index);
+                world.apply(remedy);
+            }
+        });
     }
 
     fn ask_to_stop(&mut self, index: usize) -> Remedy {
@@ -345,6 +361,9 @@ impl World {
                 machine.downs -= 1;
                 machine.power_cuts -= u32::from(had_no_power);
                 os::with_machine(machine.id, |it| it.is_off = machine.power_cuts > 0);
+                if machine.is_node() && !machine.disk().exists() && self.dice.one_in(2) {
+                    self.damage_after_restore(index);
+                }
                 self.supervise(index);
             }
             Remedy::Resume(index) => {

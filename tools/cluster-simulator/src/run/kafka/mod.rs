@@ -270,6 +270,10 @@ impl World {
         // docs/guarantees.md says. So this one is made to look older than any round trip.
         log.batches.last_mut().expect("it was just appended").time_ms -= FORGERY_AGE_MS;
         log.may_be_held = true;
+        // The broker takes a batch of the same size for a repeat of the forgery.
+        if self.dice.one_in(2) {
+            self.produce_to(partition, records);
+        }
     }
 
     pub(super) fn delete_results(&mut self) {

@@ -9,7 +9,7 @@ use ledgerline_checkpoints::{CheckpointStore, Proposal, StartingTables, Verdict,
 use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_engine::{Checkpoint, Decision, Layout, Partition};
 use ledgerline_kafka_connector as connector;
-use ledgerline_publisher::{Hold, Mark};
+use ledgerline_publisher::Hold;
 use ledgerline_runtime::ORDER_LOG_FOLDER;
 use ledgerline_runtime::log::embedded::Segments;
 use ledgerline_runtime::status::Status;
@@ -185,8 +185,7 @@ impl World {
         if !log.may_be_held {
             self.fail(Promise::Progress, format!("{partition:?} is held for no reason: {hold:?}"));
         }
-        let decision =
-            Decision::ReleaseResults { partition, mark: Mark { count: count?, ..resume } };
+        let decision = Decision::ReleaseResults { partition, mark: hold.release(count?) };
         self.note("results partitions released");
         Some(self.request(Method::POST, role, "/v1/decisions").json(&decision))
     }

@@ -11,8 +11,9 @@ use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-/// The room that a rebuild leaves. Slots fill evenly, so with the same room they would all need
-/// their next rebuild, and its fresh memory, at the same moment.
+/// The room that a load or a rebuild leaves. Slots fill evenly, so with the same room they would all need
+/// their next rebuild, and its fresh memory, at the same moment. In a resident table that would
+/// hold up every epoch for seconds.
 pub const ROOM_PERCENT: Range<usize> = 18..48;
 
 /// The most that one slot's rows may take. A cell must hold an offset and still have a tag.

@@ -17,7 +17,13 @@ impl StateStore {
         // Expired rows are swept out only of tables that are here.
         let mut tables: Vec<_> = database.tables().filter(|&it| !expiry.applies_to(it)).collect();
         tables.sort_by_key(|&table| cache.used_bytes(table));
-        tables.into_iter().filter_map(|table| cache.hand_over(table)).collect()
+        let note = |it: &ResidentTable| {
+            tracing::debug!(
+                table = self.names[usize::from(it.table.0)],
+                "a table becomes resident"
+            );
+        };
+        tables.into_iter().filter_map(|table| cache.hand_over(table)).inspect(note).collect()
     }
 
     /// The resident tables whose memory has come to be needed since the last call.
@@ -27,6 +33,8 @@ impl StateStore {
 
     /// Takes a table back from a replica that runs on.
     pub fn take_back(&self, table: EvictedTable) {
+        let (name, has_rows) = (&self.names[usize::from(table.table.0)], table.slots.is_some());
+        tracing::debug!(table = name, has_rows, "a resident table was evicted");
         self.take_back_table(table, false);
     }
 
@@ -50,6 +58,7 @@ impl StateStore {
         let Tables { cache, database, slots, .. } = &*self.tables;
         for (table, ahead) in database.tables().zip(self.cached_ahead.lock().iter_mut()) {
             if *ahead > checkpoint {
+                tracing::debug!(%checkpoint, "forgetting cached rows from after a checkpoint");
                 cache.forget(table, slots.clone());
                 *ahead = Epoch(0);
             }

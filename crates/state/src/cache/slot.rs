@@ -30,6 +30,15 @@ impl Limit {
     fn filter_bytes(self) -> usize {
         self.share_bytes / 4 * 3
     }
+
+    /// What to give a whole slot that is loaded or rebuilt.
+    fn whole_slot_bytes(self, size: Size) -> usize {
+        roomy_bytes(size).min(self.share_bytes.max(size.snug_bytes()))
+    }
+}
+
+fn roomy_bytes(size: Size) -> usize {
+    size.packed_bytes() * (100 + rand::random_range(ROOM_PERCENT)) / 100
 }
 
 /// What follows when a key is not among a slot's cached rows.
@@ -222,10 +231,10 @@ impl Slot {
             self.stored = needed;
             self.coverage = filtered(needed.rows, self.rows.hashes(), limit);
         }
-        let roomy_bytes = needed.packed_bytes() * (100 + rand::random_range(ROOM_PERCENT)) / 100;
         let (bytes, evict_bytes) = if self.is_whole() {
-            (roomy_bytes.min(limit.share_bytes.max(needed.snug_bytes())), 0)
+            (limit.whole_slot_bytes(needed), 0)
         } else {
+            let roomy_bytes = roomy_bytes(needed);
             let bytes = roomy_bytes.min(self.evicting_room_bytes(limit));
             (bytes, needed.record_bytes * (roomy_bytes - bytes) / roomy_bytes.max(1))
         };
@@ -314,7 +323,7 @@ impl Scan {
         }
         let room_bytes = slot.evicting_room_bytes(self.limit);
         let bytes = match slot.coverage {
-            Coverage::Whole => self.seen.snug_bytes(),
+            Coverage::Whole => self.limit.whole_slot_bytes(self.seen),
             // So few arbitrary rows would answer almost nothing. Recent ones take the room in time.
             _ if room_bytes < self.seen.snug_bytes() / 4 => return slot,
             _ => room_bytes,

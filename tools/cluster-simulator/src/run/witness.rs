@@ -20,7 +20,10 @@ use crate::seeds::{REPORT_FILE, Report};
 const EPOCH_FIELD: &str = "trace";
 const LINE_CHARACTERS: usize = 400;
 /// Lines of the log that show a rare path being taken, and the name that each is counted under.
-const RARE_PATHS: [(&str, &str); 16] = [
+const RARE_PATHS: [(&str, &str); 19] = [
+    ("a table becomes resident", "tables made resident"),
+    ("a resident table was evicted", "resident tables evicted"),
+    ("forgetting cached rows", "cached rows from after a checkpoint"),
     ("beginning a state sync", "state syncs"),
     ("restored the tables", "restores"),
     ("restoring the tables is delayed", "restores delayed"),

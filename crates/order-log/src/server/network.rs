@@ -13,6 +13,7 @@ use openraft::raft::{
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
+use tokio::time::timeout;
 
 use crate::Lane;
 use crate::raft::{Node, RaftId, Snapshot, Types, Vote, end_of, record_bytes};
@@ -25,6 +26,9 @@ const WINDOW_REQUESTS: usize = 256;
 /// A follower that does not answer within this time is given up on. openraft does not trim entries
 /// that are in flight, so a paused follower would otherwise block trimming.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the news of a commit waits for the next entry to carry it to a follower. That is a
+/// little longer than the usual gap between a busy lane's batches.
+const COMMIT_LINGER: Duration = Duration::from_millis(15);
 
 type Answer<T> = Result<T, RPCError<Types>>;
 
@@ -81,6 +85,7 @@ impl Target {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let link = self.link(Channel::Records(self.network.lane));
+        let requests = with_lingering_commits(requests, &self.network.store).boxed();
         let state = (link, requests.fuse(), FuturesOrdered::new(), 0);
         let next =
             stream::unfold(state, move |(link, mut requests, mut sent, mut bytes)| async move {
@@ -110,6 +115,24 @@ impl Target {
             });
         next.boxed()
     }
+}
+
+/// openraft makes a request when it is asked for one, and tells of every commit at once if it has
+/// no entry to send. Those requests and their answers would be a third of a lane's messages, and
+/// only a reader of a follower waits for them. So it is not asked until there is a new entry, or
+/// [`COMMIT_LINGER`] has passed.
+fn with_lingering_commits(
+    requests: impl Stream<Item = AppendEntriesRequest<Types>> + Unpin,
+    store: &Store,
+) -> impl Stream<Item = AppendEntriesRequest<Types>> {
+    stream::unfold((requests, None), move |(mut requests, last_sent)| async move {
+        if let Some(last_sent) = last_sent {
+            _ = timeout(COMMIT_LINGER, store.grows_beyond(last_sent)).await;
+        }
+        let request = requests.next().await?;
+        let last_sent = request.entries.last().map(|entry| entry.log_id);
+        Some((request, (requests, last_sent)))
+    })
 }
 
 fn unreachable(failure: Failure) -> RPCError<Types> {

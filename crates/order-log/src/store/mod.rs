@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use openraft::EntryPayload;
 use parking_lot::{Mutex, RwLock};
 use raft_log::api::raft_log_writer::RaftLogWriter;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use self::files::{Stored, Wal};
@@ -51,6 +51,7 @@ pub(crate) struct Store {
     pub damage: Option<String>,
     /// Cancelled once the files are closed, by [`Store::close`] or after a failure.
     pub closed: CancellationToken,
+    appended: Notify,
     state: Mutex<State>,
     wal: RwLock<Option<Wal>>,
 }
@@ -114,7 +115,7 @@ impl Store {
             failure: None,
         });
         let (closed, wal) = (CancellationToken::new(), RwLock::new(Some(wal)));
-        let store = Arc::new(Store { disk, damage, closed, state, wal });
+        let store = Arc::new(Store { disk, damage, closed, appended: Notify::new(), state, wal });
         let writer = store.clone();
         std::thread::Builder::new().name("log-writer".to_owned()).spawn(move || {
             let _closed = writer.closed.clone().drop_guard();
@@ -182,6 +183,16 @@ impl Store {
         entries.iter().for_each(|entry| state.memory.push(entry.clone(), write));
         state.unsynced_bytes += record_bytes(&entries);
         state.queue(Change::Append(entries, Box::new(then)));
+        drop(state);
+        self.appended.notify_waiters();
+    }
+
+    /// Returns once there is an entry after this one.
+    pub async fn grows_beyond(&self, last: LogId) {
+        let appended = self.appended.notified();
+        if self.last() == Some(last) {
+            appended.await;
+        }
     }
 
     pub fn save_vote(&self, vote: Vote) {

@@ -29,6 +29,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [copies-and-hedges](copies-and-hedges.md): small data goes to every replica, and large data to one, with an offer.
 - [fan-out](fan-out.md): relays, and the busiest node's messages in an epoch, up to 1,000 nodes.
 - [write-back-rows](write-back-rows.md): changed rows wait for a checkpoint in generations.
+- [resident-tables](resident-tables.md): tables that fit in memory change in place, and threads share the owner's work.
 - [eras](eras.md): layouts and versions change by the same jump as recovery.
 - [oversized-epochs](oversized-epochs.md): a few large reads killed the cluster for good; executors now run in slices.
 - [poison-events](poison-events.md): naming an event that hangs or crashes the application, and proving that it may be rejected.

@@ -48,3 +48,16 @@ export's own process took 471. `chaos --changes --seed 71 --rate 10000` passed a
 message, which could be lost. So the oldest go once they fill a sixty-fourth of the memory, and the same trial is then flat.
 
 **The wrong guess** was that the cache held most of it. At the peak it had a third of its share.
+
+## Large rows outran the gauge
+
+With a bound of 1,024 MiB, the heavy test of many large reads peaked at 902 to 1,018. Sampled every 5 ms, the
+node's size was a sawtooth. Freed memory that the allocator kept grew by 1.5 to 2.5 MiB a millisecond, so the 256 MiB of headroom
+lasted about as long as the 100 ms between two measurements. The cache had nothing to do with it: it was at its floor.
+
+Now the nearer the process is to its high mark, the sooner it looks again, down to 6 ms. A second peak came from sorting a spilled
+checkpoint, which paged in 400 MiB of rows only to read the keys that lay among them. Keys now have blocks of their own.
+
+That test then peaked at 810 to 867 MiB in four runs, on a shared machine at a load average of 80 to 170. It took 48 to 71 s,
+against 37 to 79 before. Two more runs failed, both in the same seconds, when the whole machine
+stood still and their last reads timed out. The bound is still kept by measuring, and not by the kernel.

@@ -6,7 +6,9 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
+use ledgerline_engine::packed::key_hash;
+use ledgerline_engine::{Epoch, EvictedTable, ResidentTable};
 use ledgerline_runtime::checkpoint::restore;
 use tempfile::tempdir;
 
@@ -27,6 +29,36 @@ async fn a_disk_of_any_age_reaches_the_newest_checkpoint_also_while_it_is_open()
             state_store.wait_until_warm();
             check_holds(state_store, epoch);
         }
+    }
+}
+
+#[tokio::test]
+async fn resident_tables_reach_the_checkpoint_whether_their_replica_ended_behind_it_or_ahead() {
+    for last_written in [3, 4, 6] {
+        let folder = tempdir().unwrap();
+        let ledger = Ledger::create(folder.path(), 1).await;
+        ledger.upload(1..=2).await;
+        let state_store = ledger.store("own");
+        ledger.restore(&state_store).await;
+        state_store.wait_until_warm();
+        let run = |ResidentTable { table, mut slots, .. }| {
+            let changes = (3..=last_written).flat_map(changes_at);
+            for (key, row) in changes.filter(|(key, _)| table_of(key) == table) {
+                let (slot, key) =
+                    (&mut slots[usize::from(slot_of(&key))], &key[KEY_PREFIX_BYTES..]);
+                match row {
+                    Some(row) => assert!(slot.set(key_hash(key), key, &row, 0)),
+                    None => slot.remove(key_hash(key), key),
+                }
+            }
+            EvictedTable { table, slots: Some(slots), epoch: Epoch(last_written) }
+        };
+        let tables: Vec<_> = state_store.hand_over_tables().into_iter().map(run).collect();
+        assert!(!tables.is_empty());
+        state_store.take_back_all(tables);
+        ledger.upload(3..=4).await;
+        ledger.restore(&state_store).await;
+        check_holds(&state_store, 4);
     }
 }
 

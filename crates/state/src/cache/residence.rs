@@ -101,10 +101,11 @@ impl Cache {
     /// did not want the table, and is not offered it again at once.
     pub fn take_back(&self, id: TableId, rows: Option<Vec<PackedRows>>, has_ended: bool) {
         let (table, mut rows) = (self.table(id), rows.into_iter().flatten());
+        // A slot may be loaded from RocksDB as soon as it is back, and must then miss no change.
+        table.residence.is_resident.store(false, Relaxed);
         for slot in &table.slots {
             table.edit(&mut slot.write(), |slot, _| slot.take_back(rows.next()));
         }
-        table.residence.is_resident.store(false, Relaxed);
         table.residence.spare_bytes.store(0, Relaxed);
         if !has_ended {
             table.residence.rest();
@@ -136,5 +137,42 @@ impl Residence {
         let rest = (2 * self.last_rest.load(Relaxed)).clamp(1, LONGEST_REST);
         self.last_rest.store(rest, Relaxed);
         self.rest_left.store(rest, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use super::super::Lookup;
+    use super::*;
+
+    const TABLE: TableId = TableId(0);
+    const KEY: &[u8] = &[0, 0, 0, 7];
+
+    fn scan(cache: &Cache, slot: u16, stored: &[u8]) {
+        let Ok(()) = cache.warm(TABLE, slot, false, |each| {
+            _ = slot == 0 && each(KEY, stored);
+            Ok::<(), Infallible>(())
+        });
+    }
+
+    #[test]
+    fn a_slot_follows_checkpoints_from_the_moment_that_it_is_back() {
+        let cache = Cache::new(1, 0..2, 1 << 20);
+        cache.rebalance(&[Size::default()]);
+        (0..2).for_each(|slot| scan(&cache, slot, b"old"));
+        drop(cache.hand_over(TABLE).unwrap());
+        std::thread::scope(|threads| {
+            // While the second slot is busy, the first is loaded, and then a checkpoint comes.
+            let _busy = cache.slot(TABLE, 1).read();
+            threads.spawn(|| cache.take_back(TABLE, None, false));
+            while cache.is_whole(TABLE) {
+                std::thread::yield_now();
+            }
+            scan(&cache, 0, b"old");
+            cache.change([(KEY, Some(&b"new"[..]))].into_iter());
+        });
+        cache.look_up(&[KEY], |lookup| assert!(matches!(lookup, Lookup::Hit(Some(b"new")))));
     }
 }

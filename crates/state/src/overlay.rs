@@ -26,7 +26,12 @@ use super::files::Files;
 use super::tables::Tables;
 
 /// A slot of this size is flattened, since RocksDB holds a whole value in memory.
-pub(super) const MOST_SLOT_BYTES: usize = 2 * MOST_RESIDENT_SLOT_BYTES;
+const MOST_SLOT_BYTES: usize = 2 * MOST_RESIDENT_SLOT_BYTES;
+/// A larger change of one slot goes to the plain rows. RocksDB holds all of a slot's operands in
+/// memory to merge them, and there can be some dozens.
+pub(super) const MOST_OPERAND_BYTES: usize = 1 << 20;
+/// Sorting takes several times the rows' size, so a merge drops overwritten rows at this size.
+const LEAST_FOLDED_BYTES: usize = 2 << 20;
 /// An overlay keeps its deletions. A slot may be mostly deletions while it has no more than these.
 const TOLERATED_DELETIONS: usize = 1000;
 /// Reading the overlays of so many keys' slots can take a quarter of a second.
@@ -98,8 +103,15 @@ impl Overlay {
     pub fn add_merge_operator(&self, options: &mut Options) {
         let is_bloated = self.is_bloated.clone();
         let merge = move |_slot: &[u8], oldest: Option<&[u8]>, operands: &MergeOperands| {
-            let mut rows = oldest.into_iter().chain(operands).collect::<Vec<_>>().concat();
-            let count = SlotSorter::default().sort_keeping_last(&mut rows)?;
+            let (mut sorter, mut rows, mut folded_bytes) = (SlotSorter::default(), Vec::new(), 0);
+            for operand in oldest.into_iter().chain(operands) {
+                if rows.len() > LEAST_FOLDED_BYTES.max(2 * folded_bytes) {
+                    sorter.sort_keeping_last(&mut rows)?;
+                    folded_bytes = rows.len();
+                }
+                rows.extend_from_slice(operand);
+            }
+            let count = sorter.sort_keeping_last(&mut rows)?;
             let deletions = rows_in(&rows).filter(|(_, value)| value.is_none()).count();
             if rows.len() > MOST_SLOT_BYTES || deletions > TOLERATED_DELETIONS.max(count / 2) {
                 is_bloated.store(true, Relaxed);

@@ -24,7 +24,7 @@ use super::database::Family;
 use super::error::{Result, StateStoreError};
 use super::files::{Files, staging_path};
 use super::folder::Mark;
-use super::overlay::{Extent, MOST_SLOT_BYTES};
+use super::overlay::{Extent, MOST_OPERAND_BYTES};
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
 
@@ -86,7 +86,7 @@ impl Writer {
     {
         let tables = &self.store.tables;
         let extent = Extent::of(rows());
-        let is_too_large = extent.largest_slot_bytes > MOST_SLOT_BYTES;
+        let is_too_large = extent.largest_slot_bytes > MOST_OPERAND_BYTES;
         if is_too_large {
             tables.flatten_slots(table, extent.slots.clone())?;
         }

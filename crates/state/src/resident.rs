@@ -64,4 +64,11 @@ impl StateStore {
             }
         }
     }
+
+    /// Loads every table again that came back with rows from a replica. That is for when those may
+    /// have run an epoch differently than the restored checkpoint did.
+    pub fn reload_returned_tables(&self) {
+        self.forget_rows_after(Epoch(0));
+        self.warmer.wake();
+    }
 }

@@ -3,13 +3,14 @@
 use std::fs;
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use ledgerline_config::Config;
 use ledgerline_local::Ports;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{HEALTHY, PATIENCE, alert_in, assert_holds, eventually, failing};
+use crate::{HEALTHY, PATIENCE, alert_in, assert_holds, eventually, failing, waiting_for};
 
 struct Cluster(TempDir);
 
@@ -21,13 +22,19 @@ impl Cluster {
         String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
     }
 
-    fn kill(&self, name: &str) {
+    /// Returns the process's HTTP address.
+    fn signal(&self, name: &str, signal: &str) -> String {
         let listing = fs::read(self.0.path().join("cluster.json")).unwrap();
         let listing: Value = serde_json::from_slice(&listing).unwrap();
         let mut processes = listing["processes"].as_array().unwrap().iter();
         let process = processes.find(|process| process["name"] == name).unwrap();
-        Command::new("kill").args(["-KILL", &process["pid"].to_string()]).status().unwrap();
-        eventually("it ends", || TcpStream::connect(process["http"].as_str().unwrap()).err());
+        Command::new("kill").args([signal, &process["pid"].to_string()]).status().unwrap();
+        process["http"].as_str().unwrap().to_owned()
+    }
+
+    fn kill(&self, name: &str) {
+        let address = self.signal(name, "-KILL");
+        eventually("it ends", || TcpStream::connect(&address).err());
     }
 }
 
@@ -99,4 +106,47 @@ pub fn a_verdict_rejects_no_other_event_after_the_order_log_has_lost_its_own() {
     let recovered = cluster.run("order-log recover --config ledgerline.toml --accept-data-loss");
     servers.into_iter().for_each(|mut server| _ = (server.kill(), server.wait()));
     assert_holds(&recovered, "stays halted");
+}
+
+pub fn a_node_that_was_given_up_and_ran_the_event_keeps_none_of_its_writes() {
+    let (ports, cluster) = (Ports::reserve(40).unwrap(), Cluster(TempDir::new().unwrap()));
+    let shape = format!("--brokers 0 --shards 1 --replicas 2 --port-base {}", ports.base());
+    let up = format!("local up --dir . {shape} --tune checkpoint_interval_ms=3600000");
+    assert_holds(&cluster.run(&up), "The cluster is up");
+    let config = Config::load(&cluster.0.path().join("ledgerline.toml")).unwrap();
+    let post = |node: usize, path: &str, body: String| {
+        let url = format!("http://{}/v1/{path}", config.nodes[node].http);
+        let request = reqwest::blocking::Client::new().post(url).timeout(PATIENCE);
+        request.body(body).send().ok()?.error_for_status().ok()?.text().ok()
+    };
+    let bump = |node, event: String| post(node, "streams/bumps/events", event);
+    let [gate, later_gate] = ["gate", "later-gate"].map(|name| cluster.0.path().join(name));
+
+    std::thread::scope(|threads| {
+        threads.spawn(|| bump(0, waiting_for(&gate)));
+        // The second node is paused inside the call, and before it has named it.
+        std::thread::sleep(Duration::from_secs(1));
+        cluster.signal("node-0-1", "-STOP");
+        let status = || cluster.run("status --json --config ledgerline.toml");
+        let (name, _) = eventually("the event is named", || alert_in(&status()));
+        let flags = "--config ledgerline.toml --time-limit 10 --risk-unfenced-node node-0-1";
+        assert_holds(&cluster.run(&format!("poison reject {name} {flags}")), "is rejected");
+    });
+    // This event will keep it from reaching the checkpoint by itself, and so from comparing parts.
+    fs::write(&later_gate, "").unwrap();
+    let later = json!({"key": 2, "at": "apply", "how": "wait", "gate": later_gate});
+    eventually("the ledger goes on", || bump(0, later.to_string()));
+    fs::remove_file(&later_gate).unwrap();
+    let checkpoint = post(0, "checkpoints", String::new()).unwrap();
+    let checkpoint = serde_json::from_str::<Value>(&checkpoint).unwrap()["epoch"].clone();
+
+    cluster.kill("node-0-0");
+    fs::write(&gate, "").unwrap();
+    cluster.signal("node-0-1", "-CONT");
+    eventually("it starts from that checkpoint", || {
+        let log = fs::read_to_string(cluster.0.path().join("node-0-1/output.log")).unwrap();
+        let starts = log.lines().filter(|line| line.contains("running from a checkpoint"));
+        starts.map(str::to_owned).find(|line| line.contains(&format!("epoch={checkpoint}")))
+    });
+    assert_holds(&eventually("it answers", || bump(1, HEALTHY.into())), r#""count":1"#);
 }

@@ -65,7 +65,12 @@ impl Node {
             checkpoint_store: checkpoint_store.clone(),
         };
         let own = (&*self.own.name, &*self.own.dir);
+        let cases_before = self.gateway.quarantine.fence();
         let sentry = self.gateway.quarantine.sentry(own, tenure, checkpoint.epoch).await?;
+        // A replica that was not fenced in time may have run an event that has been rejected since.
+        if sentry.cases != cases_before {
+            state_store.reload_returned_tables();
+        }
 
         let (inputs, input_queue) = Inputs::new();
         let log = self.start_log(role, checkpoint_store, &checkpoint, &inputs).await?;

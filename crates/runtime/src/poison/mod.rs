@@ -177,6 +177,11 @@ impl Quarantine {
         Ok(Arc::new(Sentry::new(self.clone(), tenure, dir, (scope, state.fence), state.rulings())?))
     }
 
+    /// How many cases there were when the newest replica started.
+    pub(crate) fn fence(&self) -> usize {
+        self.state.lock().fence
+    }
+
     /// Watches a replica's calls and the cases. Returns once it must make way for another.
     pub async fn until_outdated(&self, sentry: &Sentry) {
         let watchdog = async {

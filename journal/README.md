@@ -24,6 +24,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
 - [strands](strands.md): an executor's groups run on several cores, and give up for a serial run when bytes matter.
 - [fresh-memory](fresh-memory.md): the stalls that we blamed on the VMs were page faults.
+- [fixed-costs](fixed-costs.md): wake-ups, idle log servers, and why posted events stopped scaling with most cores idle.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
 - [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.
 - [copies-and-hedges](copies-and-hedges.md): small data goes to every replica, and large data to one, with an offer.

@@ -3,7 +3,7 @@
 **The problem.** A node paid some milliseconds of CPU for every epoch, however small, and an idle cluster of four nodes and three log servers
 took a fifth of a core. Posted events also stopped scaling long before a 32-core machine was busy.
 
-None of the runs here was verified against the serial model, and all of their events were posted. They only chose a direction.
+The runs in the tables here were not verified against the serial model, and their events were posted. They only chose a direction.
 
 ## Where the posted path stopped
 
@@ -29,7 +29,8 @@ so we changed none of that. There were three other causes.
 - **The load generator** had 64 clients for a stream, which allow 64,000 events in flight. At 900,000 events/s in one stream that is 71 ms, so it would
   have capped a rate that is held at 150 ms. `b95c811` gives it 256.
 
-These three changes have not been timed on a quiet machine here. [benchmarks.md](../docs/benchmarks.md) has the current figures.
+These changes were not timed one by one. With all of them, the embedded ledger topped out at 1,070,000 to 1,130,000 events/s in the runs for
+[strands](strands.md), which had 10 million wallets and their data in memory. **That misses the goal of 1,500,000.** [benchmarks.md](../docs/benchmarks.md) has the current figures.
 
 ## Wake-ups and requests
 
@@ -56,6 +57,8 @@ epoch and pays about 2 ms, and more than half of that is in its I/O threads.
 
 ## What is left
 
+- At that ceiling, an epoch that has run waits about 2 ms of 14.5 for the engine's thread, which reads its inputs only after it has asked for a fetch. Reading them after
+  each of the owner's steps might gain some percent. It would also delay lending in small epochs, and we had no measurement of either, so we did not build it.
 - Fewer lanes on a small cluster would remove more than anything above. A ledger's lanes are fixed when it is created.
 - The embedded log is not compressed. At 1,500,000 events/s it would write 235 MB/s, and that VM's disk synced 344.
 - The engine's thread still copies and hashes each batch, and each request and reply that crosses the mesh. None of that was among its largest costs.

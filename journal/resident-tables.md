@@ -59,7 +59,9 @@ returned before the next could lend, which row forwarding on one shard has addre
 **The owner costs more than the prototype's 0.4 µs.** It now does the lookups that fetches and ingestion did, and does them on the
 serial path. In a profile on a shared machine, two thirds of lending was the loads of cells and records, at about 45 ns each although
 64 are issued together, and taking back waited for the same lines again. We suspect the VM's page walks, and have not shown it.
-Prefetch instructions, which could overlap those waits with the rest of the work, were not tried.
+Prefetch instructions in place of those loads overlap the waits with the rest of the work too. They came after the table above. In two
+profiles side by side on a shared machine, at 200,000/s with 20M wallets, the work on rows fell from 1.06 and 1.08 µs an event to 0.84
+and 0.89. They are the engine's only `unsafe`.
 
 **Slots must not fill together.** Every slot was loaded with an eighth of room, so all 4,096 of a table needed their first rebuild,
 and its fresh memory, within a few seconds. That had been the ingesting thread's trouble, and was now every epoch's. With uneven

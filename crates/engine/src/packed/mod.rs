@@ -5,11 +5,14 @@
 //! When the buffer or the index is full, the rows are copied to larger ones, which also drops
 //! overwritten records and, if the cache needs that, the oldest rows that nobody has read.
 
+mod aim;
+
 use std::hash::{BuildHasher, RandomState};
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+pub(crate) use self::aim::{Aim, WARMED_TOGETHER};
 
 /// The room that a load or a rebuild leaves. Slots fill evenly, so with the same room they would all need
 /// their next rebuild, and its fresh memory, at the same moment. In a resident table that would
@@ -18,9 +21,6 @@ pub const ROOM_PERCENT: Range<usize> = 18..48;
 
 /// The most that one slot's rows may take. A cell must hold an offset and still have a tag.
 pub const MAX_BYTES: usize = 256 << 20;
-
-/// How many lookups are worth loading into the CPU's cache together.
-pub(crate) const WARMED_TOGETHER: usize = 64;
 
 // A cell is [OCCUPIED][READ][tag][offset], and the tag takes the bits that the offset leaves.
 const EMPTY: u32 = 0;
@@ -126,20 +126,6 @@ impl Records {
             length => (1, length.into()),
         };
         offset + start..offset + start + length
-    }
-}
-
-/// A key's hash, and a guess at its cell.
-#[derive(Clone, Copy)]
-pub(crate) struct Aim {
-    pub hash: u64,
-    cell: usize,
-}
-
-impl Aim {
-    #[inline]
-    pub fn at(key: &[u8]) -> Aim {
-        Aim { hash: key_hash(key), cell: 0 }
     }
 }
 
@@ -273,46 +259,6 @@ impl PackedRows {
         assert_eq!(grown.live.rows, needed.rows, "a slot lost rows as it grew");
         *self = grown;
         true
-    }
-
-    /// Finds the cell that each lookup most likely wants, and loads its record into the CPU's cache.
-    /// Each pass loads what the next one reads, and its loads don't depend on one another, so they
-    /// are awaited together.
-    #[inline]
-    pub(crate) fn aim(lookups: &mut [(&PackedRows, Aim)]) {
-        black_box(lookups.iter().fold(0, |all, (rows, aim)| all ^ rows.touch_cell(aim.hash)));
-        for (rows, aim) in lookups.iter_mut() {
-            let (Ok(cell) | Err(cell)) = rows.search(aim.hash, |_| true);
-            aim.cell = cell;
-        }
-        let offset = |rows: &PackedRows, cell| rows.bits_in(cell) & rows.offset_mask;
-        let records = lookups.iter().map(|(rows, aim)| (rows, offset(rows, aim.cell) as usize));
-        black_box(records.fold(0, |all, (rows, offset)| all ^ rows.touch_record(offset)));
-    }
-
-    /// Where the value under `key` is, if the aim is true. It need not be, as two keys can have one
-    /// tag, and the rows may have changed since.
-    #[inline]
-    fn value_at(&self, aim: Aim, key: &[u8]) -> Option<Range<usize>> {
-        let bits = Some(self.bits_in(aim.cell)).filter(|bits| bits & OCCUPIED != 0)?;
-        let found = self.records.part((bits & self.offset_mask) as usize);
-        is_same(&self.records.0[found.clone()], key).then(|| self.records.part(found.end))
-    }
-
-    /// As [`PackedRows::get`].
-    #[inline]
-    pub(crate) fn get_aimed(&self, aim: Aim, key: &[u8]) -> Option<&[u8]> {
-        match self.value_at(aim, key) {
-            Some(value) => Some(&self.records.0[value]),
-            None => self.get(aim.hash, key, false),
-        }
-    }
-
-    /// Overwrites a value with one of the same length, if the aim is true, and says whether it did.
-    #[inline]
-    pub(crate) fn overwrite(&mut self, aim: Aim, key: &[u8], value: &[u8]) -> bool {
-        let old = self.value_at(aim, key).filter(|old| old.len() == value.len());
-        old.map(|old| self.records.0[old].copy_from_slice(value)).is_some()
     }
 
     /// Every row's key and value, oldest first.

@@ -34,7 +34,7 @@ it goes by stretches of the loan, whose bodies need only be joined. A step of un
 - **An oversized epoch cannot wait for that.** A table that is far over its room refuses the write, generations take over in the
   midst of the epoch, and the cache loads the table again afterwards.
 - **A state sync keeps the tables, with nothing to undo.** A replica that is behind has written only rows that the way to the newest
-  checkpoint sets again. If it is ahead of that checkpoint, the cache forgets them.
+  checkpoint sets again. If it is ahead of that checkpoint, or a poison case has been opened, the cache forgets them.
 
 Tables that expire, have large rows, or mostly get new rows stay with the generations.
 
@@ -59,7 +59,7 @@ returned before the next could lend, which row forwarding on one shard has addre
 **The owner costs more than the prototype's 0.4 µs.** It now does the lookups that fetches and ingestion did, and does them on the
 serial path. In a profile on a shared machine, two thirds of lending was the loads of cells and records, at about 45 ns each although
 64 are issued together, and taking back waited for the same lines again. We suspect the VM's page walks, and have not shown it.
-Prefetch instructions in place of those loads overlap the waits with the rest of the work too. They came after the table above. In two
+Prefetch instructions in place of those loads overlap the waits with the rest of the work too. They came after the table above (5de0236). In two
 profiles side by side on a shared machine, at 200,000/s with 20M wallets, the work on rows fell from 1.06 and 1.08 µs an event to 0.84
 and 0.89. They are the engine's only `unsafe`.
 
@@ -85,6 +85,10 @@ compare every payload and part, so whatever depends on either shows as a disagre
 ## Wrong guesses
 
 - An undo log seemed necessary to keep tables through a state sync, until we saw that a restore overwrites all that it would undo.
+  That takes the replica to have run its epochs as the checkpoint did. One that had run an event which was then rejected as poison had
+  not, and gave wrong answers. A review found that after the change had landed (feb6a28).
+- The cache skipped a table's changes until its last slot was back, so a slot that was loaded meanwhile could miss a checkpoint. The
+  same review found that (35578e1).
 - The first eviction gave cells only to what the logs held. A table that had left before has newer values in an older generation's
   cells. That was found by reading, and is now a planted bug.
 - The cells of an evicted table counted as unsaved. On an idle ledger they held back new events, and so the epoch that the next

@@ -50,7 +50,10 @@ impl Site {
         assert!(config.contains("memory_mib = 256"));
         let memory = format!("memory_mib = {MEMORY_MIB}");
         fs::write(file, config.replace("memory_mib = 256", &memory)).unwrap();
-        let results: BaseConsumer = kafka(&ledger).set("group.id", "test").create().unwrap();
+        // The consumer closes after the broker has gone, and a last commit would wait for it.
+        let mut config = kafka(&ledger);
+        config.set("group.id", "test").set("enable.auto.commit", "false");
+        let results: BaseConsumer = config.create().unwrap();
         let mut partitions = TopicPartitionList::new();
         for index in 0..PARTITIONS as i32 {
             partitions.add_partition_offset("chores.results", index, Offset::Offset(0)).unwrap();

@@ -22,7 +22,8 @@ fi
 quick=(checkpointing state_store tables mesh forgery publisher batches transactions versions
   config backpressure embedded_order_log hosts contract parser tutorial reference model load verify)
 # These take longest, and so start first.
-longest=(cluster real_nodes simulation log bench poison local log_servers kafka_log results embedded)
+longest=(cluster real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
+  kafka_log divergence log results)
 
 # Cargo runs one test binary at a time, and most spend their time waiting for a last test or two.
 # So several run at once here, with no more tests in flight than there are cores.

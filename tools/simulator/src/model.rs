@@ -34,7 +34,7 @@ pub struct Model {
     rows: BTreeMap<Key, Row>,
     /// The same rows as reads should give them.
     pub stored: Tables,
-    /// Whether some events are [rejected as poison](crate::poison).
+    /// Whether some events are rejected as poison.
     pub has_verdicts: bool,
     time: LedgerTime,
     /// When each row of an expiring table goes.

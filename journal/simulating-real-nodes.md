@@ -14,7 +14,7 @@ Only the last was built. The others were judged from their documentation and our
 | turmoil 0.7, with mad-turmoil 0.2 for clocks and chance | The same limit. Its sockets are types of its own, so the mesh, hyper, reqwest and both clients would need a switch or a connector. |
 | madsim 0.2 | It replaces tokio throughout the build, under a compiler flag, so all is compiled twice. It too has no threads that block. |
 | Shadow or Hermit, which simulate below the process | The right level. Neither is a crate or a Debian package, so our set-up could not install them. |
-| **Define the C library's functions in the simulator's own program** | **Chosen.** It is mad-turmoil's trick, taken on to threads, futexes, `epoll`, sockets and `fsync`. corosensei provides the coroutines. |
+| **Define the C library's functions in the simulator's own program** | **Chosen** (b94b247). It is mad-turmoil's trick, taken on to threads, futexes, `epoll`, sockets and `fsync`. corosensei provides the coroutines. |
 
 The cost is about 2,100 lines of our own, much of it unsafe, for x86-64 Linux only. In return production code has no seam at all, and a
 rewrite of the driver or the state store is simulated on the day that it lands.
@@ -25,6 +25,44 @@ Two choices within it were reasoned as well.
   real change waits for the system's scheduler. Each coroutine gets thread-local variables from glibc's loader.
 - **A copy of the statics for each process, and not `fork`.** RocksDB's pools, `parking_lot`'s queues and our own runtime for S3 are statics, and
   a killed process must take them along. Copying the 245 KB at each change of process is at most 16% of a run's CPU (all of `memmove`).
+
+## What it found
+
+- **A node that found a divergence did not always tell its peers** (fixed in f12b840). The engine's last message was queued, and the mesh was
+  dropped at once. The shard stopped and the marker was written, but the other shards' nodes went on and called themselves ready. The model had
+  delivered that message by decree. With the fix undone, seed 1 of `--flawed` fails; with it, 300 pass.
+- **A release of held results restarted the producer's sequence at 0,** and the partition stayed held for good. The engine's simulation had found
+  the same cause minutes before, and 9f62dd4 fixed it.
+
+## Planted bugs
+
+Each patch of `tools/cluster-simulator/planted` was built and run on cafe6f1's simulator, over the ledger's code as of 939fbe6. With none planted, seeds 0 to 1,271 pass there.
+
+| bug | was real | first seed | broke |
+| --- | --- | --- | --- |
+| A state store is labelled without its seal | [yes](lost-manifest-tails.md) | 29 | `Agreement` |
+| Unfinished uploads are listed | [yes](chaos.md) | 90 | `Durable` |
+| A full disk stops a starting node | [yes](chaos.md) | 42 | `Agreement` |
+| A stale copy is called expired | [yes](http-edges-review.md) | 73 | `Conduct` |
+| A post is sent again under a new key | in another form, until 769de47 | 304 | `Durable` |
+| The engine drops rows before the state store has them | no | 19 | `Agreement` |
+| A restore keeps deleted rows | no | 5 | `Agreement` |
+| A restore crosses configurations | no | 445 | `Agreement` |
+| Garbage collection takes remembered keys | no | 4 | `Agreement` |
+| Garbage collection takes a layer for a later one | no | 2 | `Durable` |
+| The order log is trimmed too far | no | 3 | `Progress` |
+| The embedded log is not synced | no | 6 | `RealTime` |
+| A log server does not sync | no | 1 | `Progress` |
+| Tickets start at zero | no | 9 | `RealTime` |
+| A stored answer is off by one | no | 0 | `Durable` |
+| Another writer's batch counts as published | no | 243 | `Progress` |
+
+The first, the fourth and the last were missed in 100 seeds until faults were aimed at them: damage just after a restore, requests to a node that has
+just returned, and results of a forgery's size.
+
+**Three more were missed, and are not kept.** A jammed state store that is not opened again (a real bug) passed 200 seeds. A restore that gives up on a collected
+file, and a handed-over post that is refused as new, passed 100 each. We suppose that the first needs a write to fail inside an ingestion, the second a pin
+that lapses in mid-restore, and the third a busy lane.
 
 ## What failed, and wrong guesses
 
@@ -40,4 +78,7 @@ Two choices within it were reasoned as well.
 
 It was to be deleted once this one caught all that it does. This one does not. It sets nodes up only by their configuration file, so it never
 reaches the tiny limits under which epochs run in slices. It cannot see a payload's size, forge a message, or afford 512 nodes. And a seed costs
-about 2 s of CPU, against 0.05 s, which matters for bugs that need thousands of seeds.
+about 2 s of CPU, against 0.05 s, which matters for bugs that need thousands of seeds. The engine's planted bugs have not been run against it.
+
+Replacing it would take a way to give a node other `Settings` and `Limits` and to watch its outputs, and a home for the tests of forgery, fan-out and failover time.
+The aim of 200,000 seeds was missed too: they would take over 100 core-hours, and a few thousand were run.

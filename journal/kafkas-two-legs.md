@@ -93,6 +93,10 @@ as that fills every connection. Five clients shared each run:
 
 The original runs kept no client log, so that they had this cause is inferred from the same minute. Their HTTP clients sat out a 40 s timeout, which fits.
 
+**A consumer stalled too.** After a real power cut of every machine at 60,000 events/s (`be23215`), franz-go delivered nothing for 35 s, and then only part of the results. The
+topics' timestamps showed that the ledger had published all of them on time, and `verify` passed. The cut had taken the results' last records, and we suspect franz-go's reset of
+an offset that is out of range. With `NoResetOffset` it logged that error, waited, and had every result 15 s after the cut. Each setting was run once.
+
 ## Kafka 3.9
 
 Our client needed no change. Against 3.9.1, 96 of the 97 tests that `scripts/check-kafka-3.9.sh` then chose passed, among them `chaos` with killed brokers, TLS and SASL, and

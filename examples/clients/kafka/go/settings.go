@@ -25,6 +25,9 @@ func settings() []kgo.Opt {
 		// A full buffer would hold up the partitions of healthy brokers too.
 		kgo.MaxBufferedRecords(1_000_000),
 		kgo.FetchMaxWait(20 * time.Millisecond),
+		// A power cut can take the last results from Kafka. Ledgerline writes them again at the same
+		// offsets, so a consumer whose offset is out of range should wait there.
+		kgo.ConsumeResetOffset(kgo.NoResetOffset()),
 
 		// Give up on a silent broker, and find its successor at once.
 		kgo.ProduceRequestTimeout(100 * time.Millisecond),

@@ -4,15 +4,14 @@
 //! Large work is dealt into [strands](crate::jobs::strands) while the rows are on their way.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::executor::Borrowing;
 use crate::jobs::plan::Work;
 use crate::jobs::slices::Slices;
-use crate::jobs::strands::{self, Deal, Strand};
-use crate::jobs::{Product, forwarding};
+use crate::jobs::strands::{self, Deal};
+use crate::jobs::{Dealt, Product, forwarding};
 use crate::shard::Shard;
 use crate::{Epoch, Name, ShardId, Step, Stop};
 
@@ -29,21 +28,12 @@ enum Stage {
     Loans(Box<Slices>),
     /// From these shards.
     Forwards(Box<Slices>, Borrowing, Vec<ShardId>),
-    /// Those that have ended are here by their numbers, and are `None` if they gave up.
-    Strands(Arc<Dealt>, BTreeMap<u8, Option<Strand>>),
 }
 
 enum Dealing {
     Needless,
     Awaited,
     Done(Deal),
-}
-
-/// What the jobs of a slice's strands share.
-struct Dealt {
-    slices: Box<Slices>,
-    borrowing: Borrowing,
-    deal: Deal,
 }
 
 impl Borrower {
@@ -85,18 +75,9 @@ impl Borrower {
         self.dealing = if deal.strands > 1 { Dealing::Done(deal) } else { Dealing::Needless };
     }
 
-    pub fn handle_strand(&mut self, number: u8, strand: Option<Strand>) {
-        let Stage::Strands(_, ended) = &mut self.stage else { panic!("no strand was begun") };
-        ended.insert(number, strand);
-    }
-
     /// Starts to run if everything is here, and otherwise goes on waiting.
     pub fn advance(mut self, epoch: Epoch, shard: &mut Shard) -> Result<Option<Borrower>, Stop> {
-        let is_waiting = match &self.stage {
-            Stage::Strands(dealt, ended) => ended.len() < dealt.deal.strands.into(),
-            _ => matches!(self.dealing, Dealing::Awaited),
-        };
-        if is_waiting {
+        if matches!(self.dealing, Dealing::Awaited) {
             return Ok(Some(self));
         }
         let Some(mut bodies) = shard.exchange.collect(&mut self.awaited) else {
@@ -124,48 +105,27 @@ impl Borrower {
                 let loans = slices.lenders.iter().copied().zip(bodies).collect();
                 (slices, Borrowing { loans, forwards: BTreeMap::new() })
             }
-            Stage::Strands(dealt, ended) => {
-                let dealt = Arc::into_inner(dealt).expect("the strands' jobs have ended");
-                let Some(strands) = ended.into_values().collect::<Option<Vec<_>>>() else {
-                    shard.context.trace(epoch).strands_gave_up = true;
-                    run_serially(epoch, dealt.slices, dealt.borrowing, shard);
-                    return Ok(None);
-                };
-                shard.context.trace(epoch).strands = dealt.deal.strands;
-                shard.context.spawn(epoch, Urgency::NextEpochWaits, move |setup| {
-                    dealt.slices.join(setup, &dealt.deal, strands).map(Product::Executed)
-                });
-                return Ok(None);
-            }
         };
         match self.dealing {
             Dealing::Done(deal) if strands::have_room(&shard.context.setup, &borrowing) => {
-                Ok(Some(run_strands(epoch, Dealt { slices, borrowing, deal }, shard)))
+                for (number, dealt) in Dealt::share(slices, borrowing, deal) {
+                    shard.context.spawn_guarded(
+                        epoch,
+                        Urgency::NextEpochWaits,
+                        move |setup, guard| {
+                            Ok(dealt
+                                .run((setup, guard), number)?
+                                .map_or(Product::Strand, Product::Executed))
+                        },
+                    );
+                }
             }
             _ => {
-                run_serially(epoch, slices, borrowing, shard);
-                Ok(None)
+                shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
+                    slices.run((setup, guard), &borrowing).map(Product::Executed)
+                })
             }
         }
+        Ok(None)
     }
-}
-
-fn run_serially(epoch: Epoch, slices: Box<Slices>, borrowing: Borrowing, shard: &mut Shard) {
-    shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
-        slices.run((setup, guard), &borrowing).map(Product::Executed)
-    });
-}
-
-fn run_strands(epoch: Epoch, dealt: Dealt, shard: &mut Shard) -> Borrower {
-    let dealt = Arc::new(dealt);
-    for number in 0..dealt.deal.strands {
-        let dealt = dealt.clone();
-        shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
-            let Dealt { slices, borrowing, deal } = &*dealt;
-            let strand = slices.run_strand((setup, guard), (deal, number), borrowing);
-            Ok(Product::Strand(number, strand))
-        });
-    }
-    let (awaited, stage) = (Some(shard.gather([])), Stage::Strands(dealt, BTreeMap::new()));
-    Borrower { awaited, stage, dealing: Dealing::Needless }
 }

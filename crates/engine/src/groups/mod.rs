@@ -31,7 +31,7 @@ use crate::boundary::Boundary;
 use crate::codec::Malformed;
 use crate::exchange::Gather;
 use crate::jobs::plan::Plan;
-use crate::jobs::strands::{Deal, Strand};
+use crate::jobs::strands::Deal;
 use crate::jobs::{Declared, Executed, Planned};
 use crate::shard::Shard;
 use crate::{Epoch, LaneId, Name, Step, Stop};
@@ -149,33 +149,21 @@ impl Groups {
         deal: Deal,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        self.borrower(epoch).handle_dealt(deal);
-        self.handle_payloads(epoch, shard)
-    }
-
-    /// One of those strands has run, or given up.
-    pub fn handle_strand(
-        &mut self,
-        epoch: Epoch,
-        (number, strand): (u8, Option<Strand>),
-        shard: &mut Shard,
-    ) -> Result<(), Stop> {
-        self.borrower(epoch).handle_strand(number, strand);
-        self.handle_payloads(epoch, shard)
-    }
-
-    fn borrower(&mut self, epoch: Epoch) -> &mut Borrower {
         let borrower = self.epochs.get_mut(&epoch).and_then(|duties| duties.borrower.as_mut());
-        borrower.expect("an executor waits for its deal and its strands")
+        borrower.expect("an executor waits for its deal").handle_dealt(deal);
+        self.handle_payloads(epoch, shard)
     }
 
     /// This shard has run a slice of its groups of an epoch.
     pub fn handle_executed(
         &mut self,
         epoch: Epoch,
-        Executed { payloads, worked, rest }: Executed,
+        Executed { payloads, worked, rest, strands, strands_gave_up }: Executed,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
+        let trace = shard.context.trace(epoch);
+        trace.strands += strands;
+        trace.strands_gave_up |= strands_gave_up;
         // The next epoch waits for what is forwarded, so that leaves first.
         self.holders.entry(epoch.next()).and_modify(|holder| holder.hold(worked));
         self.forward(epoch.next(), shard)?;

@@ -23,8 +23,8 @@ pub(crate) use self::answer::{Answers, Outcomes};
 pub(crate) use self::declare::Declared;
 pub(crate) use self::lines::Passage;
 pub(crate) use self::planner::Planned;
-pub(crate) use self::slices::Executed;
-use self::strands::{Deal, Strand};
+pub(crate) use self::slices::{Dealt, Executed};
+use self::strands::Deal;
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::{Epoch, LaneId, Malformed};
 
@@ -51,8 +51,8 @@ pub(crate) enum Product {
     /// From speculative declarations.
     PlannedEarly(Planned),
     Dealt(Deal),
-    /// The strand with this number, unless it gave up.
-    Strand(u8, Option<Strand>),
+    /// A strand has ended, and was not the last to.
+    Strand,
     Executed(Executed),
     Answers(LaneId, Answers),
 }
@@ -64,8 +64,8 @@ impl Finished {
             Ok(Product::Declared(..) | Product::DeclaredEarly(..)) => "declare",
             Ok(Product::Planned(_) | Product::PlannedEarly(_)) => "plan",
             Ok(Product::Dealt(_)) => "deal",
-            Ok(Product::Strand(..)) => "strands",
-            Ok(Product::Executed(_)) => "execute or join",
+            Ok(Product::Strand | Product::Executed(Executed { strands: 1.., .. })) => "strands",
+            Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
             Err(_) => "failed",
         }

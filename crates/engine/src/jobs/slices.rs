@@ -12,6 +12,9 @@
 //! the only one. Each step follows from the payloads before it, so all replicas cut the same
 //! slices.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
 use bytes::Bytes;
 
 use super::executor::{Borrowing, Executor, ROWS_TOO_LARGE, Ran, Stretch};
@@ -56,6 +59,18 @@ pub(crate) struct Executed {
     /// The rows to forward to the next epoch's executors.
     pub worked: Worked,
     pub rest: Option<Box<Slices>>,
+    /// How many strands it ran in; 0 if it ran serially.
+    pub strands: u8,
+    pub strands_gave_up: bool,
+}
+
+/// A first slice that runs in [strands](super::strands), whose jobs share this.
+pub(crate) struct Dealt {
+    slices: Box<Slices>,
+    borrowing: Borrowing,
+    deal: Deal,
+    /// The strands that have ended, by their numbers. One that gave up is `None`.
+    ended: Mutex<BTreeMap<u8, Option<Strand>>>,
 }
 
 /// What ends a body of outcomes.
@@ -124,27 +139,6 @@ impl Slices {
         Ok(self.hand_on(setup, worked, all_ran)?)
     }
 
-    /// Runs one strand of the first slice, or gives up.
-    pub(crate) fn run_strand(
-        &self,
-        context: (&Setup, &dyn Guard),
-        (deal, strand): (&Deal, u8),
-        borrowing: &Borrowing,
-    ) -> Option<Strand> {
-        deal.run(strand, context, (self.epoch, &self.next.stretches, &self.next.uses), borrowing)
-    }
-
-    /// Ends an epoch whose strands have all run.
-    pub(crate) fn join(
-        self: Box<Self>,
-        setup: &Setup,
-        deal: &Deal,
-        strands: Vec<Strand>,
-    ) -> Result<Executed, Malformed> {
-        let (worked, all_ran) = deal.join(strands)?;
-        self.hand_on(setup, worked, all_ran)
-    }
-
     /// Makes the payloads of the slice that has run.
     fn hand_on(
         mut self: Box<Self>,
@@ -174,7 +168,8 @@ impl Slices {
             worked = Worked::default();
         }
         self.number += 1;
-        Ok(Executed { payloads, worked, rest: (!is_over).then_some(self) })
+        let rest = (!is_over).then_some(self);
+        Ok(Executed { payloads, worked, rest, strands: 0, strands_gave_up: false })
     }
 
     fn outcomes(&mut self, setup: &Setup, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {
@@ -228,6 +223,46 @@ impl Slices {
 
     fn name(&self, setup: &Setup, step: Step, to: u16, slice: u32) -> Name {
         Name { epoch: self.epoch, slice, step, from: setup.node.shard.0, to }
+    }
+}
+
+impl Dealt {
+    /// One share for each strand, with its number.
+    pub(crate) fn share(
+        slices: Box<Slices>,
+        borrowing: Borrowing,
+        deal: Deal,
+    ) -> Vec<(u8, Arc<Dealt>)> {
+        let dealt = Arc::new(Dealt { slices, borrowing, deal, ended: Mutex::default() });
+        (0..dealt.deal.strands).map(|number| (number, dealt.clone())).collect()
+    }
+
+    /// Runs one strand. The last to end also ends the slice, as the engine's thread may be busy.
+    pub(crate) fn run(
+        self: Arc<Self>,
+        (setup, guard): (&Setup, &dyn Guard),
+        number: u8,
+    ) -> Result<Option<Executed>, Unfinished> {
+        let Slices { epoch, next, .. } = &*self.slices;
+        let work = (*epoch, &next.stretches[..], &next.uses[..]);
+        let strand = self.deal.run(number, (setup, guard), work, &self.borrowing);
+        // The shell drops what a fenced job returns, but this would leave through another job.
+        if !guard.is_fenced() {
+            self.ended.lock().expect("inserting does not panic").insert(number, strand);
+        }
+        let Some(Dealt { slices, borrowing, deal, ended }) = Arc::into_inner(self) else {
+            return Ok(None);
+        };
+        let ended = ended.into_inner().expect("inserting does not panic");
+        if ended.len() < deal.strands.into() {
+            return Err(Unfinished::Held);
+        }
+        let Some(strands) = ended.into_values().collect() else {
+            let executed = slices.run((setup, guard), &borrowing)?;
+            return Ok(Some(Executed { strands_gave_up: true, ..executed }));
+        };
+        let (worked, all_ran) = deal.join(strands)?;
+        Ok(Some(Executed { strands: deal.strands, ..slices.hand_on(setup, worked, all_ran)? }))
     }
 }
 

@@ -7,7 +7,8 @@
 //! ```
 //!
 //! A *strand* is some whole groups. Each is a job that reads all of the executor's transactions and
-//! loans, runs its own, and passes over the rest. Strands share no written row, and so no lock.
+//! loans, runs its own, and passes over the rest. Strands share no written row, and so need no
+//! lock while they run. Whichever ends last joins them.
 //!
 //! Nodes may use different numbers of strands, yet must cut the same [slices](super::slices) and
 //! defer the same reads. So a strand gives up as soon as a serial run might have done either, or if

@@ -164,9 +164,7 @@ impl Replica {
                 self.groups.handle_planned_early(epoch, planned, shard)
             }
             Product::Dealt(deal) => self.groups.handle_dealt(epoch, deal, shard),
-            Product::Strand(number, strand) => {
-                self.groups.handle_strand(epoch, (number, strand), shard)
-            }
+            Product::Strand => Ok(()),
             Product::Executed(executed) => self.groups.handle_executed(epoch, executed, shard),
             Product::Answers(lane, answers) => {
                 if let Some(lane) = find(&mut self.lanes, lane) {

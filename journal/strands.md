@@ -59,7 +59,7 @@ went from 461–467 to 502–506, and planning from 220–231 to 205–212. Decl
 
 In the running ledger the longest strand took nearly twice what it takes in the example, probably because its input was written by other cores.
 And the engine's thread, which lends and takes back for other epochs meanwhile, was slow to notice that the strands had ended. At first the
-join was a job of its own. Now the last strand does it, which removes that wait; the rate has not been measured since.
+join was a job of its own. Now the last strand does it (cda306e), which removes that wait; the rate has not been measured since.
 
 ## What was not built
 

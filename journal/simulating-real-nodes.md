@@ -31,12 +31,12 @@ Two choices within it were reasoned as well.
 - **A node that found a divergence did not always tell its peers** (fixed in f12b840). The engine's last message was queued, and the mesh was
   dropped at once. The shard stopped and the marker was written, but the other shards' nodes went on and called themselves ready. The model had
   delivered that message by decree. With the fix undone, seed 1 of `--flawed` fails; with it, 300 pass.
-- **A release of held results restarted the producer's sequence at 0,** and the partition stayed held for good. The engine's simulation had found
-  the same cause minutes before, and 9f62dd4 fixed it.
+- **A release of held results restarted the producer's sequence at 0,** and the partition stayed held for good. By its trace that is the cause
+  which the engine's simulation had found minutes before, and which 9f62dd4 fixed. The seed stands for another run since, and no later one has stalled so.
 
 ## Planted bugs
 
-Each patch of `tools/cluster-simulator/planted` was built and run on cafe6f1's simulator, over the ledger's code as of 939fbe6. With none planted, seeds 0 to 1,271 pass there.
+Each patch of `tools/cluster-simulator/planted` was built and run on cafe6f1's simulator, over the ledger's code as of 7c3f111. With none planted, seeds 0 to 1,271 pass there.
 
 | bug | was real | first seed | broke |
 | --- | --- | --- | --- |
@@ -81,4 +81,5 @@ reaches the tiny limits under which epochs run in slices. It cannot see a payloa
 about 2 s of CPU, against 0.05 s, which matters for bugs that need thousands of seeds. The engine's planted bugs have not been run against it.
 
 Replacing it would take a way to give a node other `Settings` and `Limits` and to watch its outputs, and a home for the tests of forgery, fan-out and failover time.
-The aim of 200,000 seeds was missed too: they would take over 100 core-hours, and a few thousand were run.
+The aim of 200,000 seeds was missed too: they would take over 100 core-hours, and about 5,500 were run while the code changed. The last 916, at 1509084, all passed,
+and 139 replayed exactly there.

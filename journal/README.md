@@ -67,6 +67,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work, so that epochs are not late after it.
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
+- [overlays](overlays.md): one RocksDB key for a slot of a resident table, and less merging of what only grows.
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.

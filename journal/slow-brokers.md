@@ -13,7 +13,10 @@ All runs sent 250,000 events/s through franz-go to 12 brokers on 4-core AMD EPYC
 | has a third of its time stolen: the p99 of its triple | 225 | 222 |
 
 So taking the lead away cures a slow disk, and does nothing for a busy host, since such a broker stays in sync and every write waits for it.
-Removing it from the replicas would cure both. We did not try that: it leaves two copies, and the way back copies whole partitions.
+Taking it out of the in-sync replicas cures both. At `28a144e`, a broker with 57% of its time stolen gave p99s of 244, 227 and 222 ms, and with that broker
+paused by hand the next run had **90**. So this is the largest gain left for the main job. The nodes do not do it yet, because the only means that we know of for a client is a reassignment.
+Dropping the replica gives up a copy of accepted events, which a default must not do. Adding another broker first keeps three copies, but copies up to a week of events,
+and breaks the triples. Either also needs our own judgement of which of three brokers is the slow one.
 
 **The choice** (`6307ca6`) is that every node demotes a broker that two different leaders have dropped from their in-sync replicas. That needs no probe, no threshold
 of our own, and no polling, as nodes whose requests are slow already refresh their metadata. We considered a probe topic with one fsynced partition on each

@@ -82,4 +82,4 @@ about 2 s of CPU, against 0.05 s, which matters for bugs that need thousands of 
 
 Replacing it would take a way to give a node other `Settings` and `Limits` and to watch its outputs, and a home for the tests of forgery, fan-out and failover time.
 The aim of 200,000 seeds was missed too: they would take over 100 core-hours, and about 5,500 were run while the code changed. The last 916, at 1509084, all passed,
-and 139 replayed exactly there.
+and 139 replayed exactly there. At 28a144e, 2,612 new seeds passed, as did 8,000 of the engine's simulation.

@@ -11,7 +11,7 @@ import model
 from posted_checks import (
     first_part, key_window, one_request_a_key, point, posted_once, posted_topic, same_answer, traceable, unpack,
 )  # fmt: skip
-from workload import genesis
+from workload import genesis, is_of_crowd
 
 START = (-1, 0)
 # A posted event has no `place` and no `stamp`.
@@ -50,7 +50,7 @@ class History:
             self.events.append(Event(at, topic, place, value, result, stamp))
         self.events.sort(key=lambda event: event.point)
         self.at_point = {event.point: event for event in self.events}
-        ledger = model.Ledger(genesis())
+        ledger = model.Ledger(genesis(record.crowd))
         self.versions = defaultdict(list, {key: [(START, row)] for key, row in ledger.rows.items()})
         self.expected = []
         for event in self.events:
@@ -225,8 +225,11 @@ def resume_offsets(history):
 
 
 def money_conserved(history):
-    total = model.money(genesis())
-    for view in history.record.snapshots + [read for read in history.record.reads if read.point]:
+    record = history.record
+    whole, usual = model.money(genesis(record.crowd)), model.money(genesis())
+    # A read of the crowd takes only a sample of it.
+    views = [(read, usual) for read in record.reads if read.point and not any(map(is_of_crowd, read.rows))]
+    for view, total in [(snapshot, whole) for snapshot in record.snapshots] + views:
         if (found := model.money({key: row for key, row in view.rows.items() if row})) != total:
             yield f"{view[2]} holds {found}, not {total}"
 

@@ -57,6 +57,7 @@ class Record:
     sources_may_lose: bool = False  # All brokers may lose power, and are not told to fsync the sources.
     has_kafka: bool = True
     window_s: int = 120  # How long keys are kept.
+    crowd: int = 0  # How many wallets there are besides the usual ones.
 
     def add_posted(self, start, topic, values, fate):
         self.sent += [Sent(start, topic, as_published(value), fate, None) for value in values]

@@ -16,6 +16,7 @@ import checks
 import model
 import stalls
 from clients import CODECS, POSTED_TOPICS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
+from crowd import MEMORY, Coverage, Crowd
 from faults import MASKED, UNMASKED, Cluster, wait_until
 from keyed import Poster
 from log_faults import LOG_FAULTS, LOG_MASKED, await_rejoin
@@ -31,7 +32,7 @@ PATIENCE_S = 120
 FAULTS = MASKED | UNMASKED | OPERATIONS
 LATER_FAULTS = LOG_FAULTS | POSTED_FAULTS
 # These run only when they are named, so a seed draws what it always drew.
-ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS
+ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS | MEMORY
 NEED_KAFKA = ("broker", "partitions", "result", "huge-record", "copy-ledger")
 # Posted events must be answered during these too.
 KAFKA_OUTAGES = ("pause-brokers",)
@@ -74,6 +75,8 @@ def break_things(cluster, clients, names):
         if "broker" in name and not wait_until(cluster.fully_replicated, PATIENCE_S):
             raise RuntimeError("Kafka did not restore its replicas")
         print(time.strftime("%T"), name, flush=True)
+        if clients.crowd:
+            clients.crowd.rush()
         if operation := (OPERATIONS | LATER_FAULTS | ON_REQUEST).get(name):
             operation(cluster, clients)
         else:
@@ -124,6 +127,7 @@ def read_posted(cluster, clients, patience_s):
         if news := record.posted[count:]:
             due -= {point(unpack(m.value)[1]) for m in news}
             count, last_news = len(record.posted), time.monotonic()
+    tail.consumer.close()
 
 
 def read_sources_and_results(cluster, record):
@@ -137,6 +141,9 @@ def read_sources_and_results(cluster, record):
             tail.poll()
         if all(t.at_end and all(t.at_end.values()) for t in tails) and len(record.sources) == len(record.results):
             break
+    # An open consumer can still crash this process; see `LiveTail`.
+    for tail in tails:
+        tail.consumer.close()
     name_writers(cluster.admin, record)
 
 
@@ -161,6 +168,8 @@ def run(cluster, options):
     record, clients.probe = clients.record, Poster(clients, "probe")
     work = [(Poster(clients, number).run,) for number in range(POSTERS if cluster.brokers else 3 * POSTERS)]
     work += [(clients.read, number) for number in range(4)] + [(clients.export,)]
+    record.crowd, clients.crowd, coverage = options.crowd, options.crowd and Crowd(clients), Coverage(clients)
+    work += [(client.run,) for client in (coverage, clients.crowd) if client]
     if cluster.brokers:
         work += [(clients.produce, codec, options.rate // len(CODECS)) for codec in CODECS]
         work += [(clients.post, number) for number in range(4)] + [(clients.transact,)]
@@ -177,6 +186,7 @@ def run(cluster, options):
     stop.set()
     for thread in threads:
         thread.join()
+    coverage.show()
     read_posted(cluster, clients, PATIENCE_S)
     if cluster.brokers:
         read_sources_and_results(cluster, record)
@@ -213,6 +223,9 @@ def main():
     parser.add_argument("--brokers", type=int, default=3, choices=(0, 3), help="with 0, all events are posted with keys")
     parser.add_argument("--unsynced-sources", action="store_true")
     parser.add_argument("--checkpoint-ms", type=int, default=2000, help="the time between checkpoints")
+    parser.add_argument("--crowd", type=int, default=0, help="so many more wallets, among which bursts are posted")
+    parser.add_argument("--cores", type=int, default=2, help="of each node; from 4 on, threads share a large epoch")
+    parser.add_argument("--memory-mib", type=int, default=1024, help="of each node")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
     parser.add_argument("--port-base", type=int, default=27000)
     steps = FAULTS | LATER_FAULTS | ON_REQUEST
@@ -220,11 +233,12 @@ def main():
     parser.add_argument("--only-later-faults", action="store_true", help="only those of log servers and posted events")
     options = parser.parse_args()
     folder = options.folder.resolve()
-    model.write_tables(genesis(), folder / "tables")
+    model.write_tables(genesis(options.crowd), folder / "tables")
     cluster = Cluster(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
     layout = ("--shards", options.shards, "--replicas", options.replicas, "--port-base", options.port_base)
     layout += ("--brokers", options.brokers)
-    tuning = ("--tune", "memory_mib=1024", "--tune", "cores=2")
+    cluster.memory_mib = options.memory_mib
+    tuning = ("--tune", f"memory_mib={options.memory_mib}", "--tune", f"cores={options.cores}")
     tuning += ("--tune", f"checkpoint_interval_ms={options.checkpoint_ms}")
     tuning += tuple(word for line in options.tune for word in ("--tune", line))
     cluster.up("--from", folder / "tables", *layout, *tuning, *["--unsynced-sources"] * options.unsynced_sources)

@@ -9,6 +9,7 @@ from model import DAY_MS, EVENT_LIMIT_BYTES, PARTIES
 CURRENCIES = ["USD", "USD", "USD", "EUR", "EUR", "JPY", "XXX"]  # XXX has no FX position.
 WALLETS = {key: CURRENCIES[n % 7] for n, key in enumerate([0, 2**53 - 1, 2**32, *range(1, 38)])}
 MERCHANTS = {key: CURRENCIES[n] for n, key in enumerate([0, 1, 7, 2**53 - 1, 99, 5])}
+CROWD_START = 10**9
 ODD_FIELDS = [
     b'"x":' + b"[" * 63 + b"]" * 63, b'"x":' + b"[" * 64 + b"]" * 64, b'"x":' + b"[" * 5000,
     b'"x":' + b'{"a":' * 63 + b"1" + b"}" * 63, b'"x":' + b'{"a":' * 64 + b"1" + b"}" * 64,
@@ -23,8 +24,13 @@ ODD_NUMBERS = [b"-0", b"1.0", b"1e3", b'"1"', b"0", b"007", b"9" * 30, b"null"] 
 NOT_EVENTS = [None, b"", b" ", b"{}", b"[]", b"null", b"7", b'"x"', b"\x00", b"\xff\xfe"]
 
 
-def genesis():
+def genesis(crowd=0):
+    """`crowd` is a number of further wallets, which deal only with each other."""
     rows = {}
+    for key in range(CROWD_START, CROWD_START + crowd):
+        rows["wallets", key] = (key, "USD", 100 * (key % 13))
+        if key % 3 == 0:
+            rows["limits", key] = (key, 900, 0, 0)
     for n, (key, currency) in enumerate(WALLETS.items()):
         rows["wallets", key] = (key, currency, [2**55, 300, 50_000, -40, 10**7][n % 5])
         if n % 2:
@@ -35,6 +41,10 @@ def genesis():
         rows["fx_positions", currency] = (currency, 1_000, floor)
     rows["entries", "old"] = ("old", "payment", "applied", 0, 0, 900, 900, 10)
     return rows
+
+
+def is_of_crowd(key):
+    return key[0] == "wallets" and CROWD_START <= key[1] < 2 * CROWD_START
 
 
 class Workload:

@@ -150,6 +150,27 @@ def mended_tables(binary, folder):
         server.process.kill()
 
 
+def damaged_exports(server, ledger):
+    """An export with one other digit is refused, until its table's checksum is deleted."""
+    (server.folder / "exported").mkdir()
+    copy = Server(server.binary, server.folder / "exported")
+    tables, config = copy.folder / "tables", server.ledger / "ledgerline.toml"
+    subprocess.run([server.binary, "snapshot", "export", "--config", config, "--out", tables], check=True, capture_output=True)
+    key = next(key for key in ledger.rows if key[0] == "merchants")
+    *rest, balance = ledger.rows[key]
+    old, new = (",".join(map(str, (*rest, number))) for number in (balance, balance ^ 1))
+    (tables / "merchants.csv").write_text((tables / "merchants.csv").read_text().replace(f"\n{old}\n", f"\n{new}\n"))
+    copy.refuses("a changed digit in an export", copy.ledger, tables, "merchants", "checksum")
+    described = json.loads((tables / "snapshot.json").read_text())
+    del described["checksums"]["merchants"]
+    (tables / "snapshot.json").write_text(json.dumps(described))
+    try:
+        copy.start()
+        expect(copy.tables() == ledger.rows | {key: (*rest, balance ^ 1)}, "an edited export did not load as it stood")
+    finally:
+        copy.process.kill()
+
+
 def damaged_logs(server, ledger, workload):
     """Damage to answered events must be refused, or do no harm. It must never lose them quietly."""
     threading.Timer(1, server.process.kill).start()
@@ -188,6 +209,7 @@ def main():
         bad_folders(server)
         expect(server.tables() == ledger.rows, "bad input changed the tables")
         mended_tables(server.binary, server.folder / "mended")
+        damaged_exports(server, ledger)
         damaged_logs(server, ledger, workload)
     finally:
         server.process.kill()

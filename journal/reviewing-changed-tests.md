@@ -32,6 +32,30 @@ those changes read them all, up to 1768a1e, and then those that followed up to 7
 | simulator: a row saved twice (83224ca) | Tables that are held in memory may log a row several times. | Accepted. The part's final content is still compared between replicas, and with the serial run. |
 | independent check | A steady foreign writer replaces one record and a stop. Results may move only in the partition that the check itself wrote to. | As strict. But it did not know `.posted` topics or log servers, so it could not pass at 1768a1e. |
 
+## A second review, up to 28a144e
+
+Somebody else, who also wrote none of the code, read what the first review had left out, its author's own changes, and every change to an existing
+test, invariant or planted bug from 7e27b91 to 28a144e. **No test had lost strictness, but the independent check no longer reached all of the engine.**
+
+| test | change | verdict |
+| --- | --- | --- |
+| independent check | None. But it gives nodes two cores, and its 46 accounts make one group of an epoch and fit in any memory. | **Blind to the new paths:** it ran no strands and no helper threads, and never took a table of accounts out of memory. `--crowd` and `less-memory` now do, and each [caught a planted bug](../docs/fault-runs.md#with-resident-tables-and-shared-epochs). The usual load and its checks are as they were. |
+| `verify`, `chaos` and `cluster::foreign` (91bdf67) | The first reviewer's restorations. | Stricter. The test that now passes `--skip-foreign-records` also shows that `verify` fails without it. With a foreign writer, unsealed records are still skipped in every partition. |
+| `verify_passes_over_aborted_input_...` (5760d66) | A revert. | The file is as it was before 77d9bd8. The comment that this commit took from `wait_for_alert` claimed a check that the function does not make. |
+| simulator: `Progress` (d180f30) | A replay counts as progress. | Accepted. It counts only up to an epoch that is fixed at the last real step, so a ledger that runs empty epochs for ever still fails. |
+| simulator: the rest check (d180f30) | Every hold must end first. | As strict. The check itself is unchanged, and a hold that never ends now fails too. |
+| simulator: releases (9f62dd4), and `a_count_that_cannot_be_proven_...` | They build a release as the command does. | As strict. No check changed, and two new tests give the broker the old sequence on purpose. |
+| simulator: `hides_lanes` | A posted event may be published by any lane of its stream. | Only the simulator of real nodes sets it, whose clients cannot know their lane. The count of all results still catches a repeat in another lane. |
+| planted bugs of the simulator | Six patches followed the code, and resident tables take traffic from the paths that they break. | The same bugs, and as sensitive: all 48 planted bugs were caught, the last at seed 328. 38 were planted at be23215, and the rest at 28a144e. |
+| `the_busiest_nodes_messages_per_epoch_...` (7297cfe) | It compares means, after its medians had failed. | Accepted. It has no faults, its bounds and seed are the same, and it had failed because a count fell. It does pass a run that the medians failed, with little room: 1.44 against 1.5. Its author's planted regression gives 1.85, which the reviewer did not repeat. |
+| `a_ledger_owns_the_sources_of_its_interrupted_init_...` | It deletes the results topic before the second `init`. | As strict about sources. A new test shows that `init` is refused otherwise. |
+| simulator of real nodes: three corrections after failures | Results are not checked under a deliberate flaw. No log server is lost before the log exists. Forged batches are backdated. | Accepted. The first is as in the other simulator, and the documents already made both other assumptions. The seed that led to the third did lose a result, to a forger within one round trip, which is [not promised](../docs/guarantees.md). |
+| simulator of real nodes: more faults | Limits on file size, large rows, and damage after a restore. | Stricter. "File too large" excuses a stop only where "No space left" did. |
+| simulator of real nodes: planted bugs (cafe6f1) | Three that it missed were deleted. | They are now named as [blind spots](../docs/cluster-simulation.md). Other tests cover the paths of two. **None is known to catch the third,** a post that is refused after it was handed to the next replica. |
+| the tests of the state store, poison, roles and heavy loads | Helpers became public, cases were added, and a consumer no longer commits. | As strict. No assertion or limit changed. |
+
+`chaos`'s two tests that treat every epoch as large do not reach strands or helper threads either, as no setting lowers those thresholds. The simulator does lower them.
+
 ## The tests that the guarantees cite
 
 All exist, and show what is claimed of them, with these exceptions.
@@ -50,4 +74,4 @@ woke from a pause called new requests expired. The simulator had excused exactly
 
 A wrong guess: when librdkafka 2.16 crashed the recorder, we pinned 2.4, which lacks the faulty code. Its consumer then stuck while it validated
 a leader's epoch, and failed a run. The live consumers now run in child processes, which are replaced if they crash. Those that read the topics back
-in the end do not, so that crash can still cost a record, as it did in seed 8111.
+in the end do not, so that crash can still cost a record, as it did in seed 8111. They are now closed as soon as they are done.

@@ -9,7 +9,7 @@ heavy load, as elections fed on themselves. Its heartbeats are also per lane, an
 nobody, which is safe because we make no lease reads. One heartbeat between two servers covers all lanes, on a thread of its own.
 An election waits for one fsync, the voter's, and not four: no id survives a crash, so none can vote twice.
 
-**Figures** from `tests/log/speed.rs`, at `503fc3f`: the time until an epoch's slowest lane is read back. Three servers and the
+**Figures** from `tests/log/speed.rs`, between `2719738` and `8de3372`: the time until an epoch's slowest lane is read back. Three servers and the
 client shared four cores of a machine that was busy compiling, with logs in tmpfs and no network delay. Each is one run of 3 s, so
 they show only that the mechanism works. Times are in ms.
 
@@ -22,7 +22,7 @@ they show only that the mechanism works. Times are in ms.
 
 | | campaigns | changes of leader |
 | --- | --- | --- |
-| `503fc3f` | 213, 474 | 16, 30 |
+| as first built | 213, 474 | 16, 30 |
 | heartbeats take no lock of the store, a commit counts as a sign of life, and a higher priority | 1, 308, 0, 2, 31 | 1, 57, 0, 1, 4 |
 | `8de3372`, without the priority (measured just before it) | 0, 0, 0, 0 | 0, 0, 0, 0 |
 

@@ -75,3 +75,6 @@ woke from a pause called new requests expired. The simulator had excused exactly
 A wrong guess: when librdkafka 2.16 crashed the recorder, we pinned 2.4, which lacks the faulty code. Its consumer then stuck while it validated
 a leader's epoch, and failed a run. The live consumers now run in child processes, which are replaced if they crash. Those that read the topics back
 in the end do not, so that crash can still cost a record, as it did in seed 8111. They are now closed as soon as they are done.
+
+The second reviewer's own additions to the independent check (`--crowd`, restarts with less memory, and damaged exports) were read by somebody else in turn.
+Without `--crowd` the checks are as they were. With it, a read of the crowd is not summed for money, as it is only a sample, and snapshots still are.

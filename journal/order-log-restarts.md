@@ -52,5 +52,5 @@ Following the runbooks word for word, on real processes, found three more. Each 
 - *`local up` waited ten minutes for disks that were gone,* and a server that was still reading its disk said that it was ready.
   A server's status now has a field for each.
 
-**What catches their kind.** The random faults of `tests/log/seeded.rs`, `scripts/planted-log-bugs.sh`, and the runbooks' own
+**What catches their kind.** The random faults of `tests/log/seeded.rs`, the bugs in `crates/order-log/planted`, and the runbooks' own
 tests in `tools/cli/tests/log_servers.rs`.

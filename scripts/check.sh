@@ -60,6 +60,7 @@ run_suites() {
 
 cargo fmt --all --check
 scripts/layout.sh
+scripts/planted-bugs.sh --check
 if [[ $* == --fast ]]; then
   cargo clippy --release --locked --workspace --all-targets -- -D warnings
   cargo test --release --locked --workspace --no-run --quiet --lib "${quick[@]/#/--test=}"

@@ -13,7 +13,7 @@ Usage: scripts/benchmark.sh [OPTIONS]
   --replicas N        [2]
   --brokers N         with 0, there is no Kafka, and events are posted               [3]
   --posted            posts events to the nodes over HTTP, with keys and hedging
-  --unsynced-sources  brokers do not fsync the sources, as in the first version
+  --unsynced-sources  brokers do not fsync the sources
   --embedded          one `serve` process and its HTTP batch API, instead of a cluster
   --cpus LIST         confines the embedded ledger to these CPUs, such as 0-7
   --rate N[,N]        events a second; several are run in turn on one ledger         [250000]

@@ -80,7 +80,7 @@ class Coverage:
 
     def look_at(self, node):
         status, body = request(node["http"], "GET", "/v1/status", timeout_s=0.5)
-        for table in (json.loads(body).get("store") or {}).get("tables", []) if status == 200 else ():
+        for table in (json.loads(body).get("state_store") or {}).get("tables", []) if status == 200 else ():
             state = "resident" if table["resident"] else "whole" if table["whole"] else "partly cached"
             state += " with an overlay" * bool(table["overlay_bytes"])
             if state != (before := self.states.get((node["name"], table["name"]), "new")):

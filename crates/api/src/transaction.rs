@@ -120,7 +120,7 @@ impl<'a> Transaction<'a> {
             let what = format!("a row of {name}");
             return Err(Rejection::too_large(&what, range.len() as u64, MAX_ROW_BYTES));
         }
-        if range.end > MAX_TRANSACTION_BYTES && !self.writes.is_unlimited {
+        if range.end > MAX_TRANSACTION_BYTES {
             self.writes.bytes.truncate(start);
             let what = "all that the event has put";
             return Err(Rejection::too_large(what, range.end as u64, MAX_TRANSACTION_BYTES));
@@ -188,7 +188,6 @@ pub(crate) struct Writes {
     changes: Vec<Change>,
     bytes: Vec<u8>,
     sought_key: Vec<u8>,
-    pub is_unlimited: bool,
 }
 
 #[derive(Clone)]

@@ -11,8 +11,6 @@
 //! configuration has at most one approved successor, and that was proposed with this configuration
 //! in view.
 
-use std::collections::BTreeMap;
-
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Epoch, Partition, Position};
@@ -20,9 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::layer::LayerName;
 use super::row_file::RowFile;
-use super::{
-    ADDED_TOPICS, CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document,
-};
+use super::{CONFIGURATIONS, CheckpointStore, CheckpointStoreError, Manifest, Result, document};
 
 /// A configuration that may follow the running one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +28,6 @@ pub struct Proposal {
     /// The tables' names, by id.
     pub tables: Vec<String>,
     /// The tables whose rows end in a deadline.
-    #[serde(default)]
     pub expiring: Vec<TableId>,
     /// Where the partitions of added streams begin.
     pub starts: Vec<(Partition, Position)>,
@@ -66,20 +61,10 @@ fn verdict_path(configuration: u32) -> String {
 impl CheckpointStore {
     /// The ledger's identity in a configuration that a manifest names.
     pub async fn identity_in(&self, configuration: u32) -> Result<Identity> {
-        let mut identity = match configuration {
-            0 => self.identity().await?.ok_or_else(|| self.holds_no_ledger())?,
-            _ => self.objects.read::<Proposal>(&proposal_path(configuration)).await?.identity,
-        };
-        if let Some(kafka) = &mut identity.kafka {
-            let added: Option<BTreeMap<String, String>> = self.objects.find(ADDED_TOPICS).await?;
-            kafka.topic_ids.extend(added.unwrap_or_default());
+        match configuration {
+            0 => self.identity().await?.ok_or_else(|| self.holds_no_ledger()),
+            _ => Ok(self.objects.read::<Proposal>(&proposal_path(configuration)).await?.identity),
         }
-        Ok(identity)
-    }
-
-    /// Records the ids of topics that the ledger was created without. Only the first call counts.
-    pub async fn add_topics(&self, ids: &BTreeMap<String, String>) -> Result<()> {
-        self.objects.create(ADDED_TOPICS, document::encode(ids)).await.map(drop)
     }
 
     /// The ledger's identity after its newest complete checkpoint.

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::objects::Objects;
 use super::{CheckpointStoreError, Result};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<'a> {
@@ -34,7 +34,8 @@ impl Objects {
         if version != VERSION {
             return Err(CheckpointStoreError::Refused(format!(
                 "{} is in format {version}, but this binary reads format {VERSION}; \
-                 run the binary that wrote it",
+                 run the binary that wrote it, or export the tables with that binary and start a \
+                 new ledger from them",
                 self.locate(path)
             )));
         }

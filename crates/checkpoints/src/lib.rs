@@ -3,9 +3,8 @@
 //!
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
-//! topics.json    only if `init` added topics to an existing ledger: their ids
 //! HALTED         only if replicas disagreed; no node starts while it exists
-//! order-log.json once the lanes exist on the log servers: where their offsets begin
+//! order-log.json once the lanes exist on the log servers
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
 //! layers/        the indexes of bases and other merged layers
@@ -13,7 +12,7 @@
 //! pins/          checkpoints that are being read
 //! staged/        the pieces of starting tables that are loaded so far
 //! genesis/       epoch 0, as the ledger's creator described it
-//! eras/          each proposed reconfiguration, and its verdict
+//! configurations/ each proposed reconfiguration, and its verdict
 //! creator.json   a random mark, by which the ledger knows the topics that it created
 //! ordered/       how far the sources had been ordered at some earlier times
 //! marks/         one per lane: how many results each partition holds, and before which offset
@@ -80,7 +79,7 @@ use self::marks::LaneMarks;
 pub use self::merge::Merged;
 use self::objects::Objects;
 pub use self::objects::block_on;
-pub use self::order_log::{ORDER_LOG_IN_DOUBT, OrderLogOrigin};
+pub use self::order_log::ORDER_LOG_IN_DOUBT;
 pub use self::part::SortedPart;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
@@ -92,7 +91,6 @@ pub use self::staging::StagedTable;
 const OUTAGE_RETRY: Duration = Duration::from_secs(1);
 
 const IDENTITY: &str = "ledger.json";
-const ADDED_TOPICS: &str = "topics.json";
 const HALTED: &str = "HALTED";
 const ORDER_LOG: &str = "order-log.json";
 const MANIFESTS: &str = "manifests";
@@ -101,7 +99,7 @@ const LAYERS: &str = "layers";
 const DATA: &str = "data";
 const PINS: &str = "pins";
 const STAGED: &str = "staged";
-const CONFIGURATIONS: &str = "eras";
+const CONFIGURATIONS: &str = "configurations";
 const RELEASED: &str = "released";
 const POISON: &str = "poison";
 const BUILDS: &str = "builds";

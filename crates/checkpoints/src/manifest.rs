@@ -12,17 +12,14 @@ pub struct Manifest {
     /// The epoch, and where every lane stood.
     pub checkpoint: Checkpoint,
     /// The number of the configuration that the epochs after it belong to.
-    #[serde(rename = "era")]
     pub configuration: u32,
     /// The ledger's shape from this checkpoint on.
     pub layout: Layout,
     /// The tables' names, by id.
     pub tables: Vec<String>,
     /// The tables whose rows end in a deadline.
-    #[serde(default)]
     pub expiring: Vec<TableId>,
     /// Which history it belongs to.
-    #[serde(default)]
     pub lineage: Lineage,
 }
 

@@ -78,7 +78,6 @@ pub(super) struct PartRecord {
     /// The delta, each file with its table.
     pub files: Vec<(u8, RowFile)>,
     pub results: Vec<ResultsSegment>,
-    #[serde(default)]
     pub keys: Vec<KeysFile>,
 }
 
@@ -89,7 +88,6 @@ struct Summary {
     lanes: Vec<LaneState>,
     rows_digest: u64,
     results_digest: u64,
-    #[serde(default)]
     keys_digest: u64,
 }
 

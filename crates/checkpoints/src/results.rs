@@ -161,7 +161,7 @@ impl ResultsSegment {
 }
 
 pub(super) fn digest_results(results: &[Results], mut pacer: Pacer) -> u64 {
-    // The digest does not depend on how results are cut, as the first release did not cut them.
+    // The digest does not depend on how results are cut, since replicas may cut them differently.
     let mut hasher = Xxh3::new();
     for pieces in results.chunk_by(|a, b| (a.epoch, a.partition) == (b.epoch, b.partition)) {
         Results::encode_joined(pieces, |bytes| hasher.update(bytes));

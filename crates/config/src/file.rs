@@ -41,7 +41,6 @@ impl CheckpointsConfig {
     pub fn load(path: &Path) -> anyhow::Result<CheckpointsConfig> {
         #[derive(Deserialize)]
         struct Sections {
-            #[serde(alias = "store")]
             checkpoints: CheckpointsConfig,
         }
         let Sections { mut checkpoints } = parse_file(path)?.1;
@@ -70,11 +69,6 @@ fn parse_file<T: DeserializeOwned>(path: &Path) -> anyhow::Result<(String, T)> {
 /// could be a secret that was written in the wrong place.
 fn without_values(text: &str, error: &toml::de::Error) -> String {
     let problem = match error.message().rsplit_once(", expected ") {
-        _ if error.message().starts_with("unknown field `skip_deleted_input`") => {
-            "this setting no longer exists; remove it. Deleted input now holds only its partition, \
-             and `status` gives the `skip-input` command that releases it"
-                .to_owned()
-        }
         Some((found, expected)) if found.starts_with("invalid") => format!("expected {expected}"),
         _ => error.message().to_owned(),
     };

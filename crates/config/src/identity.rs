@@ -26,7 +26,6 @@ pub struct Identity {
     /// `None` for a ledger that only takes posted events.
     pub kafka: Option<KafkaIdentity>,
     /// The configuration that all this holds for.
-    #[serde(rename = "era")]
     pub configuration: Configuration,
 }
 
@@ -96,13 +95,8 @@ pub struct KafkaIdentity {
     pub topic_ids: BTreeMap<String, String>,
     /// The producer id that all publishers share.
     pub producer_id: i64,
-    /// False for a ledger that was created by the first version, whose batches bore no seal.
-    #[serde(default)]
-    pub seals_all_results: bool,
-    /// The source topics that this ledger created, and so may trim. The first release kept no
-    /// such record.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub created_sources: Option<BTreeSet<String>>,
+    /// The source topics that this ledger created, and so may trim.
+    pub created_sources: BTreeSet<String>,
 }
 
 impl Identity {
@@ -130,12 +124,6 @@ impl Identity {
     pub fn is_cluster(&self) -> bool {
         self.kafka.is_some()
             || self.configuration.members.iter().any(|member| member.mesh.is_some())
-    }
-
-    /// The Kafka topic in which a ledger created by Ledgerline 0.1 began its order log.
-    pub fn order_log_topic(&self) -> Option<&str> {
-        let suffix = format!("{}.order-log", self.application);
-        self.kafka.as_ref()?.topic_ids.keys().map(String::as_str).find(|it| it.ends_with(&suffix))
     }
 
     /// Refuses a binary or a configuration file that could not be this ledger's, whatever its

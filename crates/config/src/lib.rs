@@ -8,7 +8,6 @@ mod order_log;
 pub mod security;
 mod tuning;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -30,8 +29,7 @@ use crate::security::SecurityConfig;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// Where checkpoints go. Older files call this section `[store]`, which still works.
-    #[serde(alias = "store")]
+    /// Where checkpoints go.
     pub checkpoints: CheckpointsConfig,
     /// Left out for an embedded ledger, and for a cluster that only takes posted events.
     pub kafka: Option<KafkaConfig>,
@@ -88,8 +86,8 @@ pub struct KafkaConfig {
     /// How many brokers hold each partition. Less than 3 is for trials only.
     #[serde(default = "default_replication")]
     pub replication: u8,
-    /// The same as `lanes` under `[order_log]`, which overrides it. Older files have it here.
-    #[serde(default = "usual_lanes", skip_serializing)]
+    /// A copy of `lanes` under `[order_log]`, for code that is given only this section.
+    #[serde(skip, default = "usual_lanes")]
     pub lanes: u16,
     /// Leaves placement and leaders to Kafka. Otherwise each lane's sources and results go on
     /// one of several disjoint groups of brokers, so that a slow broker delays only its own group,
@@ -107,19 +105,9 @@ pub struct KafkaConfig {
     /// How long an event stays in its source after the ledger has ordered it, by default 604800,
     /// which is a week. The ledger trims only the sources that it created.
     pub trim_sources_after_seconds: Option<u64>,
-    /// The source topics that `init` created, for a ledger so old that it has no record of that.
-    /// Other ledgers ignore it.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub created_sources: Vec<String>,
-    /// Has no effect, as sources are fsynced by default. It lets older files load.
-    #[serde(skip_serializing)]
-    pub sync_inputs: Option<bool>,
     /// The least time between two fetches of sources from one broker, by default 5. A shorter one
     /// trades the brokers' CPU for latency.
     pub fetch_interval_ms: Option<u64>,
-    /// Has no effect, and draws a warning. The ledger steps over foreign records by itself.
-    #[serde(default, skip_serializing)]
-    pub foreign_records: BTreeMap<String, u64>,
     /// Encrypts every connection. A `certificate` and `key` are for brokers that ask for one.
     pub tls: Option<TlsFiles>,
     /// Logs in on every connection.

@@ -12,8 +12,7 @@ const USUAL_REPLICATION: usize = 3;
 
 /// What is wrong with a cluster's configuration that lacks them.
 pub const NO_LOG_SERVERS: &str = "the configuration lists no [[log_servers]], which hold a cluster's \
-    order log. Add three, as docs/order-log.md shows. It also has the steps for a ledger that \
-    Ledgerline 0.1 created";
+    order log. Add three, as docs/order-log.md shows";
 
 /// The shape of a cluster's order log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +57,7 @@ impl Config {
 
     /// How many lanes the order log has.
     pub fn lanes(&self) -> u16 {
-        let otherwise = || self.kafka.as_ref().map_or_else(usual_lanes, |kafka| kafka.lanes);
-        if self.is_cluster() { self.order_log.lanes.unwrap_or_else(otherwise) } else { 1 }
+        if self.is_cluster() { self.order_log.lanes.unwrap_or_else(usual_lanes) } else { 1 }
     }
 
     /// How many log servers hold each lane.

@@ -47,7 +47,6 @@ pub struct Tuning {
     pub offer_from_bytes: Option<usize>,
     /// After an epoch of this many events, the next are planned while they are being logged. By
     /// default 1,000.
-    #[serde(alias = "guess_from_events")]
     pub speculate_from_events: Option<u32>,
     /// A checkpoint is begun early once a node has this much to save. By default 256.
     pub checkpoint_mib: Option<u64>,

@@ -145,22 +145,3 @@ fn reads_that_wait_for_the_checkpoint_store_keep_to_their_share_of_memory_and_th
     assert!(kept_bytes <= MEMORY_BYTES / 64, "{} reads were kept", bench.answered.len());
     assert!(bench.answered.contains(&(READS as u64 - 1)));
 }
-
-/// The first release logged a posted event as a source record, with its ticket after the value.
-#[test]
-fn an_old_batch_replays_to_the_same_result_and_its_tickets_route_nothing() {
-    let ticket = Ticket { node: NODE, number: 7 }.to_bytes();
-    let record = [&[5, 4, 2][..], b"{}", &ticket].concat();
-    let header = [&[0, 0, 1][..], &[0; 8], &[0, 0, 0]].concat();
-    let run = [0, 3, 0, 6, 1, record.len() as u8];
-    let content = [&header[..], &[1], &run, &record, &[0]].concat();
-    let digest = xxhash_rust::xxh3::xxh3_64(&content).to_le_bytes();
-    let batch = [&b"LLB\x01"[..], &1_u64.to_le_bytes(), &digest, &content].concat();
-
-    let mut bench = Bench::new(Settings::default());
-    bench.give(log_end(vec![(0, batch.into())]));
-    let (_, result) = bench.published[0].iter().next().unwrap();
-    let expected = r#"{"offset":5,"epoch":1,"position":0,"status":"rejected","reason":"malformed""#;
-    assert!(result.starts_with(expected.as_bytes()), "{}", result.escape_ascii());
-    assert_eq!((bench.published[0].partition.index, bench.answered.len()), (3, 0));
-}

@@ -48,11 +48,3 @@ fn tuning_that_no_ledger_could_run_with_is_refused_by_its_line_and_field() {
         assert!(error.contains(&format!("line 6, field `{field}`: give")), "{error}");
     }
 }
-
-#[test]
-fn a_file_that_still_skips_deleted_input_is_told_what_has_replaced_that() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, "[kafka]\nbrokers = ['b:1']\nskip_deleted_input = true\n").unwrap();
-    let error = Config::load(file.path()).unwrap_err().to_string();
-    assert!(error.contains("line 3") && error.contains("`skip-input` command"), "{error}");
-}

@@ -15,7 +15,6 @@ pub struct Report {
     /// All duties up to this epoch are done.
     pub done: Epoch,
     /// For each of its lanes, the last epoch whose answers it has let out.
-    #[serde(default)]
     pub released: Vec<(LaneId, Epoch)>,
     /// The newest epoch known to have begun anywhere.
     pub begun: Epoch,
@@ -26,7 +25,6 @@ pub struct Report {
     /// Whether it has heard from every shard, read its lanes to their ends, and keeps up.
     pub caught_up: bool,
     /// Whether new events are held back, for want of a checkpoint or of room for results.
-    #[serde(rename = "holding")]
     pub backpressure: bool,
     /// What it must keep until another checkpoint is complete.
     pub unsaved_bytes: u64,
@@ -35,10 +33,8 @@ pub struct Report {
     /// Events that it has read from sources and that are not yet in the order log.
     pub queued_events: u64,
     /// The keys of posted requests that its lanes remember.
-    #[serde(default)]
     pub remembered_keys: u64,
     /// Its lanes' posted events that have been answered since it started, and are not yet in Kafka.
-    #[serde(default)]
     pub unpublished_posted: u64,
     /// What the oldest unfinished epoch waits for; empty if there is none.
     pub waiting_for: Vec<Wait>,
@@ -53,7 +49,6 @@ pub enum Wait {
     /// This lane's batch, from the order log.
     Batch(LaneId),
     /// This step's payload, from this shard.
-    #[serde(rename = "data")]
     Payload(Step, ShardId),
     /// The state store, which must take in a checkpoint first.
     Ingestion,

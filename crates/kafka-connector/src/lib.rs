@@ -32,10 +32,9 @@ use self::sources::{Sources, Wishes};
 pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
-    Prepared, TopicNames, add_posted_topics, check, create_for_trial, fix, prepare, prepare_version,
+    Prepared, TopicNames, check, create_for_trial, fix, prepare, prepare_version,
 };
 use self::trim::Trimmer;
-pub use self::trim::trimmed_sources;
 
 /// One replica's use of Kafka.
 pub struct KafkaLog {
@@ -68,12 +67,6 @@ impl KafkaLog {
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
         let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, checkpoint_store));
-        if !config.foreign_records.is_empty() {
-            tracing::warn!(
-                "[kafka.foreign_records] has no effect any more, as the ledger steps over foreign \
-                 records by itself; remove that section from the configuration"
-            );
-        }
         let results = Destinations {
             topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
             posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),

@@ -49,8 +49,7 @@ impl Prepared {
             !exported.is_empty()
                 || !matches!(start, Some(Start::Export | Start::ExportSkippingLost)),
             "the starting tables have no source positions to start at. Only `init` can take them, \
-             from an export or a checkpoint of a ledger on Kafka. If an earlier release made the \
-             export, make it again with this one; otherwise pass `--start earliest` or `latest`",
+             from an export or a checkpoint of a ledger on Kafka. Pass `--start earliest` or `latest`",
         );
         let (client, names) = (config.client()?, TopicNames::new(config, application));
         let mut starts = Vec::new();

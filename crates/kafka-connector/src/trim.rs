@@ -37,12 +37,6 @@ pub struct Trimmer {
     refusals: Mutex<BTreeMap<String, kafka::Error>>,
 }
 
-/// The source topics that a ledger trims.
-pub fn trimmed_sources(config: &KafkaConfig, identity: &KafkaIdentity) -> BTreeSet<String> {
-    let stated = || config.created_sources.iter().cloned().collect();
-    identity.created_sources.clone().unwrap_or_else(stated)
-}
-
 impl Trimmer {
     pub fn new(
         client: &Client,
@@ -55,7 +49,7 @@ impl Trimmer {
             client: client.clone(),
             topics: topics.clone(),
             checkpoint_store: checkpoint_store.clone(),
-            own_sources: trimmed_sources(config, identity),
+            own_sources: identity.created_sources.clone(),
             age: config.trim_sources_after_seconds.map_or(DEFAULT_AGE, Duration::from_secs),
             refusals: Mutex::default(),
         }

@@ -122,7 +122,7 @@ impl Ledger {
 
     /// The bytes of RocksDB, the cache and the checkpoint store.
     async fn room_taken(&self) -> [u64; 3] {
-        let store = self.get("/v1/status").await.1["store"].take();
+        let store = self.get("/v1/status").await.1["state_store"].take();
         let brief = &serde_json::from_value::<StateStoreReport>(store).unwrap().tables[0];
         let checkpoint_store = self.config.nodes[0].dir.join("checkpoints");
         [brief.disk_bytes, brief.cache_bytes, bytes_under(&checkpoint_store)]

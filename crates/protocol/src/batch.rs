@@ -15,9 +15,7 @@ use crate::posted::{Piece, Pieces};
 use crate::{Chunk, Epoch, LaneId, Partition, Position, Proposal, Read};
 
 const MAGIC: &[u8] = b"LLB";
-const VERSION: u8 = 1;
-/// The bit for [`Header::is_limited`], in the byte that also holds the boundary.
-const LIMITED: u8 = 0x80;
+const VERSION: u8 = 2;
 const DIGEST_AT: usize = MAGIC.len() + 1 + 8;
 const CONTENT_AT: usize = DIGEST_AT + 8;
 
@@ -40,9 +38,6 @@ pub struct Header {
     pub leading_replica: u8,
     /// What ends with the epoch. Only lane 0 says so.
     pub boundary: Boundary,
-    /// Whether the limits on a transaction's bytes apply. The first release had none, and its
-    /// batches must keep their results.
-    pub is_limited: bool,
     /// The lane's time, by which it forgets keys. Lane 0's is also the ledger's time in the epoch.
     pub time: LedgerTime,
 }
@@ -97,10 +92,7 @@ impl Batch {
         out.put_number(header.lane.0.into());
         out.put_number(header.epoch.0);
         out.put_fixed(header.follows);
-        out.extend([
-            header.leading_replica,
-            header.boundary as u8 | (LIMITED * u8::from(header.is_limited)),
-        ]);
+        out.extend([header.leading_replica, header.boundary as u8]);
         out.put_number(header.time.0);
         out.put_count(runs.len());
         for chunks in runs {
@@ -114,9 +106,7 @@ impl Batch {
         }
         out.put_count(reads.len());
         reads.iter().for_each(|read| read.write(&mut out));
-        if !proposals.is_empty() || !posted.pieces.is_empty() {
-            out.put_list(proposals, |out, proposal| proposal.write(out));
-        }
+        out.put_list(proposals, |out, proposal| proposal.write(out));
         if !posted.pieces.is_empty() {
             posted.write(&mut out);
         }
@@ -143,15 +133,13 @@ impl Batch {
             return Err(Malformed("its digest is wrong"));
         }
         let (configuration, lane, epoch) = (reader.number()?, reader.number()?, reader.number()?);
-        let (follows, leading_replica, marks) = (reader.fixed()?, reader.byte()?, reader.byte()?);
         let header = Header {
             configuration,
             lane: LaneId(lane),
             epoch: Epoch(epoch),
-            follows,
-            leading_replica,
-            boundary: Boundary::read(&mut Reader(&[marks & !LIMITED]))?,
-            is_limited: marks & LIMITED != 0,
+            follows: reader.fixed()?,
+            leading_replica: reader.byte()?,
+            boundary: Boundary::read(reader)?,
             time: LedgerTime(reader.number()?),
         };
         let runs = reader.list(|reader| {
@@ -162,7 +150,7 @@ impl Batch {
             Ok(Run { partition, to, count, records: bytes.slice_ref(reader.bytes()?) })
         })?;
         let reads = reader.list(Read::decode)?;
-        let proposals = if reader.is_empty() { Vec::new() } else { reader.list(Proposal::read)? };
+        let proposals = reader.list(Proposal::read)?;
         let posted = if reader.is_empty() { Pieces::default() } else { Pieces::read(reader)? };
         let batch = Batch { header, digest, runs, reads, proposals, posted };
         if !batch.pieces_match_runs() {

@@ -56,7 +56,6 @@ pub struct LaneState {
     /// That batch's digest, which the next batch must name.
     pub digest: u64,
     /// That batch's time. Lane 0's is the ledger's.
-    #[serde(default)]
     pub time: LedgerTime,
     /// The lane's partitions, sorted. One that is missing is at its start, with no results.
     pub sources: Vec<SourceState>,

@@ -60,8 +60,6 @@ const VALUE: u8 = 0;
 const NULL: u8 = 1;
 const OVERSIZED: u8 = 2;
 const UNREADABLE: u8 = 3;
-/// Batches of the first version may hold a ticket after a record. It is skipped.
-const HAS_TICKET: u8 = 4;
 
 impl ChunkBuilder {
     /// A builder with room for about this many bytes of records.
@@ -166,17 +164,13 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Record<'a>, Malformed> {
         let offset = reader.number()?;
-        let tag = reader.byte()?;
-        let payload = match tag & !HAS_TICKET {
+        let payload = match reader.byte()? {
             VALUE => EventPayload::Value(reader.bytes()?),
             NULL => EventPayload::Null,
             UNREADABLE => EventPayload::Unreadable,
             OVERSIZED => EventPayload::Oversized { bytes: reader.number()? },
             _ => return Err(Malformed("a record is of an unknown kind")),
         };
-        if tag & HAS_TICKET != 0 {
-            reader.ticket()?;
-        }
         Ok(Record { offset, payload })
     }
 }

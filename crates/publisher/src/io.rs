@@ -247,7 +247,6 @@ pub struct Hold {
     pub likely: Option<u64>,
     /// Whether batches that could not be read may have moved the sequence on from that in `resume`,
     /// and the broker has not said how far.
-    #[serde(default)]
     pub is_sequence_unknown: bool,
 }
 
@@ -288,8 +287,6 @@ pub struct Settings {
     pub request_bytes: usize,
     /// New events wait from when this many bytes are unpublished until half as many are.
     pub backlog_bytes: u64,
-    /// Whether the first version of Ledgerline, which sealed no batch, may have published here.
-    pub may_find_unsealed: bool,
 }
 
 impl Default for Settings {
@@ -305,7 +302,6 @@ impl Default for Settings {
             batch_bytes: 900 << 10,
             request_bytes: 8 << 20,
             backlog_bytes: 128 << 20,
-            may_find_unsealed: false,
         }
     }
 }

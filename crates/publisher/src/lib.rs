@@ -80,9 +80,7 @@ impl Publisher {
         let lanes = checkpoint.lanes.iter().filter(|lane| layout.sequencer_of(lane.lane) == shard);
         let counts = lanes.clone().flat_map(LaneState::result_counts);
         let mut publisher = Publisher {
-            outlets: counts
-                .map(|(partition, count)| (partition, Outlet::new(count, &settings)))
-                .collect(),
+            outlets: counts.map(|(partition, count)| (partition, Outlet::new(count))).collect(),
             settings,
             links: BTreeMap::new(),
             outputs: VecDeque::new(),
@@ -193,7 +191,7 @@ impl Publisher {
     }
 
     fn outlet(&mut self, partition: Partition) -> &mut Outlet {
-        self.outlets.entry(partition).or_insert_with(|| Outlet::new(0, &self.settings))
+        self.outlets.entry(partition).or_default()
     }
 
     fn take_sent(&mut self, broker: Broker) -> Option<Sent> {

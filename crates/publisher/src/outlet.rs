@@ -89,12 +89,8 @@ pub(crate) struct Outlet {
 }
 
 impl Outlet {
-    pub fn new(made: u64, settings: &Settings) -> Outlet {
-        let mut outlet = Outlet { made, ..Outlet::default() };
-        if !settings.may_find_unsealed {
-            outlet.survey.expect_seals();
-        }
-        outlet
+    pub fn new(made: u64) -> Outlet {
+        Outlet { made, ..Outlet::default() }
     }
 
     pub fn leader(&self) -> Option<Leader> {
@@ -195,7 +191,6 @@ impl Outlet {
         if let Some((_, since)) = Some(log_end).filter(is_passed).or(self.awaited.filter(is_passed))
         {
             (self.hinted, self.awaited) = (self.hinted.min(mark.count), Some(log_end));
-            self.survey.expect_seals();
             self.sighted(Sighting { mark, since }, now, settings);
         }
         self.awaited.get_or_insert(log_end);

@@ -37,15 +37,12 @@ pub(crate) struct Survey {
     /// Marks to try before giving up.
     settled: Option<Mark>,
     releases: Vec<Mark>,
-    /// Ledgerline's first version did not seal its batches. Once any replica has counted the
-    /// partition up to its end, no more of those can follow.
-    expects_seals: bool,
 }
 
 impl Survey {
-    /// The last proven count, if others may read on from it.
+    /// The last proven count.
     pub fn proven(&self) -> Option<Mark> {
-        self.proven.filter(|_| self.expects_seals)
+        self.proven
     }
 
     /// The place that reading has reached, with the last count that was proven on the way.
@@ -64,10 +61,6 @@ impl Survey {
         let proven = self.proven.unwrap_or_default();
         let records = next.number.wrapping_sub(proven.next.number) & i32::MAX;
         (next.epoch == proven.next.epoch).then_some(proven.count + records as u64)
-    }
-
-    pub fn expect_seals(&mut self) {
-        self.expects_seals = true;
     }
 
     /// Takes a mark from a sibling or the checkpoint store, if it is further on.
@@ -95,7 +88,7 @@ impl Survey {
 
     pub fn resume_from(&mut self, mark: Mark) {
         (self.at, self.next, self.proven) = (Some(mark.place), mark.next, Some(mark));
-        (self.doubt, self.search, self.expects_seals) = (None, None, true);
+        (self.doubt, self.search) = (None, None);
         self.offered.take_if(|offered| offered.place.offset < mark.place.offset);
     }
 
@@ -161,9 +154,6 @@ impl Survey {
             }
             Author::Ledger { sequence, first } => {
                 self.next = sequence.after(records);
-                self.expects_seals |= first.is_some();
-                let unsealed = || first_by_sequence(sequence, offset);
-                let first = first.or_else(|| (!self.expects_seals).then(unsealed)?);
                 // A broker that has forgotten the producer also takes a copy of an old batch.
                 let first = first.filter(|&first| first >= count);
                 self.doubt = self.doubt.or(Some(Doubt::Impersonated)).filter(|_| first.is_none());
@@ -194,11 +184,4 @@ impl Survey {
         let release = self.releases.iter().copied().rfind(is_further);
         release.or_else(|| self.settled.take_if(|mark| is_further(mark)))
     }
-}
-
-/// The first version gave result number *n* the sequence *n* modulo 2^31, and never went on past
-/// 2^31 foreign records.
-fn first_by_sequence(sequence: Sequence, offset: u64) -> Option<u64> {
-    let foreign_records = (offset as i32).wrapping_sub(sequence.number) & i32::MAX;
-    offset.checked_sub(foreign_records as u64).filter(|_| sequence.epoch == 0)
 }

@@ -366,19 +366,18 @@ fn a_log_whose_end_is_always_ahead_is_written_to_once_an_earlier_end_is_counted(
 }
 
 #[test]
-fn the_first_versions_count_is_found_behind_a_million_foreign_records_and_past_a_wrap() {
+fn the_count_is_found_behind_a_million_foreign_records_and_past_a_wrap() {
     let count = (1 << 32) + 5;
-    let mut story =
-        Story::unread(count, Settings { may_find_unsealed: true, ..Settings::default() });
+    let mut story = Story::unread(count, Settings::default());
     story.publish(1, count..count + 1, true);
-    let earlier = [unsealed(0..count - 9, 0), foreign(count - 9..count - 6)];
-    let last = unsealed(count - 9..count, count - 6);
+    let earlier = [own(0..count - 9, 0), foreign(count - 9..count - 6)];
+    let last = own(count - 9..count, count - 6);
     let later =
         (0..1000).map(|n| count + 3 + n * 1000).map(|offset| foreign(offset..offset + 1000));
     let mut log: Vec<_> = earlier.into_iter().chain([last]).chain(later).collect();
     assert_eq!(story.reads(&log), format!("write 0: {count}..{}", count + 1));
 
-    // From now on, a batch without a seal is somebody else's.
+    // A batch without a seal is somebody else's.
     story.answer(Outcome::Unconfirmed);
     log.push(unsealed(count..count + 1, count + 1_000_003));
     assert_eq!(story.reads(&log), "read 0, hold Impersonated");

@@ -98,7 +98,7 @@ function show(overview, figures) {
   showBars("hot-keys", figures.hotKeys.map(hotKeyBar), percent, "No key stands out.");
   showBars("stages", figures.slowest?.stages_ms ?? [], (ms) => ms.toFixed(1), "No recent epoch.");
   showBars("rejections", figures.rejections, count, "None.");
-  const tables = anyReport?.store.tables ?? [];
+  const tables = anyReport?.state_store.tables ?? [];
   byId("table").append(...tables.slice(byId("table").length).map((table) => make("option", table.name)));
 }
 

@@ -26,9 +26,6 @@ use super::error::{Result, StateStoreError};
 
 /// Covers the label and the way that rows lie in RocksDB.
 pub(super) const FORMAT: u32 = 2;
-/// The same, without overlays. Such a folder is labelled anew as it is opened, because a binary of
-/// that format would overlook them, and read old rows.
-const FORMAT_WITHOUT_OVERLAYS: u32 = 1;
 
 const LOCK: &str = "lock";
 const LABEL: &str = "label";
@@ -53,7 +50,7 @@ pub(super) struct Owner {
 impl Owner {
     /// Describes this owner by what sets it apart from `other`.
     fn unlike(&self, other: &Owner) -> String {
-        if ![FORMAT, FORMAT_WITHOUT_OVERLAYS].contains(&self.format) {
+        if self.format != FORMAT {
             format!("tables in format {}, which this binary cannot read", self.format)
         } else if self.application != other.application {
             format!("the tables of the application `{}`", self.application)
@@ -73,7 +70,6 @@ pub(super) struct Mark {
     /// RocksDB's sequence number once it was sealed then. A lower one means that it has lost files.
     pub sequence: u64,
     /// The newest checkpoint that any row may be from.
-    #[serde(default)]
     pub newest: Stamp,
 }
 
@@ -182,12 +178,6 @@ impl Folder {
         }
         let holds = match serde_json::from_slice::<Label>(json) {
             Ok(label) if label.owner == self.owner => return Ok(label.mark),
-            Ok(label)
-                if label.owner
-                    == Owner { format: FORMAT_WITHOUT_OVERLAYS, ..self.owner.clone() } =>
-            {
-                return self.write_mark(label.mark).map(|()| label.mark);
-            }
             Ok(label) => label.owner.unlike(&self.owner),
             Err(_) => "tables in a format that this binary cannot read".into(),
         };

@@ -258,7 +258,6 @@ pub struct TableReport {
     /// The size of its files.
     pub disk_bytes: u64,
     /// How much of that is changes that are stored slot by slot, as a resident table's are.
-    #[serde(default)]
     pub overlay_bytes: u64,
     /// The memory of its cached rows and filters.
     pub cache_bytes: u64,
@@ -266,6 +265,5 @@ pub struct TableReport {
     pub whole: bool,
     /// Whether the engine holds them, and changes them in place. `cache_bytes` is then what they
     /// took when it got them.
-    #[serde(default)]
     pub resident: bool,
 }

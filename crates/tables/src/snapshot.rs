@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use ledgerline_api::Application;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Epoch, Position};
@@ -15,8 +15,6 @@ use xxhash_rust::xxh3::Xxh3;
 use super::{Draft, Format};
 
 pub(super) const SNAPSHOT_FILE: &str = "snapshot.json";
-/// Ledgerline 0.1 wrote the file under this name first.
-const UNFINISHED_FILE: &str = ".snapshot.json";
 
 /// The content of `snapshot.json`. A folder has that file only while it holds one whole export.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,10 +28,9 @@ pub struct Snapshot {
     /// Each table's number of rows.
     pub rows: BTreeMap<String, u64>,
     /// The 64-bit XXH3 of each table's file, in hexadecimal. A table has none if somebody has edited
-    /// it on purpose, or the export was made by Ledgerline 0.1.
-    #[serde(default)]
+    /// it on purpose.
     pub checksums: BTreeMap<String, String>,
-    /// Empty if the ledger has no Kafka, or the export was made by Ledgerline 0.1.
+    /// Empty if the ledger has no Kafka.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sources: SourcePositions,
 }
@@ -56,9 +53,7 @@ impl Snapshot {
     /// The description of the export in `folder`, or `None` if its tables were written by hand.
     pub fn of_folder(folder: &Path) -> Result<Option<Snapshot>> {
         Draft::recover(folder)?;
-        let snapshot = read(folder)?;
-        ensure!(snapshot.is_some() || !folder.join(UNFINISHED_FILE).exists(), unfinished(folder));
-        Ok(snapshot)
+        read(folder)
     }
 }
 

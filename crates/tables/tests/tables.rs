@@ -312,8 +312,6 @@ fn an_export_that_lacks_a_file_a_row_or_a_byte_is_refused() {
 
     fs::write(&file, whole).unwrap();
     assert_eq!(load(out), Ok(2));
-    fs::rename(out.join("snapshot.json"), out.join(".snapshot.json")).unwrap();
-    assert!(load(out).unwrap_err().contains("unfinished export"));
     fs::write(out.join("snapshot.json"), "{\"epoch\": 0, \"ro").unwrap();
     assert!(load(out).unwrap_err().contains("cannot read snapshot.json"));
 }
@@ -334,10 +332,6 @@ fn a_file_of_another_export_with_as_many_rows_is_refused_until_its_checksum_is_d
         let mut json: serde_json::Value =
             serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
         json["checksums"].as_object_mut().unwrap().remove("notes").unwrap();
-        fs::write(&path, json.to_string()).unwrap();
-        assert_eq!(load(), Ok(1));
-        // Ledgerline 0.1 wrote no checksums at all.
-        json.as_object_mut().unwrap().remove("checksums").unwrap();
         fs::write(&path, json.to_string()).unwrap();
         assert_eq!(load(), Ok(1));
     }

@@ -54,9 +54,9 @@ fn init_leaves_no_half_made_ledger_and_never_changes_a_made_one() {
     export().unwrap();
     assert_eq!(fs::read_to_string(dir.join("out/wallets.csv")).unwrap(), WALLETS);
 
-    write_config(dir, &format!("{section}\nlanes = 2"));
+    write_config(dir, &format!("{section}\n[order_log]\nlanes = 2"));
     assert_says(run(dir, "init").unwrap_err(), "8 lanes");
-    write_config(dir, &format!("{section}\nsync_inputs = false"));
+    write_config(dir, &section);
     assert_says(run(dir, "init").unwrap_err(), "--add-config flush.messages=1");
     assert_says(run(dir, "init --fix-topics").unwrap(), "flush.messages=1 on topic `payments`");
     run(dir, "init").unwrap();

@@ -259,7 +259,7 @@ fn foreign_records_are_left_out_and_a_repeat_of_the_ledgers_own_is_not() {
     let mut sieve = ledgerline_trials::verify::Sieve::default();
     let records = [
         (0, None::<&[u8]>, &b"junk"[..], false),
-        // The first version's results bear no seal.
+        // A stand-in's results bear no seal.
         (1, None, result, true),
         (2, Some(b"1,2,0"), result, true),
         (3, None, b"a garbled result", true),

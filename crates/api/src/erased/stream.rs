@@ -52,12 +52,6 @@ pub struct Effects {
 }
 
 impl Effects {
-    /// Says whether [`MAX_TRANSACTION_BYTES`](super::MAX_TRANSACTION_BYTES) limits what the next
-    /// events put. At first it does.
-    pub fn limit_writes(&mut self, is_limited: bool) {
-        self.writes.is_unlimited = !is_limited;
-    }
-
     /// The index of each declared key that changed, rising, with its new row or `None` if deleted.
     pub fn writes(&self) -> impl Iterator<Item = (usize, Option<&[u8]>)> {
         self.writes.iter()

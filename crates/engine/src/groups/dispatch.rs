@@ -82,11 +82,9 @@ impl Dispatch {
             return Ok(vec![declared.for_executor.clone()]);
         }
         let (mut transactions, mut keys) = (Reader(&declared.for_executor), Reader(&declared.keys));
-        let is_limited = transactions.byte()?;
         let share_bytes = transactions.0.len() / route.executors.len().max(1);
         let mut bodies: Vec<_> =
-            route.executors.iter().map(|_| Vec::with_capacity(share_bytes + 1)).collect();
-        bodies.iter_mut().for_each(|body| body.push(is_limited));
+            route.executors.iter().map(|_| Vec::with_capacity(share_bytes)).collect();
         let mut executor_of = Reader(&route.executor_of);
         self.executor_of.reserve(declared.count);
         for _ in 0..declared.count {

@@ -84,11 +84,10 @@ pub(crate) fn declare(
         most_bytes: layout.declared_bytes(),
         ..Buffers::default()
     };
-    let Header { epoch, lane, boundary, time, is_limited, .. } = batch.header;
+    let Header { epoch, lane, boundary, time, .. } = batch.header;
     out.keys.push(boundary as u8);
     out.keys.put_number(if lane == LaneId(0) { time } else { LedgerTime::START }.0);
     out.keys.push(false.into());
-    out.transactions.push(is_limited.into());
     let keys_start = out.keys.len();
     for run in &batch.runs {
         if usize::from(run.partition.stream.0) >= application.streams().len() {

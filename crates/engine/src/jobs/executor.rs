@@ -28,8 +28,6 @@ pub(crate) const ROWS_TOO_LARGE: &[u8] = br#""status":"rejected","reason":"too_l
 #[derive(Clone)]
 pub(crate) struct Stretch {
     pub lane: LaneId,
-    /// Whether their batch is subject to the limits on a transaction's bytes.
-    pub is_limited: bool,
     pub count: u32,
     pub transactions: Bytes,
 }
@@ -125,7 +123,6 @@ impl<'a> Executor<'a> {
     }
 
     pub fn begin(&mut self, stretch: &Stretch) -> Ran {
-        self.effects.limit_writes(stretch.is_limited);
         Ran { outcomes: Vec::with_capacity(stretch.transactions.len()), ..Ran::default() }
     }
 
@@ -204,10 +201,7 @@ impl<'a> Executor<'a> {
     ) -> Result<(), Unfinished> {
         let most_bytes = self.limits.transaction_bytes;
         // The first test spares nearly every event the sum.
-        if self.rows.values.len() > most_bytes
-            && stretch.is_limited
-            && self.declared_bytes() > most_bytes
-        {
+        if self.rows.values.len() > most_bytes && self.declared_bytes() > most_bytes {
             outcomes.put_bytes(ROWS_TOO_LARGE);
             return Ok(());
         }

@@ -69,7 +69,7 @@ impl Remainder {
     pub fn next_may_be_too_large(&self) -> Result<bool, Malformed> {
         let Some(stretch) = self.lanes.front() else { return Ok(false) };
         let next = self.read(&mut Reader(&stretch.transactions), drop)?;
-        Ok(stretch.is_limited && !matches!(next, Transaction::Read))
+        Ok(!matches!(next, Transaction::Read))
     }
 
     /// Forgets transactions that have run.

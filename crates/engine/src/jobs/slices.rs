@@ -94,12 +94,12 @@ impl Trailer {
 impl Slices {
     /// `events` has a body for each of the work's lanes.
     pub(crate) fn new(epoch: Epoch, work: Work, events: &[Bytes]) -> Result<Slices, Malformed> {
-        let stretch = |(&(lane, count), body): (&(LaneId, u32), &Bytes)| {
-            let is_limited = Reader(body).flag()?;
-            Ok(Stretch { lane, is_limited, count, transactions: body.slice(1..) })
+        let stretch = |(&(lane, count), body): (&(LaneId, u32), &Bytes)| Stretch {
+            lane,
+            count,
+            transactions: body.clone(),
         };
-        let stretches: Vec<_> =
-            work.lanes.iter().zip(events).map(stretch).collect::<Result<_, _>>()?;
+        let stretches: Vec<_> = work.lanes.iter().zip(events).map(stretch).collect();
         let next = match work.is_planned {
             true => Slice { stretches: stretches.clone(), uses: work.uses.clone() },
             false => Slice::default(),

@@ -346,7 +346,6 @@ impl Sequencer {
             follows: self.under_way.back().map_or(head.state.digest, |last| last.digest),
             leading_replica: context.setup.node.replica,
             boundary,
-            is_limited: true,
             time: self.clock.step(context.now),
         };
         if epoch > context.begun {

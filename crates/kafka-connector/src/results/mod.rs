@@ -67,8 +67,6 @@ impl Publishing {
             .chain(&destinations.posted)
             .for_each(|topic| client.track(topic));
         let troubles = Arc::default();
-        let seals_all = identity.kafka.as_ref().is_some_and(|kafka| kafka.seals_all_results);
-        let settings = Settings { may_find_unsealed: !seals_all, ..settings };
         let shell = Shell {
             publisher: Publisher::new(settings, &identity.layout, shard, checkpoint),
             topics: Arc::new(ResultsTopics::new(destinations, identity, shard)?),

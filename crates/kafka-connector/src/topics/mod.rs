@@ -158,15 +158,10 @@ async fn try_prepare(
     let names = TopicNames::new(config, application);
     let starts = create_streams(&client, config, application, 0, mark).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
-    let created_sources = Some(topics.created_with(mark));
+    let created_sources = topics.created_with(mark);
     let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
     let producer_id = client.new_producer_id().await?;
-    let identity = KafkaIdentity {
-        topic_ids: topic_ids.collect(),
-        producer_id,
-        seals_all_results: true,
-        created_sources,
-    };
+    let identity = KafkaIdentity { topic_ids: topic_ids.collect(), producer_id, created_sources };
     Ok(Prepared { identity, starts })
 }
 
@@ -187,7 +182,7 @@ pub async fn prepare_version(
     }
     let starts = create_streams(&client, config, application, known_streams, mark).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
-    identity.created_sources.iter_mut().for_each(|known| known.extend(topics.created_with(mark)));
+    identity.created_sources.extend(topics.created_with(mark));
     for (name, topic) in topics.checked {
         let id = identity.topic_ids.entry(name.clone()).or_insert_with(|| topic.id.to_string());
         ensure!(*id == topic.id.to_string(), replaced(&name));
@@ -255,26 +250,6 @@ async fn create_posted(client: &Client, config: &KafkaConfig, name: &str) -> any
         client.grow_topic(name, lanes.into()).await?;
     }
     check_unused(client, name).await
-}
-
-/// Creates the topics for posted events that a ledger of an earlier release lacks, and returns
-/// their ids by their names.
-pub async fn add_posted_topics(
-    config: &KafkaConfig,
-    application: &Application,
-    identity: &Identity,
-) -> anyhow::Result<BTreeMap<String, String>> {
-    let (client, names) = (config.client()?, TopicNames::new(config, application));
-    let known = identity.kafka.as_ref().context("an embedded ledger has no topics")?;
-    let mut added = BTreeMap::new();
-    for stream in names.streams().filter(|&it| !known.topic_ids.contains_key(names.posted(it))) {
-        // Under a wrong prefix, the topic would be made in the wrong place.
-        recorded_id(known, names.results(stream))?;
-        let name = names.posted(stream);
-        create_posted(&client, config, name).await?;
-        added.insert(name.to_owned(), find(&client, name).await?.id.to_string());
-    }
-    Ok(added)
 }
 
 /// Creates the sources and results topics that a ledger would have, for a trial without one.
@@ -399,12 +374,6 @@ impl Topics {
 
 fn recorded_id(identity: &KafkaIdentity, name: &str) -> anyhow::Result<TopicId> {
     let id = identity.topic_ids.get(name).with_context(|| {
-        if name.strip_suffix(POSTED).is_some_and(|source| identity.topic_ids.contains_key(source)) {
-            return format!(
-                "the ledger was created by an earlier release, and has no topic `{name}` for \
-                 posted events yet; run `init` with this configuration, which adds it"
-            );
-        }
         let names: Vec<_> = identity.topic_ids.keys().map(String::as_str).collect();
         format!(
             "the ledger has no topic `{name}`, only {}; set `topic_prefix` under [kafka] as it \

@@ -83,9 +83,6 @@ impl Ledger {
             allow_event_loss_by_retention: false,
             let_kafka_place_partitions: false,
             trim_sources_after_seconds: None,
-            created_sources: Vec::new(),
-            sync_inputs: None,
-            foreign_records: Default::default(),
             tls: None,
             sasl: None,
         };

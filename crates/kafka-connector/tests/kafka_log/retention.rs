@@ -38,7 +38,7 @@ impl Ledger {
 
     fn created_sources(&self) -> Vec<String> {
         let identity = self.created.as_ref().unwrap().0.kafka.as_ref().unwrap();
-        kafka::trimmed_sources(&self.config, identity).into_iter().collect()
+        identity.created_sources.iter().cloned().collect()
     }
 }
 
@@ -119,15 +119,8 @@ async fn a_ledger_owns_the_sources_of_its_interrupted_init_and_nobody_elses() {
 
     std::fs::remove_dir_all(ledger.kafka.dir().join(&ledger.config.topic_prefix)).unwrap();
     ledger.delete_topic(ledger.names.results(STREAM)).await;
-    ledger.config.created_sources = vec![ledger.source().into()];
     ledger.create().await.unwrap();
     assert_eq!(ledger.created_sources(), [""; 0], "another checkpoint store is another ledger");
-
-    let first_release = r#"{"topic_ids": {}, "producer_id": 1, "producer_epoch": 0}"#;
-    ledger.created.as_mut().unwrap().0.kafka = serde_json::from_str(first_release).unwrap();
-    assert_eq!(ledger.created_sources(), [ledger.source()]);
-    ledger.config.created_sources.clear();
-    assert_eq!(ledger.created_sources(), [""; 0]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

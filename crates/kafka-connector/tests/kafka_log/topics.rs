@@ -180,21 +180,6 @@ async fn preparing_outlasts_the_clients_patience_while_a_source_has_no_leader() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_ledger_without_topics_for_posted_events_says_to_run_init_which_adds_them() {
-    let mut ledger = Ledger::new().await;
-    let posted = ledger.names.posted(STREAM).to_owned();
-    let (identity, _) = ledger.created.as_mut().unwrap();
-    let id = identity.kafka.as_mut().unwrap().topic_ids.remove(&posted).unwrap();
-    assert_says(ledger.try_start().await.err().unwrap(), &[&posted, "run `init`"]);
-
-    let (identity, _) = ledger.created.as_mut().unwrap();
-    let added = kafka::add_posted_topics(&ledger.config, &ledger.application, identity).await;
-    assert_eq!(added.as_ref().unwrap(), &[(posted, id)].into());
-    identity.kafka.as_mut().unwrap().topic_ids.extend(added.unwrap());
-    ledger.start().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn an_outage_raises_an_alert_that_ends_with_it() {
     let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
     let node = ledger.start().await;

@@ -283,10 +283,9 @@ async fn create_topic(client: &Client, brokers: usize) -> KafkaIdentity {
     client.create_topic(&topic).await.unwrap();
     let id = client.topic(TOPIC).await.unwrap().id;
     KafkaIdentity {
-        created_sources: None,
+        created_sources: Default::default(),
         topic_ids: [(TOPIC.to_owned(), id.to_string())].into(),
         producer_id: client.new_producer_id().await.unwrap(),
-        seals_all_results: true,
     }
 }
 

@@ -125,16 +125,17 @@ fn an_open_an_aborted_and_a_committed_transaction_are_stepped_over() {
     ledger.assert_holds(1..7);
 }
 
-/// That version wrote no seals and saved no counts, and went on past foreign records when told to.
+/// No count was saved, so the successor must search for the ledger's last batch.
 #[test]
-fn a_partition_of_the_first_version_is_taken_over_behind_30000_foreign_batches() {
-    let mut ledger = disturbed(TestCluster::steady_broker());
-    ledger.identity.kafka.as_mut().unwrap().seals_all_results = false;
-    for first in [0, 25] {
-        let results = (first..first + 25).map(|count| record(0, count));
-        ledger.append(Some(ledger.sequence(0, first)), results).unwrap();
+fn a_partition_is_taken_over_behind_30000_foreign_batches() {
+    let ledger = disturbed(TestCluster::steady_broker());
+    let mut earlier = ledger.replica();
+    for epoch in [1, 2] {
+        earlier.publish(epoch..epoch + 1, true);
+        earlier.await_published(epoch);
         flood(&ledger, 3);
     }
+    drop(earlier);
     (0..30).for_each(|_| flood(&ledger, 1000));
     started(&ledger);
     ledger.assert_holds(1..3);

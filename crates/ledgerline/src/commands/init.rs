@@ -62,13 +62,7 @@ impl Init {
             identity.check(&application, &config)?;
             identity.check_layout(&application, &config)?;
             if let Some(brokers) = &config.kafka {
-                let version = identity.version_in(&application)?;
-                let added = kafka::add_posted_topics(brokers, version, &identity).await?;
-                if !added.is_empty() {
-                    checkpoint_store.add_topics(&added).await?;
-                    added.keys().for_each(|name| println!("Added the topic {name}"));
-                }
-                kafka::check(brokers, version, &checkpoint_store.current_identity().await?).await?;
+                kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
             }
             let has_source = self.from.is_some() || self.from_store.is_some();
             let tables = if has_source { " No tables were loaded." } else { "" };
@@ -97,7 +91,7 @@ impl Init {
         };
         let exported = origin.positions(&application).await?;
         let prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
-        let trimmed = kafka::trimmed_sources(brokers, &prepared.identity);
+        let trimmed = &prepared.identity.created_sources;
         let mut starts = prepared.starts_at(brokers, &application, self.start, &exported).await?;
         let identity = Identity::draw(&application, &config, Some(prepared.identity.clone()));
         let (tables, loaded) =

@@ -26,15 +26,6 @@ pub enum OrderLog {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Moves the order log of a ledger that Ledgerline 0.1 created from Kafka to the log servers
-    ///
-    /// Stop the nodes and start the log servers first. It is safe to interrupt and to repeat, and
-    /// afterwards only this version's nodes can run the ledger.
-    Migrate {
-        /// The ledger's configuration file.
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
     /// Makes lanes that have lost their majority for good go on from the best copy that is left
     ///
     /// Stop the nodes first, and any log server that is not to take part. The ledger may start again
@@ -54,7 +45,6 @@ impl OrderLog {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
         match self {
             OrderLog::Apply { config } => apply(&config).await,
-            OrderLog::Migrate { config } => migrate(&config).await,
             OrderLog::Recover { config, .. } => recover(&config, &application).await,
         }
     }
@@ -65,7 +55,7 @@ async fn apply(file: &Path) -> Result<()> {
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
     let client = config.log_client(checkpoint_store.identity_in(0).await?.ledger)?;
     ensure!(
-        checkpoint_store.order_log_origin().await?.is_some(),
+        checkpoint_store.has_order_log().await?,
         "the order log does not exist yet; start the log servers and the nodes, which create it"
     );
     let (members, replication) = (config.log_members(), config.log_replication());
@@ -78,18 +68,6 @@ async fn apply(file: &Path) -> Result<()> {
     client.set_servers(&members, replication, APPLY_PATIENCE).await?;
     let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
     println!("Each lane is held by {replication} of {}.", names.join(", "));
-    Ok(())
-}
-
-pub(super) async fn migrate(file: &Path) -> Result<()> {
-    let config = Config::load(file)?;
-    match order::migrate(&config, &CheckpointStore::open(&config.checkpoints)?).await? {
-        Some(topic) => println!(
-            "The order log is on the log servers. Start the nodes; once they serve, the topic \
-             `{topic}` can be deleted."
-        ),
-        None => println!("The order log is not in Kafka, so there is nothing to move."),
-    }
     Ok(())
 }
 

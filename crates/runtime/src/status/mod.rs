@@ -38,7 +38,6 @@ pub struct Status {
     /// The version that its replica runs, while there is one.
     pub version: Option<u32>,
     /// That replica's configuration, which rises with each reconfiguration.
-    #[serde(rename = "era")]
     pub configuration: Option<u32>,
     /// How far it is with a proposed configuration that has a part for it.
     #[schema(value_type = Option<Object>)]
@@ -58,21 +57,17 @@ pub struct Status {
     /// What needs a person's attention, each with its cure.
     pub problems: Vec<String>,
     /// What needs attention too, but does not keep the node from serving.
-    #[serde(default)]
     pub alerts: Vec<Alert>,
     /// The results partitions that wait for `results release`.
-    #[serde(default)]
     pub held_results: Vec<HeldResults>,
     /// Why its last look at the checkpoint store failed. It stays ready, as events do not wait for
     /// that.
-    #[serde(rename = "archive_error")]
     pub checkpoint_store_error: Option<String>,
     /// The replica's progress, while there is one.
     #[schema(value_type = Option<Object>)]
     pub engine: Option<Report>,
     /// The local tables and their cache.
     #[schema(value_type = Option<Object>)]
-    #[serde(rename = "store")]
     pub state_store: Option<StateStoreReport>,
     /// The connections to peers, on a cluster.
     #[schema(value_type = Option<Object>)]
@@ -116,7 +111,6 @@ impl Status {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Preparation {
     /// The configuration's number.
-    #[serde(rename = "era")]
     pub configuration: u32,
     /// How far it is.
     pub stage: Stage,

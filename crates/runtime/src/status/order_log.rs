@@ -117,9 +117,8 @@ pub(super) fn findings(servers: &[LogServerOverview], lanes: &[LaneOverview]) ->
     });
     let missing = those(|lane| lane.missing).map(|lanes| {
         format!(
-            "No log server holds {lanes} of the order log. A new ledger's nodes create them, and \
-             `order-log migrate` does for one from Ledgerline 0.1. Otherwise put the disks back, or \
-             follow \"Losing a majority\" in docs/order-log.md."
+            "No log server holds {lanes} of the order log. A new ledger's nodes create them. \
+             Otherwise put the disks back, or follow \"Losing a majority\" in docs/order-log.md."
         )
     });
     let stuck = those(|lane| !lane.has_majority() && !lane.majority_lost && !lane.missing);

@@ -68,12 +68,7 @@ pub fn narrow_identity() -> Identity {
 }
 
 pub fn in_cluster(identity: Identity) -> Identity {
-    let kafka = KafkaIdentity {
-        topic_ids: BTreeMap::new(),
-        producer_id: 1,
-        seals_all_results: true,
-        ..Default::default()
-    };
+    let kafka = KafkaIdentity { topic_ids: BTreeMap::new(), producer_id: 1, ..Default::default() };
     Identity { kafka: Some(kafka), ..identity }
 }
 

@@ -256,7 +256,7 @@ fn a_flipped_bit_in_an_overlay_fails_fetches() {
 }
 
 #[test]
-fn a_folder_from_before_overlays_opens_and_is_then_closed_to_the_older_binary() {
+fn a_folder_in_another_format_is_refused_and_left_as_it_is() {
     let mut rig = Rig::new(AMPLE_BYTES);
     rig.write(&random_changes(0, NUMBERS, 2000));
     let label = rig.folder.path().join("label");
@@ -264,8 +264,9 @@ fn a_folder_from_before_overlays_opens_and_is_then_closed_to_the_older_binary() 
     let json = new.lines().next().unwrap().replace(r#""format":2"#, r#""format":1"#);
     let old = format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()));
     assert_ne!(old, new);
-    fs::write(&label, old).unwrap();
-    let rig = rig.reopen_cold();
-    assert_eq!(fs::read_to_string(&label).unwrap(), new);
-    rig.misses(&all_keys(NUMBERS));
+    let folder = { rig }.folder;
+    fs::write(&label, &old).unwrap();
+    let error = open(folder.path(), &narrow_identity(), AMPLE_BYTES).err().unwrap().to_string();
+    assert!(error.contains("tables in format 1"), "{error}");
+    assert_eq!(fs::read_to_string(&label).unwrap(), old);
 }

@@ -40,9 +40,6 @@ fn foreign_records_are_stepped_over_and_a_held_partition_is_released_by_one_comm
     let tables =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tallyway/vectors/genesis");
     let ledger = TestLedger::create(BINARY, 2, 2, &tables);
-    let config = ledger.kafka.dir().join("ledgerline.toml");
-    let text = std::fs::read_to_string(&config).unwrap();
-    std::fs::write(config, format!("{text}\n[kafka.foreign_records]\n\"{HELD}\" = 3\n")).unwrap();
     ledger.start();
     let producer = Producer::new(&ledger, &[]);
     let send = |events: u32| {

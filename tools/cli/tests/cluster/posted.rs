@@ -73,8 +73,7 @@ fn read_topic(ledger: &TestLedger, topic: &str, least: usize) -> Vec<OwnedMessag
     records
 }
 
-/// The first release put a posted event into its source, with the address of its answer in a
-/// header. A producer could read that, and claim the addresses that came next.
+/// If the address of an answer showed in Kafka, a producer could claim the addresses that come next.
 #[test]
 fn a_producer_cannot_make_an_http_client_get_another_events_result() {
     const HEADER: &str = "ledgerline-ticket";

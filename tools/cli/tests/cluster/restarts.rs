@@ -119,7 +119,7 @@ fn a_node_mends_itself_after_rocksdb_could_not_write_its_manifest() {
     let get = |path| json(&node.request("GET", path, "").unwrap().1);
     let await_stored = |epoch| {
         eventually("the state store holds it", || {
-            get("/v1/status")["store"]["epoch"].as_u64() >= epoch
+            get("/v1/status")["state_store"]["epoch"].as_u64() >= epoch
         });
     };
 
@@ -136,7 +136,8 @@ fn a_node_mends_itself_after_rocksdb_could_not_write_its_manifest() {
 
     eventually("the state store catches up", || {
         let status = get("/v1/status");
-        status["phase"] == "serving" && status["store"]["epoch"] == status["engine"]["complete"]
+        status["phase"] == "serving"
+            && status["state_store"]["epoch"] == status["engine"]["complete"]
     });
     send();
     await_stored(checkpoint());

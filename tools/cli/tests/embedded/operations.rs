@@ -37,7 +37,7 @@ fn status_names_a_failing_checkpoint_store_while_the_ledger_still_serves() {
         server.client.post("/v1/changes/look", "");
         succeeds(ledgerline().args(["status", "--config"]).arg(site.config()))
     };
-    let obstacle = site.dir().join("checkpoints/eras");
+    let obstacle = site.dir().join("checkpoints/configurations");
     fs::write(&obstacle, "a file where a folder belongs").unwrap();
     let said = eventually("the checkpoint store is named", || {
         Some(status()).filter(|said| said.contains("embedded: cannot use the checkpoint store"))

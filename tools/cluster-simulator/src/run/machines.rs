@@ -140,9 +140,9 @@ impl Scenario {
         }
         if self.brokers > 0 {
             let brokers: Vec<_> = (0..self.brokers).map(|it| address(kafka::port_of(it))).collect();
-            let (replication, lanes) = (self.brokers, self.lanes);
+            let replication = self.brokers;
             add(format!("[kafka]\nbrokers = {brokers:?}\nreplication = {replication}"));
-            add(format!("lanes = {lanes}\nallow_event_loss_on_power_cut = true"));
+            add("allow_event_loss_on_power_cut = true".into());
         }
         for role in (0..self.log_servers as u16).map(Role::LogServer).chain(shape.nodes()) {
             let [http, peers] = [0, 1].map(|next| address(role.http_port() + next));

@@ -26,7 +26,7 @@ impl Sieve {
         self.sealed = count.map(|count| (offset, offset.saturating_add(count))).or(self.sealed);
         match self.sealed {
             Some((start, end)) => (start..end).contains(&offset),
-            // The first version of Ledgerline sealed nothing.
+            // A stand-in for the ledger, such as the tests use, seals nothing.
             None => Answer::parse(value).is_ok(),
         }
     }

@@ -193,15 +193,12 @@ impl Cluster {
             kafka: (self.shape.brokers > 0).then(|| KafkaConfig {
                 brokers: self.servers.brokers.iter().map(|broker| broker.address()).collect(),
                 topic_prefix: String::new(),
-                foreign_records: Default::default(),
                 replication: self.shape.brokers.min(3) as u8,
                 lanes: self.shape.lanes,
                 allow_event_loss_on_power_cut: self.shape.unsynced_sources,
                 allow_event_loss_by_retention: false,
                 let_kafka_place_partitions: false,
                 trim_sources_after_seconds: None,
-                created_sources: Vec::new(),
-                sync_inputs: None,
                 fetch_interval_ms: has_spare_cores.then_some(SHORT_FETCH_INTERVAL_MS),
                 tls: secured.as_ref().map(TestFiles::client),
                 sasl: secured.as_ref().map(|files| SaslConfig {
@@ -224,7 +221,6 @@ impl Cluster {
         let mut config: Config = toml::from_str(&fs::read_to_string(self.config_file())?)?;
         config.nodes = self.nodes.iter().map(Node::config).collect();
         config.log_servers = self.log_servers.iter().map(LogServer::config).collect();
-        config.order_log.lanes = Some(self.shape.lanes);
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 

@@ -8,7 +8,6 @@ mod resize;
 mod shape;
 mod single;
 mod up;
-mod upgrade;
 mod write_back;
 
 use std::path::PathBuf;

@@ -16,11 +16,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// nodes start, since they would wait for ever for a lane that is lost.
 pub fn await_majorities(cluster: &Cluster) -> Result<()> {
     let config = Config::load(&cluster.config_file())?;
-    match Handle::current()
-        .block_on(CheckpointStore::open(&config.checkpoints)?.order_log_origin())?
-    {
-        Some(_) => await_lanes(cluster, &config, LaneOverview::has_majority),
-        None => Ok(()),
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+    match Handle::current().block_on(checkpoint_store.has_order_log())? {
+        true => await_lanes(cluster, &config, LaneOverview::has_majority),
+        false => Ok(()),
     }
 }
 

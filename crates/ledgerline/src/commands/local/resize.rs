@@ -6,7 +6,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::Config;
 use ledgerline_local::{Lifetime, bring_up, shut_down};
@@ -35,10 +35,6 @@ impl Resize {
         let (dir, _lock) = lock(&self.dir)?;
         let created = Cluster::open(&dir)?.filter(|it| it.shape.created);
         let mut cluster = created.ok_or_else(|| no_cluster_in(&dir))?;
-        ensure!(
-            cluster.shape.log_servers > 0,
-            "Ledgerline 0.1 made this cluster; run `local up` first, which upgrades it"
-        );
         cluster.start_servers()?;
         let aim = cluster.shape.next.as_deref().unwrap_or(&cluster.shape);
         let shape = (self.shards.unwrap_or(aim.shards), self.replicas.unwrap_or(aim.replicas));

@@ -45,13 +45,9 @@ pub struct Shape {
     pub shards: u16,
     pub replicas: u16,
     pub brokers: u16,
-    /// It is 0 in a cluster made by Ledgerline 0.1, until that has been migrated.
-    #[serde(default)]
     pub log_servers: u16,
     pub lanes: u16,
-    #[serde(default)]
     pub unsynced_sources: bool,
-    #[serde(default)]
     pub secure: bool,
     pub port_base: u16,
     /// False until `init` has succeeded. Until then the folder holds nothing worth keeping.

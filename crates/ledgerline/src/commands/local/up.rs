@@ -17,7 +17,7 @@ use ledgerline_security::TestFiles;
 use super::cluster::{Cluster, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::this_executable;
 use super::shape::ShapeFlags;
-use super::{order_log, resize, upgrade};
+use super::{order_log, resize};
 use crate::{Application, shutdown_signal};
 
 /// How long an interrupted start may take to notice that its processes are gone, and to clean up.
@@ -81,25 +81,21 @@ impl Up {
 
     fn repair(
         &self,
-        mut cluster: Cluster,
+        cluster: Cluster,
         tuning: Tuning,
         application: &Arc<Application>,
     ) -> Result<Cluster> {
-        // An upgrade cannot be undone, so the flags are checked first.
         self.shape.check(&cluster.shape).with_context(|| {
             let dir = cluster.dir.display();
             format!("{dir} holds a cluster of another layout; leave those flags out, use `local resize`, or name another --dir")
         })?;
-        if cluster.shape.log_servers == 0 {
-            cluster = upgrade::add_log_servers(cluster, self.shape.log_servers())?;
-        }
         if self.from.is_some() || !self.tune.is_empty() {
             eprintln!("The cluster exists already, so --from and --tune have no effect.");
         }
         if !cluster.config_file().exists() {
             cluster.write_config(tuning)?;
         }
-        let started = cluster.start_servers().and_then(|()| upgrade::finish(&cluster));
+        let started = cluster.start_servers();
         let cluster = match started.and_then(|()| order_log::await_majorities(&cluster)) {
             Ok(()) => resize::finish(cluster, application)?,
             Err(error) => return cluster.write_listing().and(Err(error)),

@@ -4,7 +4,6 @@
 //! up twice. Only reading says that a batch is durable: a log server hands out a record only once a
 //! majority of its lane's group has fsynced it.
 
-mod migrate;
 mod packing;
 mod reader;
 mod recover;
@@ -12,10 +11,10 @@ mod recover;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_checkpoints::{CheckpointStore, OrderLogOrigin, patiently};
+use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, LaneId, ShardId};
@@ -25,7 +24,6 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-pub use self::migrate::migrate;
 use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
@@ -43,12 +41,11 @@ pub struct OrderLog {
     client: Client,
     lanes: BTreeMap<LaneId, Lane>,
     caught_up: CaughtUp,
-    /// For each of those lanes, the log servers' offset before which nothing is needed.
+    /// For each of those lanes, the offset before which nothing is needed.
     retired: watch::Sender<Vec<(LaneId, i64)>>,
 }
 
 struct Lane {
-    base_offset: i64,
     appends: mpsc::Sender<Bytes>,
     reads: mpsc::UnboundedSender<i64>,
 }
@@ -65,20 +62,18 @@ impl OrderLog {
         tasks: &mut Tasks,
     ) -> Result<OrderLog> {
         let client = config.log_client(identity.ledger)?;
-        let origin = find_or_create(&client, config, identity, checkpoint_store).await?;
+        find_or_create(&client, config, identity, checkpoint_store).await?;
         let caught_up = CaughtUp::new(identity.layout.lanes);
         let lanes = identity.layout.lanes_of(shard).map(|id| {
-            let base_offset = origin.base_offsets[usize::from(id.0)];
             let (appends, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
             // A replica asks again only once it has its answer, which bounds this queue.
             let (reads, requests) = mpsc::unbounded_channel();
             let (client, inputs, caught_up) = (client.clone(), inputs.clone(), caught_up.clone());
             tasks.spawn(append_packed(client.clone(), id, batches));
             let checkpoint_store = checkpoint_store.clone();
-            let reader =
-                Reader { client, checkpoint_store, lane: id, base_offset, inputs, caught_up };
+            let reader = Reader { client, checkpoint_store, lane: id, inputs, caught_up };
             tasks.spawn(reader.run(requests));
-            (id, Lane { base_offset, appends, reads })
+            (id, Lane { appends, reads })
         });
         let lanes = lanes.collect();
         let retired = watch::Sender::default();
@@ -95,10 +90,9 @@ impl OrderLog {
     }
 
     pub(super) fn retire(&self, oldest_kept: &Checkpoint) {
-        let ours = oldest_kept.lanes.iter().filter_map(|state| {
-            Some((state.lane, state.log_offset - self.lanes.get(&state.lane)?.base_offset))
-        });
-        self.retired.send_replace(ours.filter(|(_, offset)| *offset > 0).collect());
+        let ours = oldest_kept.lanes.iter().filter(|it| self.lanes.contains_key(&it.lane));
+        let offsets = ours.map(|state| (state.lane, state.log_offset));
+        self.retired.send_replace(offsets.filter(|(_, offset)| *offset > 0).collect());
     }
 
     pub(super) fn caught_up(&self) -> CaughtUp {
@@ -119,28 +113,16 @@ async fn find_or_create(
     config: &Config,
     identity: &Identity,
     checkpoint_store: &CheckpointStore,
-) -> Result<OrderLogOrigin> {
-    let lanes = identity.layout.lanes;
-    loop {
-        if let Some(origin) = patiently(|| checkpoint_store.order_log_origin()).await? {
-            return Ok(origin);
-        }
-        if let Some(topic) = identity.order_log_topic() {
-            bail!(
-                "this ledger was created by Ledgerline 0.1, and its order log is still in the Kafka \
-                 topic `{topic}`. Run `order-log migrate` to move it to the log servers"
-            );
-        }
-        let plan = Plan { group_size: config.log_replication(), lanes };
+) -> Result<()> {
+    let plan = Plan { group_size: config.log_replication(), lanes: identity.layout.lanes };
+    while !patiently(|| checkpoint_store.has_order_log()).await? {
         match client.create(&plan, CREATE_PATIENCE).await {
-            Ok(()) => {
-                let origin = OrderLogOrigin { base_offsets: vec![0; lanes.into()] };
-                return patiently(|| checkpoint_store.mark_order_log(&origin)).await;
-            }
+            Ok(()) => return patiently(|| checkpoint_store.mark_order_log()).await,
             Err(error) => tracing::warn!("waiting to create the order log: {error}"),
         }
         tokio::time::sleep(CREATE_RETRY).await;
     }
+    Ok(())
 }
 
 /// Fails if anything listens at a node's HTTP address, as even a paused node does.

@@ -18,8 +18,6 @@ pub(super) struct Reader {
     pub client: Client,
     pub checkpoint_store: CheckpointStore,
     pub lane: LaneId,
-    /// What is added to the log servers' offsets to give the engine's.
-    pub base_offset: i64,
     pub inputs: Inputs,
     pub caught_up: CaughtUp,
 }
@@ -33,22 +31,17 @@ impl Reader {
         let mut open = None;
         while let Some(offset) = requests.recv().await {
             let (mut stream, _, at_end) = (open.take().filter(|(_, next, _)| *next == offset))
-                .unwrap_or_else(|| (self.stream_from(offset), offset, false));
+                .unwrap_or_else(|| (self.client.read(self.lane.0, offset), offset, false));
             self.caught_up.set(lane, at_end);
             let Records { records, at_end } = self.next(&mut stream, offset).await?;
             self.caught_up.set(lane, false);
             let records: Vec<_> = (records.into_iter())
-                .map(|(offset, record)| (offset + self.base_offset, unpacker.unpack(record)))
+                .map(|(offset, record)| (offset, unpacker.unpack(record)))
                 .collect();
             open = Some((stream, records.last().map_or(offset, |(last, _)| last + 1), at_end));
             self.inputs.send(Input::Log { lane, records, at_end });
         }
         Ok(())
-    }
-
-    /// A checkpoint from before the base needs all that the log servers hold.
-    fn stream_from(&self, offset: i64) -> ledgerline_order_log::Reader {
-        self.client.read(self.lane.0, (offset - self.base_offset).max(0))
     }
 
     async fn next(
@@ -63,7 +56,7 @@ impl Reader {
                     self.caught_up.set(self.lane, false);
                     tracing::info!("waiting to learn of a newer checkpoint: {error}");
                     tokio::time::sleep(TRIMMED_RETRY).await;
-                    *stream = self.stream_from(offset);
+                    *stream = self.client.read(self.lane.0, offset);
                 }
                 Err(error @ ReadError::Lost { .. }) => {
                     // A restart would forget what this node has seen, and go on from the short log.

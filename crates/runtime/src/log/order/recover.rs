@@ -37,21 +37,15 @@ pub async fn recover(
     checkpoint_store: &CheckpointStore,
 ) -> Result<Recovery> {
     let identity = checkpoint_store.current_identity().await?;
-    let origin =
-        checkpoint_store.order_log_origin().await?.context("the order log was never created")?;
+    ensure!(checkpoint_store.has_order_log().await?, "the order log was never created");
     let client = config.log_client(identity.ledger)?;
     require_stopped_nodes(&identity.configure(config)).await?;
     checkpoint_store.halt(ORDER_LOG_IN_DOUBT).await?;
     let lanes = client.recover_accepting_data_loss(PATIENCE).await?;
 
     let checkpoint = checkpoint_store.newest_manifest().await?.checkpoint;
-    let ends = identity.layout.all_lanes().zip(origin.base_offsets).map(|(lane, base_offset)| {
-        last_epoch(
-            &client,
-            Chain::after(identity.ledger, &checkpoint, lane),
-            &checkpoint,
-            (lane, base_offset),
-        )
+    let ends = identity.layout.all_lanes().map(|lane| {
+        last_epoch(&client, Chain::after(identity.ledger, &checkpoint, lane), &checkpoint, lane)
     });
     let ends = timeout(PATIENCE, try_join_all(ends)).await.context("a lane cannot be read")??;
     let epoch = ends.into_iter().min().expect("there is a lane");
@@ -71,10 +65,10 @@ async fn last_epoch(
     client: &Client,
     mut chain: Chain,
     checkpoint: &Checkpoint,
-    (lane, base_offset): (LaneId, i64),
+    lane: LaneId,
 ) -> Result<Epoch> {
-    let from = checkpoint.lanes[usize::from(lane.0)].log_offset - base_offset;
-    let (mut reader, mut unpacker) = (client.read(lane.0, from.max(0)), Unpacker::default());
+    let from = checkpoint.lanes[usize::from(lane.0)].log_offset;
+    let (mut reader, mut unpacker) = (client.read(lane.0, from), Unpacker::default());
     loop {
         let read = match reader.next().await {
             Err(ReadError::Lost { .. }) => bail!(

@@ -71,7 +71,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.
-- [waking-node](waking-node.md): what a node that wakes from a pause asks of the brokers.
+- [waking-node](waking-node.md): what a node that wakes from a pause asks of the brokers, and why one that woke alone stalled.
 - [returning-node](returning-node.md): a node that returns stays out until it is fast.
 - [large-tables](large-tables.md): making and storing billions of rows, and running beside them.
 

@@ -30,3 +30,26 @@ took away the harm in the old code too. On one machine it never showed.
 **Wrong guess.** We expected the harm at the *end* of the catching up. A replica within 32 epochs of the rest declares as early as any, and so
 passes for alive, though its loans are late. The traces show no such cost, there or with a node held to two cores, so the cure that we had
 written was dropped without being run.
+
+## A node that woke alone never woke at all
+
+**Problem.** A node was paused until the order log had been trimmed past it, and its sibling then died. The node met the trimmed log,
+and waited for a state sync. But a replica begins one only when it knows of a newer checkpoint, and only peers told it of those.
+With one machine's nodes asleep and the other's dead, the ledger stood still although every shard had a live replica.
+
+**How it got past the tests.** Every fault test healed all machines before it required progress, so some peer always knew.
+
+**Options.** The order log's reader could ask the checkpoint store when it meets the trim. That misses the relatives: a shard that is the
+sequencer of no lane reads no log, and is stuck on payloads that its peers have dropped, or on an epoch that it never hears of.
+
+**Choice.** A node that has heard of no checkpoint for 5 s lists the checkpoint store's manifests, and tells its replica of a newer one.
+We then went through every message between nodes, for other facts that only a peer can supply:
+
+| message | without the peer that sent it |
+| --- | --- |
+| a payload | Any replica of its sender makes it again by replay, unless a complete checkpoint covers it, which is the case above. |
+| an epoch has begun; a checkpoint or the configuration's end is wanted | The order log has the first, and the node that wants the others repeats them. |
+| results are published | It is a hint. The publisher reads each partition's end every second. |
+| the next configuration has begun; replicas disagree | Each node looks in the checkpoint store. |
+
+**What catches its kind.** `a_node_that_slept_past_the_trim_wakes_though_its_sibling_has_died`, and the simulators' liveness modes.

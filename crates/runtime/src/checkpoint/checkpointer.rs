@@ -30,8 +30,8 @@ use super::failure::{Failure, persist};
 /// upload takes.
 const TURN: Duration = Duration::from_millis(300);
 const TURN_PER_ROW: Duration = Duration::from_nanos(300);
-/// Peers announce a completed checkpoint at once. Polling only covers the death of the node that
-/// completed it, so it backs off.
+/// Peers announce a completed checkpoint at once. Polling only covers the death of those that know
+/// of it, so it backs off.
 const FIRST_POLL: Duration = Duration::from_millis(500);
 const SLOWEST_POLL: Duration = Duration::from_secs(5);
 /// Outlive the engine's reference to a stored part, so that this background task pays for the
@@ -113,6 +113,8 @@ impl Checkpointer {
         let (complete, completions) = watch::channel(epoch);
         let (to_ingest, uploaded) = mpsc::unbounded_channel();
         let (stored, last_stored) = watch::channel(Stored::default());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(follow_store(checkpoint_store.clone(), completions.clone(), inputs.clone()));
         let uploader = Uploader {
             checkpoint_store: checkpoint_store.clone(),
             node,
@@ -121,7 +123,6 @@ impl Checkpointer {
             completions,
             inputs: inputs.clone(),
         };
-        let mut tasks = JoinSet::new();
         let upload = uploader.run(unsaved, to_ingest);
         tasks.spawn(supervise(upload, checkpoint_store.clone(), inputs.clone()));
         let ingest = ingest_all(state_store.writer(), uploaded, stored, inputs.clone());
@@ -175,6 +176,31 @@ async fn supervise(
         Ok(Ok(()) | Err(Failure::StateStore(StateStoreError::Superseded))) => {}
         Ok(Err(failure)) => inputs.fail(failure.into_cause()),
         Err(panic) => inputs.fail(panic),
+    }
+}
+
+/// Tells the replica of complete checkpoints that no peer has announced. The order log and the peers
+/// drop what those cover, so a replica that is behind one is stuck until it knows, and every node
+/// that could tell it may be dead.
+async fn follow_store(
+    checkpoint_store: CheckpointStore,
+    mut completions: watch::Receiver<Epoch>,
+    inputs: Inputs,
+) {
+    loop {
+        match timeout(SLOWEST_POLL, completions.changed()).await {
+            Ok(Ok(())) => continue,
+            Ok(Err(_)) => return,
+            Err(_no_news) => {}
+        }
+        let listed = checkpoint_store.checkpoints().await;
+        let known = *completions.borrow();
+        // Reading a manifest makes sure that it is durable. After a failure, the next turn looks again.
+        if let Some(newest) = listed.unwrap_or_default().pop().filter(|&newest| newest > known)
+            && checkpoint_store.manifest(newest).await.is_ok()
+        {
+            inputs.send(Input::CheckpointComplete(newest));
+        }
     }
 }
 

@@ -27,6 +27,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [fixed-costs](fixed-costs.md): wake-ups, idle log servers, and why posted events stopped scaling with most cores idle.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.
 - [pacing-and-lanes](pacing-and-lanes.md): when to begin an epoch, and which brokers hold what.
+- [starvation](starvation.md): events waited behind abandoned reads, and a long source queue behind a short one.
 - [copies-and-hedges](copies-and-hedges.md): small data goes to every replica, and large data to one, with an offer.
 - [fan-out](fan-out.md): relays, and the busiest node's messages in an epoch, up to 1,000 nodes.
 - [write-back-rows](write-back-rows.md): changed rows wait for a checkpoint in generations.

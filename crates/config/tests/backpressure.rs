@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledgerline_api::Application;
+use ledgerline_api::erased::StreamId;
 use ledgerline_config::{Budget, Config};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, NodeId, Output, Read, Replica, Results,
-    Settings, Setup, ShardId, Ticket,
+    Checkpoint, ChunkBuilder, Epoch, Input, LaneId, Layout, LogCommand, Message, NodeId, Output,
+    Partition, Position, Progress, Read, Replica, Results, Settings, Setup, ShardId, Ticket,
 };
 
 const UNSAVED_BYTES: u64 = 4 << 20;
@@ -64,6 +65,21 @@ impl Bench {
         }
     }
 
+    /// The event with this offset in a source partition.
+    fn event(index: u32, offset: i64, bytes: usize) -> Input {
+        let mut chunk = ChunkBuilder::default();
+        chunk.push(offset, Some(&vec![b' '; bytes]));
+        let [from, to] = [offset, offset + 1].map(|offset| Position { offset, ..Position::START });
+        Input::Source(chunk.finish(Partition { stream: StreamId(0), index }, from, to))
+    }
+
+    /// Has a peer say how much it must keep until the next checkpoint, and has room for.
+    fn hear_of_unsaved(&mut self, complete: Epoch, unsaved_bytes: u64, unsaved_limit_bytes: u64) {
+        let (done, begun) = (complete, complete);
+        let progress = Progress { done, begun, complete, unsaved_bytes, unsaved_limit_bytes };
+        self.give(Input::Peer(NodeId { replica: 1, ..NODE }, Message::Progress(progress)));
+    }
+
     fn bring_checkpoint_store_back(&mut self) {
         for _ in 0..10 * READS {
             let complete = self.saved.last().copied().unwrap();
@@ -111,11 +127,57 @@ impl Bench {
 }
 
 fn layout(application: &Application) -> Layout {
-    Layout::new(application, 1, 1, 1)
+    Layout::new(application, 1, 2, 1)
 }
 
 fn log_end(records: Vec<(i64, Bytes)>) -> Input {
     Input::Log { lane: LaneId(0), records, at_end: true }
+}
+
+/// Reads go on for longer than events do, and other lanes may order any number of them.
+#[test]
+fn events_get_their_turn_though_reads_fill_a_peers_memory_again_after_every_checkpoint() {
+    let mut bench = Bench::new(Settings::default());
+    bench.give(Bench::event(0, 0, 2));
+    let mut complete = Epoch(0);
+    for offset in 1..5 {
+        bench.hear_of_unsaved(complete, UNSAVED_BYTES + 1, UNSAVED_BYTES);
+        bench.give(Bench::event(0, offset, 2));
+        assert_eq!(bench.published.len() as i64, offset, "the event waits for a checkpoint");
+        complete = *bench.saved.last().unwrap();
+        // The peer's word of the checkpoint is the first, and says that it is full again.
+        bench.hear_of_unsaved(complete, UNSAVED_BYTES + 1, UNSAVED_BYTES);
+        bench.give(Input::CheckpointStored(complete));
+        assert_eq!(bench.published.len() as i64, offset + 1, "the event starves");
+    }
+}
+
+#[test]
+fn reads_that_every_client_has_given_up_on_never_run() {
+    let mut bench = Bench::new(Settings::default());
+    bench.send_reads();
+    bench.answered.clear();
+    bench.now += Duration::from_secs(20);
+    bench.bring_checkpoint_store_back();
+    assert!(bench.answered.is_empty(), "{} reads ran", bench.answered.len());
+}
+
+/// Otherwise its own lanes would wait for ever, while the others kept it full.
+#[test]
+fn a_peer_with_less_memory_holds_back_every_lane() {
+    let mut bench = Bench::new(Settings::default());
+    bench.hear_of_unsaved(Epoch(0), 2000, 1000);
+    bench.give(Bench::event(0, 0, 2));
+    bench.give(Input::Read(Read { ticket: Ticket { node: NODE, number: 0 }, keys: Vec::new() }));
+    assert!(bench.published.is_empty() && bench.answered.is_empty());
+}
+
+#[test]
+fn a_partition_with_a_backlog_gets_its_turn_beside_one_whose_every_event_fills_a_batch() {
+    let mut bench = Bench::new(Settings { batch_bytes: 1000, ..Settings::default() });
+    (0..20).for_each(|offset| bench.replica.handle(Bench::event(0, offset, 2000), bench.now));
+    (0..6).for_each(|offset| bench.give(Bench::event(1, offset, 2000)));
+    assert!(bench.published.iter().filter(|results| results.partition.index == 0).count() >= 2);
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub(crate) struct Peers {
     next_to_tell: usize,
     /// The result of the last look over all peers' `unsaved_bytes`.
     most_unsaved_bytes: u64,
+    /// The smallest limit that any of them has on that.
+    least_limit_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -50,6 +52,7 @@ impl Peers {
             interval,
             next_to_tell: 0,
             most_unsaved_bytes: 0,
+            least_limit_bytes: u64::MAX,
         }
     }
 
@@ -73,6 +76,7 @@ impl Peers {
             sent: progress.done,
             ..self.peers[index]
         };
+        self.least_limit_bytes = self.least_limit_bytes.min(progress.unsaved_limit_bytes);
         if progress.complete >= context.complete {
             self.most_unsaved_bytes = self.most_unsaved_bytes.max(progress.unsaved_bytes);
         }
@@ -139,19 +143,21 @@ impl Peers {
         (0..self.replicas as u8).filter(is_silent).collect()
     }
 
-    /// The most that any live peer must keep until another checkpoint is complete.
-    pub fn most_unsaved_bytes(&self) -> u64 {
-        self.most_unsaved_bytes
+    /// The most that any live peer must keep until another checkpoint is complete, and the least
+    /// that any has room for.
+    pub fn unsaved_bytes_and_limit(&self) -> (u64, u64) {
+        (self.most_unsaved_bytes, self.least_limit_bytes)
     }
 
     /// Stops counting peers that are silent, or that spoke before the last complete checkpoint.
     pub fn forget_stale(&mut self, context: &Context) {
-        let trusted = self.peers.iter().filter(|peer| {
-            peer.progress.complete >= context.complete
-                && peer.heard_at.is_some_and(|at| context.now < at + self.interval * TURNS_TRUSTED)
-        });
-        self.most_unsaved_bytes =
-            trusted.map(|peer| peer.progress.unsaved_bytes).max().unwrap_or(0);
+        let is_recent = |at| context.now < at + self.interval * TURNS_TRUSTED;
+        let live = self.peers.iter().filter(|peer| peer.heard_at.is_some_and(is_recent));
+        let live = live.map(|peer| peer.progress);
+        self.least_limit_bytes =
+            live.clone().map(|it| it.unsaved_limit_bytes).min().unwrap_or(u64::MAX);
+        let current = live.filter(|it| it.complete >= context.complete);
+        self.most_unsaved_bytes = current.map(|it| it.unsaved_bytes).max().unwrap_or(0);
     }
 
     fn index(&self, node: NodeId) -> usize {

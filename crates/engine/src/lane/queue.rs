@@ -18,6 +18,8 @@ pub(super) struct Queue {
     pub bytes: usize,
     /// Since when it has held something of which nothing was ordered.
     pub unserved_since: Option<Duration>,
+    /// How many batches in a row have had no room left for it.
+    pub times_left_out: u64,
     reader: ReaderState,
 }
 
@@ -45,6 +47,7 @@ impl Queue {
             events: 0,
             bytes: 0,
             unserved_since: None,
+            times_left_out: 0,
             reader: ReaderState::Paused,
         }
     }

@@ -1,14 +1,19 @@
 //! The reads that wait for a place in one lane's next batch.
 //!
 //! A client that waits asks again with a new ticket, and nobody says when it has given up. So the
-//! newest reads go first, and the oldest are dropped when there are too many or they are too large.
+//! newest reads go first, and the oldest are dropped when there are too many, when they are too
+//! large, or when no client can still be waiting for them.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use crate::{Read, Ticket};
 
 /// The most reads that wait, and the most in one batch.
 pub(super) const MOST_READS: usize = 4096;
+
+/// A gateway has given up on a read by this time.
+const ABANDONED_AFTER: Duration = Duration::from_secs(16);
 
 /// How many reads are remembered that reached the log before they reached this replica.
 const REMEMBERED_READS: usize = 256;
@@ -17,8 +22,8 @@ const REMEMBERED_READS: usize = 256;
 const KEY_OVERHEAD_BYTES: usize = 40;
 
 pub(super) struct Reads {
-    /// Newest first.
-    waiting: VecDeque<Read>,
+    /// Newest first, each with the time when it came.
+    waiting: VecDeque<(Read, Duration)>,
     memory_bytes: usize,
     most_memory_bytes: usize,
     /// A read can reach the log through a sibling before it reaches this replica.
@@ -35,9 +40,9 @@ impl Reads {
         self.waiting.is_empty()
     }
 
-    pub fn push(&mut self, read: Read) {
+    pub fn push(&mut self, read: Read, now: Duration) {
         if !self.ordered.contains(&read.ticket) {
-            self.add(read);
+            self.add(read, now);
         }
     }
 
@@ -55,14 +60,14 @@ impl Reads {
     }
 
     /// Undoes the latest [`Reads::take`], whose batch will not count.
-    pub fn put_back(&mut self, reads: Vec<Read>) {
-        reads.into_iter().rev().for_each(|read| self.add(read));
+    pub fn put_back(&mut self, reads: Vec<Read>, now: Duration) {
+        reads.into_iter().rev().for_each(|read| self.add(read, now));
     }
 
     /// Drops what the order log now holds.
     pub fn handle_ordered(&mut self, ordered: &[Read]) {
         for Read { ticket, .. } in ordered {
-            match self.waiting.iter().position(|read| read.ticket == *ticket) {
+            match self.waiting.iter().position(|(read, _)| read.ticket == *ticket) {
                 Some(index) => drop(self.remove(index)),
                 None => self.ordered.push_front(*ticket),
             }
@@ -70,10 +75,16 @@ impl Reads {
         self.ordered.truncate(REMEMBERED_READS);
     }
 
+    pub fn drop_abandoned(&mut self, now: Duration) {
+        while self.waiting.back().is_some_and(|(_, at)| *at + ABANDONED_AFTER <= now) {
+            self.remove(self.waiting.len() - 1);
+        }
+    }
+
     /// The newest read stays whatever its size, or it could never be answered.
-    fn add(&mut self, read: Read) {
+    fn add(&mut self, read: Read, now: Duration) {
         self.memory_bytes += memory_bytes(&read);
-        self.waiting.push_front(read);
+        self.waiting.push_front((read, now));
         while self.waiting.len() > MOST_READS
             || (self.waiting.len() > 1 && self.memory_bytes > self.most_memory_bytes)
         {
@@ -82,7 +93,7 @@ impl Reads {
     }
 
     fn remove(&mut self, index: usize) -> Option<Read> {
-        let read = self.waiting.remove(index)?;
+        let (read, _) = self.waiting.remove(index)?;
         self.memory_bytes -= memory_bytes(&read);
         Some(read)
     }

@@ -41,10 +41,10 @@ const MOST_PROPOSALS: usize = 256;
 
 /// What the rest of the replica asks of its lanes.
 pub(crate) struct Pace {
-    /// No new events from sources.
-    pub backpressure_on_sources: bool,
-    /// No new posted events.
-    pub backpressure_on_posts: bool,
+    /// The publisher is full, so there are no new events from sources.
+    pub has_backlog: bool,
+    /// Some node has no room for more until a checkpoint is complete, so new events wait for that.
+    pub is_full: bool,
     /// No reads either, as their rows and payloads are kept too.
     pub backpressure_on_reads: bool,
     /// The time to leave between two epochs.
@@ -82,6 +82,8 @@ pub(crate) struct Sequencer {
     runnable_events: usize,
     /// The last checkpoint that this lane named, and when that was read.
     checkpoint: (Epoch, Duration),
+    /// The newest checkpoint that was complete when the lane last had a batch.
+    last_turn: Epoch,
     deadline: Duration,
 }
 
@@ -112,6 +114,7 @@ impl Sequencer {
             batch_events: FIRST_BATCH_EVENTS.min(context.settings().batch_events),
             runnable_events: usize::MAX,
             checkpoint: (context.done, context.now),
+            last_turn: context.complete,
             deadline: Duration::MAX,
         }
     }
@@ -124,8 +127,8 @@ impl Sequencer {
         self.queue(chunk.partition).push(chunk, context.now)
     }
 
-    pub fn handle_read(&mut self, read: Read) {
-        self.reads.push(read);
+    pub fn handle_read(&mut self, read: Read, context: &Context) {
+        self.reads.push(read, context.now);
     }
 
     pub fn handle_proposal(&mut self, proposal: Proposal) {
@@ -161,7 +164,8 @@ impl Sequencer {
 
     pub(super) fn handle_ordered(&mut self, batch: &Batch, context: &Context) {
         if self.under_way.pop_front_if(|ours| ours.digest == batch.digest).is_none() {
-            self.give_up_under_way();
+            self.give_up_under_way(context.now);
+            self.last_turn = context.complete;
             self.clock = Clock::resuming(batch.header.time, context.now);
         }
         self.appended_at = context.now;
@@ -181,18 +185,19 @@ impl Sequencer {
     }
 
     /// Another replica's batch counted, so none of those under way ever will.
-    fn give_up_under_way(&mut self) {
+    fn give_up_under_way(&mut self, now: Duration) {
         self.posts.queue.give_up_under_way();
         while let Some(lost) = self.under_way.pop_back() {
             for chunks in lost.runs {
                 self.queue(chunks[0].partition).put_back(chunks);
             }
-            self.reads.put_back(lost.reads);
+            self.reads.put_back(lost.reads, now);
         }
     }
 
     pub(super) fn advance(&mut self, head: &Head, pace: &Pace, context: &mut Context) {
         self.deadline = Duration::MAX;
+        self.reads.drop_abandoned(context.now);
         if head.at_end {
             // A replica that lags would begin no epochs and publish late, so it takes no lane. It
             // has all the batches that it needs in order to catch up.
@@ -225,6 +230,16 @@ impl Sequencer {
         self.deadline
     }
 
+    /// Every checkpoint gives every lane one batch, even if reads or other lanes have already used
+    /// up the room that it made.
+    fn holds_events(&self, pace: &Pace, context: &Context) -> bool {
+        pace.is_full && self.last_turn == context.complete
+    }
+
+    fn holds_sources(&self, pace: &Pace, context: &Context) -> bool {
+        pace.has_backlog || self.holds_events(pace, context)
+    }
+
     fn watch_leading_replica(&mut self, head: &Head, pace: &Pace, context: &Context) {
         let due_at = match self.leadership.has_announced() {
             true => Some(context.now),
@@ -233,12 +248,12 @@ impl Sequencer {
         self.deadline = self.leadership.watch(due_at, context);
         let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE;
         let unserved_since = self.queues.values().filter_map(|queue| queue.unserved_since).min();
-        if !pace.backpressure_on_sources
+        if !self.holds_sources(pace, context)
             && unserved_since.is_some_and(|since| since + patience <= context.now)
         {
             self.leadership.step_in();
         }
-        if !pace.backpressure_on_posts && self.posts.are_neglected(patience, head, context) {
+        if !self.holds_events(pace, context) && self.posts.are_neglected(patience, head, context) {
             self.leadership.step_in();
         }
     }
@@ -293,17 +308,18 @@ impl Sequencer {
         if epoch > context.done.plus(context.settings().epochs_in_flight) {
             return None;
         }
-        let has_events =
-            !pace.backpressure_on_sources && self.queues.values().any(|queue| !queue.is_empty());
+        let has_events = !self.holds_sources(pace, context)
+            && self.queues.values().any(|queue| !queue.is_empty());
         let has_reads = !pace.backpressure_on_reads && !self.reads.is_empty();
-        let has_posts = !pace.backpressure_on_posts && self.posts.are_due(head, context);
+        let has_posts = !self.holds_events(pace, context) && self.posts.are_due(head, context);
         let wanted_at = match has_events || has_posts || has_reads || !self.proposals.is_empty() {
             true => context.now,
             // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
             // would then come after it, and call for another.
             false if !self.under_way.is_empty() => return None,
             false => {
-                let needs_time = !pace.backpressure_on_posts && self.posts.need_time(head, context);
+                let needs_time =
+                    !self.holds_events(pace, context) && self.posts.need_time(head, context);
                 let tick_at = needs_time.then_some(context.begun_at + TICK);
                 self.checkpoint_due_at(epoch, pace, context).into_iter().chain(tick_at).min()?
             }
@@ -360,7 +376,9 @@ impl Sequencer {
             self.take_reads(&mut room, context)
         };
         let (pieces, posted_runs) = self.take_posts(&mut room, head, pace, context);
-        let mut runs = if pace.backpressure_on_sources { Vec::new() } else { self.take_runs(room) };
+        let mut runs =
+            if self.holds_sources(pace, context) { Vec::new() } else { self.take_runs(room) };
+        self.last_turn = context.complete;
         let source_runs = runs.len();
         runs.extend(posted_runs);
         let proposals = std::mem::take(&mut self.proposals);
@@ -392,10 +410,10 @@ impl Sequencer {
         pace: &Pace,
         context: &mut Context,
     ) -> (Pieces, Vec<Vec<Chunk>>) {
-        if pace.backpressure_on_posts {
+        if self.holds_events(pace, context) {
             return Default::default();
         }
-        let queues = self.queues.values().filter(|_| !pace.backpressure_on_sources);
+        let queues = self.queues.values().filter(|_| !self.holds_sources(pace, context));
         let events = queues.clone().map(|queue| queue.events).sum::<usize>().min(room.events / 2);
         let bytes = queues.map(|queue| queue.bytes).sum::<usize>().min(room.bytes / 2);
         *room = Room { events: room.events - events, bytes: room.bytes - bytes };
@@ -405,14 +423,16 @@ impl Sequencer {
     }
 
     /// Shares the room fairly: short queues go first, and leave what they don't need to the rest.
+    /// One large event can use it all up, so queues that were left out go before even those.
     fn take_runs(&mut self, mut room: Room) -> Vec<Vec<Chunk>> {
         let mut queues: Vec<_> = self.queues.values_mut().filter(|q| !q.is_empty()).collect();
-        queues.sort_by_key(|queue| std::cmp::Reverse(queue.bytes));
+        queues.sort_by_key(|queue| (queue.times_left_out, std::cmp::Reverse(queue.bytes)));
         let mut runs = Vec::new();
         while let Some(queue) = queues.pop() {
             let sharing = queues.len() + 1;
             let events = (room.events / sharing).max(1);
             let chunks = queue.take(Room { events, bytes: room.bytes.div_ceil(sharing) });
+            queue.times_left_out = if chunks.is_empty() { queue.times_left_out + 1 } else { 0 };
             for chunk in &chunks {
                 room.events = room.events.saturating_sub(chunk.count);
                 room.bytes = room.bytes.saturating_sub(chunk.bytes());

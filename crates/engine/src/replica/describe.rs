@@ -17,7 +17,7 @@ impl Replica {
             complete: context.complete,
             stored: self.saving.stored,
             caught_up: self.is_caught_up(),
-            backpressure: self.pace().backpressure_on_sources,
+            backpressure: self.backlog || self.pace().is_full,
             unsaved_bytes: self.saving.unsaved_bytes(&self.shard),
             leading_lanes: leading.map(|lane| lane.id().0).collect(),
             queued_events: self.lanes.iter().map(|l| l.sequencer.queued_events() as u64).sum(),

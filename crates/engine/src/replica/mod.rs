@@ -257,15 +257,16 @@ impl Replica {
 
     fn pace(&self) -> Pace {
         let context = &self.shard.context;
-        let theirs = self.shard.exchange.peers.most_unsaved_bytes();
+        // All lanes go by the node with the least room. Otherwise the others would keep it full.
+        let (theirs, their_limit) = self.shard.exchange.peers.unsaved_bytes_and_limit();
         let unsaved_bytes = self.saving.unsaved_bytes(&self.shard).max(theirs);
-        let most = context.settings().unsaved_bytes;
+        let most = context.settings().unsaved_bytes.min(their_limit);
         let enough = context.settings().checkpoint_bytes.min(most / 4);
         let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
         Pace {
             interval: self.cadence.interval(context.settings().epoch_interval),
-            backpressure_on_sources: self.backlog || unsaved_bytes > most,
-            backpressure_on_posts: unsaved_bytes > most,
+            has_backlog: self.backlog,
+            is_full: unsaved_bytes > most,
             backpressure_on_reads: unsaved_bytes > most.saturating_add(most / 4),
             checkpoint_wanted: self.checkpoint_wanted.max(early),
             ends_configuration: self.ends_configuration,
@@ -274,7 +275,9 @@ impl Replica {
 
     fn progress(&self) -> Progress {
         let Context { done, begun, complete, .. } = self.shard.context;
-        Progress { done, begun, complete, unsaved_bytes: self.saving.unsaved_bytes(&self.shard) }
+        let unsaved_bytes = self.saving.unsaved_bytes(&self.shard);
+        let unsaved_limit_bytes = self.shard.context.settings().unsaved_bytes;
+        Progress { done, begun, complete, unsaved_bytes, unsaved_limit_bytes }
     }
 
     fn refresh_progress(&mut self) -> Progress {

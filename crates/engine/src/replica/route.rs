@@ -220,7 +220,7 @@ impl Replica {
             && read.keys.iter().all(is_sound)
             && let Some(lane) = find(&mut self.lanes, lane_for(&read, self.shard.context.layout()))
         {
-            lane.sequencer.handle_read(read);
+            lane.sequencer.handle_read(read, &self.shard.context);
         }
     }
 }

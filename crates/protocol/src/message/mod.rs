@@ -129,6 +129,8 @@ pub struct Progress {
     pub complete: Epoch,
     /// What it must keep until another checkpoint is complete.
     pub unsaved_bytes: u64,
+    /// How much of that it has room for.
+    pub unsaved_limit_bytes: u64,
 }
 
 /// The answer to a ticket.

@@ -59,8 +59,11 @@ impl Message {
                 out.put_number((*bytes).into());
             }
             Message::Want(names) => put_list(out, kind::WANT, names, |out, name| name.write(out)),
-            Message::Progress(Progress { done, begun, complete, unsaved_bytes }) => {
-                put_numbers(out, kind::PROGRESS, [done.0, begun.0, complete.0, *unsaved_bytes]);
+            Message::Progress(progress) => {
+                let Progress { done, begun, complete, unsaved_bytes, unsaved_limit_bytes } =
+                    *progress;
+                let numbers = [done.0, begun.0, complete.0, unsaved_bytes, unsaved_limit_bytes];
+                put_numbers(out, kind::PROGRESS, numbers);
             }
             Message::Begun(epoch) => put_numbers(out, kind::BEGUN, [epoch.0]),
             Message::Appending(lane, epoch) => {
@@ -128,6 +131,7 @@ impl Message {
                 begun: Epoch(reader.number()?),
                 complete: Epoch(reader.number()?),
                 unsaved_bytes: reader.number()?,
+                unsaved_limit_bytes: reader.number()?,
             }),
             kind::BEGUN => Message::Begun(Epoch(reader.number()?)),
             kind::APPENDING => {

@@ -42,6 +42,8 @@ profile at 18%, yet avoiding the calls gained nothing: the time moved to the cal
 
 ## Revisited: encoding each key once
 
+This gave wrong balances, and [was removed](key-order.md).
+
 `apply` ran `declare` again, and encoded every key there, in `get` and in `put`. Figures are `apply` in the `cost` example, now with 4,000
 events, as the best of six runs side by side on a shared AMD EPYC VM.
 

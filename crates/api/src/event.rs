@@ -9,12 +9,10 @@ use crate::{Keys, Rejection, Transaction};
 
 /// The events of one stream, and what they do.
 ///
-/// Every method must be a pure function of its arguments: no clock, randomness, I/O, global state
-/// or hash-map order. They run on several replicas and again in recovery, and must always agree.
-///
-/// Nor may they change the event. That is why it must be [`Sync`], which rules out a `Cell` or a
-/// `RefCell`; do not put a key behind a `Mutex` instead.
-pub trait Event: Sync + 'static {
+/// Every method must be a pure function of its arguments: no clock, randomness, I/O or global
+/// state, and no result or row that depends on a hash map's order. They run on several replicas
+/// and again in recovery, and must always agree.
+pub trait Event: 'static {
     /// What an applied event reports. The fields of a struct become fields of the result, and `()`
     /// adds none. Any other value, or a struct that uses one of the result's own names (`offset`,
     /// `epoch`, `position`, `id`, `status`), appears whole under `output`.
@@ -26,10 +24,7 @@ pub trait Event: Sync + 'static {
         None::<&str>
     }
 
-    /// Names every key that [`apply`](Self::apply) may touch.
-    ///
-    /// A key that is passed as a field, such as `&self.from`, both here and in `apply`, is encoded
-    /// only once and reaches its row quickest. A copy or a computed key means the same row.
+    /// Names every key that [`apply`](Self::apply) may touch, in any order.
     fn declare(&self, keys: &mut Keys);
 
     /// Runs the event on the rows it declared. All of its writes take effect, or none.

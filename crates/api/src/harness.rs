@@ -1,7 +1,8 @@
 //! A ledger in a map, for testing an application without any server.
 //!
 //! It makes the same two calls as the engine, one event at a time. The engine promises the results
-//! of just such a serial run.
+//! of just such a serial run. A real ledger runs each event on several replicas and again in
+//! recovery, so the harness too runs it several times, and fails if the runs differ.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,9 +10,14 @@ use std::time::Duration;
 use serde_json::Value;
 
 use crate::erased::{
-    Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, Slots, TableSchema, table_of,
+    Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, Slots, StreamId, TableSchema,
+    table_of,
 };
 use crate::{Application, Record, Table, stored};
+
+/// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
+/// events.
+const RUNS: usize = 16;
 
 /// Runs an application in memory. It is for tests, so a name or table that the application lacks
 /// makes it panic.
@@ -23,6 +29,34 @@ pub struct Harness {
     time: LedgerTime,
     declaration: Declaration,
     effects: Effects,
+}
+
+/// All that replicas must agree on about one event.
+struct Run {
+    id: Option<String>,
+    keys: Vec<(Vec<u8>, bool)>,
+    packed: Vec<u8>,
+    outcome: String,
+    /// Each changed row, by its index in `keys`.
+    writes: Vec<(usize, Option<Vec<u8>>)>,
+}
+
+impl Run {
+    fn difference(&self, other: &Run) -> Option<String> {
+        Some(if self.outcome != other.outcome {
+            format!("gave different results, {{{}}} and {{{}}}", self.outcome, other.outcome)
+        } else if self.id != other.id {
+            format!("had different ids, {:?} and {:?}", self.id, other.id)
+        } else if self.keys != other.keys {
+            "declared different keys".into()
+        } else if self.packed != other.packed {
+            "were packed into different bytes by their codec".into()
+        } else if self.writes != other.writes {
+            "wrote different rows".into()
+        } else {
+            return None;
+        })
+    }
 }
 
 impl Harness {
@@ -41,6 +75,9 @@ impl Harness {
     }
 
     /// Runs one event and returns its result, which lacks only `offset`, `epoch` and `position`.
+    ///
+    /// The event is parsed and run several times on the same rows, and takes effect once. If the
+    /// runs differ, as replicas then would, this panics.
     #[track_caller]
     pub fn send(&mut self, stream: &str, event: impl AsRef<[u8]>) -> Value {
         self.send_payload(stream, EventPayload::Value(event.as_ref()))
@@ -49,28 +86,38 @@ impl Harness {
     /// Like [`send`](Self::send), for any record that a source may hold.
     #[track_caller]
     pub fn send_payload(&mut self, stream: &str, event: EventPayload) -> Value {
-        let Self { application, rows, declaration, effects, .. } = self;
-        let mut writes = Vec::new();
-        let Some(stream) = application.stream_named(stream) else {
+        let Some(id) = self.application.stream_named(stream) else {
             panic!("the application has no stream {stream}");
         };
-        application.declare(stream, event, declaration);
-        let outcome = declaration.rejection().unwrap_or_else(|| {
-            let keys: Vec<&[u8]> = declaration.keys().map(|(key, _)| key).collect();
-            let row = |index: usize| rows.get(keys[index]).map(Vec::as_slice);
-            application.apply(stream, declaration.packed(), keys.len(), &row, effects);
-            for (index, row) in effects.writes() {
-                writes.push((keys[index].to_vec(), row.map(<[u8]>::to_vec)));
-            }
-            effects.outcome()
-        });
-        let mut result: Value = serde_json::from_slice(&[b"{", outcome, b"}"].concat())
+        let run = self.run(id, event);
+        if let Some(difference) = (1..RUNS).find_map(|_| run.difference(&self.run(id, event))) {
+            panic!(
+                "two runs of one event of {stream} {difference}, so replicas would disagree. Look for \
+                 a clock, randomness, global state, or something that depends on a HashMap's order"
+            );
+        }
+        let mut result: Value = serde_json::from_str(&format!("{{{}}}", run.outcome))
             .expect("an outcome is a list of JSON members");
-        if let Some(id) = declaration.id() {
+        if let Some(id) = run.id {
             result["id"] = id.into();
         }
-        writes.into_iter().for_each(|(key, row)| self.write(key, row));
+        run.writes.into_iter().for_each(|(index, row)| self.write(run.keys[index].0.clone(), row));
         result
+    }
+
+    fn run(&mut self, stream: StreamId, event: EventPayload) -> Run {
+        let Self { application, rows, declaration, effects, .. } = self;
+        application.declare(stream, event, declaration);
+        let keys = Vec::from_iter(declaration.keys().map(|(key, writes)| (key.to_vec(), writes)));
+        let mut writes = Vec::new();
+        let outcome = declaration.rejection().unwrap_or_else(|| {
+            let row = |index: usize| rows.get(&keys[index].0).map(Vec::as_slice);
+            application.apply(stream, declaration.packed(), keys.len(), &row, effects);
+            writes.extend(effects.writes().map(|(index, row)| (index, row.map(Vec::from))));
+            effects.outcome()
+        });
+        let (id, packed) = (declaration.id().map(String::from), declaration.packed().to_vec());
+        Run { id, keys, packed, outcome: String::from_utf8_lossy(outcome).into(), writes }
     }
 
     /// Reads a row.
@@ -132,7 +179,8 @@ impl Harness {
     #[track_caller]
     fn stored_key<K: Record, R: Record>(&self, table: Table<K, R>, key: &K) -> Vec<u8> {
         let mut bytes = Vec::new();
-        TableSchema::append_key(self.application.tables(), table, key, Slots::Placed, &mut bytes)
+        TableSchema::of(self.application.tables(), table)
+            .and_then(|schema| schema.append_key::<K, R>(key, Slots::Placed, &mut bytes))
             .expect("the key fits a table of the application");
         bytes
     }

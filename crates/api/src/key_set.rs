@@ -1,19 +1,18 @@
-//! The keys that an event declares: distinct, in the order they were first named.
+//! The keys that an event declares: distinct, and in an order that depends only on which they are.
 //!
-//! A sequencer encodes every key, to find its owner. An executor gets the rows in that same order,
-//! and only has to tell which of them a `get` or `put` means. A key that is one of the event's own
-//! fields is told by where it is, so it is never encoded again. Any other is told by its bytes.
+//! Plans refer to a key by its position, and replicas compare their payloads byte for byte. An
+//! event is parsed and declared anew by every sequencer and executor, and may name its keys in
+//! another order each time, as it does from a `HashMap`. So each of them sorts the keys.
 
-use std::any::TypeId;
 use std::ops::Range;
 
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{KEY_PREFIX_BYTES, MAX_KEYS};
-use crate::{Record, Rejection, Table};
+use crate::erased::{KEY_PREFIX_BYTES, KEYS_DIGEST_BYTES, Slots, TableId, TableSchema};
+use crate::{Record, Rejection, Table, stored};
 
-/// Up to this many keys are found by scanning, which beats hashing them.
+/// Up to this many keys are found by scanning, which beats a hash table.
 const SCANNED_KEYS: usize = 16;
 
 #[derive(Clone, Copy)]
@@ -22,47 +21,25 @@ pub(crate) struct Access {
     pub writes: bool,
 }
 
-/// A table, and the place in memory of one of its keys.
-///
-/// Inside an event, which nothing moves or changes while it is declared and applied, one place and
-/// type always hold one value. The address is only compared, and no result depends on it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Field {
-    pub address: usize,
-    name_hash: u64,
-    types: TypeId,
-}
-
-impl Field {
-    #[inline]
-    pub fn of<K: Record, R: Record>(table: Table<K, R>, key: &K) -> Field {
-        let (address, types) = (std::ptr::from_ref(key).addr(), TypeId::of::<Table<K, R>>());
-        Field { address, name_hash: table.name_hash, types }
-    }
+struct Key {
+    table: TableId,
+    access: Access,
+    place: Range<u32>,
 }
 
 /// Stored keys, end to end in one reusable buffer.
 #[derive(Default)]
 pub(crate) struct KeySet {
     bytes: Vec<u8>,
-    /// The range is empty for a field that has not been encoded.
-    keys: Vec<(Range<usize>, Access)>,
+    keys: Vec<Key>,
     /// Indexes into `keys`. Empty until there are more than [`SCANNED_KEYS`].
     lookup: HashTable<usize>,
-    /// Each with its index into `keys`.
-    fields: Vec<(Field, usize)>,
+    sought: Vec<u8>,
 }
 
 impl KeySet {
     #[inline]
     pub fn clear(&mut self) {
-        self.fields.clear();
-        self.clear_but_fields();
-    }
-
-    /// Makes way for the same keys in their stored form.
-    #[inline]
-    pub fn clear_but_fields(&mut self) {
         self.bytes.clear();
         self.keys.clear();
         self.lookup.clear();
@@ -74,81 +51,98 @@ impl KeySet {
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], Access)> {
-        self.keys.iter().map(|(range, access)| (&self.bytes[range.clone()], *access))
+        self.keys.iter().map(|key| (key.stored(&self.bytes), key.access))
     }
 
     #[inline]
     pub fn access(&self, index: usize) -> Access {
-        self.keys[index].1
+        self.keys[index].access
     }
 
-    /// Whether [`find`](Self::find) may miss a key, because it is here only as a field.
-    pub fn lacks_bytes(&self) -> bool {
-        self.fields
-            .first()
-            .is_some_and(|&(_, index)| self.keys.get(index).is_none_or(|key| key.0.is_empty()))
-    }
-
+    /// The position of a key, which is told by its value alone.
     #[inline]
-    pub fn takes_fields(&self) -> bool {
-        self.keys.len() < SCANNED_KEYS
-    }
-
-    #[inline]
-    pub fn add_field(&mut self, field: Field, access: Access) {
-        self.fields.push((field, self.keys.len()));
-        self.keys.push((0..0, access));
-    }
-
-    #[inline]
-    pub fn find_field(&self, field: Field) -> Option<usize> {
-        self.fields.iter().find(|(known, _)| *known == field).map(|&(_, index)| index)
-    }
-
-    #[inline]
-    pub fn find(&self, key: &[u8]) -> Option<usize> {
-        // Most keys differ in their prefix, which takes no call to compare.
-        let prefix = key.first_chunk::<KEY_PREFIX_BYTES>();
-        let matches = |index: &usize| {
-            let candidate = &self.bytes[self.keys[*index].0.clone()];
-            candidate.first_chunk() == prefix && candidate == key
-        };
-        if self.keys.len() <= SCANNED_KEYS {
-            (0..self.keys.len()).find(matches)
-        } else {
-            self.lookup.find(xxh3_64(key), matches).copied()
+    pub fn find(&mut self, table: TableId, key: &impl Record) -> Option<usize> {
+        if self.keys.len() > SCANNED_KEYS {
+            return self.look_up(table, key);
         }
+        let matches = |it: &Key| it.table == table && stored::equals(key, it.own(&self.bytes));
+        self.keys.iter().position(matches)
     }
 
-    /// Takes in the stored key that `append` writes, unless it is here already.
+    #[inline(never)]
+    fn look_up(&mut self, table: TableId, key: &impl Record) -> Option<usize> {
+        self.sought.clear();
+        stored::append(key, &mut self.sought).ok()?;
+        let matches = |&index: &usize| {
+            self.keys[index].table == table && self.keys[index].own(&self.bytes) == self.sought
+        };
+        self.lookup.find(xxh3_64(&self.sought), matches).copied()
+    }
+
+    /// Takes in a key, or adds to its rights if it is here already.
     #[inline]
-    pub fn add_encoded(
+    pub fn add<K: Record, R: Record>(
         &mut self,
-        append: impl FnOnce(&mut Vec<u8>) -> Result<(), Rejection>,
+        tables: &[TableSchema],
+        (table, key): (Table<K, R>, &K),
+        slots: Slots,
         access: Access,
     ) -> Result<(), Rejection> {
-        let start = self.bytes.len();
-        append(&mut self.bytes)?;
-        if let Some(index) = self.find(&self.bytes[start..]) {
-            let known = &mut self.keys[index].1;
+        let schema = TableSchema::of(tables, table)?;
+        if let Some(index) = self.find(schema.id(), key) {
+            let known = &mut self.keys[index].access;
             known.reads |= access.reads;
             known.writes |= access.writes;
-            self.bytes.truncate(start);
             return Ok(());
         }
-        self.keys.push((start..self.bytes.len(), access));
-        if self.keys.len() > SCANNED_KEYS { self.index_new_keys() } else { Ok(()) }
+        // A key that could not be stored may have left a part of itself.
+        let start = self.keys.last().map_or(0, |last| last.place.end);
+        self.bytes.truncate(start as usize);
+        schema.append_key::<K, R>(key, slots, &mut self.bytes)?;
+        self.keys.push(Key { table: schema.id(), access, place: start..self.bytes.len() as u32 });
+        if self.keys.len() > SCANNED_KEYS {
+            self.index_new_keys();
+        }
+        Ok(())
     }
 
-    fn index_new_keys(&mut self) -> Result<(), Rejection> {
-        if self.keys.len() > MAX_KEYS {
-            let detail = format!("an event may declare at most {MAX_KEYS} keys");
-            return Err(Rejection::new(Rejection::TOO_MANY_KEYS).with_detail(detail));
+    /// Gives the keys their positions. Slots play no part, since an executor computes none.
+    pub fn sort(&mut self) {
+        let bytes = &self.bytes;
+        self.keys.sort_unstable_by(|a, b| {
+            a.table.cmp(&b.table).then_with(|| a.own(bytes).cmp(b.own(bytes)))
+        });
+        if self.keys.len() > SCANNED_KEYS {
+            self.lookup.clear();
+            self.index_new_keys();
         }
-        let hash = |index: &usize| xxh3_64(&self.bytes[self.keys[*index].0.clone()]);
+    }
+
+    /// Tells an executor whether it has the keys that the sequencer had.
+    pub fn digest(&self) -> [u8; KEYS_DIGEST_BYTES] {
+        let mix = |digest: u64, key: &Key| {
+            (digest ^ u64::from(key.table.0)).wrapping_mul(31) ^ xxh3_64(key.own(&self.bytes))
+        };
+        (self.keys.iter().fold(0, mix) as u32).to_le_bytes()
+    }
+
+    fn index_new_keys(&mut self) {
+        let hash = |index: &usize| xxh3_64(self.keys[*index].own(&self.bytes));
         for index in self.lookup.len()..self.keys.len() {
             self.lookup.insert_unique(hash(&index), index, hash);
         }
-        Ok(())
+    }
+}
+
+impl Key {
+    #[inline]
+    fn stored<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &bytes[self.place.start as usize..self.place.end as usize]
+    }
+
+    /// Its stored form without the table and slot.
+    #[inline]
+    fn own<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &self.stored(bytes)[KEY_PREFIX_BYTES..]
     }
 }

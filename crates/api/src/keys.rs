@@ -1,49 +1,39 @@
 //! How an event names its keys.
 
-use std::ops::Range;
+use crate::erased::{MAX_KEYS, Slots, TableSchema};
+use crate::key_set::{Access, KeySet};
+use crate::{Event, Record, Rejection, Table, panics};
 
-use crate::erased::{Slots, TableSchema};
-use crate::key_set::{Access, Field, KeySet};
-use crate::{Event, Record, Rejection, Table};
-
-/// Collects an event's keys. A key named twice is one row, with the rights of both mentions.
+/// Collects an event's keys, in any order. A key named twice is one row, with the rights of both
+/// mentions.
 pub struct Keys<'a> {
     tables: &'a [TableSchema],
     slots: Slots,
-    /// The addresses at which a key is noted as a [`Field`], and not encoded.
-    fields: Range<usize>,
     declared: &'a mut KeySet,
     fault: Option<Rejection>,
 }
 
 impl<'a> Keys<'a> {
-    /// Fills `declared` with the stored form of every key that an event names.
-    pub(crate) fn encode(
+    /// Replaces `declared` with the keys that an event names. Neither they nor a rejection depend
+    /// on the order in which it names them.
+    #[inline]
+    pub(crate) fn collect(
         tables: &'a [TableSchema],
         slots: Slots,
         event: &impl Event,
         declared: &'a mut KeySet,
     ) -> Result<(), Rejection> {
-        Self { tables, slots, fields: 0..0, declared, fault: None }.collect(event)
-    }
-
-    /// The same, but leaves the keys that are the event's own fields unencoded. A row that two of
-    /// those name is then there twice.
-    #[inline]
-    pub(crate) fn note<E: Event>(
-        tables: &'a [TableSchema],
-        event: &E,
-        declared: &'a mut KeySet,
-    ) -> Result<(), Rejection> {
-        let start = std::ptr::from_ref(event).addr();
-        let fields = start..start + size_of::<E>();
-        Self { tables, slots: Slots::Zero, fields, declared, fault: None }.collect(event)
-    }
-
-    #[inline]
-    fn collect(mut self, event: &impl Event) -> Result<(), Rejection> {
-        event.declare(&mut self);
-        self.fault.map_or(Ok(()), Err)
+        declared.clear();
+        let mut keys = Self { tables, slots, declared, fault: None };
+        // Which of several panics comes first may depend on the order, so none is quoted.
+        panics::contain(|| event.declare(&mut keys))
+            .map_err(|it| it.with_detail(panics::UNQUOTED))?;
+        if keys.declared.len() > MAX_KEYS {
+            let detail = format!("an event may declare at most {MAX_KEYS} keys");
+            return Err(Rejection::new(Rejection::TOO_MANY_KEYS).with_detail(detail));
+        }
+        keys.declared.sort();
+        keys.fault.map_or(Ok(()), Err)
     }
 
     /// The transaction may read this row. Events that only read a row don't wait for each other.
@@ -71,22 +61,12 @@ impl<'a> Keys<'a> {
         key: &K,
         access: Access,
     ) -> &mut Self {
-        let field = Field::of(table, key);
-        if self.fields.contains(&field.address) && self.declared.takes_fields() {
-            self.declared.add_field(field, access);
-        } else {
-            self.add_encoded(table, key, access);
-        }
-        self
-    }
-
-    fn add_encoded<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K, access: Access) {
-        if self.fault.is_none() {
-            let append =
-                |bytes: &mut _| TableSchema::append_key(self.tables, table, key, self.slots, bytes);
-            if let Err(fault) = self.declared.add_encoded(append, access) {
-                self.fault = Some(fault);
+        if self.declared.len() <= MAX_KEYS {
+            let add = || self.declared.add(self.tables, (table, key), self.slots, access);
+            if let Err(fault) = panics::contain(add).flatten() {
+                fault.note_in(&mut self.fault);
             }
         }
+        self
     }
 }

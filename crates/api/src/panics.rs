@@ -7,6 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::Rejection;
 
+/// The detail of a panic whose message replicas might not agree on.
+pub(crate) const UNQUOTED: &str = "send this event to a test harness to see the message";
+
 thread_local! {
     static CONTAINING: Cell<bool> = const { Cell::new(false) };
 }
@@ -38,7 +41,6 @@ pub(crate) fn contain<T>(code: impl FnOnce() -> T) -> Result<T, Rejection> {
         // A formatted message can hold an address, a backtrace or a hash map's order. Replicas
         // would disagree on those, so only a literal message goes into the result.
         let literal = payload.downcast_ref::<&'static str>().copied();
-        let detail = literal.unwrap_or("send this event to a test harness to see the message");
-        Rejection::new(Rejection::PANICKED).with_detail(detail)
+        Rejection::new(Rejection::PANICKED).with_detail(literal.unwrap_or(UNQUOTED))
     })
 }

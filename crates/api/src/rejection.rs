@@ -52,6 +52,14 @@ impl Rejection {
         self.reason
     }
 
+    /// Keeps one of an event's faults: the same one, in whatever order they are met.
+    #[cold]
+    pub(crate) fn note_in(self, kept: &mut Option<Rejection>) {
+        if kept.as_ref().is_none_or(|it| (self.reason, &self.detail) < (it.reason, &it.detail)) {
+            *kept = Some(self);
+        }
+    }
+
     #[cold]
     pub(crate) fn too_large(what: &str, bytes: u64, limit_bytes: usize) -> Self {
         Self::new(Self::TOO_LARGE)

@@ -13,6 +13,13 @@ pub(crate) fn append(value: &(impl Serialize + ?Sized), out: &mut Vec<u8>) -> po
     postcard::serialize_with_flavor(value, Append(out))
 }
 
+/// Whether `bytes` is the stored form of `value`. Comparing as it goes is much quicker than
+/// writing the value out first.
+#[inline]
+pub(crate) fn equals(value: &impl Serialize, bytes: &[u8]) -> bool {
+    postcard::serialize_with_flavor(value, Compare(bytes)) == Ok(true)
+}
+
 /// Reads a value that takes up all of `bytes`.
 #[inline]
 pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
@@ -25,6 +32,29 @@ pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 /// Hashes the stored form of a key.
 pub(crate) fn hash(key: &(impl Serialize + ?Sized)) -> Option<u64> {
     postcard::to_slice(key, &mut [0; MAX_KEY_BYTES]).ok().map(|bytes| xxh3_64(bytes))
+}
+
+/// The bytes that are still expected.
+struct Compare<'a>(&'a [u8]);
+
+impl Flavor for Compare<'_> {
+    type Output = bool;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 = self.0.strip_prefix(bytes).ok_or(postcard::Error::SerializeBufferFull)?;
+        Ok(())
+    }
+
+    #[inline]
+    fn finalize(self) -> postcard::Result<bool> {
+        Ok(self.0.is_empty())
+    }
 }
 
 struct Append<'a>(&'a mut Vec<u8>);

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, Slots, TableSchema};
-use crate::key_set::{Field, KeySet};
+use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, TableSchema};
+use crate::key_set::KeySet;
 use crate::{Record, Rejection, Table, stored};
 
 /// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
@@ -16,33 +16,29 @@ use crate::{Record, Rejection, Table, stored};
 pub struct Transaction<'a> {
     tables: &'a [TableSchema],
     declared: &'a mut KeySet,
-    encode_keys: EncodeKeys<'a>,
     row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
     writes: &'a mut Writes,
     fault: &'a mut Option<Rejection>,
 }
-
-/// Declares the event once more, and this time encodes all of its keys.
-type EncodeKeys<'a> = &'a dyn Fn(&mut KeySet) -> Result<(), Rejection>;
 
 impl<'a> Transaction<'a> {
     /// `fault` outlives the transaction, so that it survives a panic that it caused.
     #[inline]
     pub(crate) fn new(
         tables: &'a [TableSchema],
-        (declared, encode_keys): (&'a mut KeySet, EncodeKeys<'a>),
+        declared: &'a mut KeySet,
         row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
         writes: &'a mut Writes,
         fault: &'a mut Option<Rejection>,
     ) -> Self {
         writes.changes.resize(declared.len(), Change::Untouched);
-        Self { tables, declared, encode_keys, row, writes, fault }
+        Self { tables, declared, row, writes, fault }
     }
 
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
     pub fn get<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> Option<R> {
         self.try_get(table, key).unwrap_or_else(|fault| {
-            self.doom(fault);
+            fault.note_in(self.fault);
             None
         })
     }
@@ -59,7 +55,7 @@ impl<'a> Transaction<'a> {
     /// Inserts or replaces the row.
     pub fn put<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K, row: &R) {
         if let Err(fault) = self.try_put(table, key, row) {
-            self.doom(fault);
+            fault.note_in(self.fault);
         }
     }
 
@@ -67,13 +63,8 @@ impl<'a> Transaction<'a> {
     pub fn delete<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) {
         match self.find_writable(table, key) {
             Ok(index) => self.writes.changes[index] = Change::Deleted,
-            Err(fault) => self.doom(fault),
+            Err(fault) => fault.note_in(self.fault),
         }
-    }
-
-    #[cold]
-    fn doom(&mut self, fault: Rejection) {
-        self.fault.get_or_insert(fault);
     }
 
     #[inline]
@@ -122,8 +113,10 @@ impl<'a> Transaction<'a> {
         }
         if range.end > MAX_TRANSACTION_BYTES {
             self.writes.bytes.truncate(start);
-            let what = "all that the event has put";
-            return Err(Rejection::too_large(what, range.end as u64, MAX_TRANSACTION_BYTES));
+            // How much it has put so far depends on the order of its puts.
+            let detail =
+                format!("all that the event has put is over {MAX_TRANSACTION_BYTES} bytes");
+            return Err(Rejection::new(Rejection::TOO_LARGE).with_detail(detail));
         }
         self.writes.changes[index] = Change::Put(range);
         Ok(())
@@ -146,32 +139,7 @@ impl<'a> Transaction<'a> {
         table: Table<K, R>,
         key: &K,
     ) -> Result<Option<usize>, Rejection> {
-        match self.declared.find_field(Field::of(table, key)) {
-            Some(index) => Ok(Some(index)),
-            None => self.find_by_bytes(table, key),
-        }
-    }
-
-    #[inline(never)]
-    fn find_by_bytes<K: Record, R: Record>(
-        &mut self,
-        table: Table<K, R>,
-        key: &K,
-    ) -> Result<Option<usize>, Rejection> {
-        let sought = &mut self.writes.sought_key;
-        sought.clear();
-        TableSchema::append_key(self.tables, table, key, Slots::Zero, sought)?;
-        let found = self.declared.find(sought);
-        if found.is_some() || !self.declared.lacks_bytes() {
-            return Ok(found);
-        }
-        // The key may be a copy of a field.
-        self.declared.clear_but_fields();
-        if let Err(fault) = (self.encode_keys)(self.declared) {
-            self.declared.clear();
-            return Err(fault);
-        }
-        Ok(self.declared.find(sought))
+        Ok(self.declared.find(TableSchema::of(self.tables, table)?.id(), key))
     }
 }
 
@@ -187,7 +155,6 @@ fn undeclared(verb: &str, table: &str, key: &impl Record) -> Rejection {
 pub(crate) struct Writes {
     changes: Vec<Change>,
     bytes: Vec<u8>,
-    sought_key: Vec<u8>,
 }
 
 #[derive(Clone)]

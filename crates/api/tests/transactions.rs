@@ -171,13 +171,15 @@ proptest! {
 }
 
 #[test]
-fn a_key_declared_twice_is_one_row_in_first_declared_order() {
+fn a_key_declared_twice_is_one_row_with_the_rights_of_both() {
     let script =
         json!({"read": [[0, "b"], [0, "a"], [0, "b"]], "write": [[0, "a"], [1, "a"]]}).to_string();
     let mut declaration = Declaration::default();
     application().declare(StreamId(0), EventPayload::Value(script.as_bytes()), &mut declaration);
     let keys = declaration.keys().map(|(key, writes)| (key[0], key[key.len() - 1], writes));
-    assert_eq!(Vec::from_iter(keys), [(0, b'b', false), (0, b'a', true), (1, b'a', true)]);
+    let mut keys = Vec::from_iter(keys);
+    keys.sort();
+    assert_eq!(keys, [(0, b'a', true), (0, b'b', false), (1, b'a', true)]);
 }
 
 #[test]
@@ -271,13 +273,15 @@ fn no_output_can_break_or_forge_a_result() {
 fn an_executor_rejects_what_does_not_match_the_declaration() {
     let script =
         json!({"both": [[0, "a"]], "steps": [{"get": [0, "a"]}, {"delete": [0, "a"]}]}).to_string();
-    let reason = |packed: &str, keys, row: &[u8]| {
+    let mut declaration = Declaration::default();
+    application().declare(StreamId(0), EventPayload::Value(script.as_bytes()), &mut declaration);
+    let reason = |packed: &[u8], keys, row: &[u8]| {
         let mut effects = Effects::default();
-        application().apply(StreamId(0), packed.as_bytes(), keys, &|_| Some(row), &mut effects);
+        application().apply(StreamId(0), packed, keys, &|_| Some(row), &mut effects);
         assert_eq!(effects.writes().count(), 0);
         serde_json::from_slice::<Value>(&[b"{", effects.outcome(), b"}"].concat()).unwrap()["reason"].take()
     };
-    assert_eq!(reason(&script, 2, b"\x01x"), "undeclared_access");
-    assert_eq!(reason(&script, 1, b"\x01x and more"), "encoding_failed");
-    assert_eq!(reason("not a script", 1, b"\x01x"), "encoding_failed");
+    assert_eq!(reason(declaration.packed(), 2, b"\x01x"), "undeclared_access");
+    assert_eq!(reason(declaration.packed(), 1, b"\x01x and more"), "encoding_failed");
+    assert_eq!(reason(b"not a script", 1, b"\x01x"), "encoding_failed");
 }

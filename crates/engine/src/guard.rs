@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use ledgerline_api::erased::StreamId;
+use ledgerline_api::erased::{KEYS_DIGEST_BYTES, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::POSITIONS_PER_LANE;
@@ -60,6 +60,15 @@ pub struct Call<'a> {
     pub keys: usize,
     /// The row of each of them.
     pub row: &'a dyn Fn(usize) -> Option<&'a [u8]>,
+}
+
+impl<'a> Call<'a> {
+    /// What the application's codec is given of the event.
+    #[inline]
+    pub fn payload(&self) -> &'a [u8] {
+        let digest_bytes = if self.id.kind == CallKind::Apply { KEYS_DIGEST_BYTES } else { 0 };
+        &self.event[..self.event.len().saturating_sub(digest_bytes)]
+    }
 }
 
 /// What to do about a call.

@@ -85,12 +85,14 @@ fn case(application: &Application, random: &mut SmallRng) -> Case {
     let stream = application.stream_named(stream).unwrap();
     let mut declaration = Declaration::default();
     application.declare(stream, EventPayload::Value(json.as_bytes()), &mut declaration);
-    let row = |(index, (key, _)): (usize, (&[u8], bool))| {
+    let row = |(key, _): (&[u8], bool)| {
         let table = &application.tables()[usize::from(table_of(key).0)];
-        let line = match (index, table.name()) {
-            (0, _) => return None,
-            (1, _) => "0,USD,5000000".to_owned(),
-            (2, _) => format!("0,{credited},5000000"),
+        let line = match (table.key_to_text(key).unwrap(), table.name()) {
+            (key, _) if key == id => return None,
+            (key, "wallets" | "merchants") if key == payer.to_string() => {
+                "0,USD,5000000".to_owned()
+            }
+            (_, "wallets" | "merchants") => format!("0,{credited},5000000"),
             (_, "limits") => "0,1000000,20819,5000".to_owned(),
             (_, "entries") => format!("p,payment,applied,{payee},{payer},20000,20000,0"),
             _ => "USD,1000000000,0".to_owned(),
@@ -99,7 +101,7 @@ fn case(application: &Application, random: &mut SmallRng) -> Case {
         table.encode_text(line.split(','), &mut Vec::new(), &mut row).unwrap();
         Some(row)
     };
-    let rows = declaration.keys().enumerate().map(row).collect();
+    let rows = declaration.keys().map(row).collect();
     Case { stream, json, packed: declaration.packed().to_vec(), rows }
 }
 

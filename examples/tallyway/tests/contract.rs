@@ -105,7 +105,8 @@ fn a_balance_may_grow_past_the_bound_on_starting_data() {
 fn a_wallet_and_its_limit_share_a_slot() {
     for wallet in 1..20 {
         let keys = declared("transfers", &transfer("t", wallet, 0, 1));
-        let slot = |table| keys.iter().find(|key| key.0 == table).unwrap().1;
+        // The payee, wallet 0, sorts before the payer.
+        let slot = |table| keys.iter().rfind(|key| key.0 == table).unwrap().1;
         assert_eq!(slot("wallets"), slot("limits"));
     }
 }
@@ -117,11 +118,11 @@ fn an_event_declares_only_rows_that_it_could_change() {
     assert_eq!(tables("transfers", &transfer("t", 1, 1, 1)), ["entries"]);
     assert_eq!(
         tables("transfers", &transfer("t", 1, 2, 1)),
-        ["entries", "wallets", "wallets", "limits"]
+        ["wallets", "wallets", "limits", "entries"]
     );
     let refund =
         r#"{"id":"r","time":0,"payment":"p","merchant":1,"wallet":1,"amount":1,"currency":"USD"}"#;
-    assert_eq!(tables("refunds", refund), ["entries", "merchants", "wallets", "entries"]);
+    assert_eq!(tables("refunds", refund), ["wallets", "merchants", "entries", "entries"]);
 }
 
 /// Ids around the edges of the compact form, each with the ids that it could be confused with.

@@ -143,10 +143,22 @@ impl Rig {
             let stream = self.application.stream_named(draft.stream.name()).expect("it is there");
             let event = EventPayload::Value(json.as_bytes());
             self.application.declare(stream, event, &mut declaration);
-            let codes = json.split(r#""currency":""#).skip(1);
-            let codes = codes.filter_map(|rest| rest.as_bytes().first_chunk().copied());
-            for ((key, _), code) in declaration.keys().skip(1).take(2).zip(codes.cycle()) {
-                self.currencies.entry(key.to_vec()).or_insert(code);
+            let fields: serde_json::Value = serde_json::from_str(&json).expect("it is JSON");
+            let payer =
+                if fields["payment"].is_null() { ["from", "wallet"] } else { ["merchant"; 2] };
+            for (key, _) in declaration.keys() {
+                let table = &self.application.tables()[usize::from(table_of(key).0)];
+                if ["wallets", "merchants"].contains(&table.name()) {
+                    let id: u64 = table
+                        .key_to_text(key)
+                        .ok()
+                        .and_then(|id| id.parse().ok())
+                        .expect("it is a number");
+                    let pays = payer.iter().any(|name| fields[name] == id);
+                    let side = if pays || fields["fx"].is_null() { &fields } else { &fields["fx"] };
+                    let code = side["currency"].as_str().and_then(|it| it.as_bytes().first_chunk());
+                    self.currencies.entry(key.to_vec()).or_insert(*code.expect("it has one"));
+                }
             }
             streams.entry(stream).or_default().push(json);
         }

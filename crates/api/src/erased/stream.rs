@@ -22,12 +22,13 @@ pub struct Declaration {
 }
 
 impl Declaration {
-    /// The distinct stored keys in the order first declared, each with whether it may be written.
+    /// The distinct stored keys by table, each with whether it may be written. Their order does
+    /// not depend on that in which they were declared.
     pub fn keys(&self) -> impl ExactSizeIterator<Item = (&[u8], bool)> {
         self.keys.iter().map(|(key, access)| (key, access.writes))
     }
 
-    /// The event as its executor needs it.
+    /// The event as its executor needs it: what its codec packed, and a digest of its keys.
     pub fn packed(&self) -> &[u8] {
         &self.packed
     }
@@ -84,7 +85,6 @@ impl StreamSchema {
         event: EventPayload,
         out: &mut Declaration,
     ) {
-        out.keys.clear();
         out.packed.clear();
         out.has_id = false;
         out.rejection.clear();
@@ -116,7 +116,6 @@ impl StreamSchema {
         row: &dyn Fn(usize) -> Option<&'r [u8]>,
         out: &mut Effects,
     ) {
-        out.keys.clear();
         out.writes.clear();
         let mut fault = None;
         let applied =
@@ -173,12 +172,13 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
             }
             out.has_id = true;
         }
-        Keys::encode(tables, Slots::Placed, &event, &mut out.keys)?;
+        Keys::collect(tables, Slots::Placed, &event, &mut out.keys)?;
         self.codec.pack(&event, value, &mut out.packed);
         if out.packed.len() > MAX_EVENT_BYTES {
             let bytes = out.packed.len() as u64;
             return Err(Rejection::too_large("the packed event", bytes, MAX_EVENT_BYTES));
         }
+        out.packed.extend(out.keys.digest());
         Ok(())
     }
 
@@ -191,27 +191,20 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let Some(event) = &self.codec.unpack(packed) else {
+        let unpacked = packed
+            .split_last_chunk()
+            .and_then(|(packed, digest)| Some((self.codec.unpack(packed)?, *digest)));
+        let Some((event, digest)) = &unpacked else {
             return Err(Rejection::encoding_failed("the event can't be unpacked"));
         };
-        let encode_keys = |declared: &mut KeySet| {
-            Keys::encode(tables, Slots::Zero, event, declared)?;
-            if declared.len() == keys { Ok(()) } else { Err(miscounted(keys, declared.len())) }
-        };
-        // The sequencer counted distinct keys. If there are as many now, no two name the same row.
-        if Keys::note(tables, event, &mut out.keys).is_err() || out.keys.len() != keys {
-            out.keys.clear();
-            encode_keys(&mut out.keys)?;
+        Keys::collect(tables, Slots::Zero, event, &mut out.keys)?;
+        // Rows come by position, so with other keys than the sequencer's they would be the wrong ones.
+        if (out.keys.len(), out.keys.digest()) != (keys, *digest) {
+            let detail = "the event declares other keys once it has been packed and unpacked";
+            return Err(Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail));
         }
-        let (declared, row) = ((&mut out.keys, &encode_keys as _), |index| row(index));
-        let output =
-            event.apply(&mut Transaction::new(tables, declared, &row, &mut out.writes, fault))?;
-        outcome::write_applied(&output, &mut out.outcome)
+        let row = |index| row(index);
+        let mut transaction = Transaction::new(tables, &mut out.keys, &row, &mut out.writes, fault);
+        outcome::write_applied(&event.apply(&mut transaction)?, &mut out.outcome)
     }
-}
-
-#[cold]
-fn miscounted(declared: usize, unpacked: usize) -> Rejection {
-    let detail = format!("the event declared {declared} keys, and {unpacked} once unpacked");
-    Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail)
 }

@@ -3,7 +3,7 @@
 //! Every conversion goes through the application's own key and row types, so what they refuse
 //! never reaches storage.
 
-use std::any::Any;
+use std::any::{Any, TypeId};
 use std::time::Duration;
 
 use serde_json::Value;
@@ -20,6 +20,8 @@ pub struct TableSchema {
     id: TableId,
     name: &'static str,
     name_hash: u64,
+    /// That of its [`Table`].
+    types: TypeId,
     columns: Vec<Column>,
     key_column_count: usize,
     lifetime: Option<Duration>,
@@ -39,6 +41,7 @@ impl TableSchema {
             id,
             name: table.name,
             name_hash: table.name_hash,
+            types: TypeId::of::<Table<K, R>>(),
             columns: columns::trace::<K, R>(table.key_columns)?,
             key_column_count: table.key_columns.len(),
             lifetime: table.lifetime,
@@ -48,6 +51,7 @@ impl TableSchema {
     }
 
     /// The first byte of this table's stored keys.
+    #[inline]
     pub fn id(&self) -> TableId {
         self.id
     }
@@ -193,23 +197,46 @@ impl TableSchema {
         &self.columns[self.key_column_count..]
     }
 
-    /// Appends the stored form of a typed key. The table is looked up by name and types, and the
-    /// registered one places the key, so that no look-alike can put a row in the wrong slot.
+    /// The application's table with this name and these types.
     #[inline]
-    pub(crate) fn append_key<K: Record, R: Record>(
+    pub(crate) fn of<K: Record, R: Record>(
         tables: &[TableSchema],
         table: Table<K, R>,
+    ) -> Result<&TableSchema, Rejection> {
+        let named = tables.iter().find(|schema| schema.name_hash == table.name_hash);
+        let typed = named.filter(|schema| schema.types == TypeId::of::<Table<K, R>>());
+        typed.ok_or_else(|| unregistered(table.name))
+    }
+
+    /// Appends the stored form of a key of this table's types. The registered table places it, so
+    /// that no look-alike can put a row in the wrong slot.
+    #[inline]
+    pub(crate) fn append_key<K: Record, R: Record>(
+        &self,
         key: &K,
         slots: Slots,
         out: &mut Vec<u8>,
     ) -> Result<(), Rejection> {
-        let schema = tables.iter().find(|schema| schema.name_hash == table.name_hash);
-        let registered = schema.and_then(|schema| {
-            let typed: &dyn Any = &*schema.typed;
-            Some((schema.id, typed.downcast_ref::<Table<K, R>>()?))
-        });
-        let (id, table) = registered.ok_or_else(|| unregistered(table.name))?;
-        append_key(id, table, key, slots, out)
+        let (start, name) = (out.len(), self.name);
+        out.extend_from_slice(&[self.id.0, 0, 0]);
+        stored::append(key, out).map_err(|error| {
+            Rejection::encoding_failed(format!("a key of {name} can't be stored: {error}"))
+        })?;
+        let stored = &mut out[start..];
+        if stored.len() > MAX_KEY_BYTES {
+            let what = format!("a key of {name}");
+            return Err(Rejection::too_large(&what, stored.len() as u64, MAX_KEY_BYTES));
+        }
+        if slots == Slots::Placed {
+            let typed: &dyn Any = &*self.typed;
+            let table: &Table<K, R> = typed.downcast_ref().expect("these are the table's types");
+            let placement = match table.placement {
+                Some(place) => place(key),
+                None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
+            };
+            stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
+        }
+        Ok(())
     }
 }
 
@@ -218,34 +245,6 @@ impl TableSchema {
 pub(crate) enum Slots {
     Placed,
     Zero,
-}
-
-#[inline]
-fn append_key<K: Record, R>(
-    id: TableId,
-    table: &Table<K, R>,
-    key: &K,
-    slots: Slots,
-    out: &mut Vec<u8>,
-) -> Result<(), Rejection> {
-    let (start, name) = (out.len(), table.name);
-    out.extend_from_slice(&[id.0, 0, 0]);
-    stored::append(key, out).map_err(|error| {
-        Rejection::encoding_failed(format!("a key of {name} can't be stored: {error}"))
-    })?;
-    let stored = &mut out[start..];
-    if stored.len() > MAX_KEY_BYTES {
-        let what = format!("a key of {name}");
-        return Err(Rejection::too_large(&what, stored.len() as u64, MAX_KEY_BYTES));
-    }
-    if slots == Slots::Placed {
-        let placement = match table.placement {
-            Some(place) => place(key),
-            None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
-        };
-        stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
-    }
-    Ok(())
 }
 
 #[cold]
@@ -294,7 +293,8 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     ) -> Result<(), RowError> {
         let key: K = columns::read(schema.key_columns(), cells)?;
         out.clear();
-        append_key(schema.id, self, &key, Slots::Placed, out)
+        schema
+            .append_key::<K, R>(&key, Slots::Placed, out)
             .map_err(|rejection| RowError::new(rejection.detail.unwrap_or_default()))
     }
 

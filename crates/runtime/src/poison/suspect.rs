@@ -24,7 +24,8 @@ pub(super) struct Glimpse(pub [u64; WORDS]);
 
 impl Glimpse {
     #[inline]
-    pub fn of(&Call { id, partition, offset, event, .. }: &Call) -> Glimpse {
+    pub fn of(call @ &Call { id, partition, offset, .. }: &Call) -> Glimpse {
+        let event = call.payload();
         let (declares, batch) = match id.kind {
             CallKind::Declare { batch } => (1, batch),
             CallKind::Apply => (0, 0),

@@ -63,7 +63,7 @@ Looking for relatives found these:
 - A fetch that was denied stopped the node, and a broker's `CORRUPT_MESSAGE` was retried for ever in silence. Both now hold the partition, with an alert.
 - No checksum covers a batch's base offset or leader epoch. A flipped bit there moved the position past good records, which were then dropped as old. Now a
   batch after a gap must end before the next begins, and no epoch may be ahead of the leader's. [A later review](kafka-edges-review.md) dealt with one that is too *low*.
-- Gaps passed silently. They are still passed, as Java does, but with an alert.
+- Gaps passed silently. They got an alert then, and [now hold their partition](source-gaps.md).
 - Messages of the old formats stopped the node. They have no leader epoch, so they now inherit the one before them.
 - A batch that expands to gigabytes kept the one source task, and so all of the node's partitions, busy for seconds. A cut now decompresses 16 MiB at most,
   and one that gets nowhere with that goes to another thread.

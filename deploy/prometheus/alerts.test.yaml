@@ -181,10 +181,15 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="source_gap",subject="transfers-0",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="source_lost_tail",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="open_transaction",subject="transfers-0",job="ledgerline",instance="a"}
+        values: _x6 1x30
     promql_expr_test:
       - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
       - eval_time: 30m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples:
-          - { labels: '{alertname="LedgerlineSourceHeld"}', value: 4 }
-          - { labels: '{alertname="LedgerlineSourceGap"}', value: 1 }
+          - { labels: '{alertname="LedgerlineSourceHeld"}', value: 5 }
+          - { labels: '{alertname="LedgerlineSourceLostTail"}', value: 1 }
+          - { labels: '{alertname="LedgerlineOpenTransaction"}', value: 1 }

@@ -61,18 +61,26 @@ groups:
 
       - alert: LedgerlineSourceHeld
         expr: |
-          max by (job, kind, subject) (ledgerline_alert{kind=~"source_(deleted|damaged|unsupported|unreadable)"}) == 1
+          max by (job, kind, subject) (ledgerline_alert{kind=~"source_(deleted|gap|damaged|unsupported|unreadable)"}) == 1
         labels: { severity: critical }
         annotations:
           summary: "Source partition {{ $labels.subject }} cannot be read, and its events wait."
           runbook: docs/operations.md#ledgerlinesourceheld
 
-      - alert: LedgerlineSourceGap
-        expr: max by (job, subject) (ledgerline_alert{kind="source_gap"}) == 1
+      - alert: LedgerlineOpenTransaction
+        expr: max by (job, subject) (ledgerline_alert{kind="open_transaction"}) == 1
+        for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "Kafka has lost or removed records of {{ $labels.subject }}."
-          runbook: docs/operations.md#ledgerlinesourcegap
+          summary: "Events of {{ $labels.subject }} wait behind a producer's open transaction."
+          runbook: docs/operations.md#ledgerlineopentransaction
+
+      - alert: LedgerlineSourceLostTail
+        expr: max by (job, subject) (ledgerline_alert{kind="source_lost_tail"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Kafka has lost the last records of {{ $labels.subject }}."
+          runbook: docs/operations.md#ledgerlinesourcelosttail
 
       - alert: LedgerlineUnsafeTopic
         expr: max by (job, subject) (ledgerline_alert{kind="unsafe_topic"}) == 1

@@ -1,10 +1,11 @@
-//! What the ledger remembers so that it can trim its sources: which topics it created, and when it
-//! had ordered their records.
+//! What the ledger remembers about its sources: the gaps that they had before its start, and, so that
+//! it can trim them, which topics it created and when it had ordered their records.
 //!
 //! Producers choose the records' timestamps, and a node's clock may be wrong. So the only times here
 //! are those at which the checkpoint store says that it wrote an object.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use ledgerline_engine::{Checkpoint, Partition, Position};
 use super::{CheckpointStore, Result, document};
 
 const CREATOR: &str = "creator.json";
+const OLD_GAPS: &str = "old-gaps";
 const ORDERED: &str = "ordered";
 /// It is written only to read the checkpoint store's clock.
 const CLOCK: &str = "ordered/clock.txt";
@@ -26,6 +28,21 @@ impl CheckpointStore {
     pub async fn creator_mark(&self) -> Result<u32> {
         let drawn = document::encode(&rand::random::<u32>());
         self.objects.decode(CREATOR, &self.objects.create(CREATOR, drawn).await?)
+    }
+
+    /// Notes the gaps that a source partition has before the ledger first reads it, in order.
+    pub async fn save_old_gaps(
+        &self,
+        topic_id: &str,
+        index: i32,
+        gaps: &[Range<i64>],
+    ) -> Result<()> {
+        self.objects.put(&old_gaps_path(topic_id, index), document::encode(&gaps)).await
+    }
+
+    /// What [`save_old_gaps`](Self::save_old_gaps) has noted, if anything.
+    pub async fn old_gaps(&self, topic_id: &str, index: i32) -> Result<Vec<Range<i64>>> {
+        Ok(self.objects.find(&old_gaps_path(topic_id, index)).await?.unwrap_or_default())
     }
 
     /// Notes how far the newest complete checkpoint has ordered each source partition, and returns
@@ -51,6 +68,10 @@ impl CheckpointStore {
         };
         Ok(noted.into_iter().filter_map(behind_checkpoint).collect())
     }
+}
+
+fn old_gaps_path(topic_id: &str, index: i32) -> String {
+    format!("{OLD_GAPS}/{topic_id}-{index}.json")
 }
 
 fn positions(checkpoint: Checkpoint) -> Positions {

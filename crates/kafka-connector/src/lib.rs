@@ -71,15 +71,14 @@ impl KafkaLog {
             topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
             posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),
         };
-        let (results, checkpoint_store, sink) =
-            ((results, budget.publisher()), checkpoint_store.clone(), inputs.clone());
+        let (results, sink) = ((results, budget.publisher()), inputs.clone());
         let publishing = Publishing::start(
             &client,
             results,
             identity,
             shard,
             checkpoint,
-            checkpoint_store,
+            checkpoint_store.clone(),
             sink,
         )?;
 
@@ -88,7 +87,8 @@ impl KafkaLog {
         if !config.let_kafka_place_partitions {
             tasks.spawn(topics::demote_slow_brokers(client.clone(), topics.clone()));
         }
-        let sources = Sources::new(&client, topics.clone(), inputs.clone(), config, budget);
+        let sources =
+            Sources::new(&client, topics.clone(), checkpoint_store, inputs.clone(), config, budget);
         let wishes = start_sources(sources, caught_up.clone(), identity.layout.clone(), &mut tasks);
         checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));
         let monitor = Monitor::new(&client, &topics, caught_up, &identity.layout, shard);

@@ -3,11 +3,12 @@
 //! Nothing in a record says whether the starting tables include it. So if a source holds records,
 //! the operator must say where to begin, and an export's positions are checked against the topic.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_api::Application;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
 use ledgerline_engine::{Partition, Position};
-use ledgerline_kafka::{OffsetOf, TopicPartition};
+use ledgerline_kafka::{Client, OffsetOf, TopicPartition};
 use ledgerline_tables::{SourcePositions, TopicPositions};
 
 use super::{Prepared, TopicNames};
@@ -37,13 +38,14 @@ struct Held<'a> {
 
 impl Prepared {
     /// The position at which each new source partition begins, if the starting tables have applied
-    /// the sources up to `exported`.
+    /// the sources up to `exported`. It reads them from there on, and notes the gaps that they have.
     pub async fn starts_at(
         &self,
         config: &KafkaConfig,
         application: &Application,
         start: Option<Start>,
         exported: &SourcePositions,
+        checkpoint_store: &CheckpointStore,
     ) -> Result<Vec<(Partition, Position)>> {
         ensure!(
             !exported.is_empty()
@@ -75,7 +77,10 @@ impl Prepared {
             {
                 let name = names.source_partition(partition);
                 let held = Held { name, topic_id, first, stable_end, end };
-                starts.push((partition, held.start(start, exported)?));
+                let position = held.start(start, exported)?;
+                let must_be_whole = start == Some(Start::Export) && same.is_some();
+                held.note_gaps(&client, position, must_be_whole, checkpoint_store).await?;
+                starts.push((partition, position));
             }
         }
         Ok(starts)
@@ -83,6 +88,32 @@ impl Prepared {
 }
 
 impl Held<'_> {
+    /// Only a list made now can tell the gaps from before the ledger's start from later losses.
+    async fn note_gaps(
+        &self,
+        client: &Client,
+        from: Position,
+        must_be_whole: bool,
+        checkpoint_store: &CheckpointStore,
+    ) -> Result<()> {
+        let (name, unread) = (&self.name, from.offset..self.stable_end);
+        if unread.is_empty() {
+            return Ok(());
+        }
+        let gaps = client.gaps(name, unread).await;
+        let gaps = gaps.with_context(|| format!("cannot look for gaps in {name}"))?;
+        let Some(first) = gaps.first() else { return Ok(()) };
+        let found = format!("{name} has {} gaps, the first at offsets {first:?}", gaps.len());
+        ensure!(
+            !must_be_whole,
+            "{found}, and the export lacks their records. If the topic was not compacted, move \
+             the partition's leadership to another replica. To go on without those records, pass \
+             `--start export-skipping-lost`"
+        );
+        tracing::warn!("{found}; the ledger will read past them");
+        Ok(checkpoint_store.save_old_gaps(self.topic_id, name.index, &gaps).await?)
+    }
+
     fn start(&self, start: Option<Start>, exported: Option<&TopicPositions>) -> Result<Position> {
         let Held { name, first, end, .. } = self;
         let applied = exported

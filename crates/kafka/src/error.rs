@@ -1,6 +1,7 @@
 //! Errors, grouped by what the caller should do: try again, or stop.
 
 use crate::ErrorCode;
+use crate::transport::TOO_LARGE;
 
 /// The result of anything in this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -56,6 +57,11 @@ impl Error {
             Error::Refused { code, .. } => Some(*code),
             _ => None,
         }
+    }
+
+    /// Whether the connection broke because the response was larger than this client takes.
+    pub(crate) fn is_too_large(&self) -> bool {
+        matches!(self, Error::Unreachable { reason, .. } if reason == TOO_LARGE)
     }
 
     pub(crate) fn refused(subject: impl ToString, code: ErrorCode) -> Self {

@@ -33,6 +33,11 @@ impl Position {
     pub fn at(offset: i64) -> Self {
         Self { offset, leader_epoch: None }
     }
+
+    fn after(batch: &Batch) -> Self {
+        let leader_epoch = Some(batch.leader_epoch()).filter(|epoch| *epoch >= 0);
+        Self { offset: batch.end_offset(), leader_epoch }
+    }
 }
 
 /// One partition's part in a fetch.
@@ -112,6 +117,23 @@ impl Fetched {
         })
     }
 
+    /// What comes before `offset`, which lies between two batches.
+    pub fn before(&self, offset: i64) -> Fetched {
+        let (mut next, mut size_bytes) = (self.from, 0);
+        let mut batches = Batches::new(&self.bytes);
+        while let Some(Ok(batch)) = batches.next()
+            && batch.end_offset() <= offset
+        {
+            (next, size_bytes) = (Position::after(&batch), self.bytes.len() - batches.rest_bytes());
+        }
+        Fetched { next, bytes: self.bytes.slice(..size_bytes), ..self.clone() }
+    }
+
+    /// Whether the fetch brought nothing, though the partition holds more.
+    pub fn is_blocked(&self) -> bool {
+        self.next == self.from && self.from.offset < self.high_watermark
+    }
+
     /// Whether the partition held no more replicated records. This is false while a high watermark
     /// that stepped back is still behind [`next`](Self::next).
     pub fn is_at_end(&self) -> bool {
@@ -175,7 +197,13 @@ impl Connection {
             true => Err(batch.damaged("its leader epoch has not begun yet")),
             false => batch.verify(),
         };
-        let mut outcomes = self.fetch_checked(partitions, limits, check_batch).await?;
+        let mut outcomes = match self.fetch_checked(partitions, limits, check_batch).await {
+            Err(error) if error.is_too_large() && partitions.len() == 1 => {
+                let why = "a batch there is over 256 MiB as stored";
+                return Ok(vec![Err(Error::Unsupported(why.into()))]);
+            }
+            outcomes => outcomes?,
+        };
         for (asked, outcome) in partitions.iter().zip(&mut outcomes) {
             if let Ok(FetchOutcome::Records(fetched)) = outcome
                 && let Err(error) = self.check_start(asked, fetched).await
@@ -307,9 +335,8 @@ fn readable_part(
             break;
         }
         let start = if next == from { start } else { kept.start };
-        let leader_epoch = Some(batch.leader_epoch()).filter(|epoch| *epoch >= 0);
         (kept, trouble) = (start..bytes.len() - batches.rest_bytes(), None);
-        next = Position { offset: batch.end_offset(), leader_epoch };
+        next = Position::after(&batch);
     }
     match trouble {
         Some(error) => Err(error),

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::{
-    Client, Connection, Error, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Fetched,
-    OffsetOf, Position, Result, Scratch, TopicPartition,
+    Client, Connection, Ending, Error, ErrorCode, FetchLimits, FetchOutcome, FetchPartition,
+    Fetched, OffsetOf, Position, Result, Scratch, TopicPartition,
 };
 
 /// The consumer's default limits, so that a batch that a consumer can read is never reported as an
@@ -30,6 +30,8 @@ pub struct Obstacle {
 pub enum Cause {
     /// The log starts after the offsets.
     Deleted,
+    /// The leader has no records there. They were compacted, or damage hides them.
+    Gap,
     /// See [`Error::Damaged`].
     Damaged(String),
     /// See [`Error::Unsupported`].
@@ -43,49 +45,101 @@ impl Client {
         partition: &TopicPartition,
         offset: i64,
     ) -> Result<Option<Obstacle>> {
-        self.retry(|| async {
-            let connection = self.connect_to_leader(partition).await?;
-            let metadata = self.metadata();
-            let leaderless = || Error::refused(partition, ErrorCode::LeaderNotAvailable);
-            let leader_epoch = metadata.leader(partition).ok_or_else(leaderless)?.epoch;
-            let asked = FetchPartition {
-                partition: partition.clone(),
-                topic_id: metadata.topic(&partition.topic)?.id,
-                current_leader_epoch: leader_epoch,
-                from: Position::at(offset),
+        self.retry(|| async { Probe::new(self, partition).await?.find(offset).await }).await
+    }
+
+    /// Reads these offsets, and returns the [gaps](Cause::Gap) among them in order.
+    pub async fn gaps(
+        &self,
+        partition: &TopicPartition,
+        offsets: Range<i64>,
+    ) -> Result<Vec<Range<i64>>> {
+        let (mut gaps, mut offset) = (Vec::new(), offsets.start);
+        while offset < offsets.end {
+            let connect = || async move {
+                let mut probe = Probe::new(self, partition).await?;
+                Ok((probe.stretch(offset).await?, probe))
             };
-            let found = Probe { connection, asked }.find().await?;
-            Ok(found.map(|(end, cause)| Obstacle { offsets: offset..end, cause, leader_epoch }))
-        })
-        .await
+            let (first, mut probe) = self.retry(connect).await?;
+            // After an error, the next connection tries again or reports it.
+            let mut next = Ok(first);
+            while let Ok(stretch) = next {
+                stretch.gaps.into_iter().for_each(|gap| add_gap(&mut gaps, gap));
+                if stretch.end <= offset || stretch.end >= offsets.end {
+                    return Ok(gaps);
+                }
+                offset = stretch.end;
+                next = probe.stretch(offset).await;
+            }
+        }
+        Ok(gaps)
     }
 }
 
+/// Asks one leader about one partition.
 struct Probe {
     connection: Connection,
     asked: FetchPartition,
 }
 
+/// What lies between some offset and `end`.
+struct Stretch {
+    end: i64,
+    gaps: Vec<Range<i64>>,
+    /// What keeps a reader from all of it, other than a gap.
+    trouble: Option<Cause>,
+}
+
 impl Probe {
-    async fn find(&self) -> Result<Option<(i64, Cause)>> {
-        let (partition, offset) = (&self.asked.partition, self.asked.from.offset);
-        let start = self.connection.offset(partition, OffsetOf::Start).await?;
+    async fn new(client: &Client, partition: &TopicPartition) -> Result<Probe> {
+        let connection = client.connect_to_leader(partition).await?;
+        let metadata = client.metadata();
+        let leaderless = || Error::refused(partition, ErrorCode::LeaderNotAvailable);
+        let asked = FetchPartition {
+            partition: partition.clone(),
+            topic_id: metadata.topic(&partition.topic)?.id,
+            current_leader_epoch: metadata.leader(partition).ok_or_else(leaderless)?.epoch,
+            from: Position::at(0),
+        };
+        Ok(Probe { connection, asked })
+    }
+
+    async fn find(&mut self, offset: i64) -> Result<Option<Obstacle>> {
+        let leader_epoch = self.asked.current_leader_epoch;
+        let obstacle = |end, cause| Obstacle { offsets: offset..end, cause, leader_epoch };
+        let start = self.connection.offset(&self.asked.partition, OffsetOf::Start).await?;
         if offset < start {
-            return Ok(Some((start, Cause::Deleted)));
+            return Ok(Some(obstacle(start, Cause::Deleted)));
         }
+        // One gap can reach through several fetches.
+        let mut end = offset;
+        loop {
+            let stretch = self.stretch(end).await?;
+            if let Some(cause) = stretch.trouble.filter(|_| end == offset) {
+                return Ok(Some(obstacle(stretch.end, cause)));
+            }
+            let Some(gap) = stretch.gaps.first().filter(|gap| gap.start == end) else { break };
+            end = gap.end;
+        }
+        Ok((end > offset).then(|| obstacle(end, Cause::Gap)))
+    }
+
+    async fn stretch(&mut self, offset: i64) -> Result<Stretch> {
         match self.fetch(offset).await? {
-            Err(cause) => Ok(Some((self.end_of(&cause).await?, cause))),
             Ok(fetched) => {
-                let read = tokio::task::spawn_blocking(move || unsupported_at_start(&fetched));
-                read.await.map_err(Error::invalid)
+                tokio::task::spawn_blocking(move || examine(&fetched)).await.map_err(Error::invalid)
+            }
+            Err(cause) => {
+                let end = self.end_of(offset, &cause).await?;
+                let gaps = Vec::from_iter((cause == Cause::Gap).then_some(offset..end));
+                Ok(Stretch { end, trouble: gaps.is_empty().then_some(cause), gaps })
             }
         }
     }
 
     /// A damaged batch's own word on where it ends cannot be trusted, as that would give up good
     /// records. So this searches for the first offset whose fetch does not meet the same trouble.
-    async fn end_of(&self, cause: &Cause) -> Result<i64> {
-        let mut blocked = self.asked.from.offset;
+    async fn end_of(&mut self, mut blocked: i64, cause: &Cause) -> Result<i64> {
         let mut free = self.connection.offset(&self.asked.partition, OffsetOf::StableEnd).await?;
         // Steps begin small, because some causes do not tell one damaged batch from another.
         let mut step = 1_i64;
@@ -104,9 +158,17 @@ impl Probe {
             .map_or(free, |it| it.end))
     }
 
-    async fn fetch(&self, offset: i64) -> Result<Result<Fetched, Cause>> {
+    async fn fetch(&mut self, offset: i64) -> Result<Result<Fetched, Cause>> {
         let asked = [FetchPartition { from: Position::at(offset), ..self.asked.clone() }];
-        match self.connection.fetch_intact(&asked, LIMITS).await?.swap_remove(0) {
+        let outcome = self.connection.fetch_intact(&asked, LIMITS).await?.swap_remove(0);
+        // A batch that is too large breaks the connection.
+        if self.connection.is_broken() {
+            self.connection = self.connection.client.connect(self.connection.broker())?;
+        }
+        match outcome {
+            Ok(FetchOutcome::Records(it)) if it.is_blocked() && offset < it.last_stable_offset => {
+                Ok(Err(Cause::Gap))
+            }
             Ok(FetchOutcome::Records(fetched)) => Ok(Ok(fetched)),
             Ok(FetchOutcome::Diverged(_)) => Err(Error::unanswered(&self.asked.partition)),
             Err(Error::Damaged(why)) => Ok(Err(Cause::Damaged(why))),
@@ -116,18 +178,40 @@ impl Probe {
     }
 }
 
-/// The end of the first committed batch, if no record can be read before it proves unsupported.
-fn unsupported_at_start(fetched: &Fetched) -> Option<(i64, Cause)> {
-    let (batch, offset) = (fetched.committed().next()?.ok()?, fetched.from.offset);
-    let mut is_readable = batch.first_offset().is_some_and(|first| first > offset);
-    let read = batch.read(&mut Scratch::default(), offset, |_| {
-        is_readable = true;
-        Continue(())
-    });
-    match read {
-        Err(Error::Unsupported(why)) if !is_readable => {
-            Some((batch.end_offset(), Cause::Unsupported(why)))
+/// Finds the gaps between batches and inside committed ones, as a reader would meet them.
+fn examine(fetched: &Fetched) -> Stretch {
+    let (mut found, mut scratch) = (Vec::from_iter(fetched.gaps()), Scratch::default());
+    let (start, mut next) = (fetched.from.offset, fetched.from.offset);
+    for batch in fetched.committed().flatten() {
+        let first = next.max(batch.first_offset().unwrap_or(next));
+        next = first;
+        if first == start || batch.may_have_gaps() {
+            let ending = batch.read_within(&mut scratch, first, &mut { u64::MAX }, |record| {
+                found.extend((next < record.offset).then_some(next..record.offset));
+                next = record.offset + 1;
+                Continue(())
+            });
+            match ending {
+                Ok(Ending::Complete) => found.push(next..batch.end_offset()),
+                Err(Error::Unsupported(why)) if next == start => {
+                    let trouble = Some(Cause::Unsupported(why));
+                    return Stretch { end: batch.end_offset(), gaps: Vec::new(), trouble };
+                }
+                _ => {}
+            }
         }
-        _ => None,
+        next = batch.end_offset();
+    }
+    found.sort_by_key(|gap| gap.start);
+    let mut gaps = Vec::new();
+    found.into_iter().for_each(|gap| add_gap(&mut gaps, gap));
+    Stretch { end: fetched.next.offset, gaps, trouble: None }
+}
+
+fn add_gap(gaps: &mut Vec<Range<i64>>, gap: Range<i64>) {
+    match gaps.last_mut() {
+        _ if gap.is_empty() => {}
+        Some(last) if gap.start <= last.end => last.end = last.end.max(gap.end),
+        _ => gaps.push(gap),
     }
 }

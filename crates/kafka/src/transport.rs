@@ -24,6 +24,9 @@ const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const MAX_LOGIN_RESPONSE_BYTES: usize = 64 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The start of any other protocol reads as a huge size too.
+pub const TOO_LARGE: &str =
+    "its response is too large. Perhaps it does not speak Kafka's protocol, or it wants TLS";
 
 /// A request, and the one version of it that we speak. Kafka 3.9 and 4 have all of these.
 pub trait Api: Request {
@@ -234,7 +237,7 @@ async fn read_responses(
 async fn read_frame(reader: &mut (impl AsyncRead + Unpin), max_bytes: usize) -> io::Result<Bytes> {
     let size_bytes = reader.read_u32().await? as usize;
     if size_bytes > max_bytes {
-        return Err(not_kafka());
+        return Err(io::Error::other(TOO_LARGE));
     }
     let mut frame = BytesMut::with_capacity(size_bytes).limit(size_bytes);
     while frame.has_remaining_mut() {

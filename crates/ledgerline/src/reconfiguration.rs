@@ -100,7 +100,8 @@ pub async fn activate_version(
                 .await
                 .map(|()| Some(version));
         }
-        proposal.starts = prepared.starts_at(brokers, next, start, &Default::default()).await?;
+        let (exported, store) = (Default::default(), &reconfiguration.checkpoint_store);
+        proposal.starts = prepared.starts_at(brokers, next, start, &exported, store).await?;
         proposal.identity.kafka = Some(prepared.identity);
     }
     reconfiguration.carry_out(proposal, progress).await.map(|()| Some(version))

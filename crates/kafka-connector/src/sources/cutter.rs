@@ -24,8 +24,11 @@ pub enum Effort {
     Long,
 }
 
+/// Whether a reader at this position may go on without these offsets, which hold no records.
+pub type MayPass<'a> = dyn Fn(Position, &Range<i64>) -> bool + 'a;
+
 /// Builds the chunks that lead on from a position. A chunk never spans two leader epochs.
-pub struct Cutter {
+pub struct Cutter<'a> {
     partition: Partition,
     /// A fetch brings whole batches, so it may hold records before the one that it asked for.
     first_offset: i64,
@@ -34,6 +37,7 @@ pub struct Cutter {
     open: ChunkBuilder,
     cut: Cut,
     read_bytes: u64,
+    may_pass: &'a MayPass<'a>,
 }
 
 /// What a fetch held.
@@ -42,8 +46,6 @@ pub struct Cut {
     /// Where the last chunk ends.
     pub to: Position,
     pub rest: Rest,
-    /// The first offsets that the chunks pass, and that held neither a record nor a marker.
-    pub gap: Option<Range<i64>>,
     /// The first offsets that were unreadable, and why.
     pub fault: Option<(Range<i64>, &'static str)>,
 }
@@ -55,29 +57,36 @@ pub enum Rest {
     Nothing { next: kafka::Position },
     /// More than the effort allowed.
     Unread,
-    /// It starts with something that this build cannot read.
-    Unsupported,
+    /// It starts with a gap, or with something that this build cannot read.
+    Obstacle,
 }
 
-impl Cutter {
-    /// Cuts the committed records after `from`.
+impl<'a> Cutter<'a> {
+    /// Cuts the committed records after `from`, up to the first gap that may not be passed.
     pub fn cut(
         partition: Partition,
         from: Position,
         fetched: &Fetched,
         scratch: &mut Scratch,
         effort: Effort,
+        may_pass: &'a MayPass<'a>,
     ) -> Cut {
+        let gap = fetched.gaps().find(|gap| !may_pass(from, gap));
+        let before_gap = gap.map(|gap| fetched.before(gap.start));
+        let (fetched, rest) = match &before_gap {
+            Some(before_gap) => (before_gap, Rest::Obstacle),
+            None => (fetched, Rest::Nothing { next: fetched.next }),
+        };
         let open = ChunkBuilder::with_capacity(fetched.bytes.len().min(CHUNK_BYTES));
-        let (first_offset, rest) = (fetched.from.offset, Rest::Nothing { next: fetched.next });
-        let cut = Cut { chunks: Vec::new(), to: from, rest, gap: None, fault: None };
-        let mut cutter = Self { partition, first_offset, from, open, cut, read_bytes: 0 };
+        let first_offset = fetched.from.offset;
+        let cut = Cut { chunks: Vec::new(), to: from, rest, fault: None };
+        let mut cutter = Self { partition, first_offset, from, open, cut, read_bytes: 0, may_pass };
         let mut budget_bytes = if effort == Effort::Short { FETCH_BYTES } else { u64::MAX };
         let flow = fetched.committed().try_for_each(|batch| match batch {
             Ok(batch) => cutter.add(&batch, scratch, &mut budget_bytes),
             // The consumer has already verified these batches, so an error here means that the
             // node's memory corrupted them. Fetch them again.
-            Err(_) => Break(Rest::Unsupported),
+            Err(_) => Break(Rest::Obstacle),
         });
         match flow {
             Break(rest) => cutter.cut.rest = rest,
@@ -88,10 +97,7 @@ impl Cutter {
             }
         }
         cutter.close(0);
-        let mut cut = cutter.cut;
-        let is_passed = |gap: &Range<i64>| from.offset < gap.end && gap.end <= cut.to.offset;
-        cut.gap = fetched.gaps().find(is_passed).or(cut.gap);
-        cut
+        cutter.cut
     }
 
     fn add(
@@ -113,8 +119,9 @@ impl Cutter {
             true => self.first_offset.max(self.cut.to.offset),
             false => self.first_offset,
         };
+        let mut rest = Rest::Unread;
         let ending = batch.read_within(scratch, next_offset, budget_bytes, |record| {
-            self.note_gap(next_offset..record.offset);
+            self.pass(next_offset..record.offset).map_break(|obstacle| rest = obstacle)?;
             next_offset = record.offset + 1;
             self.advance(at(next_offset));
             match record.skipped_value_bytes {
@@ -124,9 +131,9 @@ impl Cutter {
             self.count(record.size_bytes)
         });
         match ending {
-            Err(_) => return Break(Rest::Unsupported),
-            Ok(Ending::Paused) => return Break(Rest::Unread),
-            Ok(Ending::Complete) => self.note_gap(next_offset..batch.end_offset()),
+            Err(_) => return Break(Rest::Obstacle),
+            Ok(Ending::Paused) => return Break(rest),
+            Ok(Ending::Complete) => self.pass(next_offset..batch.end_offset())?,
             Ok(Ending::Fault { offset, why }) => {
                 let unreadable = offset.max(next_offset)..batch.end_offset();
                 self.cut.fault.get_or_insert((unreadable.clone(), why));
@@ -153,9 +160,10 @@ impl Cutter {
     }
 
     #[inline]
-    fn note_gap(&mut self, offsets: Range<i64>) {
-        if !offsets.is_empty() {
-            self.cut.gap.get_or_insert(offsets);
+    fn pass(&self, gap: Range<i64>) -> ControlFlow<Rest> {
+        match gap.is_empty() || (self.may_pass)(self.cut.to, &gap) {
+            true => Continue(()),
+            false => Break(Rest::Obstacle),
         }
     }
 

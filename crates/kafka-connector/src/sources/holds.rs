@@ -9,7 +9,7 @@ use ledgerline_kafka::{Cause, Obstacle, TopicPartition};
 use ledgerline_support::Alert;
 use parking_lot::Mutex;
 
-/// How long `status` tells of records that were missing, though reading went on.
+/// How long `status` tells of a tail that Kafka lost.
 const LOSS_SHOWN_FOR: Duration = Duration::from_secs(3600);
 
 /// The arguments with which `skip-input` gives up these offsets. An alert that holds them is the
@@ -53,6 +53,19 @@ impl Holds {
         self.decisions.lock().iter().filter_map(end).max()
     }
 
+    /// Whether a gap is among `old_gaps`, or an operator has given it up.
+    pub fn may_pass(
+        &self,
+        source: Partition,
+        old_gaps: &[Range<i64>],
+        position: Position,
+        gap: &Range<i64>,
+    ) -> bool {
+        let old = old_gaps.get(old_gaps.partition_point(|old| old.end < gap.end));
+        old.is_some_and(|old| old.start <= gap.start)
+            || self.skip_end(source, position, gap.start).is_some_and(|end| gap.end <= end)
+    }
+
     /// The leader epoch with which to fetch from `position`.
     ///
     /// A skip moves a position's offset and not its epoch. If a later leader wrote the skipped
@@ -60,7 +73,8 @@ impl Holds {
     pub fn leader_epoch_at(&self, source: Partition, position: Position) -> i32 {
         let skipped_under = |decision: &Decision| match decision {
             Decision::SkipInput { partition, offsets, leader_epoch } => {
-                (*partition == source && offsets.end == position.offset).then_some(*leader_epoch)
+                let follows_skip = offsets.contains(&(position.offset - 1));
+                (*partition == source && follows_skip).then_some(*leader_epoch)
             }
             Decision::ReleaseResults { .. } => None,
         };
@@ -72,6 +86,12 @@ impl Holds {
             Cause::Deleted => (
                 "source_deleted",
                 "were deleted before the ledger read them. Find out what deleted them".to_owned(),
+            ),
+            Cause::Gap => (
+                "source_gap",
+                "hold no records. Either the topic was compacted, or its leader's disk is damaged. \
+                 Check `cleanup.policy`, and first move the leadership to another replica"
+                    .to_owned(),
             ),
             Cause::Damaged(why) => (
                 "source_damaged",
@@ -105,19 +125,23 @@ impl Holds {
         self.raise(name, "source_unreadable", message);
     }
 
+    pub fn wait_for_transaction(&self, name: &TopicPartition, offset: i64) {
+        let message = format!(
+            "{name} waits at offset {offset} for a producer to commit or abort its transaction. If \
+             that outlasts the producer's `transaction.timeout.ms`, run `kafka-transactions.sh \
+             find-hanging`; reading goes on by itself once the transaction ends"
+        );
+        self.raise(name, "open_transaction", message);
+    }
+
+    pub fn is_held(&self, name: &TopicPartition) -> bool {
+        self.held.lock().contains_key(name)
+    }
+
     pub fn release(&self, name: &TopicPartition) {
         if self.held.lock().remove(name).is_some() {
             tracing::info!("{name} is no longer held");
         }
-    }
-
-    pub fn report_gap(&self, name: &TopicPartition, offsets: Range<i64>) {
-        let message = format!(
-            "{name} has no records at offsets {offsets:?}, and the ledger has read on, as any \
-             consumer would. Either the topic was compacted, or its leader's disk is damaged. \
-             Check `cleanup.policy`, and resend the events that have no result"
-        );
-        self.report_loss(name, message);
     }
 
     pub fn report_lost_tail(&self, name: &TopicPartition, offsets: Range<i64>) {
@@ -125,12 +149,8 @@ impl Holds {
             "Kafka lost offsets {offsets:?} of {name} and will reuse them. Whatever of them is in \
              the order log still counts; an event without a result is safe to resend"
         );
-        self.report_loss(name, message);
-    }
-
-    fn report_loss(&self, name: &TopicPartition, message: String) {
         tracing::warn!("{message}");
-        let alert = Alert { kind: "source_gap".into(), subject: short(name), message };
+        let alert = Alert { kind: "source_lost_tail".into(), subject: short(name), message };
         self.losses.lock().insert(name.clone(), (Instant::now(), alert));
     }
 

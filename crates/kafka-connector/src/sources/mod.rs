@@ -11,13 +11,15 @@ mod rhythm;
 mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Budget, KafkaConfig};
 use ledgerline_engine::{Chunk, ChunkBuilder, Input, Partition, Position};
 use ledgerline_kafka::{
-    self as kafka, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched, Obstacle,
+    self as kafka, Cause, Client, Consumer, Content, Delivery, Error, ErrorCode, Fetched, Obstacle,
     Scratch, TopicPartition,
 };
 use ledgerline_support::Inputs;
@@ -44,8 +46,11 @@ const REFUSALS: u32 = 12;
 const STANDBY_PACE: Duration = Duration::from_millis(20);
 /// The time between two questions to a leader about an obstacle.
 const PROBE_PACE: Duration = Duration::from_millis(50);
-/// The time between two tries at a batch that this build cannot read.
-const UNSUPPORTED_PACE: Duration = Duration::from_secs(2);
+/// The time between two tries at a batch or a gap that holds its partition.
+const HELD_PACE: Duration = Duration::from_secs(1);
+/// How many times in a row a consumer must report an open transaction before that raises an alert.
+/// Reports come every two seconds.
+const TRANSACTION_REPORTS: u32 = 8;
 /// How many threads may decompress giant records at once.
 const LONG_CUTS: usize = 2;
 
@@ -53,6 +58,7 @@ const LONG_CUTS: usize = 2;
 pub struct Sources {
     client: Client,
     topics: Arc<Topics>,
+    checkpoint_store: CheckpointStore,
     inputs: Inputs,
     consumer: Consumer,
     deliveries: kafka::Deliveries,
@@ -77,6 +83,8 @@ struct Source {
     refusals: Option<u32>,
     /// Slow work that the other partitions must not wait for. Fetching pauses until it ends.
     side_job: Option<AbortHandle>,
+    /// The gaps from before the ledger's start. They are loaded when the first gap is met.
+    old_gaps: Option<Arc<[Range<i64>]>>,
 }
 
 /// What a side job found.
@@ -85,12 +93,15 @@ enum Finding {
     Cut(kafka::Position, Cut, Box<Scratch>),
     /// What the leader says is in the way at this position.
     Obstacle(kafka::Position, kafka::Result<Option<Obstacle>>),
+    /// What the checkpoint store says of [`Source::old_gaps`].
+    OldGaps(anyhow::Result<Vec<Range<i64>>>),
 }
 
 impl Sources {
     pub fn new(
         client: &Client,
         topics: Arc<Topics>,
+        checkpoint_store: &CheckpointStore,
         inputs: Inputs,
         config: &KafkaConfig,
         budget: Budget,
@@ -102,6 +113,7 @@ impl Sources {
         Self {
             client: client.clone(),
             topics,
+            checkpoint_store: checkpoint_store.clone(),
             inputs,
             consumer,
             deliveries,
@@ -137,7 +149,7 @@ impl Sources {
                 biased;
                 () = wishes.changed.notified() => {}
                 Some(ended) = self.side_jobs.join_next_with_id() => match ended {
-                    Ok((job, (name, finding))) => self.take_finding(&name, job, finding),
+                    Ok((job, (name, finding))) => self.take_finding(&name, job, finding, &caught_up),
                     Err(error) if error.is_panic() => return Err(error.into()),
                     Err(_aborted) => {}
                 },
@@ -159,6 +171,7 @@ impl Sources {
                     paused,
                     refusals: None,
                     side_job: None,
+                    old_gaps: None,
                 };
                 self.followed.insert(name.clone(), source);
                 true
@@ -216,6 +229,20 @@ impl Sources {
         match content {
             // It was fetched before the pause took hold, and will be fetched again.
             _ if source.side_job.is_some() => {}
+            Content::Records(fetched) if fetched.is_blocked() => {
+                let at = fetched.from;
+                if source.overtaken {
+                    self.seek(&name);
+                } else if at.offset < fetched.last_stable_offset {
+                    self.look_for_obstacle(&name, at, PROBE_PACE);
+                } else {
+                    let reports = source.refusals.get_or_insert(0);
+                    *reports += 1;
+                    if *reports >= TRANSACTION_REPORTS {
+                        self.holds.wait_for_transaction(&name, at.offset);
+                    }
+                }
+            }
             Content::Records(fetched) => self.take_records(&name, fetched),
             Content::Diverged { from, to } => {
                 (source.fetched_to, source.refusals) = (to.offset, None);
@@ -244,7 +271,13 @@ impl Sources {
 
     fn take_records(&mut self, name: &TopicPartition, fetched: Fetched) {
         let Source { partition, position, overtaken, .. } = self.followed[name];
-        let cut = Cutter::cut(partition, position, &fetched, &mut self.scratch, Effort::Short);
+        let (holds, old_gaps) = (self.holds.clone(), self.followed[name].old_gaps.clone());
+        let cut_with = move |fetched: &Fetched, scratch: &mut Scratch, effort| {
+            let old_gaps = old_gaps.as_deref().unwrap_or_default();
+            let may_pass = |at, gap: &Range<i64>| holds.may_pass(partition, old_gaps, at, gap);
+            Cutter::cut(partition, position, fetched, scratch, effort, &may_pass)
+        };
+        let cut = cut_with(&fetched, &mut self.scratch, Effort::Short);
         if cut.rest != Rest::Unread || cut.to != position || overtaken {
             return self.hand_over(name, fetched.from, cut);
         }
@@ -252,7 +285,7 @@ impl Sources {
         self.start_side_job(name, async move {
             let permit = threads.acquire_owned().await;
             let cut = task::spawn_blocking(move || {
-                let cut = Cutter::cut(partition, position, &fetched, &mut scratch, Effort::Long);
+                let cut = cut_with(&fetched, &mut scratch, Effort::Long);
                 drop(permit);
                 Finding::Cut(fetched.from, cut, scratch)
             });
@@ -265,7 +298,6 @@ impl Sources {
         let is_stuck = cut.to == source.position && !source.overtaken;
         (source.position, source.refusals) = (cut.to, None);
         cut.chunks.into_iter().for_each(|chunk| self.send(chunk));
-        cut.gap.into_iter().for_each(|gap| self.holds.report_gap(name, gap));
         if let Some((offsets, why)) = cut.fault {
             tracing::warn!(
                 "offsets {offsets:?} of {name} are rejected as malformed, because no consumer can \
@@ -273,10 +305,11 @@ impl Sources {
             );
         }
         match cut.rest {
-            Rest::Unsupported if is_stuck => {
-                return self.look_for_obstacle(name, fetched_from, UNSUPPORTED_PACE);
+            Rest::Obstacle if is_stuck => {
+                let delay = if self.holds.is_held(name) { HELD_PACE } else { PROBE_PACE };
+                return self.look_for_obstacle(name, fetched_from, delay);
             }
-            Rest::Unsupported | Rest::Unread => self.seek(name),
+            Rest::Obstacle | Rest::Unread => self.seek(name),
             Rest::Nothing { next } if self.followed[name].side_job.is_some() => {
                 self.fetch_from(name, next);
             }
@@ -298,6 +331,14 @@ impl Sources {
         });
     }
 
+    fn load_old_gaps(&mut self, name: &TopicPartition) {
+        let (store, index) = (self.checkpoint_store.clone(), name.index);
+        let topic_id = self.topics.id(&name.topic).to_string();
+        self.start_side_job(name, async move {
+            Finding::OldGaps(store.old_gaps(&topic_id, index).await.map_err(Into::into))
+        });
+    }
+
     fn start_side_job(
         &mut self,
         name: &TopicPartition,
@@ -309,7 +350,13 @@ impl Sources {
         self.source(name).side_job.replace(job).inspect(|earlier| earlier.abort());
     }
 
-    fn take_finding(&mut self, name: &TopicPartition, job: task::Id, finding: Finding) {
+    fn take_finding(
+        &mut self,
+        name: &TopicPartition,
+        job: task::Id,
+        finding: Finding,
+        caught_up: impl Fn(Partition) -> bool,
+    ) {
         if self.source(name).side_job.as_ref().is_none_or(|wanted| wanted.id() != job) {
             return;
         }
@@ -318,7 +365,22 @@ impl Sources {
                 self.scratch.merge(*scratch);
                 self.hand_over(name, fetched_from, cut);
             }
-            Finding::Obstacle(at, Ok(Some(obstacle))) => self.skip_or_hold(name, at, &obstacle),
+            Finding::Obstacle(_, Ok(Some(Obstacle { cause: Cause::Gap, .. })))
+                if self.followed[name].old_gaps.is_none() =>
+            {
+                self.load_old_gaps(name);
+            }
+            Finding::OldGaps(loaded) => {
+                let offset = self.followed[name].position.offset;
+                match loaded {
+                    Ok(gaps) => self.source(name).old_gaps = Some(gaps.into()),
+                    Err(error) => self.holds.hold_unreadable(name, offset, &format!("{error:#}")),
+                }
+                self.seek(name);
+            }
+            Finding::Obstacle(at, Ok(Some(obstacle))) => {
+                self.skip_or_hold(name, at, &obstacle, caught_up(self.followed[name].partition));
+            }
             // The trouble may have passed, and then the next records end the hold.
             Finding::Obstacle(at, found) => {
                 let why = found.err().map(|error| error.to_string());
@@ -329,15 +391,28 @@ impl Sources {
         }
     }
 
-    /// Gives up only offsets that an operator has named, and that cannot be read even now.
-    fn skip_or_hold(&mut self, name: &TopicPartition, at: kafka::Position, obstacle: &Obstacle) {
-        let Source { partition, position, .. } = self.followed[name];
-        let Some(end) = self.holds.skip_end(partition, position, at.offset) else {
-            self.holds.hold(name, obstacle);
+    /// Gives up only offsets that cannot be read even now, and that an operator has named or that
+    /// were missing before the ledger's start.
+    fn skip_or_hold(
+        &mut self,
+        name: &TopicPartition,
+        at: kafka::Position,
+        obstacle: &Obstacle,
+        is_caught_up: bool,
+    ) {
+        let Source { partition, position, ref old_gaps, .. } = self.followed[name];
+        let old_gaps = old_gaps.as_deref().unwrap_or_default();
+        let is_excused = self.holds.may_pass(partition, old_gaps, position, &obstacle.offsets);
+        let decided = self.holds.skip_end(partition, position, at.offset);
+        let Some(end) = decided.or(is_excused.then_some(obstacle.offsets.end)) else {
+            // A replica that is behind its lane will be told to follow from further on.
+            if is_caught_up {
+                self.holds.hold(name, obstacle);
+            }
             return self.fetch_from(name, at);
         };
         let end = end.min(obstacle.offsets.end);
-        tracing::warn!("going on without offsets {}..{end} of {name}, as decided", at.offset);
+        tracing::warn!("going on without offsets {}..{end} of {name}", at.offset);
         if end > position.offset {
             let to = Position { offset: end, ..position };
             self.send(ChunkBuilder::default().finish(partition, position, to));

@@ -107,6 +107,10 @@ impl Ledger {
     async fn create(&mut self) -> anyhow::Result<()> {
         let prepared =
             kafka::prepare(&self.config, &self.application, &self.checkpoint_store()).await?;
+        let (start, store) = (Some(kafka::Start::Earliest), self.checkpoint_store());
+        let exported = Default::default();
+        let starts = prepared.starts_at(&self.config, &self.application, start, &exported, &store);
+        let starts = starts.await?;
         let identity = Identity {
             ledger: 1,
             application: self.application.name().to_owned(),
@@ -115,7 +119,7 @@ impl Ledger {
             kafka: Some(prepared.identity),
             configuration: Default::default(),
         };
-        let genesis = Checkpoint::genesis(&identity.layout, prepared.starts);
+        let genesis = Checkpoint::genesis(&identity.layout, starts);
         self.created = Some((identity, genesis));
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Batches that no stock producer writes, and batches that a disk has damaged.
 
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use ledgerline_kafka::{BatchWriter, Compression, TopicPartition};
@@ -224,16 +225,114 @@ async fn a_batch_in_an_unknown_codec_or_format_is_held_and_never_called_malforme
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn offsets_that_compaction_removed_are_passed_with_an_alert() {
+async fn a_batch_too_large_to_fetch_holds_only_its_partition_until_it_is_skipped() {
+    let ledger = Ledger::on(Arc::new(TestCluster::kafka(1)), 1).await;
+    ledger.append(plain(&["a"])).await;
+    // A broker takes such a batch only with limits far above its defaults.
+    ledger.kafka.kill_broker(0);
+    let mut huge = set(OFFSET_AT, 1)(plain(&["x".repeat(257 << 20)]));
+    huge[12..16].fill(0);
+    let path = first_segment(&ledger.kafka, ledger.source());
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&huge, file.metadata().unwrap().len()).unwrap();
+    ledger.kafka.restart();
+    ledger.send(0, &["b"]);
+
+    let (node, mut at) = (ledger.following().await, START);
+    node.values_until(&mut at, "a");
+    node.follow(1, START);
+    assert_says(node.wait_for_alert("source_unsupported"), &["256 MiB", "--offsets 1..2`"]);
+    ledger.send(1, &["elsewhere"]);
+    node.values_until(&mut { START }, "elsewhere");
+    let (partition, offsets, leader_epoch) = (partition(0), 1..2, 0);
+    node.log.handle(LogCommand::Decided(Decision::SkipInput { partition, offsets, leader_epoch }));
+    assert_eq!(node.values_until(&mut at, "b"), ["b"]);
+}
+
+/// Rewrites a batch of three records as compaction would if it kept only the one at `delta`.
+fn keep_only(delta: u8) -> impl Fn(Vec<u8>) -> Vec<u8> {
+    move |stored| {
+        // One record takes the room of the three.
+        let mut record = plain(&["c".repeat(17)]).split_off(HEADER_BYTES);
+        record[3] = 2 * delta;
+        sealed(set(COUNT_AT, 1)([&stored[..HEADER_BYTES], &record].concat()))
+    }
+}
+
+impl Node {
+    /// Waits until the partition is held by exactly these offsets, and returns the offsets of the
+    /// records that came before.
+    fn offsets_until_gap(&self, at: &mut Position, gap: Range<i64>) -> Vec<i64> {
+        let mut offsets = Vec::new();
+        while at.offset < gap.start {
+            let chunk =
+                self.wait_for(|it| if let Input::Source(it) = it { Some(it) } else { None });
+            assert_eq!(chunk.span().start, *at);
+            *at = chunk.span().end;
+            offsets.extend(chunk.records().map(|(offset, _)| offset));
+        }
+        assert_eq!(at.offset, gap.start, "the reader went past {gap:?}");
+        assert_says(self.wait_for_alert("source_gap"), &[&format!("--offsets {gap:?}`")]);
+        assert!(!self.inputs.try_iter().any(|it| matches!(it, Ok(Input::Source(_)))));
+        offsets
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_gap_in_a_batch_holds_its_partition_through_restarts_until_a_decision_names_it() {
+    let mut ledger = Ledger::new().await;
+    ledger.three_batches().await(&keep_only(1));
+    let (node, mut at) = (ledger.following().await, START);
+    assert_eq!(node.offsets_until_gap(&mut at, 2..3), [0, 1]);
+    node.follow(1, START);
+    ledger.send(1, &["elsewhere"]);
+    assert_eq!(node.values_until(&mut { START }, "elsewhere"), ["elsewhere"]);
+    node.log.handle(LogCommand::Decided(skip(2..3)));
+    assert_eq!(node.offsets_until_gap(&mut at, 4..5), [3]);
+
+    ledger.created.as_mut().unwrap().1.lanes[0].decisions.push(skip(2..3));
+    let (restarted, mut at) = (ledger.following().await, START);
+    assert_eq!(restarted.offsets_until_gap(&mut at, 4..5), [0, 1, 3]);
+    restarted.log.handle(LogCommand::Decided(skip(4..5)));
+    assert_eq!(restarted.values_until(&mut at, "g"), ["f", "g"]);
+}
+
+/// Nothing before the batch shows that its offset is out of place, so the broker just hides it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_offset_at_a_segments_start_holds_its_partition_whether_or_not_records_follow() {
     let ledger = Ledger::new().await;
+    let quick_roll = [("segment.ms".to_owned(), "1".to_owned())];
+    ledger.client.alter_topic(ledger.source(), &quick_roll).await.unwrap();
+    let (mut start, folder) = (0, first_segment(&ledger.kafka, ledger.source()));
+    let segment = loop {
+        ledger.append(plain(&["a", "b"])).await;
+        match folder.with_file_name(format!("{start:020}.log")) {
+            segment if start >= 4 && segment.exists() => break segment,
+            _ => start += 2,
+        }
+    };
+    let file = std::fs::File::options().write(true).open(segment).unwrap();
+    file.write_all_at(&0_i64.to_be_bytes(), 0).unwrap();
+    ledger.following().await.offsets_until_gap(&mut { START }, start..start + 2);
+
+    ledger.append(plain(&["last"])).await;
+    let (node, mut at) = (ledger.following().await, START);
+    node.offsets_until_gap(&mut at, start..start + 2);
+    file.write_all_at(&start.to_be_bytes(), 0).unwrap();
+    assert_eq!(node.values_until(&mut at, "last"), ["a", "b", "last"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gaps_from_before_the_ledgers_start_hold_nothing_and_later_ones_among_them_do() {
+    let mut ledger = Ledger::planned(shared_broker(), 1);
+    ledger.create_topic(ledger.source(), 2, &retention::SAFE_SOURCE).await;
     let rewrite = ledger.three_batches().await;
-    // One record takes the room of the three, and keeps the first of their offsets.
-    rewrite(&|stored| {
-        let records = plain(&["c".repeat(17)]).split_off(HEADER_BYTES);
-        sealed(set(COUNT_AT, 1)([&stored[..HEADER_BYTES], &records].concat()))
-    });
+    rewrite(&keep_only(1));
+    ledger.create().await.unwrap();
     let node = ledger.following().await;
     let offsets: Vec<_> = node.events_until(&mut { START }, "g").iter().map(|it| it.0).collect();
-    assert_eq!(offsets, [0, 1, 2, 5, 6]);
-    assert_says(node.wait_for_alert("source_gap"), &["3..5", ledger.source()]);
+    assert_eq!((offsets, node.source_alerts()), (vec![0, 1, 3, 5, 6], vec![]));
+
+    rewrite(&keep_only(2));
+    ledger.following().await.offsets_until_gap(&mut { START }, 2..4);
 }

@@ -82,6 +82,24 @@ async fn an_open_transaction_holds_up_only_its_partition_and_an_aborted_one_leav
     let mut at = START;
     assert_eq!(node.events_until(&mut at, "behind"), [(1, Some("behind".into()))]);
     assert_eq!(at.offset, 3, "the position passes the marker, so that it may be deleted");
+    assert_eq!(node.source_alerts(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_stays_open_raises_an_alert_until_it_ends() {
+    let ledger = Ledger::new().await;
+    let node = ledger.start().await;
+    node.catch_up();
+    node.follow(0, START);
+    let transaction = ledger.open_transaction();
+    transaction.send(0, &["committed"]);
+    assert_says(node.wait_for_alert("open_transaction"), &["offset 0", ledger.source()]);
+    transaction.inner.commit_transaction(PATIENCE).unwrap();
+    let mut at = START;
+    node.values_until(&mut at, "committed");
+    ledger.send(0, &["later"]);
+    node.values_until(&mut at, "later");
+    assert!(node.log.alerts().iter().all(|alert| alert.kind != "open_transaction"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

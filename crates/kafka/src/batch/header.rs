@@ -69,6 +69,11 @@ impl<'a> Batch<'a> {
         self.base_offset() + i64::from(self.last_offset_delta()) + 1
     }
 
+    /// Whether compaction may have removed some of its records.
+    pub(crate) fn may_have_gaps(&self) -> bool {
+        self.first_offset().is_none() || self.record_count() - 1 != self.last_offset_delta()
+    }
+
     /// The epoch of the leader that appended the batch, or -1.
     pub fn leader_epoch(&self) -> i32 {
         self.modern(at::LEADER_EPOCH).map_or(-1, i32::from_be_bytes)

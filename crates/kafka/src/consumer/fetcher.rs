@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,6 +30,8 @@ const SHORT_WAIT: Duration = Duration::from_millis(10);
 const FIRST_FETCH_BYTES: usize = 512 << 10;
 const RETRY_AFTER_ELECTION: Duration = Duration::from_millis(30);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(250);
+/// One blocked fetch means nothing, since other partitions may have used up the response's room.
+const BLOCKED_NEWS: Duration = Duration::from_secs(2);
 
 /// Keeps one fetch loop running for every broker that the cluster has had.
 pub(super) async fn run_all(shared: Arc<Shared>, deliver: mpsc::Sender<Vec<Delivery>>) {
@@ -154,7 +157,10 @@ impl Fetcher {
             Some(connection) if !connection.is_broken() => connection,
             _ => self.connection.insert(self.shared.client.connect(self.broker)?),
         };
-        let outcomes = connection.fetch_intact(&plan.partitions, limits).await?;
+        let outcomes = match connection.fetch_intact(&plan.partitions, limits).await {
+            Err(error) if error.is_too_large() => self.fetch_apart(&plan.partitions).await?,
+            outcomes => outcomes?,
+        };
         let backlog = outcomes.iter().any(|outcome| {
             matches!(outcome, Ok(FetchOutcome::Records(fetched))
                 if fetched.next != fetched.from && fetched.next.offset < fetched.last_stable_offset)
@@ -186,6 +192,15 @@ impl Fetcher {
         Ok(())
     }
 
+    /// Finds out whose batch is too large, by giving each partition a connection of its own.
+    async fn fetch_apart(&self, all: &[FetchPartition]) -> Result<Vec<Result<FetchOutcome>>> {
+        let limits = FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
+        let alone = |one| async move {
+            self.shared.client.connect(self.broker)?.fetch_intact(one, limits).await
+        };
+        Ok(try_join_all(all.chunks(1).map(alone)).await?.into_iter().flatten().collect())
+    }
+
     async fn rest(&self, last_fetch: Instant) {
         let ConsumerOptions { pace, eager_pace, .. } = self.shared.options;
         loop {
@@ -204,9 +219,20 @@ impl Fetcher {
         let from = cursor.position;
         match outcome {
             Ok(FetchOutcome::Records(fetched)) => {
-                if fetched.next == from && (cursor.at_end || !fetched.is_at_end()) {
+                let is_news = match fetched.is_blocked() {
+                    true => {
+                        cursor.blocked_since.get_or_insert_with(Instant::now).elapsed()
+                            > BLOCKED_NEWS
+                    }
+                    false => {
+                        cursor.blocked_since = None;
+                        fetched.next != from || (!cursor.at_end && fetched.is_at_end())
+                    }
+                };
+                if !is_news {
                     return None;
                 }
+                cursor.blocked_since = None;
                 (cursor.position, cursor.at_end) = (fetched.next, fetched.is_at_end());
                 Some(Content::Records(fetched))
             }

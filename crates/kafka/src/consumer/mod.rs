@@ -52,7 +52,8 @@ pub struct Delivery {
 #[derive(Debug)]
 pub enum Content {
     /// The next batches. They may hold no committed record, and only move the position on, or
-    /// tell that it has [reached the end](Fetched::is_at_end).
+    /// tell that it has [reached the end](Fetched::is_at_end), or has been
+    /// [blocked](Fetched::is_blocked) for another few seconds.
     Records(Fetched),
     /// The log lost records that were already read. Reading goes on from `to`.
     Diverged {
@@ -110,6 +111,8 @@ struct Cursor {
     /// Whether the last delivery reached the partition's end.
     at_end: bool,
     retry_at: Option<Instant>,
+    /// Since when fetches have been blocked, or since that was last delivered.
+    blocked_since: Option<Instant>,
 }
 
 impl Consumer {
@@ -157,8 +160,9 @@ impl Consumer {
         let mut state = self.shared.state.lock();
         state.assignments += 1;
         let assignment = state.assignments;
+        let (paused, at_end, retry_at, blocked_since) = Default::default();
         let cursor =
-            Cursor { assignment, position, topic_id, paused: false, at_end: false, retry_at: None };
+            Cursor { assignment, position, topic_id, paused, at_end, retry_at, blocked_since };
         state.cursors.insert(partition.clone(), cursor);
         self.shared.changed.send_replace(());
     }

@@ -92,12 +92,17 @@ impl Init {
         let exported = origin.positions(&application).await?;
         let prepared = kafka::prepare(brokers, &application, &checkpoint_store).await?;
         let trimmed = &prepared.identity.created_sources;
-        let mut starts = prepared.starts_at(brokers, &application, self.start, &exported).await?;
+        let starts_at = async |positions| {
+            prepared
+                .starts_at(brokers, &application, self.start, positions, &checkpoint_store)
+                .await
+        };
+        let mut starts = starts_at(&exported).await?;
         let identity = Identity::draw(&application, &config, Some(prepared.identity.clone()));
         let (tables, loaded) =
             origin.load(&application, &identity.layout, &checkpoint_store).await?;
         if loaded != exported && self.start != Some(Start::Latest) {
-            starts = prepared.starts_at(brokers, &application, self.start, &loaded).await?;
+            starts = starts_at(&loaded).await?;
         }
         let genesis = Checkpoint::genesis(&identity.layout, starts);
         checkpoint_store.create_ledger(&identity, &genesis, &tables).await?;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_engine::{Decision, Partition};
-use ledgerline_kafka::TopicPartition;
+use ledgerline_kafka::{OffsetOf, TopicPartition};
 use ledgerline_kafka_connector::{TopicNames, skip_arguments};
 use ledgerline_runtime::status::Surveyor;
 
@@ -25,6 +25,10 @@ pub struct SkipInput {
     /// Exactly the offsets that cannot be read, without END. Their events never get a result.
     #[arg(long, value_name = "START..END", value_parser = parse_offsets)]
     offsets: Range<i64>,
+    /// Also gives up whatever else cannot be read before this offset. Compaction can leave
+    /// thousands of gaps.
+    #[arg(long, value_name = "OFFSET")]
+    and_all_before: Option<i64>,
 }
 
 impl SkipInput {
@@ -41,7 +45,8 @@ impl SkipInput {
         let stream =
             stream.with_context(|| format!("`{}` is not a source of this ledger", name.topic))?;
 
-        let obstacle = kafka.client()?.obstacle(name, offsets.start).await;
+        let client = kafka.client()?;
+        let obstacle = client.obstacle(name, offsets.start).await;
         let obstacle =
             obstacle.with_context(|| format!("cannot check {name}; nothing is skipped"))?;
         let Some(obstacle) = obstacle else {
@@ -56,12 +61,22 @@ impl SkipInput {
         self.ensure_held(&config).await?;
 
         let partition = Partition { stream, index: name.index.cast_unsigned() };
-        let (offsets, leader_epoch) = (obstacle.offsets, obstacle.leader_epoch);
+        let (mut offsets, leader_epoch) = (obstacle.offsets, obstacle.leader_epoch);
+        if let Some(end) = self.and_all_before {
+            let allowed = offsets.end..=client.offset(name, OffsetOf::End).await?;
+            ensure!(
+                allowed.contains(&end),
+                "--and-all-before must be in {allowed:?}, from the end of --offsets to the end of \
+                 {name}, so nothing is skipped"
+            );
+            offsets.end = end;
+        }
         let decision = Decision::SkipInput { partition, offsets: offsets.clone(), leader_epoch };
         decisions::record(&config, &decision).await?;
         println!(
-            "The order log now says to go on without offsets {offsets:?} of {name}. Once `status` \
-             shows that the hold has ended, their events that have no result are safe to resend."
+            "The order log now says to go on without the offsets in {offsets:?} of {name} that \
+             cannot be read. Once `status` shows that the hold has ended, their events that have \
+             no result are safe to resend."
         );
         Ok(())
     }

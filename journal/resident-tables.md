@@ -101,3 +101,7 @@ compare every payload and part, so whatever depends on either shows as a disagre
 - The cells of an evicted table counted as unsaved. On an idle ledger they held back new events, and so the epoch that the next
   checkpoint needed. Seed 80467 stalled on that before the change landed.
 - Waking helpers for 2,048 rows each cost a third of what the owner took in all, on an overloaded machine. The least is now 4,096.
+- `hot_slot` failed in 8 of 40 runs, at its check that the table is resident, and we took that for a race with the warming threads. It was
+  dice. Slots get random room to grow into, so that they do not all grow at once (c02f155), and a table was refused if a slot's *memory*
+  passed 4 MiB. The same 120,000 rows took 3.5 to 4.4 MB, so one node could hold a table that its sibling refused. A slot is now judged by
+  its rows, and the unchanged test passed 32 of 32 runs. Running a new test once had hidden this.

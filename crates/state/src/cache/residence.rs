@@ -72,8 +72,9 @@ impl Cache {
         let slots = table.slots.iter().map(|slot| slot.try_write_for(LONGEST_WAIT));
         let mut slots: Vec<_> = slots.collect::<Option<_>>()?;
         let size = slots.iter().map(|slot| slot.size()).fold(Size::default(), Size::plus);
+        // A slot is judged by its rows, because the room that it was given to grow into is random.
         let is_unfit = size.record_bytes > size.rows * MOST_RESIDENT_ROW_BYTES / 2
-            || slots.iter().any(|it| it.memory_bytes() > MOST_RESIDENT_SLOT_BYTES / 2);
+            || slots.iter().any(|it| it.size().snug_bytes() > MOST_RESIDENT_SLOT_BYTES / 2);
         if is_unfit {
             residence.rest();
         }

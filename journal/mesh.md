@@ -38,3 +38,7 @@ The rest was reasoned, not measured:
   epochs, and those permits could have kept out the message that the current epoch needs.
 - **Spill files have no names and are never synced.** A restarted node recomputes what it sent, so
   there is nothing to recover or clean up. The cost: `du` does not show them; the metrics do.
+
+**Revisited: one framing for the mesh and the order log.** Each had its own frames and hello. Both now use the mesh's, from
+`crates/security/src/frames.rs`. The order log gained a checksum on the length, so a damaged one is noticed before anything is
+allocated. Its checksum shrank from 64 bits to 32, as Kafka's has, and each batch still carries a 64-bit digest of its own.

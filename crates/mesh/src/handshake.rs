@@ -5,10 +5,10 @@
 
 use std::{fmt, io};
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{NodeId, ShardId};
-use ledgerline_security::is_tls_failure;
+use ledgerline_security::{frames, is_tls_failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,10 +16,6 @@ const MAGIC: [u8; 8] = *b"LDGRMESH";
 /// Covers the frames and the messages in them. Every version starts with a hello of the same shape.
 const VERSION: u64 = 5;
 const WELCOME: u8 = 0;
-
-/// The magic, the version, ledger, application, layout, configuration and sender, receiver, and a
-/// checksum.
-type Hello = [[u8; 8]; 8];
 
 /// Why a listener turned a dialler away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,12 +110,8 @@ impl Credentials {
         let [version, ledger, application, layout] = self.facts;
         let (from, to) =
             (u64::from(self.configuration) << 32 | node_word(self.node), node_word(peer));
-        let mut hello: Hello =
-            [0, version, ledger, application, layout, from, to, 0].map(u64::to_le_bytes);
-        hello[0] = MAGIC;
-        hello[7] = checksum(&hello);
-        socket.write_all(hello.as_flattened()).await?;
-        socket.flush().await?;
+        let hello = [version, ledger, application, layout, from, to];
+        frames::write_hello(socket, MAGIC, &hello).await?;
 
         let mut answer = [0; MAGIC.len() + 1];
         socket.read_exact(&mut answer).await?;
@@ -139,10 +131,7 @@ impl Credentials {
         socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
         is_peer: impl Fn(NodeId) -> bool,
     ) -> anyhow::Result<NodeId> {
-        let mut hello = Hello::default();
-        socket.read_exact(hello.as_flattened_mut()).await?;
-        ensure!(hello[0] == MAGIC && hello[7] == checksum(&hello), "it is no Ledgerline node");
-        let [_, facts @ .., from, to, _] = hello.map(u64::from_le_bytes);
+        let [facts @ .., from, to] = frames::read_hello::<6>(socket, MAGIC).await?;
         let peer = NodeId { shard: ShardId((from >> 8) as u16), replica: from as u8 };
         let verdict = match (0..facts.len()).find(|&index| facts[index] != self.facts[index]) {
             _ if facts[..2] == self.facts[..2] && from >> 32 != u64::from(self.configuration) => {
@@ -161,8 +150,4 @@ impl Credentials {
 
 fn node_word(node: NodeId) -> u64 {
     u64::from(node.shard.0) << 8 | u64::from(node.replica)
-}
-
-fn checksum(hello: &Hello) -> [u8; 8] {
-    xxh3_64(hello[..7].as_flattened()).to_le_bytes()
 }

@@ -11,13 +11,13 @@ use std::{io, mem};
 
 use anyhow::{Context, anyhow, ensure};
 use ledgerline_engine::{Input, Message, Name, NodeId};
+use ledgerline_security::frames::Frames;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::frame::{self, Frames};
 use super::handshake::{Refusal, blame_certificates};
 use super::pulse::{PATIENCE, Pulse};
 use super::{MeshReport, Shared};
@@ -82,7 +82,7 @@ impl Link {
             return Ok(());
         }
         let was_empty = queue.waiting.bytes() == 0;
-        queue.waiting.push(message)?;
+        queue.waiting.push(|head| Ok(message.encode(head)))?;
         drop(queue);
         if was_empty {
             self.write_now.notify_one();
@@ -171,13 +171,8 @@ impl Link {
                 queue.waiting_names.clear();
                 queue.writing_bytes = frames.bytes();
             }
-            if frames.bytes() == 0 {
-                socket.write_all(&frame::heartbeat()).await?;
-                socket.flush().await?;
-            } else {
-                frames.write_to(&mut socket).await?;
-                self.queue.lock().writing_bytes = 0;
-            }
+            frames.write_to(&mut socket).await?;
+            self.queue.lock().writing_bytes = 0;
         }
     }
 

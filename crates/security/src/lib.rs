@@ -1,10 +1,12 @@
-//! Secrets, TLS and test certificates, for every connection that Ledgerline makes or takes.
+//! Secrets, TLS, test certificates and checksummed [`frames`], for the connections that Ledgerline
+//! makes or takes.
 //!
 //! The configuration says only where things are: a [`SecretSource`] names a file or a variable,
 //! and [`TlsFiles`] name certificates. Loading them gives a [`Secret`], which cannot be printed,
 //! and a [`Connector`] or an [`Acceptor`], which turn a TCP connection into a [`Socket`]. Their
 //! defaults leave the connection as it is, so code that uses them has one path for both cases.
 
+pub mod frames;
 mod secret;
 mod socket;
 mod test_files;

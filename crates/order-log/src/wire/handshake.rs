@@ -7,13 +7,14 @@
 use std::io;
 use std::time::Duration;
 
+use ledgerline_security::frames::{self, invalid};
 use ledgerline_security::{Connector, Socket, is_tls_failure};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Failure, frame::invalid};
+use super::Failure;
 use crate::Member;
 
 pub(crate) const FOR_HEARTBEATS: u8 = b'H';
@@ -24,7 +25,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
 const MAGIC: [u8; 8] = *b"LDGRRAFT";
 /// Covers the frames and the messages in them. Every version starts with a hello of this shape.
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 const WELCOME: u64 = 0;
 
 /// The verdicts from 1 up, in the order of the hello's words.
@@ -40,20 +41,11 @@ const NO_LOG_SERVER: &str = "what listens there is no Ledgerline log server, or 
 const CERTIFICATES: &str = "give nodes and log servers [security.mesh] with the same `ca`, and a \
     certificate from it that names the machine's host and serves both clients and servers";
 
-/// The magic, the version, the ledger, a hash of the server's name, and a checksum.
-type Hello = [[u8; 8]; 5];
 /// The magic, the verdict, and after a welcome a number that is unique to the server's process.
 type Verdict = [[u8; 8]; 3];
 
-fn hello(ledger: u64, name: &str) -> Hello {
-    let mut hello = [0, VERSION, ledger, xxh3_64(name.as_bytes()), 0].map(u64::to_le_bytes);
-    hello[0] = MAGIC;
-    hello[4] = checksum(&hello);
-    hello
-}
-
-fn checksum(hello: &Hello) -> [u8; 8] {
-    xxh3_64(hello[..4].as_flattened()).to_le_bytes()
+fn hello(ledger: u64, name: &str) -> [u64; 3] {
+    [VERSION, ledger, xxh3_64(name.as_bytes())]
 }
 
 /// Connects to a server. Also gives the number of its process.
@@ -68,8 +60,7 @@ pub(crate) async fn dial(
         stream.set_nodelay(true)?;
         stream.write_all(&[purpose]).await?;
         let mut socket = connector.secure(stream, &server.address).await?;
-        socket.write_all(hello(ledger, &server.name).as_flattened()).await?;
-        socket.flush().await?;
+        frames::write_hello(&mut socket, MAGIC, &hello(ledger, &server.name)).await?;
         let mut verdict = Verdict::default();
         socket.read_exact(verdict.as_flattened_mut()).await?;
         io::Result::Ok((socket, verdict))
@@ -96,12 +87,8 @@ pub(crate) async fn admit(
     name: &str,
     process: u64,
 ) -> io::Result<()> {
-    let (mut heard, expected) = (Hello::default(), hello(ledger, name));
-    socket.read_exact(heard.as_flattened_mut()).await?;
-    if heard[0] != MAGIC || heard[4] != checksum(&heard) {
-        return Err(invalid("it is no Ledgerline node or log server"));
-    }
-    let wrong = (1..4).find(|&word| heard[word] != expected[word]);
+    let (heard, expected) = (frames::read_hello::<3>(socket, MAGIC).await?, hello(ledger, name));
+    let wrong = (1..=3).find(|&word| heard[word - 1] != expected[word - 1]);
     let [verdict, process] = wrong.map_or([WELCOME, process], |word| [word as u64, 0]);
     socket.write_all([MAGIC, verdict.to_le_bytes(), process.to_le_bytes()].as_flattened()).await?;
     socket.flush().await?;

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use futures::executor::block_on;
+use ledgerline_security::frames::Frames;
 use openraft::EntryPayload;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
 use crate::raft::{Command, Membership, Node};
@@ -28,7 +28,7 @@ fn append(previous: Option<LogId>, ids: &[LogId], payload: Command) -> RaftMessa
 
 fn framed(message: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::new();
-    frame::encode(&(1u64, message), &mut bytes).unwrap();
+    block_on(frame::write(&mut bytes, &(1u64, message))).unwrap();
     bytes
 }
 
@@ -74,7 +74,10 @@ fn decode(bytes: &[u8]) -> bool {
 }
 
 fn with_header(body: &[u8]) -> Vec<u8> {
-    [&(body.len() as u32).to_le_bytes()[..], &xxh3_64(body).to_le_bytes(), body].concat()
+    let (mut frames, mut bytes) = (Frames::default(), Vec::new());
+    frames.push(|head| std::io::Write::write_all(head, body).map(|()| Bytes::new())).unwrap();
+    block_on(frames.write_to(&mut bytes)).unwrap();
+    bytes
 }
 
 proptest! {
@@ -93,7 +96,7 @@ proptest! {
         sample: Index,
         edits in vec((any::<Index>(), 0..3usize, vec(prop_oneof![any::<u8>(), Just(255), 0..16u8], 0..12)), 1..4),
     ) {
-        let mut body = sample.get(&samples())[12..].to_vec();
+        let mut body = sample.get(&samples())[16..].to_vec();
         for (at, removed, inserted) in edits {
             let at = at.index(body.len() + 1);
             body.splice(at..(at + removed).min(body.len()), inserted);
@@ -129,7 +132,7 @@ fn entries_must_follow_one_another_and_be_no_newer_than_their_leader() {
 #[test]
 fn a_record_that_is_evicted_or_too_large_never_crosses_the_wire() {
     let evicted = append(None, &[id(1, 0)], Command::Evicted);
-    assert!(frame::encode(&evicted, &mut Vec::new()).is_err());
+    assert!(frame::encode(&evicted, &mut Frames::default()).is_err());
     let record = vec![0; crate::MAX_RECORD_BYTES + 1].into();
     let bytes = framed(&Request::Append { lane: 0, record });
     assert!(block_on(frame::read::<(u64, Request)>(&mut &bytes[..])).is_err());

@@ -55,6 +55,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [source-gaps](source-gaps.md): a gap in a source skipped events; holding at it, and telling it from the gaps before the start.
 - [kafka-or-raft-order-log](kafka-or-raft-order-log.md): the two order logs, timed in turn on the same machines.
 - [order-log-restarts](order-log-restarts.md): a new Raft id at every start, so that no old disk ever votes.
+- [changing-log-servers](changing-log-servers.md): what ready means, finding servers that have all been replaced, and going on without one.
 - [order-log-elections](order-log-elections.md): failover from our own heartbeats, and how overload still caused elections.
 - [order-log-store](order-log-store.md): raft-log's traps, and one fsync for each lane.
 - [embedded-order-log](embedded-order-log.md): telling a torn write from damage.

@@ -38,7 +38,8 @@ spec:
           ports:
             - { name: http, containerPort: 7072 }
             - { name: log, containerPort: 7073 }
-          # It is ready once it counts toward its lanes' majorities, so an update waits for that.
+          # It is ready only while it counts in every lane that it should hold, so an update or a
+          # drain waits for that. Its peers reach it before, by `publishNotReadyAddresses`.
           readinessProbe:
             httpGet: { path: /readyz, port: http, scheme: HTTPS }
             periodSeconds: 2
@@ -71,7 +72,8 @@ spec:
         resources:
           requests: { storage: 50Gi }
 ---
-# With one log server down at a time, every lane keeps its majority.
+# With one log server down at a time, every lane keeps its majority. An evicted server's restart
+# would stop the ledger while another is down, and this budget refuses that eviction.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: { name: ledgerline-log }

@@ -4,7 +4,7 @@
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
 //! HALTED         only if replicas disagreed; no node starts while it exists
-//! order-log.json once the lanes exist on the log servers
+//! order-log.json the current log servers, once the lanes exist on them
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
 //! layers/        the indexes of bases and other merged layers

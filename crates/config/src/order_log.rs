@@ -39,6 +39,50 @@ pub struct LogServerConfig {
     pub http: String,
 }
 
+impl LogServerConfig {
+    /// The server, as its groups know it.
+    pub fn member(&self) -> Member {
+        Member { name: self.name.clone(), address: self.address.clone() }
+    }
+}
+
+/// The log servers that a ledger has now. The checkpoint store keeps this, because a process may
+/// have read its configuration file long ago, or may start with an old one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogServers {
+    /// Those that the lanes were created on, or that `order-log apply` last listed.
+    pub current: Vec<LogServerConfig>,
+    /// Those that have been removed or moved since.
+    former: Vec<Member>,
+}
+
+impl LogServers {
+    /// Makes these the current servers.
+    pub fn replace(&mut self, servers: Vec<LogServerConfig>) {
+        let before = std::mem::replace(&mut self.current, servers);
+        self.former.extend(before.iter().map(LogServerConfig::member));
+        self.former.retain(|former| self.current.iter().all(|server| server.member() != *former));
+    }
+
+    /// Whether a server of this name has been removed or moved.
+    pub fn has_had(&self, name: &str) -> bool {
+        self.former.iter().any(|server| server.name == name)
+    }
+
+    /// The listed servers, and the current ones that have other names.
+    pub fn added_to(&self, listed: &[LogServerConfig]) -> Vec<LogServerConfig> {
+        let unlisted = self.current.iter().filter(|it| listed.iter().all(|l| l.name != it.name));
+        listed.iter().chain(unlisted).cloned().collect()
+    }
+
+    /// Brings a file's list up to date. An address that the ledger never had stays, since the file
+    /// may be newer than the ledger, or may name a proxy.
+    pub fn update(&self, listed: &[LogServerConfig]) -> Vec<LogServerConfig> {
+        let kept = listed.iter().filter(|server| !self.former.contains(&server.member()));
+        self.added_to(&kept.cloned().collect::<Vec<_>>())
+    }
+}
+
 pub(super) fn usual_lanes() -> u16 {
     8
 }
@@ -77,11 +121,7 @@ impl Config {
 
     /// The log servers, as their groups know them.
     pub fn log_members(&self) -> Vec<Member> {
-        let member = |server: &LogServerConfig| Member {
-            name: server.name.clone(),
-            address: server.address.clone(),
-        };
-        self.log_servers.iter().map(member).collect()
+        self.log_servers.iter().map(LogServerConfig::member).collect()
     }
 
     /// A client of the order log of the ledger with this id. It must be made inside a tokio runtime.

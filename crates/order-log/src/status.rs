@@ -1,5 +1,7 @@
 //! What servers and clients report about the log.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Lane, Member};
@@ -56,8 +58,24 @@ pub struct ServerStatus {
     pub disk_free_bytes: u64,
     /// The lanes of which it holds a copy.
     pub lanes: Vec<LaneStatus>,
+    /// The lanes whose leaders have said that they are assigned to other servers.
+    pub lanes_elsewhere: BTreeSet<Lane>,
+    /// Whether the log has yet to be created. Only the server's owner can know, and sets it.
+    pub is_log_new: bool,
     /// What needs attention, each with its remedy.
     pub problems: Vec<String>,
+}
+
+impl ServerStatus {
+    /// The lanes that it should hold, or may have to, and in which it does not count. It learns how
+    /// many lanes there are from its first copy, so there are none before that.
+    pub fn lanes_behind(&self) -> impl Iterator<Item = Lane> {
+        let lanes = self.lanes.iter().map(|copy| copy.lanes).max().unwrap_or(0);
+        (0..lanes).filter(|lane| match self.lanes.iter().find(|copy| copy.lane == *lane) {
+            Some(copy) => !copy.counts,
+            None => !self.lanes_elsewhere.contains(lane),
+        })
+    }
 }
 
 /// One server's copy of one lane.
@@ -89,7 +107,8 @@ pub struct LaneStatus {
     pub lag: u64,
     /// How many changes of leader this process has seen, handovers included.
     pub elections: u64,
-    /// Whether this copy counts toward a majority. After a start it must catch up first.
+    /// Whether this copy counts toward a majority: it votes, and lately held all that a leader with
+    /// a majority had committed.
     pub counts: bool,
     /// Whether a majority of the lane's disks is empty or damaged. Only the best copy can tell.
     pub majority_lost: bool,

@@ -2,17 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
 use ledgerline_runtime::log::order::{self, Recovery};
 
 use crate::Application;
-
-/// A new log server has to copy each of its lanes, which hold some tens of seconds of events.
-const APPLY_PATIENCE: Duration = Duration::from_secs(600);
 
 /// What to do with the order log.
 #[derive(Debug, clap::Subcommand)]
@@ -26,17 +22,26 @@ pub enum OrderLog {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Makes lanes that have lost their majority for good go on from the best copy that is left
+    /// Makes lanes that have lost their majority go on from the best copy that is left
     ///
-    /// Stop the nodes first, and any log server that is not to take part. The ledger may start again
-    /// only if that copy covers every result in Kafka and every checkpoint; otherwise it stays halted.
+    /// If one server is gone and the other disks are whole, name it with `--without`. That loses
+    /// nothing, and the nodes keep running.
+    ///
+    /// For `--accept-data-loss`, stop the nodes first, and any log server that is not to take part.
+    /// The ledger may start again only if that copy covers every result in Kafka and every
+    /// checkpoint; otherwise it stays halted.
+    #[command(group(clap::ArgGroup::new("terms").required(true)))]
     Recover {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Gives up this log server's disk for good, and is refused if another copy is empty or
+        /// damaged. With five copies, it may be given twice.
+        #[arg(long, value_name = "NAME", group = "terms")]
+        without: Vec<String>,
         /// Accepts that results which Kafka does not hold may be lost or changed, though clients have
         /// seen them.
-        #[arg(long, required = true)]
+        #[arg(long, group = "terms")]
         accept_data_loss: bool,
     },
 }
@@ -45,6 +50,9 @@ impl OrderLog {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
         match self {
             OrderLog::Apply { config } => apply(&config).await,
+            OrderLog::Recover { config, without, accept_data_loss: false } => {
+                go_on_without(&config, &without).await
+            }
             OrderLog::Recover { config, .. } => recover(&config, &application).await,
         }
     }
@@ -52,22 +60,32 @@ impl OrderLog {
 
 async fn apply(file: &Path) -> Result<()> {
     let config = Config::load(file)?;
+    order::apply(&config, &CheckpointStore::open(&config.checkpoints)?).await?;
+    print_servers(&config);
+    Ok(())
+}
+
+fn print_servers(config: &Config) {
+    let names: Vec<_> = config.log_servers.iter().map(|server| server.name.as_str()).collect();
+    println!("Each lane is held by {} of {}.", config.log_replication(), names.join(", "));
+}
+
+async fn go_on_without(file: &Path, names: &[String]) -> Result<()> {
+    let config = Config::load(file)?;
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
-    let client = config.log_client(checkpoint_store.identity_in(0).await?.ledger)?;
-    ensure!(
-        checkpoint_store.has_order_log().await?,
-        "the order log does not exist yet; start the log servers and the nodes, which create it"
+    let has_successors = order::go_on_without(&config, &checkpoint_store, names).await?;
+    println!(
+        "The order log goes on without the disk of {}. The nodes check it against what they and \
+         Kafka have seen, and halt if it differs.",
+        names.join(" and ")
     );
-    let (members, replication) = (config.log_members(), config.log_replication());
-    ensure!(
-        replication > 1 || config.order_log.replication.is_some(),
-        "{} lists one log server, whose disk would then hold the only copy of the order log. List \
-         every server that is to stay, or for a trial set `replication = 1` under [order_log]",
-        file.display()
-    );
-    client.set_servers(&members, replication, APPLY_PATIENCE).await?;
-    let names: Vec<_> = members.iter().map(|member| member.name.as_str()).collect();
-    println!("Each lane is held by {replication} of {}.", names.join(", "));
+    match has_successors {
+        true => print_servers(&config),
+        false => println!(
+            "Its lanes have fewer copies now. List a successor in the file under any name and \
+             address, start it on an empty folder, and run `order-log apply`."
+        ),
+    }
     Ok(())
 }
 

@@ -43,6 +43,12 @@ fn describe(overview: &Overview) -> String {
         text += "\n";
         text += &table(LANE_HEADINGS, overview.lanes.iter().map(lane_row));
     }
+    let nodes = overview.nodes.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
+    let servers = overview.log_servers.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
+    text += &match nodes.chain(servers).collect::<Vec<_>>().join(", ").as_str() {
+        "" => "No restart is safe now: the ledger needs every process that runs.\n".into(),
+        safe => format!("Safe to restart now, one at a time: {safe}.\n"),
+    };
     text.extend(overview.findings.iter().map(|finding| format!("{finding}\n")));
     let are_nodes_ready = overview.nodes.iter().all(|node| node.ready);
     text + match (overview.healthy, overview.serving) {

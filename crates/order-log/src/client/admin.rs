@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::placement::place;
 use super::{Client, check_servers, no_leader, persist, unexpected};
 use crate::wire::{Request, Response};
-use crate::{Error, Lane, LaneSummary, LogStatus, Member};
+use crate::{Error, Lane, LaneSummary, LogStatus, Member, ServerStatus};
 
 /// The shape of a new log.
 #[derive(Clone, Debug)]
@@ -44,7 +44,7 @@ impl Client {
         if lanes == 0 {
             return Err(Error::Invalid("an order log needs at least one lane".to_owned()));
         }
-        let servers = &self.shared.configured;
+        let servers = &self.shared.peers.configured();
         let groups = assign(&vec![Vec::new(); usize::from(lanes)], servers, plan.group_size)?;
         let attempt = async || {
             let status = self.status().await;
@@ -105,6 +105,13 @@ impl Client {
         persist("change the log servers", wait, &attempt).await
     }
 
+    /// Waits until these servers answer.
+    pub async fn await_servers(&self, servers: &[Member], wait: Duration) -> Result<(), Error> {
+        let ask_all =
+            || try_join_all(servers.iter().map(|it| self.shared.ask(&it.name, Request::Status)));
+        persist("reach the log servers", wait, ask_all).await.map(drop)
+    }
+
     async fn choose_groups(
         &self,
         servers: &[Member],
@@ -150,23 +157,10 @@ impl Client {
         let recovered = Mutex::new(Vec::new());
         let attempt = async || {
             let status = self.status().await;
-            if status.lanes.is_empty() {
-                return Err(status.problems.join("; "));
-            }
-            // A leader whose followers have just gone does not know it yet.
-            // Recovering leaves out the absent voters, though they are still assigned the lane.
-            let stuck = status.lanes.iter().filter(|summary| {
-                let voters = status.best_copy(summary.lane).map_or(0, |it| it.1.members.len());
-                summary.leader.is_none() || 2 * summary.counting <= voters
-            });
-            let recoveries = stuck.map(async |summary| {
-                let lane = summary.lane;
-                let from_server = self.most_up_to_date(&status, lane).await.ok_or_else(|| {
-                    format!("no log server that answers holds a copy of lane {lane}")
-                })?;
+            let recoveries = stuck_lanes(&status)?.into_iter().map(async |lane| {
                 let asked =
-                    self.shared.ask(&from_server, Request::RecoverAcceptingDataLoss { lane });
-                let Response::Recovered { end, absent } = asked.await? else {
+                    self.ask_best_copy(&status, lane, Request::RecoverAcceptingDataLoss { lane });
+                let (from_server, Response::Recovered { end, absent }) = asked.await? else {
                     return Err(unexpected());
                 };
                 let last_offset = end as i64 - 1;
@@ -181,6 +175,63 @@ impl Client {
         Ok(recovered)
     }
 
+    /// Takes every lane from the named servers, which must be stopped, and counts their disks as
+    /// lost. A lane that has no majority goes on from its most up-to-date copy.
+    ///
+    /// It changes nothing if another copy of such a lane is empty or damaged. The named servers
+    /// hold no lane again unless [`Client::set_servers`] lists them, as new ones.
+    pub async fn go_on_without(&self, names: &[String], wait: Duration) -> Result<(), Error> {
+        let status = self.status().await;
+        let mut running = status.servers.iter().filter_map(|report| report.status.as_ref().ok());
+        let holds = |it: &&ServerStatus| it.opening || !it.lanes.is_empty();
+        if let Some(server) = running.find(|it| names.contains(&it.name) && holds(it)) {
+            return Err(Error::Invalid(format!(
+                "log server {} still runs, and holds lanes. Stop it if it is to be given up. If it \
+                 is the successor, `order-log apply` finishes the change",
+                server.name
+            )));
+        }
+        let attempt = async || {
+            let status = self.status().await;
+            let stuck = stuck_lanes(&status)?;
+            for is_trial in [true, false] {
+                let asked = stuck.iter().map(|&lane| {
+                    let request = Request::RecoverWithout { lane, names: names.to_vec(), is_trial };
+                    self.ask_best_copy(&status, lane, request)
+                });
+                let answers = join_all(asked).await;
+                for (_, answer) in answers.iter().flatten() {
+                    if let Response::Unsafe(why) = answer {
+                        return Ok(Err(Error::Invalid(why.clone())));
+                    }
+                }
+                answers.into_iter().try_for_each(|answer| answer.map(drop))?;
+            }
+            if let Some(lane) = stuck.first() {
+                return Err(format!("lane {lane} is electing a leader"));
+            }
+            let leaders = status.lanes.iter().filter_map(|lane| status.best_copy(lane.lane));
+            let moves = leaders.map(|(_, copy)| {
+                let kept = copy.assigned.iter().filter(|server| !names.contains(&server.name));
+                self.move_lane(copy.lane, kept.cloned().collect())
+            });
+            join_all(moves).await.into_iter().collect::<Result<(), String>>().map(Ok)
+        };
+        persist(&format!("go on without {}", names.join(" and ")), wait, &attempt).await?
+    }
+
+    /// Gives the server with the lane's most up-to-date copy, and its answer.
+    async fn ask_best_copy(
+        &self,
+        status: &LogStatus,
+        lane: Lane,
+        request: Request,
+    ) -> Result<(String, Response), String> {
+        let none = || format!("no log server that answers holds a copy of lane {lane}");
+        let server = self.most_up_to_date(status, lane).await.ok_or_else(none)?;
+        self.shared.ask(&server, request).await.map(|answer| (server, answer))
+    }
+
     /// The server that the others would leave the founding of the lane's group to.
     async fn most_up_to_date(&self, status: &LogStatus, lane: Lane) -> Option<String> {
         let asked = status.copies_of(lane).map(async |(server, copy)| {
@@ -191,6 +242,20 @@ impl Client {
         });
         join_all(asked).await.into_iter().flatten().max().map(|(_, _, name)| name)
     }
+}
+
+/// The lanes that have no leader with a majority.
+fn stuck_lanes(status: &LogStatus) -> Result<Vec<Lane>, String> {
+    if status.lanes.is_empty() {
+        return Err(status.problems.join("; "));
+    }
+    // A leader whose followers have just gone does not know it yet.
+    // Recovering leaves out the absent voters, though they may still be assigned the lane.
+    let stuck = status.lanes.iter().filter(|summary| {
+        let voters = status.best_copy(summary.lane).map_or(0, |it| it.1.members.len());
+        summary.leader.is_none() || 2 * summary.counting <= voters
+    });
+    Ok(stuck.map(|summary| summary.lane).collect())
 }
 
 fn all_answer(status: &LogStatus) -> Result<(), String> {

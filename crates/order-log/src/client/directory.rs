@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
@@ -21,6 +21,8 @@ const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct Directory {
     /// Each server's last answer, if it has given any.
     servers: BTreeMap<String, Option<Result<View, Failure>>>,
+    /// When a server last claimed each lane.
+    led_at: BTreeMap<Lane, Instant>,
 }
 
 impl Directory {
@@ -33,6 +35,10 @@ impl Directory {
         let claims =
             self.views().filter_map(|(name, view)| Some((name, (*view.lanes.get(&lane)?)?)));
         claims.max_by_key(|&(_, id)| id).map(|(name, id)| (name.clone(), id))
+    }
+
+    pub fn was_led_lately(&self, lane: Lane) -> bool {
+        self.led_at.get(&lane).is_some_and(|at| at.elapsed() < WATCH_TIMEOUT)
     }
 
     /// The servers from which the lane can be read.
@@ -78,7 +84,7 @@ impl Shared {
     }
 
     async fn watch(self: Arc<Self>, name: String) {
-        let is_configured = self.configured.iter().any(|server| server.name == name);
+        let is_configured = || self.peers.configured().iter().any(|server| server.name == name);
         let mut version = 0;
         loop {
             let answer = self.peers.call(&name, Request::Watch { version }, WATCH_TIMEOUT).await;
@@ -91,8 +97,10 @@ impl Shared {
             view.iter().flat_map(|view| &view.servers).for_each(|server| self.discover(server));
             let mut is_forgotten = false;
             self.directory.send_if_modified(|directory| {
+                let led = view.iter().flat_map(|view| &view.lanes).filter(|it| it.1.is_some());
+                directory.led_at.extend(led.map(|(&lane, _)| (lane, Instant::now())));
                 directory.servers.insert(name.clone(), Some(view));
-                is_forgotten = has_failed && !is_configured && directory.has_forgotten(&name);
+                is_forgotten = has_failed && !is_configured() && directory.has_forgotten(&name);
                 if is_forgotten {
                     directory.servers.remove(&name);
                 }

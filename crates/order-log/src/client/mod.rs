@@ -50,7 +50,6 @@ pub struct Client {
 }
 
 struct Shared {
-    configured: Vec<Member>,
     peers: Peers,
     directory: watch::Sender<Directory>,
     queues: Mutex<HashMap<Lane, Arc<Queue>>>,
@@ -63,14 +62,24 @@ impl Client {
     pub fn new(config: ClientConfig) -> Client {
         let shared = Arc::new(Shared {
             peers: Peers::new(config.ledger, config.connector, &config.servers),
-            configured: config.servers,
             directory: watch::Sender::default(),
             queues: Mutex::default(),
             runtime: Handle::current(),
             stopped: CancellationToken::new(),
         });
-        shared.configured.iter().for_each(|server| shared.discover(server));
+        config.servers.iter().for_each(|server| shared.discover(server));
         Client { _stop: Arc::new(shared.stopped.clone().drop_guard()), shared }
+    }
+
+    /// Replaces [`ClientConfig::servers`].
+    pub fn configure(&self, servers: &[Member]) {
+        self.shared.peers.configure(servers);
+        servers.iter().for_each(|server| self.shared.discover(server));
+    }
+
+    /// Whether this client has lately heard from a leader of the lane that has its majority.
+    pub fn reaches_leader(&self, lane: Lane) -> bool {
+        self.shared.directory.borrow().was_led_lately(lane)
     }
 
     /// Offers a record to the lane's leader, after those offered before, until it is committed.

@@ -16,7 +16,7 @@ impl Client {
     pub async fn status(&self) -> LogStatus {
         let shared = &self.shared;
         let mut reports = BTreeMap::new();
-        let mut named = shared.configured.clone();
+        let mut named = shared.peers.configured();
         named.extend(shared.directory.borrow().servers_in_groups());
         while !named.is_empty() {
             named.iter().for_each(|server| shared.peers.learn(server));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use openraft::rt::WatchReceiver;
-use openraft::{Instant as _, ServerState};
+use openraft::{Instant as _, RaftMetrics, ServerState};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -14,7 +14,7 @@ use super::copy::{Fate, LEASE, LaneCopy, Raft, WEDGED_AFTER};
 use super::follower::Follower;
 use super::leader::Leader;
 use super::{Shared, membership, resume};
-use crate::raft::{LeaderId, StoredMembership, is_majority};
+use crate::raft::{LeaderId, StoredMembership, Types, is_majority};
 use crate::store::{Store, files};
 use crate::wire::Channel;
 use crate::{Lane, Member};
@@ -121,6 +121,8 @@ struct Keeper {
     last_elected: Option<LeaderId>,
     last_term: u64,
     recent_terms: VecDeque<Instant>,
+    /// What the leader had committed at some moment, which this copy has yet to reach.
+    goal: Option<(Instant, u64)>,
 }
 
 impl Keeper {
@@ -163,12 +165,17 @@ impl Keeper {
             wait
         };
 
+        let current_at = match leads {
+            Some(_) => Some(Instant::now()),
+            None => self.caught_up_to(shared, copy, &metrics),
+        };
         let servers = connect(shared, copy, membership);
         let (first, committed, delay_ms) =
             (copy.store.first(), copy.committed(), copy.delay_ms(shared));
         let mut standing = copy.standing.lock();
         let is_news = standing.leads != leads || standing.servers != servers;
         standing.checked_at = Instant::now();
+        standing.current_at = standing.current_at.max(current_at);
         (standing.leads, standing.leader) = (leads, followed);
         (standing.patience, standing.servers) = (patience, servers);
         (standing.first, standing.committed, standing.delay_ms) = (first, committed, delay_ms);
@@ -178,6 +185,25 @@ impl Keeper {
             shared.publish_view();
         }
         Ok(wait)
+    }
+
+    /// The moment whose commits a follower has just reached, if any. It goes by the leader's last
+    /// Raft message, since heartbeats also come from a leader that cannot send it entries.
+    fn caught_up_to(
+        &mut self,
+        shared: &Shared,
+        copy: &LaneCopy,
+        metrics: &RaftMetrics<Types>,
+    ) -> Option<Instant> {
+        let contact =
+            metrics.last_leader_contact.map(|at| Instant::now() - at.into_inner().elapsed());
+        let newest = contact.zip(copy.leaders_beat(shared).map(|beat| beat.committed));
+        let is_reached = |goal: &(Instant, u64)| goal.1 <= copy.committed();
+        let reached = newest.filter(is_reached).or(self.goal.filter(is_reached));
+        if reached.is_some() || self.goal.is_none() {
+            self.goal = newest;
+        }
+        reached.map(|(moment, _)| moment)
     }
 
     fn patience(&mut self, shared: &Shared, term: u64) -> Duration {

@@ -20,7 +20,7 @@ mod resume;
 mod serve;
 mod subscription;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -61,6 +61,7 @@ struct Shared {
     peers: Arc<Peers>,
     heartbeats: Arc<Heartbeats>,
     lanes: RwLock<BTreeMap<Lane, Slot>>,
+    lanes_elsewhere: Mutex<BTreeSet<Lane>>,
     view: watch::Sender<View>,
     /// Another process that answers to this server's name.
     twin: Mutex<Option<String>>,
@@ -104,6 +105,7 @@ impl Server {
             heartbeats: Heartbeats::new(&config.tuning, peers.clone(), quiet.handle().clone()),
             peers,
             lanes: RwLock::default(),
+            lanes_elsewhere: Mutex::default(),
             view: watch::Sender::new(View { version: rand::random(), ..View::default() }),
             twin: Mutex::default(),
             is_leaving: AtomicBool::new(false),
@@ -118,6 +120,7 @@ impl Server {
         shared.publish_view();
         shared.spawn(shared.clone().measure_disk());
         shared.spawn(shared.clone().look_for_twins());
+        shared.spawn(shared.clone().look_for_lanes());
         let running = shared.keepers.token();
         let listen = move || {
             let listening = serve::listen(shared.clone(), listener);
@@ -135,6 +138,11 @@ impl Server {
     /// What this server knows of itself and its lanes.
     pub fn status(&self) -> ServerStatus {
         self.0.status()
+    }
+
+    /// Replaces [`ServerConfig::servers`].
+    pub fn configure(&self, servers: &[Member]) {
+        self.0.peers.configure(servers);
     }
 
     /// Resolves if the server has had to stop. The process should then exit with this error.

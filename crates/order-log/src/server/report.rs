@@ -1,15 +1,25 @@
 //! What a server says about itself: to peers, to a founder, and to an operator.
 
-use openraft::ServerState;
+use std::sync::Arc;
+use std::time::Duration;
 
-use super::Shared;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::ServerState;
+use tokio::time::sleep;
+
 use super::copy::{LaneCopy, Standing};
 use super::folder::Room;
 use super::membership::is_settled;
 use super::resume::Obstacle;
+use super::{CALL_TIMEOUT, Shared};
 use crate::raft::{end_of, voters};
-use crate::wire::{Beat, Pulse, Report};
+use crate::wire::{Beat, Pulse, Report, Request, Response};
 use crate::{LaneStatus, Role, ServerStatus};
+
+const LOOK_FOR_LANES_EVERY: Duration = Duration::from_millis(500);
+/// How long a copy still counts after it was last up to date. This outlasts an election.
+const COUNTS_FOR: Duration = Duration::from_secs(2);
 
 impl Shared {
     pub fn pulse(&self) -> Pulse {
@@ -49,8 +59,39 @@ impl Shared {
                 lanes.push(copy.status(self));
             }
         }
-        let disk_free_bytes = self.folder.free_bytes();
-        ServerStatus { name, opening, disk_full, disk_bytes, disk_free_bytes, lanes, problems }
+        ServerStatus {
+            name,
+            opening,
+            disk_full,
+            disk_bytes,
+            disk_free_bytes: self.folder.free_bytes(),
+            lanes,
+            lanes_elsewhere: self.lanes_elsewhere.lock().clone(),
+            is_log_new: false,
+            problems,
+        }
+    }
+
+    /// Asks the leaders whether the lanes that this server lacks are meant for it. Its own disk
+    /// cannot say, since that may have been wiped.
+    pub async fn look_for_lanes(self: Arc<Self>) {
+        loop {
+            let held = self.status().lanes;
+            let lacks_some = held.iter().any(|copy| usize::from(copy.lanes) > held.len());
+            let servers = self.peers.all().into_iter().filter(|_| lacks_some);
+            let asked = servers.map(|it| self.peers.call(&it.name, Request::Status, CALL_TIMEOUT));
+            let mut answers: FuturesUnordered<_> = asked.collect();
+            while let Some(answer) = answers.next().await {
+                let Ok(Response::Status(status)) = answer else { continue };
+                for led in status.lanes.iter().filter(|copy| copy.role == Role::Leader) {
+                    match led.assigned.iter().any(|server| server.name == self.config.name) {
+                        true => self.lanes_elsewhere.lock().remove(&led.lane),
+                        false => self.lanes_elsewhere.lock().insert(led.lane),
+                    };
+                }
+            }
+            sleep(LOOK_FOR_LANES_EVERY).await;
+        }
     }
 }
 
@@ -110,6 +151,7 @@ impl LaneCopy {
         let learners = membership.non_write_voter_ids().filter_map(|id| membership.get_node(&id));
         let followed = self.standing.lock().leader.clone();
         let majority_lost = matches!(self.standing.lock().stuck, Some(Obstacle::Lost(_)));
+        let current_at = self.standing.lock().current_at;
         let elections = shared.lanes.read().get(&self.lane).map_or(0, |slot| slot.elections);
         LaneStatus {
             lane: self.lane,
@@ -124,7 +166,7 @@ impl LaneCopy {
             committed: committed as i64,
             lag: slowest.or_else(|| self.lag(shared)).unwrap_or(0),
             elections,
-            counts,
+            counts: counts && current_at.is_some_and(|at| at.elapsed() < COUNTS_FOR),
             majority_lost,
             assigned: latest.assigned,
         }

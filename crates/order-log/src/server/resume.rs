@@ -18,7 +18,7 @@ use super::keeper::CALM_TICK;
 use super::{CALL_TIMEOUT, Shared};
 use crate::Lane;
 use crate::raft::{
-    Entry, LeaderId, LogId, Membership, Node, Snapshot, SnapshotMeta, StoredMembership,
+    Command, Entry, LeaderId, LogId, Membership, Node, Snapshot, SnapshotMeta, StoredMembership,
     TERMS_PER_HISTORY, Vote, end_of, is_majority, voters,
 };
 use crate::wire::{Failure, Report, Request, Response};
@@ -30,11 +30,16 @@ type Reports = BTreeMap<String, Report>;
 
 /// What the founder does about members that are absent or have lost their disks.
 #[derive(Clone, Copy, PartialEq)]
-enum Terms {
+enum Terms<'a> {
     /// It waits for every member, and goes on only if a majority's disks cannot all be lost.
     LoseNothing,
     /// The group was created but has held no record, so empty disks have lost nothing.
     FinishCreation,
+    /// These servers' disks count as lost, and all others must be whole. A trial founds nothing.
+    Without {
+        names: &'a [String],
+        is_trial: bool,
+    },
     AcceptDataLoss,
 }
 
@@ -79,7 +84,8 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
             }
             if let Some(leader) = reports.values().find(|leader| has_moved(shared, copy, leader)) {
                 leader.assigned.iter().for_each(|server| shared.peers.learn(server));
-                return copy.retire(Fate::Delete);
+                // If the lane went on without this copy, it may hold records that no other does.
+                return copy.retire(if copy.is_awake() { Fate::Delete } else { Fate::SetAside });
             }
             let is_overdue = leaderless_since.elapsed() > ELECTION_PATIENCE;
             match found_again(shared, copy, reports, Terms::LoseNothing, is_overdue).await {
@@ -146,7 +152,7 @@ async fn found_again(
     shared: &Shared,
     copy: &LaneCopy,
     mut reports: Reports,
-    terms: Terms,
+    terms: Terms<'_>,
     is_overdue: bool,
 ) -> Result<Vec<String>, Obstacle> {
     let (lane, me) = (copy.lane, &shared.config.name);
@@ -173,13 +179,22 @@ async fn found_again(
         return passing(format!("lane {lane} is electing a leader"));
     }
 
-    let absent = names.iter().filter(|name| !reports.contains_key(**name));
+    let given_up = if let Terms::Without { names, .. } = terms { names } else { &[] };
+    let absent = names.iter().filter(|it| !reports.contains_key(**it) && !given_up.contains(it));
     let absent: Vec<String> = absent.map(|name| name.to_string()).collect();
     if terms != Terms::AcceptDataLoss && !absent.is_empty() {
         return Err(Obstacle::Stuck(waiting_for(lane, &absent)));
     }
     if terms == Terms::LoseNothing {
         check_disks(lane, membership, &reports)?;
+    }
+
+    if let Terms::Without { is_trial, .. } = terms {
+        check_other_disks(lane, membership, &reports, given_up)?;
+        check_disks(lane, membership, &reports)?;
+        if is_trial {
+            return Ok(absent);
+        }
     }
 
     reports.retain(|name, _| names.contains(name) || name == me);
@@ -189,15 +204,20 @@ async fn found_again(
         _ => term + 1,
     };
     let last = reports[me].last;
-    let membership = membership_of(shared, &reports);
+    // The assignment comes first, so that no leader of the new group takes those servers in again.
+    let kept = latest.assigned.iter().filter(|server| !given_up.contains(&server.name)).cloned();
+    let assign =
+        (!given_up.is_empty()).then(|| EntryPayload::Normal(Command::Assign(kept.collect())));
+    let payloads =
+        assign.into_iter().chain([EntryPayload::Membership(membership_of(shared, &reports))]);
     found(shared, copy, term, |leader_id| {
-        let log_id = LogId::new(leader_id, end_of(last));
-        copy.store
-            .append(vec![Entry { log_id, payload: EntryPayload::Membership(membership) }], || {});
+        let entry = |(index, payload)| Entry { log_id: LogId::new(leader_id, index), payload };
+        copy.store.append((end_of(last)..).zip(payloads).map(entry).collect(), || {});
     })
     .await?;
     match terms {
         Terms::AcceptDataLoss => tracing::warn!(lane, ?absent, "going on, accepting data loss"),
+        Terms::Without { names, .. } => tracing::warn!(lane, ?names, "going on without servers"),
         _ => tracing::info!(lane, "all members run, and this copy is the most up to date"),
     }
     Ok(absent)
@@ -214,15 +234,16 @@ fn could_be_elected(report: &Report, reports: &Reports) -> bool {
 fn waiting_for(lane: Lane, absent: &[String]) -> String {
     format!(
         "lane {lane} has no majority, and waits for log server {}; start it, on an empty folder \
-         if its disk is lost. If that is impossible, recover the order log accepting data loss, \
-         as docs/order-log.md describes",
-        absent.join(" and ")
+         if its disk is lost. If it is gone for good, run `order-log recover --without {}`, as \
+         docs/order-log.md describes",
+        absent.join(" and "),
+        absent.join(" --without ")
     )
 }
 
 /// Fails if a majority's disks are wiped or damaged, for an entry may have been on only those.
 fn check_disks(lane: Lane, membership: &Membership, reports: &Reports) -> Result<(), Obstacle> {
-    let is_lost = |node: &Node| reports.get(&node.member.name).is_none_or(|r| r.disk != node.disk);
+    let is_lost = |node: &Node| is_lost(node, reports);
     let has_lost = |id| membership.get_node(&id).is_none_or(is_lost);
     if !membership.get_joint_config().iter().any(|half| is_majority(half, has_lost)) {
         return Ok(());
@@ -235,6 +256,28 @@ fn check_disks(lane: Lane, membership: &Membership, reports: &Reports) -> Result
          data loss, as docs/order-log.md describes",
         Vec::from_iter(lost).join(" and ")
     )))
+}
+
+/// Fails if a voter that is not given up has lost its disk as well.
+fn check_other_disks(
+    lane: Lane,
+    membership: &Membership,
+    reports: &Reports,
+    given_up: &[String],
+) -> Result<(), Obstacle> {
+    let mut others = voters(membership).filter(|(_, node)| !given_up.contains(&node.member.name));
+    let Some((_, lost)) = others.find(|(_, node)| is_lost(node, reports)) else { return Ok(()) };
+    Err(Obstacle::Lost(format!(
+        "the copy of lane {lane} on log server {} is empty or damaged, so going on without {} \
+         could lose committed records; put either disk back, or follow \"Losing a majority\" in \
+         docs/order-log.md",
+        lost.member.name,
+        given_up.join(" and ")
+    )))
+}
+
+fn is_lost(node: &Node, reports: &Reports) -> bool {
+    reports.get(&node.member.name).is_none_or(|report| report.disk != node.disk)
 }
 
 /// Makes sure that all these copies were dormant at one moment, with the logs that they reported.
@@ -308,6 +351,19 @@ pub(super) async fn accept_data_loss(
         return passing(format!("a log server is still opening its copy of lane {}", copy.lane));
     }
     found_again(shared, copy, reports, Terms::AcceptDataLoss, false).await
+}
+
+/// Founds the group on this copy, as if the named servers had come back with empty disks, and
+/// takes the lane from them.
+pub(super) async fn go_on_without(
+    shared: &Shared,
+    copy: &LaneCopy,
+    names: &[String],
+    is_trial: bool,
+) -> Result<(), Obstacle> {
+    let mut reports = survey(shared, copy).await;
+    reports.retain(|name, _| !names.contains(name) || *name == shared.config.name);
+    found_again(shared, copy, reports, Terms::Without { names, is_trial }, false).await.map(drop)
 }
 
 /// Founds a new lane's group on empty copies, or finishes doing so.

@@ -274,6 +274,12 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             let absent = resume::accept_data_loss(shared, &copy).await.map_err(obstacle)?;
             Ok(Response::Recovered { end, absent })
         }
+        Request::RecoverWithout { lane, names, is_trial } => {
+            match resume::go_on_without(shared, &*held(lane)?, &names, is_trial).await {
+                Err(Obstacle::Lost(why)) => Ok(Response::Unsafe(why)),
+                outcome => outcome.map(|()| Response::Done).map_err(obstacle),
+            }
+        }
     }
 }
 

@@ -62,7 +62,7 @@ pub(crate) struct Peers {
     ledger: u64,
     connector: Connector,
     /// These are dialled at their configured addresses, whatever the groups say.
-    configured: Vec<Member>,
+    configured: Mutex<Vec<Member>>,
     /// Another server may have moved, so it has a few addresses. The first is tried next.
     addresses: Arc<Mutex<BTreeMap<String, Vec<String>>>>,
     links: Mutex<HashMap<(String, Channel), Link>>,
@@ -70,19 +70,29 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(ledger: u64, connector: Connector, servers: &[Member]) -> Peers {
-        let entry = |server: &Member| (server.name.clone(), vec![server.address.clone()]);
-        let addresses = Arc::new(Mutex::new(servers.iter().map(entry).collect()));
-        Peers {
-            ledger,
-            connector,
-            configured: servers.to_vec(),
-            addresses,
-            links: Mutex::default(),
+        let (configured, addresses, links) = Default::default();
+        let peers = Peers { ledger, connector, configured, addresses, links };
+        peers.configure(servers);
+        peers
+    }
+
+    pub fn configured(&self) -> Vec<Member> {
+        self.configured.lock().clone()
+    }
+
+    /// Replaces the configured servers, and hangs up on those that have moved.
+    pub fn configure(&self, servers: &[Member]) {
+        *self.configured.lock() = servers.to_vec();
+        for Member { name, address } in servers {
+            let before = self.addresses.lock().insert(name.clone(), vec![address.clone()]);
+            if before.is_some_and(|known| known[0] != *address) {
+                self.disconnect(name);
+            }
         }
     }
 
     pub fn learn(&self, server: &Member) {
-        if self.configured.iter().any(|configured| configured.name == server.name) {
+        if self.configured.lock().iter().any(|configured| configured.name == server.name) {
             return;
         }
         let mut addresses = self.addresses.lock();

@@ -74,6 +74,12 @@ pub(crate) enum Request {
     RecoverAcceptingDataLoss {
         lane: Lane,
     },
+    /// Founds the group without these servers. A trial only says whether that is safe.
+    RecoverWithout {
+        lane: Lane,
+        names: Vec<String>,
+        is_trial: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -133,6 +139,8 @@ pub(crate) enum Response {
         end: u64,
         absent: Vec<String>,
     },
+    /// Nothing was done, and asking again will not help, because records could be lost.
+    Unsafe(String),
 }
 
 /// A server's answer to a heartbeat. One serves all its lanes.

@@ -37,7 +37,7 @@ use self::tickets::Tickets;
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
-use crate::status::{Phase, Preparation, Status, stall};
+use crate::status::{Phase, Preparation, Status, cut_off, stall};
 
 /// A request that finds no replica waits this long for one, which rides out a short restore.
 const REPLICA_PATIENCE: Duration = Duration::from_secs(2);
@@ -322,6 +322,10 @@ impl Gateway {
                 status.held_results = log.held_results();
                 status.sources = log.lag();
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
+                let mesh = status.mesh.as_ref();
+                status
+                    .problems
+                    .extend(mesh.and_then(|it| cut_off(it, node.shard.0, &running.members)));
                 status.state_store = Some(state_store.report());
             }
         }

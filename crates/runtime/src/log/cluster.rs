@@ -210,6 +210,7 @@ impl Log for ClusterLog {
 
     /// A node that has never reached Kafka may be set up wrongly, so a rolling restart must wait.
     fn problem(&self) -> Option<String> {
-        self.kafka.as_ref()?.started.get().is_none().then(|| WAITING_FOR_KAFKA.into())
+        let is_waiting = self.kafka.as_ref().is_some_and(|kafka| kafka.started.get().is_none());
+        is_waiting.then(|| WAITING_FOR_KAFKA.into()).or_else(|| self.order.problem())
     }
 }

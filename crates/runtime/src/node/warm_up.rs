@@ -79,7 +79,9 @@ async fn warm_beside_sibling(
     let siblings = config.members().filter(|(other, _)| other.shard == id.shard && *other != id);
     let siblings: Vec<_> = siblings.map(|(_, node)| node.clone()).collect();
     // Asking the siblings takes a token, which this machine may not have.
-    let Ok(surveyor) = Surveyor::new(&config) else { return Ok(()) };
+    let Ok(surveyor) = Surveyor::new(&Config { log_servers: Vec::new(), ..config }) else {
+        return Ok(());
+    };
     while state_store.report().warming {
         let Ok(overview) = timeout(SIBLING_POLL * 2, surveyor.survey(&siblings)).await else {
             break;

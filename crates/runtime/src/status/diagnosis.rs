@@ -1,6 +1,8 @@
 //! Saying what is wrong and what to do about it: for one replica, and for a whole ledger.
 
+use ledgerline_config::NodeConfig;
 use ledgerline_engine::{Report, Wait};
+use ledgerline_mesh::MeshReport;
 
 use super::{NodeOverview, Preparation};
 
@@ -20,6 +22,17 @@ pub fn stall(report: &Report) -> Option<String> {
     };
     let (epoch, seconds) = (report.done.next(), report.waiting_ms / 1000);
     Some(format!("epoch {epoch} has waited {seconds} s for {wait}; {cure}"))
+}
+
+/// Names another shard of which this node reaches no replica. An idle replica waits for nothing, so
+/// [`stall`] would not show that.
+pub(crate) fn cut_off(mesh: &MeshReport, own_shard: u16, members: &[NodeConfig]) -> Option<String> {
+    let unreachable = || mesh.unreachable.iter().map(|(peer, _)| peer.shard.0);
+    let shard = unreachable().filter(|&shard| shard != own_shard).find(|&shard| {
+        let replicas = members.iter().filter(|node| node.shard == shard).count();
+        unreachable().filter(|&other| other == shard).count() == replicas
+    })?;
+    Some(format!("it reaches no node of shard {shard}; see that one runs, and check the network"))
 }
 
 fn cure(wait: Wait) -> &'static str {

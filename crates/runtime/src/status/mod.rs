@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::activity::{Activity, HotKey, RecentEpochs};
+pub(crate) use self::diagnosis::cut_off;
 pub use self::diagnosis::stall;
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview};

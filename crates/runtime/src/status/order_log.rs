@@ -7,6 +7,9 @@ use ledgerline_order_log::{LaneStatus, Role, ServerStatus};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+const HOLDS_NO_LANE: &str = "it holds no lane. If its disk was replaced, the leaders fill it once \
+    they reach its `address`. If it is new, or was given up, run `order-log apply`";
+
 /// One log server's answer, or its lack.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct LogServerOverview {
@@ -16,6 +19,8 @@ pub struct LogServerOverview {
     pub http: String,
     /// Whether it counts toward the majority of all its lanes, and has no problem.
     pub ready: bool,
+    /// Whether it runs, and every lane would keep its majority if it stopped now.
+    pub safe_to_restart: bool,
     /// Why it could not be asked.
     pub error: Option<String>,
     /// What it said.
@@ -34,6 +39,8 @@ pub struct LaneOverview {
     pub members: Vec<String>,
     /// Those of them that answer, and count toward a majority.
     pub counting: Vec<String>,
+    /// How many servers it is assigned to. They all vote, unless a change is under way.
+    pub assigned: usize,
     /// How many entries its slowest member is behind.
     pub lag: u64,
     /// The most changes of leader that any member has seen since it started.
@@ -52,6 +59,7 @@ impl LogServerOverview {
             name: server.name.clone(),
             http: server.http.clone(),
             ready: answer.as_ref().is_ok_and(|status| log_server_trouble(status).is_empty()),
+            safe_to_restart: false,
             error: answer.as_ref().err().map(explain),
             status: answer.ok(),
         }
@@ -79,6 +87,7 @@ impl LaneOverview {
             leader: newest.filter(|(_, view)| view.role == Role::Leader).map(|it| it.0.clone()),
             counting: counting.into_iter().collect(),
             members: members.into_iter().collect(),
+            assigned: newest.map_or(0, |(_, view)| view.assigned.len()),
             lag: views().map(|(_, view)| view.lag).max().unwrap_or(0),
             elections: views().map(|(_, view)| view.elections).max().unwrap_or(0),
         }
@@ -89,6 +98,14 @@ impl LaneOverview {
         self.leader.is_some() && 2 * self.counting.len() > self.members.len()
     }
 
+    /// Whether a majority that counts, and has room, would be left without this server.
+    pub(super) fn can_spare(&self, name: &str, servers: &[LogServerOverview]) -> bool {
+        let others =
+            servers.iter().filter(|it| it.name != name && self.counting.contains(&it.name));
+        let with_room = others.filter(|it| it.status.as_ref().is_some_and(|it| !it.disk_full));
+        self.leader.is_some() && 2 * with_room.count() > self.members.len()
+    }
+
     /// Whether it has a leader, and all its members count.
     pub fn is_whole(&self) -> bool {
         self.leader.is_some() && self.counting == self.members
@@ -97,18 +114,34 @@ impl LaneOverview {
 
 /// Why a log server is not ready, if it is not.
 pub fn log_server_trouble(status: &ServerStatus) -> Vec<String> {
-    let behind = status.lanes.iter().filter(|lane| !lane.counts).map(|lane| lane.lane);
-    let catching_up = listed(behind).map(|lanes| {
-        format!("it is catching up in {lanes}, and counts toward no majority there until it has")
+    let behind = listed(status.lanes_behind()).map(|lanes| {
+        format!("it does not count in {lanes}: it is catching up, or is not in touch with a leader")
     });
-    let opening = status.opening.then(|| "it has yet to read the lanes on its disk".into());
-    status.problems.iter().cloned().chain(opening).chain(catching_up).collect()
+    let state = if status.opening {
+        Some("it has yet to read the lanes on its disk".into())
+    } else if status.lanes.is_empty() && !status.is_log_new {
+        Some(HOLDS_NO_LANE.into())
+    } else {
+        behind
+    };
+    status.problems.iter().cloned().chain(state).collect()
 }
 
 /// What an operator should know about the order log, the gravest first.
-pub(super) fn findings(servers: &[LogServerOverview], lanes: &[LaneOverview]) -> Vec<String> {
+pub(super) fn findings(
+    servers: &[LogServerOverview],
+    lanes: &[LaneOverview],
+    replication: usize,
+) -> Vec<String> {
     let those =
         |are: fn(&&LaneOverview) -> bool| listed(lanes.iter().filter(are).map(|it| it.lane));
+    let short = lanes.iter().filter(|lane| (1..replication).contains(&lane.assigned));
+    let short = listed(short.map(|it| it.lane)).map(|lanes| {
+        format!(
+            "The order log has fewer than {replication} log servers in {lanes}. Start those that \
+             are to hold them, list exactly those in the file, and run `order-log apply`."
+        )
+    });
     let lost = those(|lane| lane.majority_lost).map(|lanes| {
         format!(
             "The order log has lost a majority of its disks in {lanes}, so the ledger waits. Put \
@@ -126,14 +159,15 @@ pub(super) fn findings(servers: &[LogServerOverview], lanes: &[LaneOverview]) ->
         format!(
             "The order log has no leader with a majority in {lanes}, so the ledger waits. Start \
              every log server: after a majority has restarted, a lane needs all its members once. \
-             If one is gone for good, follow \"Losing a majority\" in docs/order-log.md."
+             If one is gone for good, `order-log recover --without NAME` goes on without it; see \
+             \"Losing a majority\" in docs/order-log.md."
         )
     });
     let remarks = servers.iter().flat_map(|server| {
         let trouble = server.status.iter().flat_map(log_server_trouble);
         server.error.iter().cloned().chain(trouble).map(|it| format!("{}: {it}", server.name))
     });
-    [lost, missing, stuck].into_iter().flatten().chain(remarks).collect()
+    [lost, missing, stuck, short].into_iter().flatten().chain(remarks).collect()
 }
 
 fn listed(lanes: impl Iterator<Item = u16>) -> Option<String> {

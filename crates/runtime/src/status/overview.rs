@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use futures::future::join_all;
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::security::{Role, SecurityConfig};
 use ledgerline_config::{Config, LogServerConfig, NodeConfig};
 use ledgerline_order_log::ServerStatus;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use super::diagnosis::findings;
 use super::{LaneOverview, LogServerOverview, Status, order_log};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+const STORE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Every node's state at about one moment.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -46,6 +49,8 @@ pub struct NodeOverview {
     pub http: String,
     /// Whether clients should be sent to it.
     pub ready: bool,
+    /// Whether it runs, and another replica of its shard is ready.
+    pub safe_to_restart: bool,
     /// How many epochs it is behind the node that is furthest.
     pub lag_epochs: Option<u64>,
     /// Why it could not be asked.
@@ -59,7 +64,10 @@ pub struct Surveyor {
     security: SecurityConfig,
     client: reqwest::Client,
     log_servers: Vec<LogServerConfig>,
+    /// It knows of log servers that are newer than the file.
+    checkpoint_store: Option<CheckpointStore>,
     lanes: u16,
+    replication: usize,
 }
 
 impl Surveyor {
@@ -68,17 +76,30 @@ impl Surveyor {
         let client = config.security.client(Role::Read)?.timeout(PATIENCE).build()?;
         let lanes = if config.log_servers.is_empty() { 0 } else { config.lanes() };
         let (security, log_servers) = (config.security.clone(), config.log_servers.clone());
-        Ok(Surveyor { security, client, log_servers, lanes })
+        let checkpoint_store = (lanes > 0).then(|| CheckpointStore::open(&config.checkpoints));
+        let (checkpoint_store, replication) =
+            (checkpoint_store.and_then(Result::ok), config.log_replication());
+        Ok(Surveyor { security, client, log_servers, checkpoint_store, lanes, replication })
     }
 
     /// Takes a few seconds at most, whichever nodes are down.
     pub async fn survey(&self, nodes: &[NodeConfig]) -> Overview {
         let nodes = nodes.iter().map(async |node| NodeOverview::new(node, self.ask(node).await));
-        let servers = self.log_servers.iter();
-        let servers =
-            servers.map(async |it| LogServerOverview::new(it, self.ask_log_server(it).await));
-        let (nodes, servers) = tokio::join!(join_all(nodes), join_all(servers));
-        Overview::of(nodes, servers, self.lanes)
+        let servers = async {
+            let current = self.current_log_servers().await;
+            let servers = current.as_ref().unwrap_or(&self.log_servers).iter();
+            join_all(
+                servers.map(async |it| LogServerOverview::new(it, self.ask_log_server(it).await)),
+            )
+            .await
+        };
+        let (nodes, servers) = tokio::join!(join_all(nodes), servers);
+        Overview::of(nodes, servers, self.lanes, self.replication)
+    }
+
+    async fn current_log_servers(&self) -> Option<Vec<LogServerConfig>> {
+        let recorded = timeout(STORE_PATIENCE, self.checkpoint_store.as_ref()?.log_servers()).await;
+        Some(recorded.ok()?.ok()??.update(&self.log_servers))
     }
 
     async fn ask(&self, node: &NodeConfig) -> anyhow::Result<Status> {
@@ -102,28 +123,39 @@ impl Surveyor {
 impl Overview {
     /// The overview of an embedded ledger, whose only node has this status.
     pub fn of_embedded(node: &NodeConfig, status: Status) -> Overview {
-        Overview::of(vec![NodeOverview::new(node, Ok(status))], Vec::new(), 0)
+        Overview::of(vec![NodeOverview::new(node, Ok(status))], Vec::new(), 0, 0)
     }
 
     fn of(
         mut nodes: Vec<NodeOverview>,
-        log_servers: Vec<LogServerOverview>,
+        mut log_servers: Vec<LogServerOverview>,
         lanes: u16,
+        replication: usize,
     ) -> Overview {
         let epoch = nodes.iter().filter_map(NodeOverview::done).max();
+        let ready = nodes.iter().filter(|node| node.ready);
+        let ready: Vec<_> = ready.map(|node| (node.shard, node.name.clone())).collect();
         for node in &mut nodes {
+            node.safe_to_restart = node.status.is_some()
+                && ready.iter().any(|(shard, name)| *shard == node.shard && *name != node.name);
             node.lag_epochs = epoch.zip(node.done()).map(|(newest, done)| newest - done);
         }
         let is_served = |shard| nodes.iter().any(|node| node.shard == shard && node.ready);
         let lanes: Vec<_> = (0..lanes).map(|lane| LaneOverview::of(lane, &log_servers)).collect();
-        let is_log_whole =
-            log_servers.iter().all(|it| it.ready) && lanes.iter().all(LaneOverview::is_whole);
+        for index in 0..log_servers.len() {
+            let LogServerOverview { name, status, .. } = &log_servers[index];
+            log_servers[index].safe_to_restart =
+                status.is_some() && lanes.iter().all(|lane| lane.can_spare(name, &log_servers));
+        }
+        let is_log_whole = log_servers.iter().all(|it| it.ready)
+            && lanes.iter().all(|lane| lane.is_whole() && lane.assigned >= replication);
         Overview {
             healthy: nodes.iter().all(|node| node.ready) && is_log_whole,
             serving: nodes.iter().all(|node| is_served(node.shard))
                 && lanes.iter().all(LaneOverview::has_majority),
             epoch,
-            findings: [order_log::findings(&log_servers, &lanes), findings(&nodes)].concat(),
+            findings: [order_log::findings(&log_servers, &lanes, replication), findings(&nodes)]
+                .concat(),
             nodes,
             log_servers,
             lanes,
@@ -144,6 +176,7 @@ impl NodeOverview {
             shard: node.shard,
             http: node.http.clone(),
             ready: answer.as_ref().is_ok_and(Status::is_ready),
+            safe_to_restart: false,
             lag_epochs: None,
             error: answer.as_ref().err().map(explain),
             status: answer.ok(),

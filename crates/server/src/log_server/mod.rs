@@ -5,6 +5,7 @@
 
 mod routes;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::{Config, LogServerConfig};
 use ledgerline_mesh as mesh;
 use ledgerline_order_log::{Server, ServerConfig, Tls};
+use ledgerline_runtime::log::order::follow_servers;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -43,14 +45,15 @@ pub async fn run(
              that its `address` is a free port of this machine"
         )
     })?;
-    let started = Arc::new(OnceLock::new());
-    let router = routes::router(name, started.clone());
+    let (started, is_log_new) = (Arc::new(OnceLock::new()), Arc::<AtomicBool>::default());
+    let router = routes::router(name, started.clone(), is_log_new.clone());
     let serve = http::serve_routes(listener, router, config, CancellationToken::new())?;
     let _http = AbortOnDropHandle::new(tokio::spawn(serve));
 
     let mut shutdown = std::pin::pin!(shutdown);
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
     let ledger = tokio::select! {
-        ledger = find_ledger(config, own) => ledger?,
+        ledger = find_ledger(&checkpoint_store, own) => ledger?,
         () = &mut shutdown => return Ok(()),
     };
     let server = Server::start(ServerConfig {
@@ -66,7 +69,12 @@ pub async fn run(
     let _only_a_copy = std::fs::write(own.dir.join(LEDGER_ID_FILE), format!("{ledger}\n"));
     tracing::info!("log server {name} is at {address}");
     let server = started.get_or_init(|| server);
+    let follow = follow_servers(&config.log_servers, &checkpoint_store, |servers| {
+        is_log_new.store(servers.is_none(), Relaxed);
+        servers.inspect(|servers| server.configure(servers));
+    });
     tokio::select! {
+        never = follow => match never {},
         error = server.failed() => Err(error.into()),
         () = shutdown => {
             tracing::info!("shutting down");
@@ -77,8 +85,7 @@ pub async fn run(
 }
 
 /// Waits until `init` has created the ledger, and returns its id.
-async fn find_ledger(config: &Config, own: &LogServerConfig) -> Result<u64> {
-    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+async fn find_ledger(checkpoint_store: &CheckpointStore, own: &LogServerConfig) -> Result<u64> {
     let copy = std::fs::read_to_string(own.dir.join(LEDGER_ID_FILE)).ok();
     let copy = copy.and_then(|text| text.strip_suffix('\n')?.parse().ok());
     let mut last_reason = String::new();

@@ -1,5 +1,6 @@
 //! A log server's probes, status and metrics.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::State;
@@ -24,6 +25,7 @@ type Labels = [(&'static str, u64); 1];
 struct Shared {
     name: Arc<str>,
     server: Arc<OnceLock<Server>>,
+    is_log_new: Arc<AtomicBool>,
 }
 
 impl Shared {
@@ -34,17 +36,22 @@ impl Shared {
             problems: vec![STARTING.into()],
             ..ServerStatus::default()
         };
-        self.server.get().map_or_else(starting, Server::status)
+        let status = self.server.get().map_or_else(starting, Server::status);
+        ServerStatus { is_log_new: self.is_log_new.load(Relaxed), ..status }
     }
 }
 
-pub(super) fn router(name: &str, server: Arc<OnceLock<Server>>) -> Router {
+pub(super) fn router(
+    name: &str,
+    server: Arc<OnceLock<Server>>,
+    is_log_new: Arc<AtomicBool>,
+) -> Router {
     Router::new()
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(readiness))
         .route("/v1/status", get(async |State(shared): State<Shared>| Json(shared.status())))
         .route("/metrics", get(metrics))
-        .with_state(Shared { name: name.into(), server })
+        .with_state(Shared { name: name.into(), server, is_log_new })
 }
 
 async fn readiness(State(shared): State<Shared>) -> (StatusCode, String) {

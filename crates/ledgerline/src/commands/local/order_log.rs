@@ -17,7 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub fn await_majorities(cluster: &Cluster) -> Result<()> {
     let config = Config::load(&cluster.config_file())?;
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
-    match Handle::current().block_on(checkpoint_store.has_order_log())? {
+    match Handle::current().block_on(checkpoint_store.log_servers())?.is_some() {
         true => await_lanes(cluster, &config, LaneOverview::has_majority),
         false => Ok(()),
     }
@@ -55,6 +55,12 @@ fn await_lanes(
              {dir}. Failing that, stop any nodes, run `order-log recover --config {} \
              --accept-data-loss`, and repeat this command; \"Losing a majority\" in \
              docs/order-log.md says what that can lose. The servers are still running",
+            file.display()
+        );
+        ensure!(
+            !lanes.iter().any(|lane| lane.is_whole() && lane.assigned < config.log_replication()),
+            "a log server was given up. Run `order-log apply --config {}` to take it in as a new \
+             one, and repeat this command. The cluster is still running",
             file.display()
         );
         let findings = findings.join("\n");

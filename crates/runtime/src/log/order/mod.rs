@@ -7,6 +7,7 @@
 mod packing;
 mod reader;
 mod recover;
+mod servers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,8 +16,8 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
-use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
+use ledgerline_config::{Config, LogServers};
 use ledgerline_engine::{Checkpoint, LaneId, ShardId};
 use ledgerline_order_log::{Client, Plan};
 use ledgerline_support::{Alert, CaughtUp, Inputs, Tasks};
@@ -27,6 +28,7 @@ use tokio::time::timeout;
 use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
+pub use self::servers::{apply, connect, follow_servers, go_on_without};
 
 /// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
 /// the replica.
@@ -63,6 +65,13 @@ impl OrderLog {
     ) -> Result<OrderLog> {
         let client = config.log_client(identity.ledger)?;
         find_or_create(&client, config, identity, checkpoint_store).await?;
+        let (follower, listed, store) =
+            (client.clone(), config.log_servers.clone(), checkpoint_store.clone());
+        tasks.spawn(async move {
+            let configure =
+                |servers: Option<Vec<_>>| servers.iter().for_each(|it| follower.configure(it));
+            match follow_servers(&listed, &store, configure).await {}
+        });
         let caught_up = CaughtUp::new(identity.layout.lanes);
         let lanes = identity.layout.lanes_of(shard).map(|id| {
             let (appends, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
@@ -99,6 +108,15 @@ impl OrderLog {
         self.caught_up.clone()
     }
 
+    /// A replica that could not append cannot stand in for its sibling, though it may be idle.
+    pub(super) fn problem(&self) -> Option<String> {
+        let lane = self.lanes.keys().find(|lane| !self.client.reaches_leader(lane.0))?;
+        Some(format!(
+            "it reaches no leader of lane {lane} of the order log; check the log servers, and the \
+             network to them"
+        ))
+    }
+
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
         self.client.problems().into_iter().map(|message| Alert {
             kind: "order_log".into(),
@@ -115,9 +133,11 @@ async fn find_or_create(
     checkpoint_store: &CheckpointStore,
 ) -> Result<()> {
     let plan = Plan { group_size: config.log_replication(), lanes: identity.layout.lanes };
-    while !patiently(|| checkpoint_store.has_order_log()).await? {
+    let mut servers = LogServers::default();
+    servers.replace(config.log_servers.clone());
+    while patiently(|| checkpoint_store.log_servers()).await?.is_none() {
         match client.create(&plan, CREATE_PATIENCE).await {
-            Ok(()) => return patiently(|| checkpoint_store.mark_order_log()).await,
+            Ok(()) => return patiently(|| checkpoint_store.mark_order_log(&servers)).await,
             Err(error) => tracing::warn!("waiting to create the order log: {error}"),
         }
         tokio::time::sleep(CREATE_RETRY).await;

@@ -17,7 +17,7 @@ use ledgerline_kafka_connector::published_epochs;
 use ledgerline_order_log::{Client, ReadError, Recovered};
 use tokio::time::timeout;
 
-use super::{Unpacker, require_stopped_nodes};
+use super::{Unpacker, connect, require_stopped_nodes};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -37,8 +37,7 @@ pub async fn recover(
     checkpoint_store: &CheckpointStore,
 ) -> Result<Recovery> {
     let identity = checkpoint_store.current_identity().await?;
-    ensure!(checkpoint_store.has_order_log().await?, "the order log was never created");
-    let client = config.log_client(identity.ledger)?;
+    let client = connect(config, identity.ledger, checkpoint_store).await?;
     require_stopped_nodes(&identity.configure(config)).await?;
     checkpoint_store.halt(ORDER_LOG_IN_DOUBT).await?;
     let lanes = client.recover_accepting_data_loss(PATIENCE).await?;

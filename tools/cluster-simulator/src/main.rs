@@ -33,6 +33,9 @@ struct Arguments {
     /// Gives one replica of each shard another application, so that the ledger must halt.
     #[arg(long)]
     flawed: bool,
+    /// After the storm, heals only one replica of each shard and a bare majority of the log servers.
+    #[arg(long, conflicts_with = "flawed")]
+    liveness: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

@@ -82,6 +82,7 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Course {
     Storm,
+    Liveness,
     Failover,
     FanOut { groups: usize },
 }
@@ -231,6 +232,11 @@ impl Scenario {
         let dice = &mut Dice::new(self.seed.rotate_left(8) ^ 3);
         let lifetime = millis(dice.pick(&[4, 40, 400, 4_000, 70_000]));
         Scenario { lifetime: Some(lifetime), flaw: None, ..self }
+    }
+
+    /// The same storm, which only one replica of each shard survives, and no flaw.
+    pub fn with_lone_survivors(self) -> Scenario {
+        Scenario { course: Course::Liveness, flaw: None, ..self }
     }
 
     /// An embedded ledger has no sources, and gives results only to its clients.

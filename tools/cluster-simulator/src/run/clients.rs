@@ -68,7 +68,11 @@ impl World {
             true => self.dice.pick(shapes),
             false => shapes[self.configuration],
         };
-        let role = self.dice.pick(&shape.nodes().collect::<Vec<_>>());
+        // Most clients have stopped asking the nodes that are lost for good.
+        let is_informed = self.scenario.tests_liveness && !self.dice.one_in(8);
+        let roles: Vec<_> =
+            shape.nodes().filter(|&role| !(is_informed && self.is_doomed(role))).collect();
+        let role = self.dice.pick(&roles);
         self.request(Method::POST, role, path)
     }
 

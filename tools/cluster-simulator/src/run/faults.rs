@@ -7,7 +7,7 @@ use ledgerline_simulated_os::{self as os, Cut, MachineId};
 use ledgerline_simulator::shared::millis;
 
 use super::disks::{damage_state_store, replace_folder};
-use super::machines::{FIRST_BROKER, Machine, Role, STORE};
+use super::machines::{FIRST_BROKER, MOST_MACHINES, Machine, Role, STORE};
 use super::{World, after};
 
 const LONGEST_LEAP: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -103,6 +103,7 @@ pub enum Remedy {
     Resume(usize),
     RemoveTwin(usize),
     Heal(usize),
+    Reset(MachineId),
     MakeRoom(usize),
     ServeObjects,
     Unfence(usize),
@@ -240,20 +241,37 @@ impl World {
                 Role::LogServer(number) => self.scenario.log_servers == 3 && number == turn,
             };
             if is_spare && self.dice.percent(percent) {
-                self.note("replicas done without");
-                remedies.extend(match self.dice.within(0..=5) {
-                    way @ (0 | 1) => vec![self.crash(index, way == 0)],
-                    2 => vec![self.pause(index)],
-                    3 => self.split(vec![index]),
-                    4 => self.cut_off(&[index], self.broker_machines()),
-                    _ => self.cut_off(&[index], vec![STORE]),
-                });
+                remedies.extend(self.put_out_of_action(index));
             }
         }
         remedies
     }
 
-    fn crash(&mut self, index: usize, cuts_power: bool) -> Remedy {
+    pub(super) fn put_out_of_action(&mut self, index: usize) -> Vec<Remedy> {
+        self.note("replicas done without");
+        match self.dice.within(0..=5) {
+            way @ (0 | 1) => vec![self.crash(index, way == 0)],
+            2 => vec![self.pause(index)],
+            3 => self.split(vec![index]),
+            4 => self.cut_off(&[index], self.broker_machines()),
+            _ => self.cut_off(&[index], vec![STORE]),
+        }
+    }
+
+    /// As when a virtual machine is suspended, nothing that is sent to it meanwhile ever arrives.
+    pub(super) fn suspend(&mut self, index: usize) -> Vec<Remedy> {
+        let id = self.machines[index].id;
+        let others: Vec<_> = (0..MOST_MACHINES).filter(|&other| other != id).collect();
+        let cut = os::cut(Cut { from: others, to: vec![id] });
+        vec![Remedy::Reset(id), Remedy::Heal(cut), self.pause(index)]
+    }
+
+    pub(super) fn lose_kafka(&mut self) -> Vec<Remedy> {
+        self.note("outages of all brokers");
+        self.cut_off(&self.those(|_| true), self.broker_machines())
+    }
+
+    pub(super) fn crash(&mut self, index: usize, cuts_power: bool) -> Remedy {
         self.check_ending(index);
         let (way, machine) = (self.dice.index(8), &mut self.machines[index]);
         let (disk, old_disk) = (machine.disk(), machine.old_disk());
@@ -320,7 +338,7 @@ impl World {
         Remedy::Start { index, had_no_power: false }
     }
 
-    fn pause(&mut self, index: usize) -> Remedy {
+    pub(super) fn pause(&mut self, index: usize) -> Remedy {
         self.witness.say(format_args!("=== {} is paused", self.name_of(index)));
         self.machines[index].pauses += 1;
         self.machines[index].process.iter().for_each(|it| os::set_paused(it.id, true));
@@ -354,6 +372,10 @@ impl World {
         cuts.into_iter().map(os::cut).map(Remedy::Heal).collect()
     }
 
+    pub(super) fn apply_all(&mut self, remedies: Vec<Remedy>) {
+        remedies.into_iter().for_each(|remedy| self.apply(remedy));
+    }
+
     pub(super) fn apply(&mut self, remedy: Remedy) {
         match remedy {
             Remedy::Start { index, had_no_power } => {
@@ -374,6 +396,7 @@ impl World {
             }
             Remedy::RemoveTwin(index) => _ = self.crash(index, false),
             Remedy::Heal(cut) => os::heal(cut),
+            Remedy::Reset(machine) => os::reset_connections(machine),
             Remedy::MakeRoom(index) => {
                 let machine = &mut self.machines[index];
                 machine.fillings -= 1;

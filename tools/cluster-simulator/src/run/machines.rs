@@ -47,6 +47,10 @@ pub struct Machine {
     pub has_halted: bool,
     /// Whether its disk has ever been damaged.
     pub is_damaged: bool,
+    /// Whether it is lost for good, so that nothing is expected of it.
+    pub is_doomed: bool,
+    /// How many processes it has started.
+    pub starts: u32,
 }
 
 pub struct Process {
@@ -95,6 +99,8 @@ impl Machine {
             fillings,
             has_halted,
             is_damaged,
+            is_doomed: false,
+            starts: 0,
         }
     }
 
@@ -137,6 +143,9 @@ impl Scenario {
         let mut add = |line: String| writeln!(text, "{line}").expect("a string has room");
         if self.log_servers > 0 {
             add(format!("[order_log]\nlanes = {}", self.lanes));
+        }
+        if self.log_servers == 5 {
+            add("replication = 5".into());
         }
         if self.brokers > 0 {
             let brokers: Vec<_> = (0..self.brokers).map(|it| address(kafka::port_of(it))).collect();
@@ -197,6 +206,10 @@ pub async fn supervise() {
 }
 
 impl World {
+    pub(super) fn is_doomed(&self, role: Role) -> bool {
+        self.machines.iter().any(|machine| machine.role == role && machine.is_doomed)
+    }
+
     pub(super) fn supervise(&mut self, index: usize) {
         self.check_ending(index);
         let Machine { ref process, downs, pauses, has_halted, .. } = self.machines[index];
@@ -253,6 +266,7 @@ impl World {
             witness.say(format_args!("=== {name} ends with {ended:?}"));
             let _ = told.set(ended.map_err(|error| format!("{error:#}")));
         });
+        machine.starts += 1;
         machine.process = Some(Process { id, is_asked_to_end: false, outcome });
     }
 }

@@ -6,6 +6,7 @@ mod clients;
 mod disks;
 mod faults;
 mod kafka;
+mod liveness;
 mod machines;
 mod object_store;
 mod operator;

@@ -28,7 +28,7 @@ pub struct Posted {
     sent_ms: Option<u128>,
     body: Bytes,
     /// Its events in the history.
-    ids: Range<usize>,
+    pub ids: Range<usize>,
     /// When its key was first sent, with this body or another.
     sent_at: Duration,
     /// Whether its client still wants an answer.
@@ -68,6 +68,15 @@ impl World {
             };
             self.plan(latest, move |_| drop(tokio::spawn(send_copy(repeated))));
         }
+    }
+
+    /// Posts one event without a key, and does not send it again.
+    pub(super) fn post_once(&mut self) {
+        let index = self.add_request(StreamId(0), None, None, 1);
+        self.clients.requests[index].is_open = false;
+        let request = self.post_anywhere("/v1/streams/stream-0/batch");
+        self.clients.requests[index].unrefused += 1;
+        tokio::spawn(await_answer(index, request.body(self.clients.requests[index].body.clone())));
     }
 
     fn add_request(
@@ -182,6 +191,10 @@ impl World {
 
 async fn send_copy(index: usize) {
     let Some(request) = world(|world| world.copy_of(index)) else { return };
+    await_answer(index, request).await;
+}
+
+async fn await_answer(index: usize, request: reqwest::RequestBuilder) {
     if let Ok(Some((status, body))) = timeout(LONGEST_ANSWER, answer_to(request)).await {
         world(|world| {
             let ids = world.clients.requests[index].ids.clone();

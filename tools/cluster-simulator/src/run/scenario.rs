@@ -54,7 +54,9 @@ pub struct Scenario {
     pub storm_faults: u64,
     /// Whether some replicas then stay out of action while the rest must carry on.
     pub loses_replicas: bool,
-    /// For how much longer they do. The longest outlasts keys and pins.
+    /// Whether only as many machines survive the storm as the ledger needs. See `liveness.rs`.
+    pub tests_liveness: bool,
+    /// For how much longer lost replicas stay lost. The longest outlasts keys and pins.
     pub lull: Duration,
     /// The share of requests to the object store that fail in the storm, before or after their effect.
     pub failed_percent: u64,
@@ -67,11 +69,18 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn from_seed(seed: u64, &Arguments { without_faults, flawed, .. }: &Arguments) -> Scenario {
+    pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
+        let Arguments { without_faults, flawed, liveness, .. } = *arguments;
         let dice = &mut Dice::new(!seed);
         let log_servers = dice.pick(&[0, 1, 1, 1, 3, 3, 3, 3]);
         let log_servers = log_servers.max(usize::from(flawed));
+        // An embedded ledger has nothing to do without.
+        let log_servers = if liveness && log_servers == 0 { 5 } else { log_servers };
         let mut shapes = draw_shapes(dice, log_servers == 0);
+        if liveness && !dice.one_in(4) {
+            shapes.iter_mut().for_each(|shape| shape.replicas = shape.replicas.max(2));
+            shapes.dedup();
+        }
         let flaw = flawed.then(|| dice.pick(&Flaw::ALL));
         if flawed {
             shapes = vec![Shape { replicas: shapes[0].replicas.max(2), ..shapes[0] }];
@@ -108,6 +117,7 @@ impl Scenario {
             storm_events: dice.pick(&[60, 300, 1_000]),
             storm_faults: dice.pick(&[3, 8, 20]),
             loses_replicas: dice.percent(70) && !is_calm,
+            tests_liveness: liveness,
             lull: millis(if dice.one_in(12) { 70_000 } else { dice.pick(&[0, 0, 6_000]) }),
             failed_percent: stormy(dice, &[0, 0, 2, 20]).into(),
             late_percent: stormy(dice, &[0, 1, 5]).into(),

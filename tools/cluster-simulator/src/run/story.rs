@@ -4,6 +4,8 @@
 //! 2. Some replicas stay out of action. The others must finish the storm's work, and more.
 //! 3. All come back. They must catch up, answer every request, take a snapshot and come to rest.
 //! 4. All that was ever answered, published or saved is compared with the serial run.
+//!
+//! In the liveness mode, the machines that step 2 loses never come back. See `liveness.rs`.
 
 use std::fmt::Write;
 use std::time::Duration;
@@ -19,7 +21,7 @@ use super::machines::{self, Role};
 use super::operator::{self, status_of};
 use super::posting::MOST_SKEW;
 use super::scenario::Scenario;
-use super::{World, audit, kafka, object_store, world};
+use super::{World, audit, kafka, liveness, object_store, world};
 
 /// How often a goal is looked at.
 const GLANCE: Duration = millis(100);
@@ -49,16 +51,21 @@ pub async fn tell() {
     if scenario.flaw.is_some() {
         return expect_halt().await;
     }
-    weather_storm(scenario).await;
+    if scenario.tests_liveness {
+        liveness::survive(scenario).await;
+    } else {
+        weather_storm(scenario).await;
+        do_without_replicas(scenario).await;
+    }
     finish(scenario).await;
     audit::check(scenario).await;
 }
 
-fn say(line: &str) {
+pub fn say(line: &str) {
     world(|world| world.witness.say(format_args!("=== {line}")));
 }
 
-async fn weather_storm(scenario: &'static Scenario) {
+pub async fn weather_storm(scenario: &'static Scenario) {
     say("the storm begins");
     os::set_weather(scenario.weather);
     world(|world| {
@@ -75,6 +82,9 @@ async fn weather_storm(scenario: &'static Scenario) {
     say("the storm is over");
     os::set_weather(scenario.calm_weather());
     world(|world| world.is_stormy = false);
+}
+
+async fn do_without_replicas(scenario: &'static Scenario) {
     // A log server that has restarted counts only once it has caught up.
     reach("the log servers' return", log_servers_left).await;
     let remedies =
@@ -86,7 +96,7 @@ async fn weather_storm(scenario: &'static Scenario) {
 
     say("every replica is back");
     world(|world| {
-        remedies.into_iter().for_each(|remedy| world.apply(remedy));
+        world.apply_all(remedies);
         // These reach nodes that are still far behind.
         for _ in 0..20 {
             let span = world.dice.any_scale_up_to(millis(300));
@@ -193,16 +203,21 @@ pub async fn work_left() -> u64 {
     })
 }
 
-async fn log_servers_left() -> u64 {
+pub async fn log_servers_left() -> u64 {
     // A new order log is created only once every log server is there.
     let mut left = world(|world| {
         u64::from(world.scenario.log_servers > 0 && !world.bucket.objects.contains_key(CREATED))
     });
-    for role in (0..world(|world| world.scenario.log_servers) as u16).map(Role::LogServer) {
+    let servers = (0..world(|world| world.scenario.log_servers) as u16).map(Role::LogServer);
+    for role in servers.filter(is_expected) {
         let request = world(|world| world.request(Method::GET, role, "/readyz"));
         left += u64::from(success_of(request).await.is_none());
     }
     left
+}
+
+fn is_expected(role: &Role) -> bool {
+    !world(|world| world.is_doomed(*role))
 }
 
 async fn catching_up_left() -> u64 {
@@ -211,7 +226,7 @@ async fn catching_up_left() -> u64 {
         (shape, world.history.newest_epoch().0, world.bucket.newest_checkpoint())
     });
     let mut left = 0;
-    for role in shape.nodes() {
+    for role in shape.nodes().filter(is_expected) {
         let status = status_of(role).await.filter(|it| it.version == Some(shape.version));
         left += match status.as_ref().and_then(|it| Some((it, it.engine.as_ref()?))) {
             None => epoch + 3,

@@ -30,6 +30,9 @@ struct Arguments {
     /// Lets two of the three tables expire, and makes clocks leap.
     #[arg(long, conflicts_with = "failover")]
     expiry: bool,
+    /// After the storm, heals only one replica of each shard.
+    #[arg(long, conflicts_with = "failover")]
+    liveness: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -80,6 +83,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.expiry {
         scenario = scenario.with_expiry();
+    }
+    if arguments.liveness {
+        scenario = scenario.with_lone_survivors();
     }
     if arguments.without_faults {
         scenario = scenario.without_faults();

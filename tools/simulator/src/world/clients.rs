@@ -57,7 +57,7 @@ impl World<'_> {
         }
     }
 
-    fn plan(&mut self, span: Duration, deed: impl FnOnce(&mut World) + 'static) {
+    pub(super) fn plan(&mut self, span: Duration, deed: impl FnOnce(&mut World) + 'static) {
         self.clients.planned += 1;
         let delay = self.dice.up_to(span);
         self.after(delay, move |world| {

@@ -12,6 +12,7 @@ mod expiry;
 mod fan_out;
 mod faults;
 mod forgery;
+mod liveness;
 mod machine;
 mod network;
 mod order_log;

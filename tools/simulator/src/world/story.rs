@@ -5,6 +5,8 @@
 //! 2. Some replicas stay out of action. The others must finish the storm's work, and more.
 //! 3. All come back. They must catch up, answer every request, take a snapshot and come to rest.
 //! 4. All that was ever answered is compared with the serial run.
+//!
+//! In the liveness mode, the replicas that step 2 loses never come back. See `liveness.rs`.
 
 use std::fmt::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -54,6 +56,7 @@ impl World<'_> {
         }
         match self.scenario.course {
             Course::Storm => self.weather_storm()?,
+            Course::Liveness => self.survive()?,
             Course::Failover => self.fail_over()?,
             Course::FanOut { groups } => self.count_fan_out(groups)?,
         }
@@ -75,12 +78,16 @@ impl World<'_> {
         (0..self.machines.len()).for_each(|machine| self.start_process(machine));
     }
 
-    fn weather_storm(&mut self) -> Verdict {
-        let (storm, events) = (self.scenario.storm, self.scenario.storm_events);
-        self.plan_traffic(events, storm);
+    pub(super) fn plan_storm(&mut self) {
+        self.plan_traffic(self.scenario.storm_events, self.scenario.storm);
         self.plan_faults();
         self.plan_reconfigurations();
         self.plan_leaps();
+    }
+
+    fn weather_storm(&mut self) -> Verdict {
+        let (storm, events) = (self.scenario.storm, self.scenario.storm_events);
+        self.plan_storm();
         self.pass(storm)?;
 
         self.trace.fault(self.now, "the storm is over");

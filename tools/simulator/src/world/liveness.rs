@@ -1,0 +1,71 @@
+//! The liveness mode: only one replica of each shard survives the storm, which guarantee 7 says is
+//! enough. Healing everything would hide a replica that gets on only with another's help.
+
+use std::time::Duration;
+
+use super::World;
+use super::machine::MachineId;
+use crate::dice::millis;
+use crate::verdict::Verdict;
+
+impl World<'_> {
+    /// A survivor may be the worst one to be left with: it has slept through the storm and many
+    /// checkpoints, or has lost its disk. The others are lost before it wakes, and for good.
+    pub(super) fn survive(&mut self) -> Verdict {
+        let (storm, events) = (self.scenario.storm, self.scenario.storm_events);
+        let (survivors, doomed) = self.draw_survivors();
+        let has_siblings = self.configurations.iter().any(|it| it.layout.replicas > 1);
+        let sleepy_percent = if has_siblings { self.dice.pick(&[0, 50, 100, 100]) } else { 0 };
+        let mut lost_early = Vec::new();
+        for machine in 0..self.machines.len() {
+            let percent = if survivors.contains(&machine) { sleepy_percent } else { 10 };
+            if self.dice.percent(percent) {
+                lost_early.push((self.dice.up_to(storm), machine));
+            }
+        }
+        lost_early.sort();
+
+        self.plan_storm();
+        let mut wakings = Vec::new();
+        for (at, machine) in lost_early {
+            self.pass(at - self.now)?;
+            let remedy = self.lose_replica(machine);
+            wakings.extend(survivors.contains(&machine).then_some(remedy));
+        }
+        self.pass(storm - self.now)?;
+        self.trace.fault(self.now, "the storm is over");
+        let nap = self.dice.pick(&[Duration::ZERO, millis(2_000), millis(12_000)]);
+        self.plan_traffic(events / 4, nap);
+        for _ in 0..self.dice.pick(&[0, 8]) {
+            self.plan(nap, |world| world.want_snapshot());
+        }
+        self.pass(nap)?;
+
+        self.trace.fault(self.now, "only the survivors are left");
+        doomed.iter().for_each(|&machine| _ = self.lose_replica(machine));
+        let silence = self.dice.any_scale_up_to(millis(5_000));
+        self.pass(silence)?;
+        for remedy in wakings {
+            self.coverage.note("sleepers");
+            self.apply(remedy);
+        }
+        self.plan_traffic(events / 4, storm / 4);
+        self.reach("finishing with the survivors", World::work_left)?;
+
+        // One that was only cut off may have helped so far.
+        self.trace.fault(self.now, "the doomed machines die");
+        doomed.into_iter().for_each(|machine| _ = self.switch_off(machine));
+        Ok(())
+    }
+
+    /// Each survivor is a replica that its shard has in every configuration.
+    fn draw_survivors(&mut self) -> (Vec<MachineId>, Vec<MachineId>) {
+        let turns: Vec<_> = self.machines.iter().map(|_| self.dice.index(6) as u8).collect();
+        (0..self.machines.len()).partition(|&machine| {
+            let node = self.machines[machine].node;
+            let layouts = self.configurations.iter().map(|it| &it.layout);
+            let fewest = layouts.filter(|it| node.shard.0 < it.shards).map(|it| it.replicas).min();
+            node.replica == turns[usize::from(node.shard.0)] % fewest.unwrap_or(1)
+        })
+    }
+}

@@ -13,6 +13,13 @@ fn simulate(arguments: &[&str]) -> String {
     text.into()
 }
 
+fn expect_paths(text: &str, paths: &[&str], least: u64) {
+    for what in paths {
+        let count = text.lines().find_map(|line| line.strip_suffix(what)?.trim().parse().ok());
+        assert!(count >= Some(least), "the seeds show `{what}` only {count:?} times");
+    }
+}
+
 #[test]
 fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
     let text = simulate(&["0..200"]);
@@ -34,15 +41,26 @@ fn every_promise_holds_for_real_nodes_under_faults_for_200_seeds() {
         "results recalled",
         "rows expired",
         "source batches lost",
+        "state stores reopened",
         "state syncs",
         "twins",
         "unsynced writes lost",
         "versions activated",
     ];
-    for what in rare_paths {
-        let count = text.lines().find_map(|line| line.strip_suffix(what)?.trim().parse().ok());
-        assert!(count >= Some(10), "the seeds show `{what}` only {count:?} times");
-    }
+    expect_paths(&text, &rare_paths, 10);
+}
+
+#[test]
+fn results_flow_with_one_real_replica_of_each_shard_and_a_bare_majority_of_log_servers() {
+    let text = simulate(&["0..100", "--liveness"]);
+    let rare_paths = [
+        "bare majorities",
+        "log servers called back",
+        "outages of all brokers",
+        "reads of a trimmed order log",
+        "sleepers",
+    ];
+    expect_paths(&text, &rare_paths, 3);
 }
 
 #[test]

@@ -57,6 +57,11 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
                 // A file without a name is most likely in memory.
                 return (status_of(descriptor).st_nlink > 0).then_some(Err(error));
             }
+            SYS_write | SYS_writev | SYS_pwrite64 if descriptor > 2 => {
+                let part = machine.limited_files?;
+                let path = std::fs::read_link(format!("/proc/self/fd/{descriptor}")).ok()?;
+                return path.to_string_lossy().contains(part).then_some(Err(EFBIG));
+            }
             // Programs hash their own file, which is slow, and differs from build to build.
             SYS_open if path_at(a) == b"/proc/self/exe" => {
                 return Some(outcome(real(number, [c"/dev/null".as_ptr().addr(), b, 0, 0, 0, 0])));

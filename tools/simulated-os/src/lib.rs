@@ -71,6 +71,8 @@ pub struct Machine {
     pub is_full: bool,
     /// Whether they then fail as under a limit on the size of files, and not as on a full disk.
     pub limits_files: bool,
+    /// Files whose paths contain this have reached a limit on their size, while others still grow.
+    pub limited_files: Option<&'static str>,
     /// No `fsync` returns before this time.
     pub syncs_stalled_until: Duration,
     /// How far its wall clock is ahead.

@@ -107,6 +107,22 @@ fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
 }
 
 #[test]
+fn results_flow_with_one_replica_of_each_shard_whatever_it_has_slept_through() {
+    let coverage = run_all((0..900).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_lone_survivors();
+        match seed % 3 {
+            0 => scenario,
+            1 => scenario.with_reconfigurations(),
+            _ => scenario.with_expiry(),
+        }
+    }));
+    for what in ["layouts changed", "reads of a trimmed order log", "sleepers", "state syncs"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn every_promise_holds_when_some_events_are_rejected_as_poison() {
     let coverage = run_all((0..200).map(|seed| {
         let mut scenario = Scenario::from_seed(seed).with_reconfigurations();

@@ -31,7 +31,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::allowance::Allowance;
 pub use self::posting::{Moment, Submission};
-use self::posts::Posts;
+pub use self::posts::Posts;
 use self::stored::StoredAnswers;
 use self::tickets::Tickets;
 use crate::log::Log;
@@ -122,7 +122,7 @@ impl Gateway {
         Gateway {
             application,
             tickets: Tickets::new(),
-            posts: Posts::new(),
+            posts: Posts::default(),
             stored: StoredAnswers::new(),
             logged: AtomicU64::new(0),
             has_caught_up: watch::Sender::new(false),

@@ -20,7 +20,8 @@ const FAR_BEHIND: &str = "this node was far behind the others when the request c
 /// The results of a request's lines, in order, each piece with its count of lines.
 pub(super) type Pieces = Vec<(u16, LineResults)>;
 
-pub(crate) struct Posts(Mutex<State>);
+/// A node's posted requests that have no answer yet.
+pub struct Posts(Mutex<State>);
 
 struct State {
     /// The newest replica. What is sent to one that has ended is dropped.
@@ -40,22 +41,24 @@ struct Waiter {
 }
 
 /// A request's place among those that wait. Dropping it withdraws the request.
-pub(super) struct Claim<'a> {
+pub struct Claim<'a> {
     posts: &'a Posts,
     number: u64,
     woken: oneshot::Receiver<Result<Pieces, Failure>>,
 }
 
-impl Posts {
-    pub fn new() -> Posts {
+impl Default for Posts {
+    fn default() -> Posts {
         // Start at random, so that late replies to an earlier process of this node match no new
         // request.
         let next_number = rand::random::<u64>() >> 1;
         Posts(Mutex::new(State { replica: None, next_number, waiters: BTreeMap::new() }))
     }
+}
 
+impl Posts {
     /// Gives a new replica the requests that the last one left unanswered.
-    pub(super) fn hand_over(&self, node: NodeId, inputs: &Inputs) {
+    pub fn hand_over(&self, node: NodeId, inputs: &Inputs) {
         let mut state = self.0.lock();
         state.replica = Some((node, inputs.clone()));
         for waiter in state.waiters.values_mut() {
@@ -66,7 +69,7 @@ impl Posts {
     }
 
     /// Gives the request a ticket, and sends it to the running replica.
-    pub(super) fn send(&self, mut post: Post, allowance: Arc<Allowance>) -> Claim<'_> {
+    pub fn send(&self, mut post: Post, allowance: Arc<Allowance>) -> Claim<'_> {
         let (wake, woken) = oneshot::channel();
         let mut state = self.0.lock();
         let number = state.next_number;
@@ -79,6 +82,7 @@ impl Posts {
         Claim { posts: self, number, woken }
     }
 
+    /// Takes the running replica's replies, and wakes the requests that they end.
     pub fn deliver(&self, replies: Vec<PostReply>) {
         let mut state = self.0.lock();
         for PostReply { number, outcome } in replies {

@@ -134,6 +134,22 @@ impl World {
         for _ in 0..scenario.lifetime.map_or(0, |_| self.dice.pick(&[0, 0, 1, 5])) {
             after(self.dice.up_to(scenario.storm), World::leap);
         }
+        if scenario.jams_state_store {
+            after(self.dice.up_to(scenario.storm), move |world| world.jam_state_store(end));
+        }
+    }
+
+    /// A full disk hardly ever gets this far, as the files that a checkpoint stages fail first. After
+    /// a failed write to its manifest, RocksDB takes no more changes until it is opened again.
+    fn jam_state_store(&mut self, end: Duration) {
+        let node = self.any_machine(true);
+        self.witness.say(format_args!("=== the manifest of {} cannot grow", self.name_of(node)));
+        let id = self.machines[node].id;
+        os::with_machine(id, |it| it.limited_files = Some("MANIFEST"));
+        self.send_burst(3);
+        self.want_snapshot();
+        let span = self.dice.up_to(end.saturating_sub(os::now()));
+        after(span, move |_| os::with_machine(id, |it| it.limited_files = None));
     }
 
     fn leap(&mut self) {

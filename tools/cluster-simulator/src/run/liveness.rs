@@ -37,26 +37,30 @@ pub async fn survive(scenario: &'static Scenario) {
     reach("creating the order log", log_servers_left).await;
     let Cast { nodes, log_servers } = world(World::draw_cast);
     // One peer that is awake, or only half dead, can tell the rest what they have missed. So in a
-    // harsh run every survivor sleeps through the end of the storm, and all others then die.
+    // harsh run every survivor sleeps through many checkpoints, and all others then die.
     let is_harsh = world(|world| world.dice.one_in(3));
     let (nap, sleepy_percent) = world(|World { dice, .. }| match is_harsh {
-        true => (millis(dice.pick(&[4_000, 12_000])), 100),
+        true => (millis(dice.pick(&[6_000, 15_000])), 100),
         false => (millis(dice.pick(&[0, 2_000, 8_000, 70_000])), dice.pick(&[0, 50, 100])),
     });
+    // The storm restarts many a sleeper, which then has nothing to unlearn. So most harsh runs wait.
+    let sleeps_late = is_harsh && world(|world| !world.dice.one_in(4));
+    let in_storm = || world(|world| world.dice.up_to(scenario.storm));
+    let bedtime = || if sleeps_late { scenario.storm + millis(1_000) } else { in_storm() };
     let mut sleepers = Vec::new();
     for &index in nodes.survivors.iter().chain(&log_servers.survivors[..1]) {
         // A sleeper falls behind only if the others can do without it.
         if world(|world| world.has_stand_in(index) && world.dice.percent(sleepy_percent)) {
-            sleepers.push(within(scenario.storm, move |world| world.put_to_sleep(index, is_harsh)));
+            sleepers.push(later(bedtime(), move |world| world.put_to_sleep(index, is_harsh)));
         }
     }
     let is_early = || world(|world| world.dice.one_in(5) && !is_harsh);
     let (early, late): (Vec<_>, Vec<_>) = nodes.doomed.iter().partition(|_| is_early());
     for index in early {
-        within(scenario.storm, move |world| world.put_out_of_action(index));
+        later(in_storm(), move |world| world.put_out_of_action(index));
     }
     let early_loss = is_early().then(|| {
-        let (fates, delay) = (log_servers.clone(), world(|it| it.dice.up_to(scenario.storm)));
+        let (fates, delay) = (log_servers.clone(), in_storm());
         tokio::spawn(async move {
             sleep(delay).await;
             lose_log_servers(&fates).await
@@ -110,11 +114,10 @@ pub async fn survive(scenario: &'static Scenario) {
     expect_answers().await;
 }
 
-fn within<T: Send + 'static>(
-    span: Duration,
+fn later<T: Send + 'static>(
+    delay: Duration,
     act: impl FnOnce(&mut World) -> T + Send + 'static,
 ) -> JoinHandle<T> {
-    let delay = world(|world| world.dice.up_to(span));
     tokio::spawn(async move {
         sleep(delay).await;
         world(act)

@@ -47,6 +47,8 @@ pub struct Scenario {
     pub workload: Workload,
     /// Whether one table has megabytes of large rows, and nodes run short of memory.
     pub has_large_rows: bool,
+    /// Whether, beside the faults, one node's RocksDB cannot write its manifest for a while.
+    pub jams_state_store: bool,
 
     pub faults: Vec<Fault>,
     pub storm: Duration,
@@ -133,6 +135,7 @@ impl Scenario {
                 window_bytes: dice.pick(&[16 << 10, 1 << 20]),
             },
             has_large_rows: dice.one_in(10),
+            jams_state_store: dice.one_in(5) && !is_calm,
         }
     }
 

@@ -3,10 +3,16 @@
 
 use std::time::Duration;
 
+use ledgerline_engine::{Input, LaneId};
+
 use super::World;
 use super::machine::MachineId;
+use super::process::ProcessId;
 use crate::dice::millis;
+use crate::scenario::Course;
 use crate::verdict::Verdict;
+
+const WATCH_INTERVAL: Duration = millis(5_000);
 
 impl World<'_> {
     /// A survivor may be the worst one to be left with: it has slept through the storm and many
@@ -56,6 +62,32 @@ impl World<'_> {
         self.trace.fault(self.now, "the doomed machines die");
         doomed.into_iter().for_each(|machine| _ = self.switch_off(machine));
         Ok(())
+    }
+
+    /// In this mode the order log keeps only what the newest checkpoint needs, which is the least
+    /// that it may. A reader of anything older gets no answer.
+    pub(super) fn is_trimmed(&self, lane: LaneId, offset: i64) -> bool {
+        let newest = self.checkpoint_store.checkpoint(self.checkpoint_store.newest());
+        self.tests_liveness() && offset < newest.lanes[usize::from(lane.0)].log_offset
+    }
+
+    /// The shell looks for new checkpoints itself, as no peer may be left that knows of them. The
+    /// other modes leave that out, so that they still show that peers tell each other.
+    pub(super) fn watch_checkpoints(&mut self, id: ProcessId) {
+        if !self.tests_liveness() {
+            return;
+        }
+        self.later(id, WATCH_INTERVAL, move |world| {
+            world.at_store(id, move |world| {
+                world.watch_checkpoints(id);
+                world.give(id, Input::CheckpointComplete(world.checkpoint_store.newest()))
+            });
+            Ok(())
+        });
+    }
+
+    fn tests_liveness(&self) -> bool {
+        matches!(self.scenario.course, Course::Liveness)
     }
 
     /// Each survivor is a replica that its shard has in every configuration.

@@ -73,6 +73,13 @@ impl World<'_> {
 
     fn answer_log(&mut self, id: ProcessId, lane: LaneId, offset: i64) {
         let index = usize::from(lane.0);
+        if self.is_trimmed(lane, offset) {
+            self.coverage.note("reads of a trimmed order log");
+            return self.later(id, millis(500), move |world| {
+                world.read_log(id, lane, offset);
+                Ok(())
+            });
+        }
         let unread = &self.lanes[index].records[offset as usize..];
         let taken = unread.iter().take(self.dice.pick(&[1, 4, 1_000])).cloned();
         let records: Vec<_> = (offset..).zip(taken).collect();

@@ -170,6 +170,7 @@ impl World<'_> {
         self.hand_over_tables(id);
         self.connect_to_all(machine);
         self.watch_configurations(id);
+        self.watch_checkpoints(id);
         self.load_marks(id);
         self.hand_over_posts(id);
         for partition in self.sources.keys().copied().collect::<Vec<_>>() {

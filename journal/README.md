@@ -95,6 +95,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
 - [simulating-real-nodes](simulating-real-nodes.md): the unchanged runtime under a seed, by standing in for the C library.
 - [simulation](simulation.md): the engine in a simulated world, and the bugs that this found.
+- [liveness-modes](liveness-modes.md): both simulators heal only what guarantee 7 asks for, and require progress.
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [chaos](chaos.md): real processes under faults, checked from outside.
 - [whose-repeat](whose-repeat.md): how the independent check tells a producer's repeat from the ledger's.

@@ -60,9 +60,19 @@ Each patch of `tools/cluster-simulator/planted` was built and run on cafe6f1's s
 The first, the fourth and the last were missed in 100 seeds until faults were aimed at them: damage just after a restore, requests to a node that has
 just returned, and results of a forgery's size.
 
-**Three more were missed, and are not kept.** A jammed state store that is not opened again (a real bug) passed 200 seeds. A restore that gives up on a collected
+**Three more were missed, and were dropped in cafe6f1.** A jammed state store that is not opened again (a real bug) passed 200 seeds. A restore that gives up on a collected
 file, and a handed-over post that is refused as new, passed 100 each. We suppose that the first needs a write to fail inside an ingestion, the second a pin
 that lapses in mid-restore, and the third a busy lane.
+
+They have since been brought back, and each patch now names what catches it.
+
+| bug | why no seed reached it | what catches it |
+| --- | --- | --- |
+| A handed-over post is refused as new | A busy lane is not enough. The new replica must find its own lane busy before it has been given all waiting requests, and the driver gives it 32 between two polls. Some of the later ones must be in the part of the order log that it has not read yet. | `a_request_that_an_earlier_replica_ordered_is_not_refused_by_a_busy_lane`, which sets that up with the real queue and two real replicas. With the bug, request 2 runs and is told `Busy`. |
+| A jammed state store is not opened again | A full disk fails the file that a checkpoint stages, so RocksDB never got to write its manifest. | In one run of five, only the manifest of one node cannot grow. That comes on top of the seed's other faults. Seeds 10, 30 and 36 then failed. |
+| A restore gives up on a collected file | We did not find out. Our guess of a lapsed pin was needless: a pin keeps a checkpoint, but not its layers. | `a_restore_plans_again_when_a_merge_replaces_its_layers`, which existed. The bug had been tried only against the simulator. |
+
+Patches had also gone stale unnoticed, as nothing ran them. `scripts/check.sh` now checks that each applies, and that the test which it names exists.
 
 ## What failed, and wrong guesses
 

@@ -87,6 +87,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [observing-cheaply](observing-cheaply.md): hot keys, rejections and lag without a cost for every event.
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [where-a-ledger-starts](where-a-ledger-starts.md): the documented cure applied events twice.
+- [lost-topics](lost-topics.md): a deleted topic ended the ledger, and its cure dropped acknowledged events.
 - [local-processes](local-processes.md): how `local up` knows its own processes.
 
 ## Testing and measuring

@@ -82,7 +82,7 @@ def copy_ledger(cluster, clients):
     clients.record.checkpoints += map(json.loads, listed.splitlines())
     with cluster.start_node(config, "log", "copy.log", "log-server") as server:
         try:
-            said = cluster.command("init", "--config", config, "--from-store", cluster.config)
+            said = cluster.command("init", "--config", config, "--from-store", cluster.config, "--accept-missing-events")
         finally:
             server.kill()
     copy = export(cluster.binary, config, cluster.folder.parent / "copied", "--last-checkpoint")

@@ -107,6 +107,8 @@ tests:
         values: _x6 1x30
       - series: ledgerline_alert{kind="results_held",subject="transfers.results-1",job="ledgerline",instance="a"}
         values: _x6 1x30
+      - series: ledgerline_alert{kind="topic_lost",subject="transfers.posted",job="ledgerline",instance="a"}
+        values: _x6 1x30
       - series: ledgerline_alert{kind="results_refused",subject="transfers.results-2",job="ledgerline",instance="a"}
         values: _x6 1x30
       - series: ledgerline_alert{kind="kafka_unavailable",subject="kafka",job="ledgerline",instance="a"}
@@ -119,6 +121,7 @@ tests:
           - { labels: '{alertname="LedgerlineForeignResults"}', value: 1 }
           - { labels: '{alertname="LedgerlineResultsHeld"}', value: 1 }
           - { labels: '{alertname="LedgerlineResultsRefused"}', value: 1 }
+          - { labels: '{alertname="LedgerlineTopicLost"}', value: 1 }
           - { labels: '{alertname="LedgerlineKafkaUnavailable"}', value: 1 }
 
   - interval: 1m

@@ -118,6 +118,13 @@ groups:
           summary: "No result is published to {{ $labels.subject }} until it is released."
           runbook: docs/operations.md#ledgerlineresultsheld
 
+      - alert: LedgerlineTopicLost
+        expr: max by (job, subject) (ledgerline_alert{kind="topic_lost"}) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Topic {{ $labels.subject }} was deleted, and is held until it is replaced."
+          runbook: docs/operations.md#ledgerlinetopiclost
+
       - alert: LedgerlineResultsRefused
         expr: max by (job, subject) (ledgerline_alert{kind="results_refused"}) == 1
         labels: { severity: critical }

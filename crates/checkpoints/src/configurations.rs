@@ -13,7 +13,7 @@
 
 use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, Partition, Position};
+use ledgerline_engine::{Epoch, Partition, Position, Replacement};
 use serde::{Deserialize, Serialize};
 
 use super::layer::LayerName;
@@ -31,6 +31,8 @@ pub struct Proposal {
     pub expiring: Vec<TableId>,
     /// Where the partitions of added streams begin.
     pub starts: Vec<(Partition, Position)>,
+    /// The topics that `identity` has in place of lost ones.
+    pub replacements: Vec<Replacement>,
 }
 
 impl Proposal {
@@ -128,7 +130,7 @@ impl CheckpointStore {
         let Manifest { mut checkpoint, configuration, tables: earlier_tables, lineage, .. } = last;
         let (number, proposal) = self.find_proposal(configuration).await?;
         let is_approved = self.verdict(number).await? == Some(Verdict::Approved);
-        let Some(Proposal { identity, tables, expiring, starts }) =
+        let Some(Proposal { identity, tables, expiring, starts, replacements }) =
             proposal.filter(|_| is_approved)
         else {
             return Err(CheckpointStoreError::Missing {
@@ -139,6 +141,7 @@ impl CheckpointStore {
             self.write_empty_base(table, checkpoint.epoch).await?;
         }
         checkpoint.add_sources(&identity.layout, starts);
+        replacements.iter().for_each(|it| checkpoint.replace_topic(&identity.layout, it));
         Ok(Manifest {
             checkpoint,
             configuration: number,

@@ -5,11 +5,12 @@
 //! says where each lies, which results it holds, and its checksum.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_engine::{Epoch, LaneState, Partition, Results, ShardId};
 use ledgerline_support::pace::Pacer;
 use serde::{Deserialize, Serialize};
@@ -96,6 +97,25 @@ impl CheckpointStore {
         let kind = if partition.is_posted() { "posted result" } else { "result" };
         let what = format!("{kind} {count} of stream {stream}, partition {index}, in {url}");
         Err(CheckpointStoreError::Missing { what })
+    }
+
+    /// For each partition that has had results, the number of the first from which on all are kept.
+    pub async fn oldest_results(&self) -> Result<BTreeMap<Partition, u64>> {
+        let newest = self.newest_manifest().await?.checkpoint;
+        let mut oldest: BTreeMap<_, _> =
+            newest.lanes.iter().flat_map(LaneState::result_counts).collect();
+        let listed = self.objects.list(PARTS).await?;
+        let parts = stream::iter(listed.iter().filter_map(|it| LayerName::parse(it.stem())))
+            .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await });
+        let parts: Vec<_> = parts.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        let mut segments: Vec<_> = parts.into_iter().flatten().flat_map(|it| it.results).collect();
+        segments.sort_by_key(|segment| Reverse(segment.counts.start));
+        for ResultsSegment { partition, counts, .. } in segments {
+            if let Some(first) = oldest.get_mut(&partition).filter(|it| **it <= counts.end) {
+                *first = counts.start.min(*first);
+            }
+        }
+        Ok(oldest)
     }
 
     /// Lets collections through this checkpoint store and its clones delete a partition's first

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::{Checkpoint, Partition, Position};
+use ledgerline_engine::{Checkpoint, Partition, Position, StreamTopic};
 
 use super::{CheckpointStore, Result, document};
 
@@ -22,6 +22,8 @@ const CLOCK: &str = "ordered/clock.txt";
 const CLOCK_STEP: Duration = Duration::from_secs(1);
 
 type Positions = BTreeMap<Partition, Position>;
+/// A partition, and its topic's `LaneState::topic_since`.
+type Source = (Partition, u32);
 
 impl CheckpointStore {
     /// A number that is drawn once for this checkpoint store, before its ledger creates any topic.
@@ -59,12 +61,12 @@ impl CheckpointStore {
         notes.retain(|note| clock.written.duration_since(note.written).is_ok_and(|it| it >= age));
         let Some(due) = notes.pop() else { return Ok(Positions::new()) };
         self.objects.delete(notes.into_iter().map(|note| note.path).collect()).await?;
-        let noted: Vec<(Partition, Position)> =
+        let noted: Vec<(Source, Position)> =
             self.objects.find(&due.path).await?.unwrap_or_default();
         // A checkpoint store that has lost its newest manifests can hold notes that are ahead of
         // the ledger.
-        let behind_checkpoint = |(partition, position): (Partition, Position)| {
-            Some((partition, position.min(*current.get(&partition)?)))
+        let behind_checkpoint = |(source, position): (Source, Position)| {
+            Some((source.0, position.min(*current.get(&source)?)))
         };
         Ok(noted.into_iter().filter_map(behind_checkpoint).collect())
     }
@@ -74,7 +76,10 @@ fn old_gaps_path(topic_id: &str, index: i32) -> String {
     format!("{OLD_GAPS}/{topic_id}-{index}.json")
 }
 
-fn positions(checkpoint: Checkpoint) -> Positions {
-    let sources = checkpoint.lanes.into_iter().flat_map(|lane| lane.sources);
-    sources.map(|source| (source.partition, source.position)).collect()
+fn positions(checkpoint: Checkpoint) -> BTreeMap<Source, Position> {
+    let sources = checkpoint.lanes.iter().flat_map(|lane| {
+        let since = |of: Partition| lane.topic_since(StreamTopic::Source(of.stream));
+        lane.sources.iter().map(move |it| ((it.partition, since(it.partition)), it.position))
+    });
+    sources.collect()
 }

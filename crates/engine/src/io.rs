@@ -1,7 +1,7 @@
 //! Everything that goes into a [`crate::Replica`] and comes out of it.
 
 use bytes::Bytes;
-use ledgerline_api::erased::TableId;
+use ledgerline_api::erased::{StreamId, TableId};
 
 use crate::mark::Published;
 use crate::{
@@ -63,6 +63,8 @@ pub enum Input {
     CheckpointStored(Epoch),
     /// This node saw these partitions hold this many results under their high watermarks.
     Published(Vec<Published>),
+    /// The streams whose topics for posted events are lost. What waits for those holds up no request.
+    PostedTopicsLost(Vec<StreamId>),
     /// Whether the publisher holds so many unpublished results that the sources must wait.
     Backlog(bool),
 }

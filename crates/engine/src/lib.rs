@@ -71,6 +71,7 @@ pub use ledgerline_protocol::message::{
 pub use ledgerline_protocol::posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
 };
+pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};
 pub use ledgerline_protocol::results::Results;
 pub use ledgerline_protocol::settings::Settings;
 pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};

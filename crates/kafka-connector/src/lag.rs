@@ -104,7 +104,8 @@ impl Monitor {
             tokio::time::sleep(INTERVAL).await;
             for stream in self.topics.names.streams() {
                 match self.look_at(stream, &lag, &audit).await {
-                    Ok(found) => lag.found.lock().extend(found.map(|found| (stream, found))),
+                    Ok(Some(found)) => drop(lag.found.lock().insert(stream, found)),
+                    Ok(None) => drop(lag.found.lock().remove(&stream)),
                     Err(error) => tracing::debug!("cannot measure a source's lag: {error}"),
                 }
             }
@@ -120,8 +121,8 @@ impl Monitor {
     /// The stream's partitions that feed this shard's lanes.
     fn partitions_of(&self, stream: StreamId) -> Vec<Partition> {
         let metadata = self.client.metadata();
-        let count =
-            metadata.topic(self.topics.names.source(stream)).map_or(0, |it| it.partitions.len());
+        let source = self.topics.find(&metadata, self.topics.names.source(stream));
+        let count = source.map_or(0, |it| it.partitions.len());
         let all = (0..count as u32).map(|index| Partition { stream, index });
         all.filter(|it| self.layout.sequencer_of(self.layout.lane_of(*it)) == self.shard).collect()
     }

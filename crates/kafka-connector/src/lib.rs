@@ -32,7 +32,7 @@ use self::sources::{Sources, Wishes};
 pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
-    Prepared, TopicNames, check, create_for_trial, fix, prepare, prepare_version,
+    NewTopics, Prepared, TopicNames, check, create_for_trial, fix, prepare, prepare_version,
 };
 use self::trim::Trimmer;
 
@@ -147,6 +147,7 @@ impl KafkaLog {
     pub fn alerts(&self) -> Vec<Alert> {
         [
             Vec::from_iter(self.outage()),
+            self.topics.alerts(),
             self.audit.alerts(),
             self.lag.alerts(),
             self.trimmer.alerts(),

@@ -66,8 +66,8 @@ impl Prepared {
             let exported = exported.get(&*schema.name);
             let same = exported.filter(|it| it.topic_id == *topic_id);
             // A partition that is left out would be read from offset 0.
-            let last = same.and_then(|it| it.partitions.keys().last());
-            ensure!(last.is_none_or(|&last| (last as usize) < partitions.len()), unknown());
+            let last = same.and_then(|it| it.partitions.iter().rfind(|(_, at)| at.offset > 0));
+            ensure!(last.is_none_or(|(&last, _)| (last as usize) < partitions.len()), unknown());
             ensure!(
                 stable_ends.len() == partitions.len() && ends.len() == partitions.len(),
                 unknown()

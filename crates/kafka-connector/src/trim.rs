@@ -73,7 +73,7 @@ impl Trimmer {
         mut due: BTreeMap<Partition, Position>,
         trimmed: &mut BTreeMap<Partition, Position>,
     ) {
-        let names = &self.topics.names;
+        let (names, metadata) = (&self.topics.names, self.client.metadata());
         due.retain(|partition, position| {
             // A position without a leader epoch is where the ledger was told to start. The records
             // before it were never read, so they are not ours to delete.
@@ -81,6 +81,7 @@ impl Trimmer {
                 && trimmed.get(partition) != Some(position)
                 && names.streams().any(|stream| stream == partition.stream)
                 && self.own_sources.contains(names.source(partition.stream))
+                && self.topics.find(&metadata, names.source(partition.stream)).is_some()
         });
         let trim = |(partition, to)| async move { (partition, to, self.trim(partition, to).await) };
         let mut outcomes = stream::iter(due).map(trim).buffer_unordered(PARTITIONS_AT_ONCE);

@@ -11,6 +11,7 @@ mod memory;
 mod poison;
 mod process;
 pub mod reconfiguration;
+mod replay;
 pub mod snapshot;
 
 use std::process::ExitCode;

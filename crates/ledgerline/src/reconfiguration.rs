@@ -1,4 +1,4 @@
-//! Reconfiguration: changing a running ledger's layout or version.
+//! Reconfiguration: changing a running ledger's layout, version or topics.
 //!
 //! A reconfiguration is proposed in the checkpoint store, approved there once every node that will
 //! have a part is ready for it, and then finished by the nodes alone. The caller holds no state, so
@@ -13,8 +13,9 @@ use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
 use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
-use ledgerline_engine::{Epoch, Layout};
+use ledgerline_engine::{Epoch, Layout, StreamTopic};
 use ledgerline_kafka_connector as kafka;
+use ledgerline_kafka_connector::NewTopics;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_runtime::status::{Phase, Stage, Status};
 use tokio::time::sleep;
@@ -24,6 +25,7 @@ use crate::{Application, snapshot};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
+const SWITCH_PATIENCE: Duration = Duration::from_secs(120);
 /// Events wait while the last delta is saved and loaded. It holds what happened during the last
 /// *round*, in which a checkpoint is taken and every node loads it. Each round has only the events
 /// of the one before to deal with, so they shrink, and are repeated until one is this short.
@@ -107,6 +109,50 @@ pub async fn activate_version(
     reconfiguration.carry_out(proposal, progress).await.map(|()| Some(version))
 }
 
+/// Switches the ledger to new topics in place of those of `topics` that are lost, and returns once a
+/// complete checkpoint says so. No node has anything to load first, so one replica of each shard
+/// is enough.
+pub async fn replace_topics(
+    application: &Arc<Application>,
+    config: &Config,
+    topics: &[StreamTopic],
+) -> Result<()> {
+    let brokers = config.kafka.as_ref().context("this ledger has no topics in Kafka")?;
+    loop {
+        let reconfiguration = Reconfiguration::open(application, config).await?;
+        let Reconfiguration { checkpoint_store, running, .. } = &reconfiguration;
+        let (number, version) = (running.configuration.number, running.version_in(application)?);
+        let members = running.configure(config);
+        if let Some(pending) = checkpoint_store.proposal_after(number).await? {
+            let verdict = checkpoint_store.verdict(pending.configuration()).await?;
+            if verdict.is_none() && pending.replacements.is_empty() {
+                return Err(in_the_way(&pending));
+            }
+            // An earlier call was interrupted. Unless it got its approval, what it found is stale.
+            let verdict = checkpoint_store.decide(pending.configuration(), Verdict::Cancelled);
+            if verdict.await? == Verdict::Approved {
+                reconfiguration.see_switch_through().await?;
+            }
+            continue;
+        }
+        // This shows that the ledger runs, and brings the list of its partitions up to date.
+        snapshot::take_checkpoint(&members).await?;
+        let new = NewTopics::prepare(brokers, version, running, checkpoint_store, topics).await?;
+        if new.replacements.is_empty() {
+            return Ok(());
+        }
+        let replacements = new.replacements.clone();
+        let wanted = Proposal { replacements, ..proposal(new.identity.clone(), version) };
+        let stored = checkpoint_store.propose(number, wanted).await?;
+        if (&stored.replacements, &stored.identity.kafka)
+            == (&new.replacements, &new.identity.kafka)
+        {
+            new.delete_strays().await?;
+            checkpoint_store.decide(stored.configuration(), Verdict::Approved).await?;
+        }
+    }
+}
+
 /// Cancels the reconfiguration that is being prepared, and describes it; `None` if there is none.
 pub async fn cancel(application: &Arc<Application>, config: &Config) -> Result<Option<String>> {
     let reconfiguration = Reconfiguration::open(application, config).await?;
@@ -133,7 +179,13 @@ pub async fn cancel(application: &Arc<Application>, config: &Config) -> Result<O
 
 fn proposal(identity: Identity, version: &Application) -> Proposal {
     let tables = version.tables().iter().map(|table| table.name().to_owned()).collect();
-    Proposal { identity, tables, expiring: version.expiring_tables().collect(), starts: Vec::new() }
+    Proposal {
+        identity,
+        tables,
+        expiring: version.expiring_tables().collect(),
+        starts: Vec::new(),
+        replacements: Vec::new(),
+    }
 }
 
 fn describe(Identity { layout, configuration, .. }: &Identity) -> String {
@@ -185,6 +237,20 @@ impl<'a> Reconfiguration<'a> {
             Some(other) => Err(in_the_way(&other)),
             None => Ok(false),
         }
+    }
+
+    /// Returns once the approved successor of the running configuration has begun.
+    async fn see_switch_through(&self) -> Result<()> {
+        let (number, began_at) = (self.running.configuration.number, Instant::now());
+        while self.checkpoint_store.newest_manifest().await?.configuration == number {
+            ensure!(
+                began_at.elapsed() < SWITCH_PATIENCE,
+                "the change is approved, and the nodes will make it once every shard has a replica \
+                 that runs. See `status`, and then run this command again"
+            );
+            tokio::join!(self.survey(&self.running), sleep(POLL_INTERVAL));
+        }
+        Ok(())
     }
 
     async fn check_nodes_hold(&self, version: u32) -> Result<()> {
@@ -349,6 +415,9 @@ fn lack_of(
 }
 
 fn in_the_way(other: &Proposal) -> anyhow::Error {
+    if !other.replacements.is_empty() {
+        return anyhow::anyhow!("`topics replace` is under way; run it again to finish it");
+    }
     anyhow::anyhow!(
         "another reconfiguration is under way, to {}. Finish it by repeating its command, or end it with \
          `layout cancel` or `version cancel`",

@@ -1,7 +1,8 @@
-//! Consistent snapshots of a running ledger.
+//! Consistent snapshots of a ledger.
 //!
 //! A snapshot is a checkpoint, read from the object store. The nodes are asked only to make one,
-//! so exporting neither stops nor loads them.
+//! so exporting neither stops nor loads them. If no node runs, this process makes the checkpoint,
+//! by replaying the order log.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
@@ -18,9 +20,14 @@ use ledgerline_engine::Epoch;
 use ledgerline_tables as tables;
 pub use ledgerline_tables::{CsvStream, Format, Snapshot};
 use serde::Deserialize;
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::Application;
+use crate::replay::replay;
+
+pub(crate) const MAY_LACK_EVENTS: &str = "The last checkpoint may lack events that were \
+    acknowledged. To copy it without them, pass --accept-missing-events";
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Long enough for a shard to recover and then make the checkpoint.
@@ -35,13 +42,13 @@ pub async fn export(
     out: &Path,
     format: Format,
 ) -> Result<Snapshot> {
-    let checkpoint_store = open_after_checkpoint(&application, config).await?;
+    let checkpoint_store = open_up_to_date(&application, config).await?;
     write(application, checkpoint_store, out, format).await
 }
 
-/// As [`export`], but of the newest checkpoint that exists, without asking any node. It works on a
-/// stopped ledger, and may lack events that already have a result.
-pub async fn export_last_checkpoint(
+/// As [`export`], but of the newest checkpoint that exists, which needs nothing but the checkpoint
+/// store. It may lack events that were acknowledged.
+pub async fn export_accepting_missing_events(
     application: Arc<Application>,
     config: &Config,
     out: &Path,
@@ -54,6 +61,44 @@ pub async fn export_last_checkpoint(
 /// The snapshot that [`export`] would write, to be read without writing it.
 pub async fn stream(application: &Arc<Application>, config: &Config) -> Result<CsvStream> {
     CsvStream::open(open_after_checkpoint(application, config).await?).await
+}
+
+/// Opens the checkpoint store, once its newest checkpoint holds every event that was acknowledged
+/// before the call.
+pub(crate) async fn open_up_to_date(
+    application: &Arc<Application>,
+    config: &Config,
+) -> Result<CheckpointStore> {
+    let (checkpoint_store, identity) = open(application, config).await?;
+    if is_any_listening(identity.configure(config).nodes.iter().map(|node| &node.http)).await {
+        return open_after_checkpoint(application, config).await;
+    }
+    if has_run(&checkpoint_store).await? {
+        let recorded = checkpoint_store.log_servers().await?.unwrap_or_default();
+        let log_servers = recorded.update(&config.log_servers);
+        let log_servers = log_servers.iter().map(|server| &server.address);
+        ensure!(
+            !config.is_cluster() || is_any_listening(log_servers).await,
+            "no node or log server runs. Start the log servers, so that the order log can be \
+             replayed. {MAY_LACK_EVENTS}"
+        );
+        eprintln!("No node runs, so this process replays the order log to its end.");
+        let replayed = replay(application, config, &checkpoint_store).await;
+        replayed.with_context(|| format!("cannot replay the order log. {MAY_LACK_EVENTS}"))?;
+    }
+    Ok(checkpoint_store)
+}
+
+/// Whether the ledger may have events that its first checkpoint lacks.
+pub(crate) async fn has_run(checkpoint_store: &CheckpointStore) -> Result<bool> {
+    let is_embedded = !checkpoint_store.identity_in(0).await?.is_cluster();
+    Ok(is_embedded || checkpoint_store.log_servers().await?.is_some())
+}
+
+/// A paused process counts too.
+async fn is_any_listening(addresses: impl Iterator<Item = &String>) -> bool {
+    let probes = addresses.map(|address| timeout(CONNECT_TIMEOUT, TcpStream::connect(address)));
+    join_all(probes).await.iter().any(|connected| matches!(connected, Ok(Ok(_))))
 }
 
 async fn open_after_checkpoint(
@@ -116,10 +161,7 @@ async fn request_checkpoint(config: &Config) -> Result<Epoch> {
             Err(error) => failures += &format!("\n  {name} at {http}: {}", error.root_cause()),
         }
     }
-    bail!(
-        "no node can make a checkpoint; start the ledger, or pass --last-checkpoint to export \
-         what it last saved{failures}"
-    )
+    bail!("no node can make a checkpoint; start the nodes, and see `status`{failures}")
 }
 
 /// Keeps asking for as long as the node says that it is catching up or busy.

@@ -76,13 +76,14 @@ fn a_store_that_lacks_the_promised_checkpoint_gives_no_snapshot() {
 }
 
 #[test]
-fn a_stopped_ledger_exports_its_last_checkpoint_only_when_asked_to() {
+fn a_ledger_whose_order_log_cannot_be_replayed_exports_its_last_checkpoint_only_when_asked_to() {
     let (folder, config) = ledger(&[DEAD]);
     let (application, out) = (Arc::new(tallyway::application()), folder.path().join("out"));
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let refusal = snapshot::export(application.clone(), &config, &out, Format::Csv).await;
-        assert!(refusal.unwrap_err().to_string().contains("--last-checkpoint"));
-        snapshot::export_last_checkpoint(application, &config, &out, Format::Csv).await.unwrap();
+        assert!(refusal.unwrap_err().to_string().contains("--accept-missing-events"));
+        let export = snapshot::export_accepting_missing_events;
+        export(application, &config, &out, Format::Csv).await.unwrap();
     });
     assert!(out.join("wallets.csv").exists());
 }

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position};
+use crate::{
+    Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position, Replacement, StreamTopic,
+};
 
 /// All that is needed to resume after an epoch, apart from the tables.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,23 @@ impl Checkpoint {
             lane.source_mut(partition).position = position;
         }
     }
+
+    /// Forgets all that refers to the offsets of a topic that is replaced at this checkpoint.
+    pub fn replace_topic(&mut self, layout: &Layout, replacement: &Replacement) {
+        let topic = replacement.topic;
+        for lane in &mut self.lanes {
+            let mut own = replacement.clone();
+            own.origins.retain(|(partition, _)| layout.lane_of(*partition) == lane.lane);
+            for SourceState { partition, position, .. } in &mut lane.sources {
+                if topic == StreamTopic::Source(partition.stream) {
+                    own.read_to.push((*partition, std::mem::take(position).offset));
+                }
+            }
+            lane.decisions.retain(|decision| decision.topic() != topic);
+            lane.replacements.retain(|earlier| earlier.topic != topic);
+            lane.replacements.push(own);
+        }
+    }
 }
 
 /// Where a lane stands after one of its batches.
@@ -62,6 +81,9 @@ pub struct LaneState {
     /// What operators have decided about those partitions, oldest first and without repeats.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub decisions: Vec<Decision>,
+    /// The topics that have been replaced, as far as that concerns this lane's partitions.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replacements: Vec<Replacement>,
     /// How many events have been posted to each stream through this lane.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub posted: BTreeMap<StreamId, u64>,
@@ -85,8 +107,14 @@ impl LaneState {
     /// A lane before its first batch.
     pub fn empty(lane: LaneId) -> LaneState {
         let (time, sources, decisions) = (LedgerTime::START, Vec::new(), Vec::new());
-        let (posted, keys) = Default::default();
-        LaneState { lane, log_offset: 0, digest: 0, time, sources, decisions, posted, keys }
+        let (log_offset, digest, replacements, posted, keys) = Default::default();
+        LaneState { lane, log_offset, digest, time, sources, decisions, replacements, posted, keys }
+    }
+
+    /// Tells a topic from earlier ones of its name: offsets from a configuration with a lower number
+    /// than this are those of an earlier topic.
+    pub fn topic_since(&self, topic: StreamTopic) -> u32 {
+        self.replacements.iter().find(|it| it.topic == topic).map_or(0, |it| it.after + 1)
     }
 
     /// How many results each of the lane's partitions has, those of posted events included.

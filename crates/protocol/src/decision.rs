@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Mark;
-use crate::{Partition, Ticket};
+use crate::{Partition, StreamTopic, Ticket};
 
 /// What an operator has decided. The engine only records it, and the log acts on it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +54,14 @@ impl Decision {
             Decision::SkipInput { partition, .. } | Decision::ReleaseResults { partition, .. } => {
                 *partition
             }
+        }
+    }
+
+    /// The topic whose offsets it names.
+    pub fn topic(&self) -> StreamTopic {
+        match *self {
+            Decision::SkipInput { partition, .. } => StreamTopic::Source(partition.stream),
+            Decision::ReleaseResults { partition, .. } => StreamTopic::for_results_of(partition),
         }
     }
 

@@ -17,6 +17,7 @@ pub mod limits;
 pub mod mark;
 pub mod message;
 pub mod posted;
+pub mod replacement;
 pub mod results;
 pub mod settings;
 pub mod source;
@@ -33,6 +34,7 @@ pub use message::{Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswe
 pub use posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
 };
+pub use replacement::{Replacement, StreamTopic};
 pub use results::Results;
 pub use settings::Settings;
 pub use source::{Chunk, ChunkBuilder, Position};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Epoch, Partition, Results};
+use ledgerline_protocol::{Epoch, Partition, Results, StreamTopic};
 use serde::{Deserialize, Serialize};
 
 use crate::{Mark, Marks, Place, Published, Sequence};
@@ -128,6 +128,8 @@ pub enum Input {
     Checkpointed(Epoch),
     /// The leaders of those of this shard's partitions that have one. It may be stale.
     Leaders(Vec<(Partition, Leader)>),
+    /// The topics that are missing, or are no longer the ledger's. Their results wait in checkpoints.
+    Lost(Vec<StreamTopic>),
     /// The answer to [`Request::ReadEnds`]. Partitions that failed are left out.
     Ends(Broker, BTreeMap<Partition, End>),
     /// The answer to [`Request::Produce`]. Partitions that failed or timed out are left out.
@@ -163,7 +165,8 @@ pub enum Output {
     /// This many results have been in Kafka so long that a power loss can no longer take them.
     /// Checkpoints need not keep them.
     Flushed(Vec<(Partition, u64)>),
-    /// More records of other writers were stepped over before this mark.
+    /// More records of other writers were stepped over before this mark, whose count leaves out the
+    /// results that only an earlier topic had.
     Foreign(Partition, Mark),
     /// Nothing is written to this partition for now, or with `None`, that is over.
     Held(Partition, Option<Hold>),

@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Checkpoint, Decision, Epoch, LaneState, Layout, Partition, Results, ShardId,
+    Checkpoint, Decision, Epoch, LaneState, Layout, Partition, Results, ShardId, StreamTopic,
 };
 
 pub use io::{
@@ -44,6 +44,7 @@ pub struct Publisher {
     settings: Settings,
     outlets: BTreeMap<Partition, Outlet>,
     links: BTreeMap<Broker, Link>,
+    lost: Vec<StreamTopic>,
     outputs: VecDeque<Output>,
     /// Results of posted events that no outlet has yet, each with whether this replica leads.
     lingering: Vec<(Results, bool)>,
@@ -83,6 +84,7 @@ impl Publisher {
             outlets: counts.map(|(partition, count)| (partition, Outlet::new(count))).collect(),
             settings,
             links: BTreeMap::new(),
+            lost: Vec::new(),
             outputs: VecDeque::new(),
             lingering: Vec::new(),
             linger_until: Duration::ZERO,
@@ -91,6 +93,10 @@ impl Publisher {
             leaders_in_doubt: true,
             find_leaders_not_before: Duration::ZERO,
         };
+        let replacements = lanes.clone().flat_map(|lane| &lane.replacements);
+        for &(partition, origin) in replacements.flat_map(|it| &it.origins) {
+            publisher.outlet(partition).begin_at(origin);
+        }
         for decision in lanes.flat_map(|lane| &lane.decisions) {
             if let &Decision::ReleaseResults { partition, mark } = decision {
                 publisher.outlet(partition).release(mark);
@@ -133,6 +139,7 @@ impl Publisher {
                     self.outlet(partition).follow(leader);
                 }
             }
+            Input::Lost(topics) => self.lost = topics,
             Input::Ends(broker, ends) => self.handle_ends(broker, &ends, now),
             Input::Produced(broker, outcomes) => self.handle_produced(broker, &outcomes, now),
             Input::Disconnected(broker) => {
@@ -154,6 +161,7 @@ impl Publisher {
     pub fn poll(&mut self, now: Duration) -> Option<Output> {
         if self.outputs.is_empty() {
             self.end_linger(now);
+            self.leave_lost_topics();
             self.send_requests(now);
             self.recall(now);
             self.report();
@@ -187,6 +195,15 @@ impl Publisher {
         let hedge_from = self.linger_until;
         for (results, leading) in std::mem::take(&mut self.lingering) {
             self.outlet(results.partition).keep(results, leading, hedge_from);
+        }
+    }
+
+    fn leave_lost_topics(&mut self) {
+        for &topic in &self.lost {
+            let outlets = self.outlets.iter_mut();
+            let lost =
+                outlets.filter(|(partition, _)| StreamTopic::for_results_of(**partition) == topic);
+            lost.for_each(|(_, outlet)| outlet.lose_topic());
         }
     }
 
@@ -312,7 +329,7 @@ impl Publisher {
 
     /// A paused broker gives no error, so a slow answer also casts doubt on the leaders.
     fn find_leaders_at(&self) -> Duration {
-        let is_lost = |outlet: &Outlet| outlet.leader().is_none();
+        let is_lost = |outlet: &Outlet| outlet.leader().is_none() && !outlet.is_lost;
         if self.leaders_in_doubt || self.outlets.values().any(is_lost) {
             return self.find_leaders_not_before;
         }

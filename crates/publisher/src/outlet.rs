@@ -63,6 +63,8 @@ pub(crate) struct Outlet {
     hinted: u64,
 
     leader: Option<Leader>,
+    /// Whether its topic has gone missing since it was last told of a leader.
+    pub is_lost: bool,
     survey: Survey,
     /// The end. Any error, and any new leader or connection, voids it.
     end: Option<Sighting>,
@@ -93,6 +95,19 @@ impl Outlet {
         Outlet { made, ..Outlet::default() }
     }
 
+    /// In a topic that replaces a lost one, the first result is not number 0.
+    pub fn begin_at(&mut self, origin: Mark) {
+        (self.survey.origin, self.spilling) = (origin, true);
+    }
+
+    /// What Kafka had flushed is gone too, so the checkpoints must keep whatever they still have.
+    pub fn lose_topic(&mut self) {
+        (self.leader, self.end, self.hold, self.spilling) = (None, None, None, true);
+        if !std::mem::replace(&mut self.is_lost, true) {
+            self.flushed = Some(0);
+        }
+    }
+
     pub fn leader(&self) -> Option<Leader> {
         self.leader
     }
@@ -121,7 +136,7 @@ impl Outlet {
     }
 
     pub fn remember(&mut self, Marks { newest, settled }: Marks) {
-        self.reported_foreign = self.reported_foreign.max(newest.foreign_records());
+        self.reported_foreign = self.reported_foreign.max(self.in_topic(newest).foreign_records());
         self.survey.offer(newest);
         self.settle(settled);
     }
@@ -139,7 +154,7 @@ impl Outlet {
 
     pub fn follow(&mut self, leader: Leader) {
         if self.leader.is_none_or(|known| leader.epoch > known.epoch) {
-            self.leader = Some(leader);
+            (self.leader, self.is_lost) = (Some(leader), false);
             (self.end, self.awaited, self.aging, self.refusals) = (None, None, None, (0, 0));
             (self.check_at, self.retry_at) = (Duration::ZERO, Duration::ZERO);
         }
@@ -203,9 +218,10 @@ impl Outlet {
         // Deleting records also hides whether an earlier leader lost some that were counted.
         let counted_under = self.survey.proven().and_then(|mark| mark.place.leader_epoch);
         let has_same_leader = counted_under == self.leader.map(|leader| leader.epoch);
+        let first = self.survey.origin.count;
         let (least, most) = match doubt {
             Doubt::Collected => (reached.count, self.made),
-            Doubt::Deleted if !has_same_leader => (0, reached.place.offset),
+            Doubt::Deleted if !has_same_leader => (first, first + reached.place.offset),
             _ => (reached.count, reached.count + self.survey.unproven_records()),
         };
         let likely = match doubt {
@@ -413,8 +429,14 @@ impl Outlet {
         (self.reported.replace(published) != Some(published)).then_some(published)
     }
 
+    /// `mark`, counting each offset before the origin as a result, and no result of an earlier topic.
+    fn in_topic(&self, mark: Mark) -> Mark {
+        let origin = self.survey.origin;
+        Mark { count: (mark.count + origin.place.offset).saturating_sub(origin.count), ..mark }
+    }
+
     pub fn newly_foreign(&mut self) -> Option<Mark> {
-        let mark = self.survey.proven()?;
+        let mark = self.in_topic(self.survey.proven()?);
         let before = std::mem::replace(&mut self.reported_foreign, mark.foreign_records());
         (self.reported_foreign > before).then_some(mark)
     }

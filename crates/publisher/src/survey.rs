@@ -23,6 +23,8 @@ pub(crate) enum Finding {
 
 #[derive(Default)]
 pub(crate) struct Survey {
+    /// Where the partition's results begin. Nothing before it is ever read.
+    pub origin: Mark,
     /// Where to read next. `None` until a search has learnt where the partition ends.
     at: Option<Place>,
     /// What the last batch under the ledger's producer id left the broker expecting.
@@ -47,18 +49,18 @@ impl Survey {
 
     /// The place that reading has reached, with the last count that was proven on the way.
     pub fn reached(&self) -> Mark {
-        let count = self.proven.map_or(0, |mark| mark.count);
+        let count = self.proven.unwrap_or(self.origin).count;
         Mark { count, place: self.at.unwrap_or_default(), next: self.next }
     }
 
     /// How many of the records up to there are not accounted for.
     pub fn unproven_records(&self) -> u64 {
-        self.reached().place.offset.saturating_sub(self.proven.unwrap_or_default().place.offset)
+        self.reached().place.offset.saturating_sub(self.proven.unwrap_or(self.origin).place.offset)
     }
 
     /// The count if all that moved the broker on to `next` was the ledger's own batches.
     pub fn count_if_all_own(&self, next: Sequence) -> Option<u64> {
-        let proven = self.proven.unwrap_or_default();
+        let proven = self.proven.unwrap_or(self.origin);
         let records = next.number.wrapping_sub(proven.next.number) & i32::MAX;
         (next.epoch == proven.next.epoch).then_some(proven.count + records as u64)
     }
@@ -131,10 +133,10 @@ impl Survey {
     }
 
     fn search_before(&mut self, offset: u64, reach: u64) {
-        let offset = offset.saturating_sub(reach);
-        (self.at, self.next) = (Some(Place { offset, leader_epoch: None }), Sequence::default());
-        self.proven = (offset == 0).then(Mark::default);
-        self.doubt = (offset > 0).then_some(Doubt::Deleted);
+        let offset = offset.saturating_sub(reach).max(self.origin.place.offset);
+        (self.at, self.next) = (Some(Place { offset, leader_epoch: None }), self.origin.next);
+        self.proven = Some(self.origin).filter(|origin| offset == origin.place.offset);
+        self.doubt = self.proven.is_none().then_some(Doubt::Deleted);
         self.search = Some((offset, reach));
     }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_protocol::{
-    Checkpoint, Epoch, LaneId, Layout, Partition, Position, Results, ShardId,
+    Checkpoint, Epoch, LaneId, Layout, Partition, Position, Replacement, Results, ShardId,
+    StreamTopic,
 };
 use ledgerline_publisher::{
     Author, Batch, Broker, End, Found, Hold, Input, Leader, Mark, Marks, Outcome, Output, Place,
@@ -67,9 +68,14 @@ struct Story {
 impl Story {
     /// One partition, which had `count` results at the checkpoint, and has not been read yet.
     fn unread(count: u64, settings: Settings) -> Story {
+        Story::unread_after(count, settings, |_, _| ())
+    }
+
+    fn unread_after(count: u64, settings: Settings, change: fn(&mut Checkpoint, &Layout)) -> Story {
         let layout = Layout { replicas: 2, ..Layout::default() };
         let mut checkpoint = Checkpoint::genesis(&layout, [(FIRST, Position::START)]);
         checkpoint.lanes[0].sources[0].results = count;
+        change(&mut checkpoint, &layout);
         let publisher = Publisher::new(settings, &layout, ShardId(0), &checkpoint);
         let (read_from, outputs) = Default::default();
         let mut story = Story { publisher, read_from, now: Duration::ZERO, outputs };
@@ -334,6 +340,30 @@ fn a_tail_lost_while_idle_comes_back_from_checkpoints_and_then_from_memory() {
         "write 0: 1..4"
     );
     assert_eq!(story.commit(1), "write 0: 4..6");
+}
+
+#[test]
+fn a_new_topic_begins_with_the_oldest_result_that_is_kept_and_reveals_foreign_records() {
+    let mut story = Story::unread_after(100, Settings::default(), |checkpoint, layout| {
+        let origins = vec![(FIRST, Mark { count: 90, ..Mark::default() })];
+        let topic = StreamTopic::Results(FIRST.stream);
+        checkpoint
+            .replace_topic(layout, &Replacement { topic, after: 0, origins, read_to: vec![] });
+    });
+    assert_eq!(story.ends(0, 0), "recall 90");
+    let recalled = Input::Recalled(FIRST, vec![results(FIRST, 1, 90..100)]);
+    assert_eq!(story.handle(recalled), "write 0: 90..100");
+    story.commit(2);
+    assert!(story.said(|it| matches!(it, Output::Foreign(_, at) if at.foreign_records() == 2)));
+}
+
+#[test]
+fn a_lost_topics_results_wait_in_checkpoints_and_hold_no_event_back() {
+    let mut story = Story::at(0, Settings { backlog_bytes: 1, ..Settings::default() });
+    story.handle(Input::Lost(vec![StreamTopic::Results(FIRST.stream)]));
+    assert!(story.said(|it| matches!(it, Output::Flushed(counts) if *counts == [(FIRST, 0)])));
+    assert_eq!(story.publish(1, 0..5, true), "");
+    assert!(!story.said(|it| matches!(it, Output::Backlog(true))));
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl Bank {
         assert_eq!(bank.settled_balances(&[0]), ["0,997", "1,3"]);
         bank.ledger.kill_nodes();
         bank.pay(0, 2);
-        bank.ledger.succeeds(&["snapshot", "export", "--last-checkpoint", "--out", "export"]);
+        bank.ledger.succeeds(&["snapshot", "export", "--out", "export"]);
         bank.abandon();
         bank
     }
@@ -119,8 +119,9 @@ fn a_ledger_started_over_from_an_export_or_a_store_applies_every_event_once() {
 
     bank.abandon();
     bank.pay(0, 1);
-    bank.refuses("--from-store old-store", "already holds records");
-    bank.starts("--from-store old-store --start export");
+    bank.refuses("--from-store old-store --start export", "--accept-missing-events");
+    bank.refuses("--from-store old-store --accept-missing-events", "already holds records");
+    bank.starts("--from-store old-store --accept-missing-events --start export");
     assert_eq!(bank.settled_balances(&[0, 4]), ["0,987", "1,6", "5,7"]);
 
     bank.abandon();

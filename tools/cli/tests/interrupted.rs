@@ -122,13 +122,13 @@ fn check_replacing(first: &str, second: &str) {
 
 #[test]
 fn an_export_killed_at_any_step_leaves_the_earlier_export_or_its_own() {
-    let export = "snapshot export --last-checkpoint --out out --config";
+    let export = "snapshot export --accept-missing-events --out out --config";
     check_replacing(&format!("{export} 100.toml"), &format!("{export} 200.toml"));
 }
 
 #[test]
 fn an_export_killed_while_it_changes_the_format_leaves_one_whole_export() {
-    let export = "snapshot export --last-checkpoint --out out --config";
+    let export = "snapshot export --accept-missing-events --out out --config";
     check_replacing(&format!("{export} 100.toml"), &format!("{export} 200.toml --format parquet"));
 }
 
@@ -140,8 +140,10 @@ fn generate_killed_at_any_step_leaves_the_earlier_tables_or_its_own() {
 #[test]
 fn a_first_export_that_is_killed_is_never_taken_for_smaller_tables() {
     let dir = two_ledgers();
-    let (export, out) =
-        ("snapshot export --last-checkpoint --out out --config 100.toml", dir.path().join("out"));
+    let (export, out) = (
+        "snapshot export --accept-missing-events --out out --config 100.toml",
+        dir.path().join("out"),
+    );
     for number in (1..).take_while(|&number| !ends_before(dir.path(), export, "fsync", number)) {
         match load(&out) {
             Ok(rows) => assert_eq!(rows, [100, 100], "at sync {number}"),

@@ -243,7 +243,7 @@ fn local_up_names_the_fix_instead_of_waiting_for_disks_that_are_lost() {
 
     assert_says(up_without(&["log-0", "log-1", "log-2"]), "has lost every copy of a lane");
     assert_says(&cluster.status()["findings"], "No log server holds lanes 0, 1");
-    cluster.succeeds(&format!("snapshot export {CONFIG} --last-checkpoint --out saved"));
+    cluster.succeeds(&format!("snapshot export {CONFIG} --accept-missing-events --out saved"));
 }
 
 #[test]
@@ -265,7 +265,7 @@ fn a_survivor_that_lacks_published_batches_leaves_the_ledger_halted() {
     assert_says(&refusal, "stays halted");
     assert_says(&refusal, "Starting over");
     assert_says(cluster.run("local up --dir cluster").unwrap_err(), "the ledger is halted");
-    cluster.succeeds(&format!("snapshot export {CONFIG} --last-checkpoint --out saved"));
+    cluster.succeeds(&format!("snapshot export {CONFIG} --accept-missing-events --out saved"));
     cluster.succeeds("local down --dir cluster");
     servers.into_iter().for_each(|mut server| _ = server.wait());
 }

@@ -10,7 +10,13 @@ use crate::ledger::{
 
 fn proposal(shards: u16, tables: &[&str]) -> Proposal {
     let tables = tables.iter().map(|&name| name.to_owned()).collect();
-    Proposal { identity: identity(1, shards), tables, expiring: Vec::new(), starts: Vec::new() }
+    Proposal {
+        identity: identity(1, shards),
+        tables,
+        expiring: Vec::new(),
+        starts: Vec::new(),
+        replacements: Vec::new(),
+    }
 }
 
 /// Ends the running configuration at the next checkpoint, and returns that.

@@ -100,7 +100,9 @@ fn results_stay_until_the_publisher_releases_them() {
         wait(ledger.checkpoint_store.collect_garbage(SHARD, IMPATIENT)).unwrap();
     }
     assert!(wait(ledger.checkpoint_store.results_from(PARTITION, 0)).unwrap_err().is_missing());
-    for count in unreleased..ledger.result_count() {
+    let oldest = wait(ledger.checkpoint_store.oldest_results()).unwrap()[&PARTITION];
+    assert_eq!(oldest, RESULTS_PER_CHECKPOINT);
+    for count in oldest..ledger.result_count() {
         assert!(!wait(ledger.checkpoint_store.results_from(PARTITION, count)).unwrap().is_empty());
     }
 }

@@ -11,6 +11,7 @@ use crate::{Epoch, LaneId, LaneState, LineResults, Partition, PostOutcome};
 pub(super) struct Answers {
     lane: LaneId,
     streams: BTreeMap<StreamId, Recent>,
+    pub lost_topics: Vec<StreamId>,
 }
 
 #[derive(Default)]
@@ -27,7 +28,7 @@ impl Answers {
     pub fn new(state: &LaneState) -> Answers {
         let recent = |answered| Recent { answered, published: answered, passages: VecDeque::new() };
         let streams = state.posted.iter().map(|(&stream, &count)| (stream, recent(count)));
-        Answers { lane: state.lane, streams: streams.collect() }
+        Answers { lane: state.lane, streams: streams.collect(), lost_topics: Vec::new() }
     }
 
     /// Takes a piece's passages off the front of `passages`.
@@ -70,9 +71,10 @@ impl Answers {
         self.streams.entry(stream).and_modify(|it| it.published = it.published.max(count));
     }
 
-    /// How many results wait to be published.
+    /// How many results wait to be published, in topics that exist.
     pub fn unpublished(&self) -> u64 {
-        self.streams.values().map(|it| it.answered.saturating_sub(it.published)).sum()
+        let streams = self.streams.iter().filter(|(stream, _)| !self.lost_topics.contains(stream));
+        streams.map(|(_, it)| it.answered.saturating_sub(it.published)).sum()
     }
 
     /// Drops what a complete checkpoint holds.

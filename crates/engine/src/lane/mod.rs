@@ -25,7 +25,9 @@ use crate::boundary::Boundary;
 use crate::context::Context;
 use crate::jobs::Passage;
 use crate::request_keys::KeyTable;
-use crate::{Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop};
+use crate::{
+    Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop, StreamTopic,
+};
 
 pub(crate) struct Lane {
     pub sequencer: Sequencer,
@@ -152,6 +154,14 @@ impl Lane {
         state.time = batch.header.time;
         state.digest = batch.digest;
         state.log_offset = self.next_offset;
+        // A batch may be cut just before a topic is replaced, and run after that. Its events count,
+        // but its offsets mean nothing in the new topic.
+        let cut_in = batch.header.configuration;
+        for run in batch.runs.iter_mut().filter(|run| !run.partition.is_posted()) {
+            if cut_in < state.topic_since(StreamTopic::Source(run.partition.stream)) {
+                run.to = state.source_mut(run.partition).position;
+            }
+        }
         let first_results = batch.runs.iter().map(|run| {
             if run.partition.is_posted() {
                 return state.posted.get(&run.partition.stream).copied().unwrap_or(0);
@@ -164,7 +174,8 @@ impl Lane {
         });
         let first_results = first_results.collect();
         for Proposal { ticket, decision } in batch.proposals.iter().cloned() {
-            if !state.decisions.contains(&decision) {
+            if cut_in >= state.topic_since(decision.topic()) && !state.decisions.contains(&decision)
+            {
                 state.decisions.push(decision.clone());
                 context.log(LogCommand::Decided(decision));
             }

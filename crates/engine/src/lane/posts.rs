@@ -174,6 +174,10 @@ impl Posts {
         if context.settings().publishes { self.answers.unpublished() } else { 0 }
     }
 
+    pub fn handle_lost_topics(&mut self, streams: &[StreamId]) {
+        self.answers.lost_topics = streams.to_vec();
+    }
+
     pub fn handle_published(&mut self, stream: StreamId, count: u64) {
         self.answers.handle_published(stream, count);
     }

@@ -80,6 +80,11 @@ impl Replica {
                 context.tell(context.siblings(), Message::Published(counts.clone()));
                 self.note_published(&counts);
             }
+            Input::PostedTopicsLost(streams) => {
+                self.lanes
+                    .iter_mut()
+                    .for_each(|it| it.sequencer.posts.handle_lost_topics(&streams));
+            }
             Input::Backlog(backlog) => self.backlog = backlog,
         }
         Ok(())

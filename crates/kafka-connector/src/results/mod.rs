@@ -17,7 +17,7 @@ use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Epoch, Partition, Results, ShardId};
+use ledgerline_engine::{Checkpoint, Epoch, LaneState, Partition, Results, ShardId};
 use ledgerline_kafka::Client;
 use ledgerline_publisher::{Broker, Input, Mark, Output, Published, Publisher, Request, Settings};
 use ledgerline_support::{Alert, HeldResults, Inputs};
@@ -67,9 +67,15 @@ impl Publishing {
             .chain(&destinations.posted)
             .for_each(|topic| client.track(topic));
         let troubles = Arc::default();
+        // This node may have released results that only a lost topic had.
+        let replacements = checkpoint.lanes.iter().flat_map(|lane| &lane.replacements);
+        for (partition, origin) in replacements.flat_map(|it| &it.origins) {
+            checkpoint_store.release_results(*partition, origin.count);
+        }
         let shell = Shell {
             publisher: Publisher::new(settings, &identity.layout, shard, checkpoint),
             topics: Arc::new(ResultsTopics::new(destinations, identity, shard)?),
+            lanes: checkpoint.lanes.clone(),
             client: client.clone(),
             checkpoint_store,
             inputs: inputs.clone(),
@@ -129,6 +135,8 @@ impl Publishing {
 struct Shell {
     publisher: Publisher,
     topics: Arc<ResultsTopics>,
+    /// As of the checkpoint that publishing began from.
+    lanes: Vec<LaneState>,
     client: Client,
     checkpoint_store: CheckpointStore,
     inputs: Inputs,
@@ -185,17 +193,19 @@ impl Shell {
 
     fn tell_leaders(&mut self) {
         if !self.awaits_marks || self.started_at.elapsed() > MARKS_PATIENCE {
-            self.handle(Input::Leaders(self.topics.leaders(&self.client.metadata())));
+            let metadata = self.client.metadata();
+            self.handle(Input::Lost(self.topics.lost(&metadata)));
+            self.handle(Input::Leaders(self.topics.leaders(&metadata)));
         }
     }
 
     fn load_marks(&mut self) {
         let checkpoint_store = self.checkpoint_store.clone();
-        let lanes: Vec<_> = self.topics.layout.lanes_of(self.topics.shard).collect();
+        let lanes = self.topics.layout.lanes_of(self.topics.shard);
+        let lanes: Vec<_> = lanes.map(|lane| self.lanes[usize::from(lane.0)].clone()).collect();
         self.under_way.spawn(async move {
             loop {
-                match try_join_all(lanes.iter().map(|&lane| checkpoint_store.load_marks(lane)))
-                    .await
+                match try_join_all(lanes.iter().map(|lane| checkpoint_store.load_marks(lane))).await
                 {
                     Ok(marks) => return Ok((Input::Remembered(marks.concat()), None)),
                     Err(error) => tracing::warn!("cannot load the results' counts yet: {error}"),
@@ -207,11 +217,8 @@ impl Shell {
 
     fn note_marks(&self, partition: Partition) {
         if let Some(marks) = self.publisher.marks(partition) {
-            self.checkpoint_store.note_marks(
-                self.topics.layout.lane_of(partition),
-                partition,
-                marks,
-            );
+            let lane = &self.lanes[usize::from(self.topics.layout.lane_of(partition).0)];
+            self.checkpoint_store.note_marks(lane, partition, marks);
         }
     }
 

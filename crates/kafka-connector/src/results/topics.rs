@@ -5,11 +5,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{LaneId, Layout, Partition, ShardId};
+use ledgerline_engine::{LaneId, Layout, Partition, ShardId, StreamTopic};
 use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
 use ledgerline_publisher::{Broker, Leader};
 
 use super::seal::Signer;
+use crate::topics::is_lost;
 
 /// Where a ledger's results go.
 pub struct Destinations {
@@ -20,7 +21,7 @@ pub struct Destinations {
 }
 
 pub struct ResultsTopics {
-    /// Each stream's results topic, with the id that it had when the ledger was created.
+    /// Each stream's results topic, with the id that the ledger's identity gives it.
     topics: Vec<(Arc<str>, TopicId)>,
     /// Likewise for posted events.
     posted: Vec<(Arc<str>, TopicId)>,
@@ -63,13 +64,20 @@ impl ResultsTopics {
         self.topic(partition).1
     }
 
+    /// The topics that this view shows to be lost.
+    pub fn lost(&self, metadata: &Metadata) -> Vec<StreamTopic> {
+        let results = self.topics.iter().zip((0..).map(StreamId).map(StreamTopic::Results));
+        let posted = self.posted.iter().zip((0..).map(StreamId).map(StreamTopic::Posted));
+        let lost = results.chain(posted).filter(|((name, id), _)| is_lost(metadata, name, *id));
+        lost.map(|(_, topic)| topic).collect()
+    }
+
     /// The leaders of those of this shard's partitions that have one.
     pub fn leaders(&self, metadata: &Metadata) -> Vec<(Partition, Leader)> {
         let mut leaders = Vec::new();
         let results = self.topics.iter().zip(0..).map(|topic| (topic, false));
         let posted = self.posted.iter().zip(0..).map(|topic| (topic, true));
         for (((name, id), stream), is_posted) in results.chain(posted) {
-            // A topic that is missing or was replaced gets no results, and its watcher stops the node.
             let Some(topic) = metadata.topic(name).ok().filter(|it| it.id == *id) else { continue };
             for (described, index) in topic.partitions.iter().zip(0..) {
                 let partition = match is_posted {

@@ -58,7 +58,11 @@ impl Audit {
             let (subject, message) = (name.to_owned(), problems.join("; "));
             (!problems.is_empty()).then(|| Alert { kind: kind.into(), subject, message })
         };
-        audited(&self.topics.names).filter_map(alert).collect()
+        let lost = self.topics.lost.lock();
+        audited(&self.topics.names)
+            .filter(|(name, _)| !lost.contains_key(*name))
+            .filter_map(alert)
+            .collect()
     }
 
     /// A topic's `retention.ms` or `retention.bytes`, unless it is unlimited.
@@ -84,9 +88,17 @@ pub async fn fix(config: &KafkaConfig, application: &Application) -> anyhow::Res
             tracing::warn!("topic `{TRANSACTION_STATE_TOPIC}` may stay unsynced: {error}");
         }
     }
-    let all: Vec<_> = audited(&names).map(|(name, _)| name).collect();
+    fix_topics(&client, config, &Vec::from_iter(audited(&names))).await
+}
+
+pub(super) async fn fix_topics(
+    client: &Client,
+    config: &KafkaConfig,
+    topics: &[(&str, Role)],
+) -> anyhow::Result<Vec<String>> {
+    let all: Vec<_> = topics.iter().map(|(name, _)| *name).collect();
     let (seen, mut changed) = (client.settings_of(&all).await?, Vec::new());
-    for (topic, role) in audited(&names) {
+    for &(topic, role) in topics {
         let fixes = seen.get(topic).map(|actual| settings::fixes(role, config, actual));
         if let Some(fixes) = fixes.filter(|fixes| !fixes.is_empty()) {
             client.alter_topic(topic, &fixes).await?;

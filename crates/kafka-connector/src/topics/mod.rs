@@ -1,12 +1,14 @@
 //! A ledger's topics: their names, how they are created, and how they are checked.
 //!
 //! Kafka is trusted only as far as it is checked. `init` and every starting node run the same
-//! checks, and a running node keeps watching that no topic is deleted or replaced.
+//! checks. A topic that is deleted, or deleted and created again, is *lost*: nothing reads or writes
+//! it until an operator has it replaced, and everything else goes on.
 
 mod audit;
 mod brokers;
 mod claims;
 mod placement;
+mod replace;
 mod settings;
 mod slow_brokers;
 mod watch;
@@ -21,16 +23,19 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::{Identity, KafkaIdentity};
-use ledgerline_engine::{LaneId, Layout, Partition, Position};
+use ledgerline_engine::{LaneId, Layout, Partition, Position, StreamTopic};
 use ledgerline_kafka::{
     Client, ErrorCode, Metadata, NewTopic, OffsetOf, Settings, Topic, TopicId, TopicPartition,
 };
+use ledgerline_support::Alert;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub(super) use self::audit::Audit;
 pub use self::audit::fix;
 use self::claims::{check_unused, claim};
 use self::placement::Wanted;
+pub use self::replace::NewTopics;
 use self::settings::Role;
 pub(super) use self::slow_brokers::demote_slow_brokers;
 pub(super) use self::watch::watch;
@@ -80,6 +85,21 @@ impl TopicNames {
         &self.posted[usize::from(stream.0)]
     }
 
+    /// The name of any of those.
+    pub fn of(&self, topic: StreamTopic) -> &str {
+        match topic {
+            StreamTopic::Source(stream) => self.source(stream),
+            StreamTopic::Results(stream) => self.results(stream),
+            StreamTopic::Posted(stream) => self.posted(stream),
+        }
+    }
+
+    /// Every topic.
+    pub fn topics(&self) -> impl Iterator<Item = StreamTopic> + use<> {
+        use StreamTopic::{Posted, Results, Source};
+        self.streams().flat_map(|stream| [Source(stream), Results(stream), Posted(stream)])
+    }
+
     /// The consumer group in which lag monitors find the sources' positions.
     pub fn group(&self) -> &str {
         &self.group
@@ -95,23 +115,23 @@ impl TopicNames {
     }
 
     fn all(&self) -> impl Iterator<Item = (&str, Role)> {
-        let sources = self.sources.iter().map(|name| (name.as_str(), Role::Source));
-        let results = self.results.iter().map(|name| (name.as_str(), Role::Results));
-        let posted = self.posted.iter().map(|name| (name.as_str(), Role::Posted));
-        sources.chain(results).chain(posted)
+        self.topics().map(|topic| (self.of(topic), Role::of(topic)))
     }
 }
 
-/// A ledger's topics, found to be its own and safely set up.
+/// A ledger's topics, each found to be safely set up or lost.
 #[derive(Debug)]
 pub(super) struct Topics {
     pub names: TopicNames,
     checked: BTreeMap<String, Checked>,
+    /// Those that a running node has found lost, by name.
+    lost: Mutex<BTreeMap<String, Alert>>,
 }
 
 #[derive(Debug)]
 struct Checked {
     id: TopicId,
+    /// Empty if the topic is lost.
     settings: Settings,
 }
 
@@ -181,12 +201,12 @@ pub async fn prepare_version(
         recorded_id(&identity, names.source(stream))?;
     }
     let starts = create_streams(&client, config, application, known_streams, mark).await?;
-    let topics = Topics::check(&client, config, &names, None).await?;
-    identity.created_sources.extend(topics.created_with(mark));
-    for (name, topic) in topics.checked {
-        let id = identity.topic_ids.entry(name.clone()).or_insert_with(|| topic.id.to_string());
-        ensure!(*id == topic.id.to_string(), replaced(&name));
+    for name in names.topics().filter(|it| usize::from(it.stream().0) >= known_streams) {
+        let name = names.of(name);
+        identity.topic_ids.insert(name.to_owned(), find(&client, name).await?.id.to_string());
     }
+    let topics = Topics::check(&client, config, &names, Some(&identity)).await?;
+    identity.created_sources.extend(topics.created_with(mark));
     Ok(Prepared { identity, starts })
 }
 
@@ -269,13 +289,16 @@ pub async fn create_for_trial(
 }
 
 /// Checks an existing ledger's topics, as a starting node does, but without waiting for brokers.
+/// Returns what to say of each that is lost.
 pub async fn check(
     config: &KafkaConfig,
     application: &Application,
     identity: &Identity,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<String>> {
     let (client, names) = (config.client()?, TopicNames::new(config, application));
-    Topics::check(&client, config, &names, identity.kafka.as_ref()).await.map(drop)
+    let topics = Topics::check(&client, config, &names, identity.kafka.as_ref()).await?;
+    let metadata = client.metadata();
+    Ok(names.topics().filter_map(|it| Some(topics.loss(&metadata, it)?.message)).collect())
 }
 
 /// Creates a topic unless it exists, and returns how many partitions it has.
@@ -318,7 +341,7 @@ pub(super) const UNREACHABLE: &str =
     "cannot reach Kafka; start the brokers, or correct `brokers` under [kafka]";
 
 impl Topics {
-    /// Checks every topic's settings, and its id if the ledger has an identity already.
+    /// Checks the settings of every topic, except those that the ledger has had and lost.
     pub async fn check(
         client: &Client,
         config: &KafkaConfig,
@@ -327,11 +350,16 @@ impl Topics {
     ) -> anyhow::Result<Topics> {
         let checks = names.all().map(|(name, role)| async move {
             let expected = identity.map(|identity| recorded_id(identity, name)).transpose()?;
+            if let Some(id) = expected
+                && is_lost(&*client.describe(&[name]).await.context(UNREACHABLE)?, name, id)
+            {
+                let checked = Checked { id, settings: Settings::new() };
+                return anyhow::Ok(((name.to_owned(), checked), Vec::new()));
+            }
             let topic = find(client, name).await?;
-            ensure!(expected.is_none_or(|id| id == topic.id), replaced(name));
             let actual = client.topic_settings(name).await?;
             let problems = settings::problems(name, role, config, &topic, &actual);
-            let checked = Checked { id: topic.id, settings: actual };
+            let checked = Checked { id: expected.unwrap_or(topic.id), settings: actual };
             Ok(((name.to_owned(), checked), problems))
         });
         let (checked, problems): (_, Vec<_>) = try_join_all(checks).await?.into_iter().unzip();
@@ -342,7 +370,7 @@ impl Topics {
              commands for you",
             problems.join("\n- ")
         );
-        Ok(Topics { names: names.clone(), checked })
+        Ok(Topics { names: names.clone(), checked, lost: Mutex::default() })
     }
 
     /// The topics that carry the label of the creator with this mark.
@@ -356,7 +384,7 @@ impl Topics {
     pub fn stalled(&self, metadata: &Metadata, config: &KafkaConfig) -> Option<String> {
         let least = settings::least_in_sync(config);
         self.checked.keys().find_map(|name| {
-            let partitions = &metadata.topic(name).ok()?.partitions;
+            let partitions = &self.find(metadata, name)?.partitions;
             let index =
                 partitions.iter().position(|it| it.leader.is_none() || it.in_sync.len() < least)?;
             let partition = TopicPartition::new(name.as_str(), index as i32);
@@ -369,6 +397,45 @@ impl Topics {
 
     pub fn id(&self, name: &str) -> TopicId {
         self.checked[name].id
+    }
+
+    /// The ledger's own topic of this name, if this view shows it.
+    pub fn find<'a>(&self, metadata: &'a Metadata, name: &str) -> Option<&'a Topic> {
+        metadata.topic(name).ok().filter(|topic| topic.id == self.id(name))
+    }
+
+    /// An alert for each lost topic.
+    pub fn alerts(&self) -> Vec<Alert> {
+        self.lost.lock().values().cloned().collect()
+    }
+
+    /// The alert to raise if this view shows that the topic is lost.
+    fn loss(&self, metadata: &Metadata, topic: StreamTopic) -> Option<Alert> {
+        let name = self.names.of(topic);
+        is_lost(metadata, name, self.id(name)).then(|| {
+            let cause = match metadata.topic(name) {
+                Ok(_) => "was deleted and created again, so its offsets mean something else",
+                Err(_) => "does not exist",
+            };
+            let effect = match topic {
+                StreamTopic::Source(_) => "it is not read",
+                _ => "its results wait in the checkpoint store",
+            };
+            let message = format!(
+                "topic `{name}` is held, because it {cause}. Everything else goes on, and {effect}. \
+                 If `brokers` under [kafka] names the wrong cluster, correct it. Otherwise go on \
+                 with a new topic: run `topics replace --config FILE --topic {name}`"
+            );
+            Alert { kind: "topic_lost".into(), subject: name.to_owned(), message }
+        })
+    }
+}
+
+/// Whether this view lacks the topic with this id. Other errors, such as a denial, prove nothing.
+pub(super) fn is_lost(metadata: &Metadata, name: &str, id: TopicId) -> bool {
+    match metadata.topic(name) {
+        Ok(topic) => topic.id != id,
+        Err(error) => error.code() == Some(ErrorCode::UnknownTopicOrPartition),
     }
 }
 
@@ -392,24 +459,12 @@ async fn find(client: &Client, name: &str) -> anyhow::Result<Topic> {
             Err(error) if error.code() != Some(ErrorCode::UnknownTopicOrPartition) => bail!(error),
             Err(_) => {
                 let missing_for = missing_since.get_or_insert_with(Instant::now).elapsed();
-                ensure!(missing_for < MISSING_PATIENCE, missing(name));
+                ensure!(
+                    missing_for < MISSING_PATIENCE,
+                    "topic `{name}` has just been deleted; try again"
+                );
             }
         }
         sleep(Duration::from_millis(50)).await;
     }
-}
-
-const START_OVER: &str = "If `brokers` under [kafka] names the wrong cluster, correct it. \
-    Otherwise the ledger cannot go on: `init` a new ledger from its last checkpoint, as \
-    \"Starting over\" in docs/operations.md describes";
-
-fn missing(name: &str) -> String {
-    format!("the ledger's topic `{name}` does not exist. {START_OVER}")
-}
-
-fn replaced(name: &str) -> String {
-    format!(
-        "topic `{name}` is not the one that the ledger was created with: it was deleted and \
-         recreated, so its offsets mean something else. {START_OVER}"
-    )
 }

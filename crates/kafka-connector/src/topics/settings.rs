@@ -1,6 +1,7 @@
 //! The settings that each kind of topic needs. One table both creates and checks them.
 
 use ledgerline_config::KafkaConfig;
+use ledgerline_engine::StreamTopic;
 use ledgerline_kafka::{Settings, Topic};
 
 const MIB: i64 = 1 << 20;
@@ -21,6 +22,16 @@ pub enum Role {
     Posted,
     /// Kafka's own topic, which decides whether a transactional producer's events count.
     TransactionState,
+}
+
+impl Role {
+    pub fn of(topic: StreamTopic) -> Role {
+        match topic {
+            StreamTopic::Source(_) => Role::Source,
+            StreamTopic::Results(_) => Role::Results,
+            StreamTopic::Posted(_) => Role::Posted,
+        }
+    }
 }
 
 struct Rule {

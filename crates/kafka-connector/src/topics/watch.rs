@@ -3,28 +3,27 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::ensure;
 use ledgerline_api::erased::StreamId;
-use ledgerline_engine::{Input, Partition};
-use ledgerline_kafka::{BrokerId, Client, ErrorCode, Metadata};
+use ledgerline_engine::{Input, Partition, StreamTopic};
+use ledgerline_kafka::{BrokerId, Client, Metadata};
 use ledgerline_support::Inputs;
 use tokio::time::Instant;
 
-use super::{MISSING_PATIENCE, Topics, missing, replaced};
+use super::{MISSING_PATIENCE, Topics};
 
-/// Announces each source partition once its results partition exists. Ends only with an error.
+/// Announces each source partition once its results partition exists. Never ends.
 pub async fn watch(client: Client, topics: Arc<Topics>, inputs: Inputs) -> anyhow::Result<()> {
     let mut updates = client.watch_metadata();
     let mut missing_since = BTreeMap::new();
     let mut announced: BTreeMap<StreamId, u32> = BTreeMap::new();
     loop {
         let metadata = updates.borrow_and_update().clone();
-        check_ids(&metadata, &topics, &mut missing_since)?;
-        let count = |name| metadata.topic(name).map(|topic| topic.partitions.len() as u32);
+        note_losses(&metadata, &topics, &mut missing_since, &inputs);
+        let count = |name| topics.find(&metadata, name).map(|topic| topic.partitions.len() as u32);
         let mut lacking = Vec::new();
         for stream in topics.names.streams() {
             let results = topics.names.results(stream);
-            let (Ok(sources), Ok(ready)) = (count(topics.names.source(stream)), count(results))
+            let (Some(sources), Some(ready)) = (count(topics.names.source(stream)), count(results))
             else {
                 continue;
             };
@@ -57,25 +56,31 @@ fn beside_sources(metadata: &Metadata, source: &str, results: &str) -> Option<Ve
     added.iter().map(|it| (it.replicas.len() == copies).then(|| it.replicas.clone())).collect()
 }
 
-/// A topic counts as missing once it has been so for a while, and in several views in a row.
-fn check_ids<'a>(
+/// A topic is reported as lost once it has been so for a while, and in several views in a row.
+fn note_losses(
     metadata: &Metadata,
-    topics: &'a Topics,
-    missing_since: &mut BTreeMap<&'a str, (Instant, u32)>,
-) -> anyhow::Result<()> {
-    for (name, checked) in &topics.checked {
-        match metadata.topic(name) {
-            Ok(topic) => {
-                ensure!(topic.id == checked.id, replaced(name));
-                missing_since.remove(name.as_str());
-            }
-            Err(error) if error.code() == Some(ErrorCode::UnknownTopicOrPartition) => {
-                let (since, views) = missing_since.entry(name).or_insert((Instant::now(), 0));
-                *views += 1;
-                ensure!(*views < 4 || since.elapsed() < MISSING_PATIENCE, missing(name));
-            }
-            Err(_) => {}
+    topics: &Topics,
+    missing_since: &mut BTreeMap<StreamTopic, (Instant, u32)>,
+    inputs: &Inputs,
+) {
+    let (mut lost, mut posted) = (BTreeMap::new(), Vec::new());
+    for topic in topics.names.topics() {
+        let Some(alert) = topics.loss(metadata, topic) else {
+            missing_since.remove(&topic);
+            continue;
+        };
+        let (since, views) = missing_since.entry(topic).or_insert((Instant::now(), 0));
+        *views = views.saturating_add(1);
+        if *views >= 4 && since.elapsed() >= MISSING_PATIENCE {
+            posted.extend(matches!(topic, StreamTopic::Posted(_)).then(|| topic.stream()));
+            lost.insert(alert.subject.clone(), alert);
         }
     }
-    Ok(())
+    let mut known = topics.lost.lock();
+    if *known != lost {
+        let news = lost.iter().filter(|(name, _)| !known.contains_key(*name));
+        news.for_each(|(_, alert)| tracing::error!("{}", alert.message));
+        inputs.send(Input::PostedTopicsLost(posted));
+        *known = lost;
+    }
 }

@@ -186,14 +186,6 @@ impl Node {
         }
     }
 
-    fn wait_for_stop(&self) -> String {
-        loop {
-            if let Err(error) = self.inputs.recv_timeout(PATIENCE).expect("the node stops") {
-                return format!("{error:#}");
-            }
-        }
-    }
-
     /// Takes chunks up to the record `last`, checks that they join up from `at`, and moves `at` on.
     fn events_until(&self, at: &mut Position, last: &str) -> Vec<Event> {
         let mut events: Vec<Event> = Vec::new();

@@ -102,13 +102,15 @@ async fn the_topics_of_a_ledger_that_has_published_nothing_are_refused_whoever_c
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_deleted_topic_stops_a_running_node_and_a_starting_one() {
+async fn a_deleted_topic_raises_an_alert_on_a_running_node_and_a_starting_one() {
     let ledger = Ledger::new().await;
     let node = ledger.start().await;
     ledger.delete_topic(ledger.source()).await;
-    let says = [ledger.source(), "does not exist", "`init` a new ledger"];
-    assert_says(ledger.try_start().await.err().unwrap(), &says);
-    assert_says(node.wait_for_stop(), &says);
+    let says = ["does not exist", &format!("replace --config FILE --topic {}`", ledger.source())];
+    for node in [ledger.start().await, node] {
+        assert_says(node.wait_for_alert("topic_lost"), &says);
+        assert!(node.inputs.try_iter().all(|input| input.is_ok()));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -119,14 +121,11 @@ async fn a_recreated_topic_is_never_read() {
     ledger.delete_topic(ledger.source()).await;
     ledger.create_topic(ledger.source(), 2, &[]).await;
     ledger.send(0, &["impostor"]);
-    let error = loop {
-        match node.inputs.recv_timeout(PATIENCE).unwrap() {
-            Ok(input) => assert!(!matches!(input, Input::Source(_))),
-            Err(error) => break error,
-        }
-    };
-    assert_says(error, &[ledger.source(), "`init` a new ledger"]);
-    assert_says(ledger.try_start().await.err().unwrap(), &[ledger.source(), "recreated"]);
+    for node in [ledger.start().await, node] {
+        node.follow(0, Position::START);
+        assert_says(node.wait_for_alert("topic_lost"), &[ledger.source(), "topics replace"]);
+        assert!(node.inputs.try_iter().all(|input| !matches!(input.unwrap(), Input::Source(_))));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

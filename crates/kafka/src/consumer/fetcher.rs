@@ -48,7 +48,9 @@ pub(super) async fn run_all(shared: Arc<Shared>, deliver: mpsc::Sender<Vec<Deliv
         shared.changed.send_replace(());
         let mut missing = Vec::new();
         for (partition, cursor) in &shared.state.lock().cursors {
-            if metadata.leader(partition).is_none() {
+            // An election ends soon, but a topic or a partition may be missing for days.
+            let partitions = metadata.topic(&partition.topic).map_or(0, |it| it.partitions.len());
+            if (partition.index as usize) < partitions && metadata.leader(partition).is_none() {
                 shared.client.refresh_soon();
             }
             // No fetch loop would report these, as they have no leader to ask.

@@ -3,7 +3,7 @@
 //! The topics come first, as they fail fastest, then the starting tables. The ledger exists only
 //! once its identity is written, last of all, so an `init` that failed can simply be run again.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::ensure;
@@ -16,6 +16,7 @@ use ledgerline_kafka_connector::{self as kafka, Start, TopicNames};
 use super::checkpoints::open_store;
 use super::origin::Origin;
 use crate::Application;
+use crate::snapshot::{self, MAY_LACK_EVENTS};
 
 /// The arguments of `init`.
 #[derive(Debug, clap::Args)]
@@ -26,13 +27,17 @@ pub struct Init {
     /// A folder with the starting tables, one CSV or Parquet file each. Without it, all are empty.
     #[arg(long, value_name = "TABLES")]
     from: Option<PathBuf>,
-    /// Starts from a checkpoint of another ledger: its checkpoint store's URL or folder, or its
-    /// configuration file.
+    /// Starts from the tables of another ledger, named by its configuration file. They are first
+    /// brought up to date, as by `snapshot export`. With --accept-missing-events, the URL or folder
+    /// of its checkpoint store will do.
     #[arg(long, value_name = "STORE", conflicts_with = "from")]
     from_store: Option<String>,
     /// Which of that ledger's checkpoints, as `checkpoints` lists them. By default, the newest.
     #[arg(long, requires = "from_store")]
     epoch: Option<u64>,
+    /// Copies that checkpoint as it is, though it may lack events that were acknowledged.
+    #[arg(long, requires = "from_store")]
+    accept_missing_events: bool,
     /// Where to begin in the sources. It is required if any of them holds a record.
     #[arg(long, value_enum, value_name = "WHERE")]
     start: Option<Start>,
@@ -62,19 +67,33 @@ impl Init {
             identity.check(&application, &config)?;
             identity.check_layout(&application, &config)?;
             if let Some(brokers) = &config.kafka {
-                kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
+                let lost =
+                    kafka::check(brokers, identity.version_in(&application)?, &identity).await?;
+                lost.iter().for_each(|message| println!("Warning: {message}"));
             }
             let has_source = self.from.is_some() || self.from_store.is_some();
             let tables = if has_source { " No tables were loaded." } else { "" };
             println!(
-                "{} holds this ledger already, and its topics are in order.{tables}",
+                "{} holds this ledger already, and the topics that it has are in order.{tables}",
                 checkpoint_store.url()
             );
             return Ok(());
         }
 
         let origin = match &self.from_store {
-            Some(named) => Origin::Store(open_store(named, &config.checkpoints)?, self.epoch),
+            Some(named) => {
+                let old = open_store(named, &config.checkpoints)?;
+                if !self.accept_missing_events && snapshot::has_run(&old).await? {
+                    ensure!(
+                        Path::new(named).is_file() && self.epoch.is_none(),
+                        "name the old ledger's configuration file and no --epoch, and the copy \
+                         will hold every event. {MAY_LACK_EVENTS}"
+                    );
+                    snapshot::open_up_to_date(&application, &Config::load(Path::new(named))?)
+                        .await?;
+                }
+                Origin::Store(old, self.epoch)
+            }
             None => Origin::Folder(self.from),
         };
         let Some(brokers) = &config.kafka else {

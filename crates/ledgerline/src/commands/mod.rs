@@ -15,6 +15,7 @@ mod serve;
 mod skip_input;
 mod snapshot;
 mod status;
+mod topics;
 
 use std::sync::Arc;
 
@@ -48,6 +49,9 @@ pub enum Command {
     /// Acts on a results partition that is held.
     #[command(subcommand)]
     Results(results::Results),
+    /// Acts on topics that were deleted or recreated.
+    #[command(subcommand)]
+    Topics(topics::Topics),
     /// Lists the checkpoints that a checkpoint store keeps, from which `init --from-store` can
     /// start a ledger.
     Checkpoints(checkpoints::Checkpoints),
@@ -74,6 +78,7 @@ impl Command {
             Self::Local(command) => command.run(application).await,
             Self::Poison(command) => command.run(application).await,
             Self::Results(command) => command.run().await,
+            Self::Topics(command) => command.run(application).await,
             Self::Serve(options) => serve::run(options, application).await,
             Self::Node(command) => command.run(application).await,
             Self::LogServer(command) => command.run().await,

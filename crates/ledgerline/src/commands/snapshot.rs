@@ -6,12 +6,14 @@ use std::sync::Arc;
 use ledgerline_config::Config;
 
 use crate::Application;
-use crate::snapshot::{self, Format};
+use crate::snapshot::{self, Format, MAY_LACK_EVENTS};
 
 /// What to do with snapshots.
 #[derive(Debug, clap::Subcommand)]
 pub enum Snapshot {
-    /// Writes every table as of one epoch, no older than this call, while the ledger runs on.
+    /// Writes every table as of one epoch, with every event that was acknowledged before this call.
+    /// A running ledger runs on. If no node runs, this replays the order log itself, which needs
+    /// the log servers but not Kafka.
     Export {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
@@ -23,19 +25,30 @@ pub enum Snapshot {
         /// The form of the table files.
         #[arg(long, value_enum, default_value_t)]
         format: Format,
-        /// Exports the last checkpoint without asking a node for a new one. It works on a stopped
-        /// ledger, and may lack the latest events.
+        /// Needs nothing but the checkpoint store. If the ledger has ever run, this is refused
+        /// without --accept-missing-events.
         #[arg(long)]
         last_checkpoint: bool,
+        /// Exports the last checkpoint as it is, though it may lack events that were acknowledged.
+        #[arg(long)]
+        accept_missing_events: bool,
     },
 }
 
 impl Snapshot {
     pub(super) async fn run(self, application: Arc<Application>) -> anyhow::Result<()> {
-        let Self::Export { config, out, format, last_checkpoint } = self;
+        let Self::Export { config, out, format, last_checkpoint, accept_missing_events } = self;
         let config = Config::load(&config)?;
-        let snapshot = if last_checkpoint {
-            snapshot::export_last_checkpoint(application, &config, &out, format).await?
+        if last_checkpoint && !accept_missing_events {
+            let (checkpoint_store, _) = snapshot::open(&application, &config).await?;
+            anyhow::ensure!(
+                !snapshot::has_run(&checkpoint_store).await?,
+                "leave out --last-checkpoint, and the export will hold every event, also if no \
+                 node runs. {MAY_LACK_EVENTS}"
+            );
+        }
+        let snapshot = if last_checkpoint || accept_missing_events {
+            snapshot::export_accepting_missing_events(application, &config, &out, format).await?
         } else {
             snapshot::export(application, &config, &out, format).await?
         };

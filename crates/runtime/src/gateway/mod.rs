@@ -348,9 +348,9 @@ impl Gateway {
         drop(timeout(REPLICA_PATIENCE, settled).await);
         match &*self.state.borrow() {
             State::Running(running) => Ok(act(running)),
-            State::Draining(_) => {
-                Err(Failure::Unavailable("the ledger is changing its layout or version".into()))
-            }
+            State::Draining(_) => Err(Failure::Unavailable(
+                "the ledger is changing its layout, version or topics".into(),
+            )),
             State::Waiting(phase) => Err(Failure::Unavailable(format!("the node is {phase}"))),
         }
     }

@@ -54,6 +54,7 @@ pub struct Node {
     own: NodeConfig,
     gateway: Arc<Gateway>,
     memory: MemoryGauge,
+    only_replays: bool,
 }
 
 /// What outlasts a state sync.
@@ -72,7 +73,12 @@ impl Node {
         // which may take long.
         own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
         let gateway = Arc::new(Gateway::new(application.clone(), name, id));
-        Ok(Node { application, config, own, gateway, memory })
+        Ok(Node { application, config, own, gateway, memory, only_replays: false })
+    }
+
+    /// Makes it a node that reads no source, and whose peers are all in this process.
+    pub fn only_replaying(self) -> Node {
+        Node { only_replays: true, ..self }
     }
 
     /// Where clients' requests go.

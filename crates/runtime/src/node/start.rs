@@ -90,7 +90,7 @@ impl Node {
                 &inputs,
             )?,
         };
-        let setup = Setup {
+        let mut setup = Setup {
             application: application.clone(),
             ledger,
             configuration,
@@ -104,6 +104,9 @@ impl Node {
             ),
             threads: start_threads(self.config.cores())?,
         };
+        if self.only_replays {
+            setup.settings.source_buffer_bytes = 0;
+        }
         if !setup.settings.publishes {
             release_posted_results(checkpoint_store, &identity.layout);
         }
@@ -160,7 +163,9 @@ impl Node {
 
     fn start_mesh(&self, role: &Role, cases: usize, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
         let folder = self.own.dir.join(KEPT_PAYLOADS_FOLDER);
-        let config = role.identity.configure(&self.config);
+        let mut config = role.identity.configure(&self.config);
+        // The nodes' certificates need not name the loopback address.
+        config.security.mesh.take_if(|_| self.only_replays);
         let start =
             || Mesh::start(&config, (role.identity, cases), role.id, &folder, inputs.clone());
         Ok(self.config.is_cluster().then(start).transpose()?.map(Arc::new))

@@ -4,6 +4,7 @@ mod brokers;
 mod chaos;
 mod contract;
 mod foreign;
+mod lost_topics;
 #[cfg(target_os = "linux")]
 mod memory;
 mod odd_sources;

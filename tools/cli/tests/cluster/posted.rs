@@ -17,9 +17,9 @@ use crate::stock::{PATIENCE, Producer, config};
 use crate::{BINARY, eventually, json};
 
 const EVENT: &str = "/v1/streams/transfers/events";
-const BATCH: &str = "/v1/streams/transfers/batch";
+pub const BATCH: &str = "/v1/streams/transfers/batch";
 
-fn start(shards: u16, replicas: u16, tuning: &str) -> TestLedger {
+pub fn start(shards: u16, replicas: u16, tuning: &str) -> TestLedger {
     let tables = TempDir::new().unwrap();
     let wallets = "id,currency,balance\n1,USD,1000000000\n2,USD,0\n";
     fs::write(tables.path().join("wallets.csv"), wallets).unwrap();
@@ -32,16 +32,16 @@ fn start(shards: u16, replicas: u16, tuning: &str) -> TestLedger {
     ledger
 }
 
-fn transfer(id: &str) -> String {
+pub fn transfer(id: &str) -> String {
     format!(r#"{{"id":"{id}","time":0,"from":1,"to":2,"amount":1,"currency":"USD"}}"#)
 }
 
-fn batch(name: &str, lines: usize) -> String {
+pub fn batch(name: &str, lines: usize) -> String {
     (0..lines).map(|line| transfer(&format!("{name}-{line}")) + "\n").collect()
 }
 
 /// Sends copies until one is answered.
-fn post(node: &TestNode, path: &str, key: &str, body: &[u8]) -> String {
+pub fn post(node: &TestNode, path: &str, key: &str, body: &[u8]) -> String {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let (status, answer) =
@@ -55,13 +55,14 @@ fn post(node: &TestNode, path: &str, key: &str, body: &[u8]) -> String {
 }
 
 /// All that a topic holds, once that is at least `least` records.
-fn read_topic(ledger: &TestLedger, topic: &str, least: usize) -> Vec<OwnedMessage> {
+pub fn read_topic(ledger: &TestLedger, topic: &str, least: usize) -> Vec<OwnedMessage> {
     let consumer: BaseConsumer = config(ledger).set("group.id", "test").create().unwrap();
     let metadata = consumer.fetch_metadata(Some(topic), PATIENCE).unwrap();
     let (mut partitions, mut held) = (TopicPartitionList::new(), 0);
     for index in 0..metadata.topics()[0].partitions().len() as i32 {
-        partitions.add_partition_offset(topic, index, Offset::Offset(0)).unwrap();
-        held += consumer.fetch_watermarks(topic, index, PATIENCE).unwrap().1 as usize;
+        partitions.add_partition_offset(topic, index, Offset::Beginning).unwrap();
+        let (start, end) = consumer.fetch_watermarks(topic, index, PATIENCE).unwrap();
+        held += (end - start) as usize;
     }
     consumer.assign(&partitions).unwrap();
     let (mut records, deadline) = (Vec::new(), Instant::now() + PATIENCE);

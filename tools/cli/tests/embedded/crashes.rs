@@ -56,6 +56,18 @@ fn kill_again_and_again(takes_checkpoints: bool) {
 }
 
 #[test]
+fn the_export_of_a_killed_ledger_holds_every_event_that_had_a_result() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let answer = server.client.post(TRANSFERS, transfer("last-words", 1, 2, 1));
+    assert!(answer.contains("applied"), "{answer}");
+    drop(server);
+    let entries = fs::read_to_string(site.export().0.path().join("entries.csv")).unwrap();
+    assert!(entries.contains("last-words"), "{entries}");
+    site.serve();
+}
+
+#[test]
 fn a_shutdown_under_load_is_clean_and_loses_nothing() {
     let site = Site::new();
     let traffic = Traffic::new(&site);

@@ -106,6 +106,7 @@ fn describe_input(input: &Input) -> String {
         Input::CheckpointComplete(epoch) => format!("CheckpointComplete {epoch}"),
         Input::CheckpointStored(epoch) => format!("CheckpointStored {epoch}"),
         Input::Published(counts) => format!("Published {counts:?}"),
+        Input::PostedTopicsLost(streams) => format!("PostedTopicsLost {streams:?}"),
         Input::Backlog(backlog) => format!("Backlog {backlog}"),
     }
 }

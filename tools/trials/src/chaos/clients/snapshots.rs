@@ -48,7 +48,7 @@ pub(super) async fn interrupt_regularly(shared: Arc<Shared>) -> Result<()> {
     let folder = shared.trial.snapshots_dir().join("replaced");
     let start = || {
         let mut command = command(&shared, &folder);
-        command.arg("--last-checkpoint").stdout(Stdio::null()).stderr(Stdio::null());
+        command.arg("--accept-missing-events").stdout(Stdio::null()).stderr(Stdio::null());
         command.spawn().context("cannot run `snapshot export`")
     };
     let mut usual_time = None;

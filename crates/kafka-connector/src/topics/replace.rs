@@ -1,0 +1,115 @@
+//! Making a new topic fit to take the place of one that was deleted.
+
+use anyhow::{Context, Result};
+use ledgerline_api::Application;
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::KafkaConfig;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{LaneId, Mark, Partition, Place, Replacement, Sequence, StreamTopic};
+use ledgerline_kafka::{Client, OffsetOf, TopicPartition};
+
+use super::placement::Wanted;
+use super::settings::Role;
+use super::{TopicNames, Topics, audit, claim, create, find, recorded_id};
+
+/// New topics that are ready for a ledger to switch to.
+pub struct NewTopics {
+    /// The running identity, with their ids.
+    pub identity: Identity,
+    /// What the checkpoint at the switch must record. Empty if no topic was lost.
+    pub replacements: Vec<Replacement>,
+    /// The partitions that hold results which were meant for the old topic, and where those end.
+    strays: Vec<(TopicPartition, i64)>,
+    client: Client,
+}
+
+impl NewTopics {
+    /// Creates those of the `wanted` topics that are missing, and makes safe those that somebody
+    /// has created again. It leaves alone any that the ledger still has, and may be repeated.
+    pub async fn prepare(
+        config: &KafkaConfig,
+        application: &Application,
+        running: &Identity,
+        checkpoint_store: &CheckpointStore,
+        wanted: &[StreamTopic],
+    ) -> Result<NewTopics> {
+        let (client, names) = (config.client()?, TopicNames::new(config, application));
+        let (mark, layout) = (checkpoint_store.creator_mark().await?, &running.layout);
+        let mut kafka = running.kafka.clone().context("the ledger has no topics")?;
+        let oldest = checkpoint_store.oldest_results().await?;
+        let (mut replacements, mut strays) = (Vec::new(), Vec::new());
+        for &topic in wanted {
+            let (name, role, stream) = (names.of(topic), Role::of(topic), topic.stream());
+            let recorded = recorded_id(&kafka, name)?;
+            let partition = |index| match role {
+                Role::Posted => Partition::posted(stream, LaneId(index as u16)),
+                _ => Partition { stream, index },
+            };
+            let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(partition(index)));
+            let partitions = match role {
+                Role::Posted => lanes.into(),
+                _ => (oldest.keys().filter(|it| it.stream == stream && !it.is_posted()))
+                    .fold(1, |count, known| count.max(known.index + 1)),
+            };
+            let shape = Wanted { name, role, partitions, lanes, lane_of, settled: Vec::new() };
+            let count = create(&client, config, shape, mark).await?;
+            let id = find(&client, name).await?.id;
+            if id == recorded {
+                continue;
+            }
+            let mut origins = Vec::new();
+            // More partitions in a source would part each key's next events from its earlier ones.
+            if role != Role::Source {
+                if role == Role::Results {
+                    claim(&client, name, mark).await?;
+                }
+                if count < partitions {
+                    client.grow_topic(name, partitions as i32).await?;
+                }
+                for index in 0..partitions {
+                    let place = TopicPartition::new(name, index as i32);
+                    let (origin, has_strays) =
+                        origin_of(&client, &place, kafka.producer_id).await?;
+                    strays.extend(has_strays.then_some((place, origin.place.offset as i64)));
+                    let count = oldest.get(&partition(index)).copied().unwrap_or(0);
+                    origins.push((partition(index), Mark { count, ..origin }));
+                }
+            }
+            audit::fix_topics(&client, config, &[(name, role)]).await?;
+            kafka.topic_ids.insert(name.to_owned(), id.to_string());
+            kafka.created_sources.remove(name);
+            let after = running.configuration.number;
+            replacements.push(Replacement { topic, after, origins, read_to: Vec::new() });
+        }
+        // Every node makes this check at the switch, and stops if it fails.
+        let topics = Topics::check(&client, config, &names, Some(&kafka)).await?;
+        kafka.created_sources.extend(topics.created_with(mark));
+        let identity = Identity { kafka: Some(kafka), ..running.clone() };
+        Ok(NewTopics { identity, replacements, strays, client })
+    }
+
+    /// Deletes what the nodes published to the new topics before they noticed that those were new.
+    /// Those results are published again, in their order. Call it only while no replacement is
+    /// approved, since results that follow an approval look the same.
+    pub async fn delete_strays(&self) -> Result<()> {
+        for (partition, end) in &self.strays {
+            self.client.delete_records(partition, *end).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Where results can begin in a partition of a new topic, and whether the ledger has written before
+/// there. Kafka takes a write by its topic's name, so one that was under way can reach a new topic.
+async fn origin_of(
+    client: &Client,
+    partition: &TopicPartition,
+    producer_id: i64,
+) -> Result<(Mark, bool)> {
+    let leader = client.connect_to_leader(partition).await?;
+    let next = leader.next_sequence(partition, producer_id).await?;
+    let next = next.map(|it| Sequence { epoch: it.producer_epoch, number: it.base_sequence });
+    let which = if next.is_some() { OffsetOf::End } else { OffsetOf::Start };
+    let place = Place { offset: client.offset(partition, which).await? as u64, leader_epoch: None };
+    Ok((Mark { count: 0, place, next: next.unwrap_or_default() }, next.is_some()))
+}

@@ -1,0 +1,172 @@
+//! Replaying a stopped ledger's order log into a checkpoint, so that a copy lacks no event.
+//!
+//! This process runs one replica of each shard, in a temporary folder. They take no new events, as
+//! they have no HTTP API and read no source. In all else they are nodes: they check the order log
+//! as any node does, and publish the results that Kafka lacks, if it can be reached.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures::future::{join_all, try_join_all};
+use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::identity::Identity;
+use ledgerline_config::{Config, machine_memory_bytes};
+use ledgerline_engine::Epoch;
+use ledgerline_runtime::Node;
+use ledgerline_runtime::gateway::Gateway;
+use ledgerline_runtime::status::{Phase, Status};
+use ledgerline_support::folders::lock_patiently;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::Application;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long the replicas may wait without finishing an epoch.
+const STALL_PATIENCE: Duration = Duration::from_secs(60);
+/// How long Kafka may take no result. It may be gone for good.
+const KAFKA_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Returns once the newest checkpoint holds all of the order log.
+pub(crate) async fn replay(
+    application: &Arc<Application>,
+    config: &Config,
+    checkpoint_store: &CheckpointStore,
+) -> Result<()> {
+    // The order log may end in a later configuration, which has other nodes.
+    loop {
+        let identity = checkpoint_store.current_identity().await?;
+        let (mut config, folder) = (identity.configure(config), tempfile::tempdir()?);
+        let _lock = match config.is_cluster() {
+            true => move_here(&mut config, &identity, folder.path()).map(|()| None)?,
+            false => Some(lock(&config.nodes[0].dir)?),
+        };
+        let first_replicas = identity.configuration.members.iter().filter(|it| it.id.replica == 0);
+        let nodes = first_replicas.map(|member| {
+            Ok(Node::new(application.clone(), config.clone(), &member.name)?.only_replaying())
+        });
+        let nodes = nodes.collect::<Result<Vec<_>>>()?;
+        let gateways: Vec<_> = nodes.iter().map(Node::gateway).collect();
+        let stop = CancellationToken::new();
+        let running = nodes.into_iter().map(|node| async {
+            let _stop_all = stop.clone().drop_guard();
+            node.run(stop.cancelled(), async || ()).await
+        });
+        let work = async {
+            let _stop_all = stop.clone().drop_guard();
+            tokio::select! {
+                saved = save_all(&gateways, checkpoint_store, &config) => saved.map(|()| true),
+                stall = until_stalled(&gateways) => bail!(stall),
+                ended = until_ended(checkpoint_store, &identity) => ended.map(|()| false),
+                () = stop.cancelled() => Ok(false),
+            }
+        };
+        let (ran, is_done) = tokio::join!(join_all(running), work);
+        ran.into_iter().collect::<Result<()>>()?;
+        if is_done? {
+            return Ok(());
+        }
+    }
+}
+
+/// Gives a cluster's nodes folders, addresses and shares of the memory on this machine.
+fn move_here(config: &mut Config, identity: &Identity, folder: &Path) -> Result<()> {
+    let share_bytes = machine_memory_bytes() / 2 / u64::from(identity.layout.shards);
+    config.tuning.memory_mib = Some(config.memory_bytes().min(share_bytes) >> 20);
+    let mut reserved = Vec::new();
+    for node in &mut config.nodes {
+        let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        (node.dir, node.mesh) = (folder.join(&node.name), Some(port.local_addr()?.to_string()));
+        reserved.push(port);
+    }
+    Ok(())
+}
+
+/// An embedded ledger's order log is in its folder, which `serve` locks likewise.
+fn lock(folder: &Path) -> Result<File> {
+    let lock = || anyhow::Ok(File::open(folder).map(|it| lock_patiently(&it).map(|()| it))??);
+    lock().with_context(|| format!("cannot lock {}; is `serve` starting?", folder.display()))
+}
+
+async fn save_all(
+    gateways: &[Arc<Gateway>],
+    checkpoint_store: &CheckpointStore,
+    config: &Config,
+) -> Result<()> {
+    let end = loop {
+        let reports = statuses(gateways).await.into_iter().map(|status| status.engine);
+        let ends = reports.map(|report| report.filter(|it| it.caught_up).map(|it| it.begun));
+        match ends.collect::<Option<Vec<_>>>() {
+            Some(ends) => break ends.into_iter().max().unwrap_or_default(),
+            None => sleep(POLL_INTERVAL).await,
+        }
+    };
+    let (mut unpublished, mut changed_at) = (u64::MAX, Instant::now());
+    while unpublished > 0 && changed_at.elapsed() < KAFKA_PATIENCE {
+        // A checkpoint also saves how far the results are published.
+        while !gateways[0].checkpoint().await.is_ok_and(|epoch| epoch >= end) {
+            sleep(POLL_INTERVAL).await;
+        }
+        if config.kafka.is_none() {
+            return Ok(());
+        }
+        let left = count_unpublished(checkpoint_store).await?;
+        if std::mem::replace(&mut unpublished, left) != left {
+            changed_at = Instant::now();
+        }
+        sleep(POLL_INTERVAL * u32::from(left > 0)).await;
+    }
+    if unpublished > 0 {
+        tracing::warn!(
+            "the tables hold every event, but Kafka may lack up to {unpublished} of their results, \
+             and a new ledger will not publish those. To publish them, start the nodes and cure \
+             what `status` reports, and then run this command again"
+        );
+    }
+    Ok(())
+}
+
+async fn count_unpublished(checkpoint_store: &CheckpointStore) -> Result<u64> {
+    let lanes = checkpoint_store.newest_manifest().await?.checkpoint.lanes;
+    let marks = try_join_all(lanes.iter().map(|lane| checkpoint_store.load_marks(lane))).await?;
+    let marks: std::collections::BTreeMap<_, _> = marks.into_iter().flatten().collect();
+    let published = |partition| marks.get(&partition).map_or(0, |it| it.newest.count);
+    let counts = lanes.iter().flat_map(|lane| lane.result_counts());
+    Ok(counts.map(|(partition, count)| count.saturating_sub(published(partition))).sum())
+}
+
+/// Says what the replicas wait for, once they have waited too long. Restoring may take any time.
+async fn until_stalled(gateways: &[Arc<Gateway>]) -> String {
+    let (mut reached, mut moved_at) = (Vec::<Epoch>::new(), Instant::now());
+    loop {
+        let statuses = statuses(gateways).await;
+        let reports = statuses.iter().flat_map(|status| &status.engine);
+        let done: Vec<_> = reports.clone().map(|report| report.done).collect();
+        let waits = reports.clone().any(|report| !report.caught_up || report.begun > report.done);
+        let restores = statuses.iter().any(|status| status.phase == Phase::Restoring);
+        if restores || !waits || done != reached {
+            (reached, moved_at) = (done, Instant::now());
+        } else if moved_at.elapsed() > STALL_PATIENCE {
+            let alerts = statuses.iter().flat_map(|it| &it.alerts).map(|it| &it.message);
+            let causes = alerts.chain(statuses.iter().flat_map(|status| &status.problems));
+            return causes
+                .fold("the replay has stalled".into(), |all, it| format!("{all}\n  {it}"));
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn until_ended(checkpoint_store: &CheckpointStore, identity: &Identity) -> Result<()> {
+    while checkpoint_store.newest_manifest().await?.configuration == identity.configuration.number {
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn statuses(gateways: &[Arc<Gateway>]) -> Vec<Status> {
+    join_all(gateways.iter().map(|gateway| gateway.status())).await
+}

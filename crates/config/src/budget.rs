@@ -20,7 +20,7 @@ const OPEN_COPIES: usize = 3;
 /// are in flight before a partition can be paused.
 const FETCH_GROWTH: usize = 8;
 /// The most that a remembered key takes, in a hash table that has just grown.
-const KEY_BYTES: usize = 120;
+const KEY_BYTES: usize = 144;
 const LEAST_BUFFER_BYTES: usize = 16 << 10;
 
 /// One node's memory, and the input that it must buffer as a sequencer.

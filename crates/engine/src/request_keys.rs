@@ -56,10 +56,10 @@ struct Slot {
     later: BTreeMap<RequestKey, Vec<Placed>>,
 }
 
-/// A key and its first piece, in 40 bytes.
+/// A key and its first piece, in 48 bytes.
 struct Entry {
     key: RequestKey,
-    fingerprint: u64,
+    fingerprint: u128,
     first: u64,
     cohort: u32,
     count: u16,
@@ -157,7 +157,7 @@ impl KeyTable {
         (placed, KeyRecords { lane: state.lane, epoch, records: records.into() })
     }
 
-    fn add(&mut self, placed: Placed, fingerprint: u64, cohort: u32, window: &KeyWindow) {
+    fn add(&mut self, placed: Placed, fingerprint: u128, cohort: u32, window: &KeyWindow) {
         let Placed { key, stream, count, first, first_line } = placed;
         let slot = self.slots.entry(key.slot()).or_default();
         if first_line > 0 {
@@ -205,9 +205,9 @@ fn hash(key: RequestKey) -> u64 {
     key.0[1]
 }
 
-fn write_record(out: &mut Vec<u8>, placed: Placed, fingerprint: u64, cohort: u32) {
+fn write_record(out: &mut Vec<u8>, placed: Placed, fingerprint: u128, cohort: u32) {
     placed.key.write(out);
-    out.put_fixed(fingerprint);
+    out.extend_from_slice(&fingerprint.to_le_bytes());
     out.put_number(cohort.into());
     out.put_number(placed.stream.0.into());
     out.put_number(placed.first_line.into());
@@ -215,8 +215,9 @@ fn write_record(out: &mut Vec<u8>, placed: Placed, fingerprint: u64, cohort: u32
     out.put_number(placed.first);
 }
 
-fn read_record(reader: &mut Reader) -> Result<(Placed, u64, u32), Malformed> {
-    let (key, fingerprint, cohort) = (RequestKey::read(reader)?, reader.fixed()?, reader.number()?);
+fn read_record(reader: &mut Reader) -> Result<(Placed, u128, u32), Malformed> {
+    let (key, fingerprint, cohort) =
+        (RequestKey::read(reader)?, reader.fixed_wide()?, reader.number()?);
     let (stream, (first_line, count)) = (StreamId(reader.number()?), read_lines(reader)?);
     Ok((Placed { key, stream, first_line, count, first: reader.number()? }, fingerprint, cohort))
 }

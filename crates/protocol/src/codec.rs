@@ -164,6 +164,11 @@ impl<'a> Reader<'a> {
         Ok(u64::from_le_bytes(*bytes))
     }
 
+    /// Sixteen bytes, little-endian.
+    pub fn fixed_wide(&mut self) -> Result<u128, Malformed> {
+        Ok(u128::from(self.fixed()?) | u128::from(self.fixed()?) << 64)
+    }
+
     /// What [`Put::put_bytes`] wrote.
     #[inline]
     pub fn bytes(&mut self) -> Result<&'a [u8], Malformed> {

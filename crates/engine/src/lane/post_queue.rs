@@ -28,7 +28,7 @@ pub(super) struct PostQueue {
     /// The batches under way leave nothing to cut of the requests with lower numbers.
     cursor: u64,
     /// For each key in those batches, its fingerprint and the lines that they hold.
-    under_way: BTreeMap<RequestKey, (u64, Range<u16>)>,
+    under_way: BTreeMap<RequestKey, (u128, Range<u16>)>,
     pub events: usize,
     pub bytes: usize,
     /// When the oldest request became the oldest, or some of its lines were ordered.

@@ -46,8 +46,8 @@ pub struct Request {
     pub key: RequestKey,
     /// Whether the client chose the key, and so may send further copies.
     pub is_keyed: bool,
-    /// A hash of the route, the stream and the body.
-    pub fingerprint: u64,
+    /// A cryptographic hash of the route, the stream and the body, if the client chose the key.
+    pub fingerprint: u128,
     /// The stream of its events.
     pub stream: StreamId,
     /// How many events it has: from 1 to [`Request::MAX_LINES`].
@@ -166,7 +166,7 @@ pub struct Piece {
     /// Whether the client chose the key.
     pub is_keyed: bool,
     /// As [`Request::fingerprint`].
-    pub fingerprint: u64,
+    pub fingerprint: u128,
     /// The stream of its events.
     pub stream: StreamId,
     /// As [`Request::sent_ms`].

@@ -42,7 +42,7 @@ pub fn read_lines(reader: &mut Reader) -> Result<(u16, u16), Malformed> {
 
 impl Piece {
     /// About the most bytes that a piece adds to a batch, beside its events.
-    pub const BYTES: usize = 44;
+    pub const BYTES: usize = 52;
 
     /// All of a request's lines.
     pub fn whole(request: &Request) -> Piece {
@@ -52,7 +52,7 @@ impl Piece {
 
     fn write(&self, out: &mut Vec<u8>) {
         self.key.write(out);
-        out.put_fixed(self.fingerprint);
+        out.extend_from_slice(&self.fingerprint.to_le_bytes());
         out.put_number(self.stream.0.into());
         out.put_number(self.first_line.into());
         out.put_number(self.count.into());
@@ -61,7 +61,7 @@ impl Piece {
     }
 
     fn read(reader: &mut Reader) -> Result<Piece, Malformed> {
-        let (key, fingerprint) = (RequestKey::read(reader)?, reader.fixed()?);
+        let (key, fingerprint) = (RequestKey::read(reader)?, reader.fixed_wide()?);
         let (stream, (first_line, count)) = (StreamId(reader.number()?), read_lines(reader)?);
         let is_keyed = reader.flag()?;
         let sent_ms = reader.flag()?.then(|| reader.number()).transpose()?;

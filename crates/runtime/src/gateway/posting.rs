@@ -25,7 +25,7 @@ pub struct Submission {
     /// When the client says that it first sent the request, in milliseconds since 1970.
     pub sent_ms: Option<u64>,
     /// A hash of the body, stream and route, which tells a retry from another use of the key.
-    pub fingerprint: u64,
+    pub fingerprint: u128,
     /// When this node received the request.
     pub received_at: Moment,
     /// The request's body.

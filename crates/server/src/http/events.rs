@@ -10,10 +10,9 @@ use axum::response::{IntoResponse, Response};
 use ledgerline_api::erased::StreamId;
 use ledgerline_runtime::gateway::Submission;
 use utoipa::ToSchema;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::error::{Error, Kind};
-use super::idempotency::Idempotency;
+use super::idempotency::{Idempotency, fingerprint};
 use super::pauses::Connection;
 use super::{Api, JSON, Shared, answer};
 
@@ -116,7 +115,8 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     }
     room.grow(ranges.len() * EVENT_BYTES)?;
     let allowance = api.admission.allow(&mut room, ranges.len() * EVENT_BYTES);
-    let fingerprint = xxh3_64_with_seed(&body, u64::from(stream.0) << 8 | route as u64);
+    // A request without a key gets a random one, which no other body can share.
+    let fingerprint = key.map_or(0, |_| fingerprint(stream, route as u8, &body));
     let events = Submission { stream, key, sent_ms, fingerprint, received_at, body, ranges };
     Ok(answer(content_type, room, api.gateway.post(events, &allowance).await?))
 }

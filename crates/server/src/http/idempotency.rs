@@ -2,8 +2,9 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::digest::{Context, SHA256, digest};
 use axum::http::HeaderMap;
+use ledgerline_api::erased::StreamId;
 use ledgerline_engine::RequestKey;
 use ledgerline_runtime::gateway::Failure;
 
@@ -60,6 +61,13 @@ fn only<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a [u8]>, Erro
         (first, None) => Ok(first.map(|value| value.as_bytes())),
         _ => Err(Kind::BadRequest.because(format!("a request may have only one {name}"))),
     }
+}
+
+/// What tells a copy of a request from another use of its key: the first 128 bits of a SHA-256.
+pub(super) fn fingerprint(stream: StreamId, route: u8, body: &[u8]) -> u128 {
+    let mut hash = Context::new(&SHA256);
+    [&stream.0.to_le_bytes(), &[route][..], body].into_iter().for_each(|part| hash.update(part));
+    u128::from_le_bytes(hash.finish().as_ref().as_chunks().0[0])
 }
 
 /// Clients choose their keys, so the hash must be one whose collisions nobody can find.

@@ -87,6 +87,22 @@ fn a_key_is_refused_with_another_body_stream_or_route() {
     assert_eq!(server.client.balance(2), 1);
 }
 
+/// In 17 to 128 bytes, a first word that equals XXH3's secret plus its seed hides the second word.
+#[test]
+fn a_key_is_refused_with_a_body_that_was_made_to_collide() {
+    let site = site();
+    let server = site.serve();
+    let stream = tallyway::application().stream_named("transfers").unwrap();
+    let word = 0xBE4B_A423_396C_FEB8 + (u64::from(stream.0) << 8 | 1);
+    let send = |number: u8| {
+        let line = format!("\n{{\"x\":{number},{}", &transfer("a", 1, 2, 1)[1..]);
+        let body = [&word.to_le_bytes(), line.as_bytes()].concat();
+        server.client.post_with(TRANSFERS, &[(KEY, "k")], body)
+    };
+    assert_eq!(send(1).0, StatusCode::OK);
+    assert_eq!(send(9).0, StatusCode::UNPROCESSABLE_ENTITY);
+}
+
 #[test]
 fn a_request_from_before_the_window_or_with_bad_headers_does_not_run() {
     let site = site();

@@ -191,10 +191,15 @@ impl Client {
         Ok((response.status(), response.text()?))
     }
 
-    pub fn post_with(&self, path: &str, headers: &[(&str, &str)], body: &str) -> Answer {
+    pub fn post_with(
+        &self,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: impl AsRef<[u8]>,
+    ) -> Answer {
         let request = self.http.post(format!("http://{}{path}", self.address));
         let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
-        let response = request.body(body.to_owned()).send().unwrap();
+        let response = request.body(body.as_ref().to_vec()).send().unwrap();
         (response.status(), response.text().unwrap())
     }
 

@@ -108,7 +108,7 @@ impl World<'_> {
             self.sizes.note_event(&content);
             self.history.posted(partition, line > 0, content, self.now);
         }
-        let request = Request { fingerprint: index as u64, ..request };
+        let request = Request { fingerprint: index as u128, ..request };
         self.posting.requests.push(Posted {
             post: Post::new(request, events.iter().map(|event| &event[..])),
             ids: first..self.history.next_id(),

@@ -19,7 +19,7 @@ inquiry of some 50 bytes. Sending the events again on that timer would have doub
 **Large requests** are cut into pieces over several epochs. Ordering each whole is simpler, but 50,000 lines would then override every bound on an
 epoch's size. The index holds each key's pieces, so whichever replica next gets a copy goes on from the right line. Only the first request of a batch is cut.
 
-**Answers** are the results that checkpoints keep for `<stream>.posted` anyway. The index has only their numbers, in 40 bytes a key, with a small hash table
+**Answers** are the results that checkpoints keep for `<stream>.posted` anyway. The index has only their numbers, in 48 bytes a key, with a small hash table
 for each slot so that no resize of a table stalls an epoch. Each part of a checkpoint adds the keys that are new, and the manifest counts them, so a restore
 that lacks one fails. Lanes have ranges of slots. When lanes can change, a key's entry must also name its old lane, whose partition holds its results.
 
@@ -35,6 +35,48 @@ gives its age without any clock. A request without a key gets a random one, and 
 Two races showed up on paper. At the moment of forgetting, one replica could give a late copy the old answer while the other ran it anew; so between the window's
 end and forgetting, late copies are refused. And a replica that lags could say `key_reused` of a key that the lane has forgotten; so it keeps silent until it
 has read as far as the copy's stamp.
+
+## One wrong clock blocked every client
+
+**The problem.** The first mark was not as free of clocks as we claimed. A gateway checked an `Idempotency-Time` against its own clock. One machine, with a client
+and a node on it, ran eight hours ahead for 50 requests. When their keys were forgotten, the mark leapt eight hours, and the lane refused every client until then.
+
+**How it got past the tests.** The documents admitted it. All clients of the engine's simulation shared one clock, and those of the other simulation were within 300 ms.
+
+Once a request has run, a copy of it can be told from a new request only by its key or by its time. So either the key is kept until its time has really passed, or
+that time is refused to everybody, or the request must not run in the first place.
+
+| option | why, or why not |
+| --- | --- |
+| Keep such keys until their time | A clock that is a year ahead for good fills the bound on keys, and then everybody gets 429. |
+| A mark for each gateway | A copy may come through any gateway, and would run again. |
+| Have the sequencer check the time too | It may be the same machine. And a sequencer that is behind would refuse everybody. |
+| Let the mark rise no faster than the lane's time | That time stands still in an outage, after which every true time looks as if it were ahead. |
+| **Judge times by the median of the log servers' clocks** | There are three or more, on separate machines, and a majority must be up anyway. Each already answers every node once a second, so its clock rides along. |
+| **Remember spans of forgotten times, and not only the latest** | Alone, it only postpones the harm until those times come. It is kept for ledgers that have one clock, which then serve again as soon as it is put right. |
+
+No decision that keeps a request from running twice reads a clock. The same comparison raises `wrong_clock`, and a suspect time raises `client_clock`.
+
+**Relatives.** The ledger's time for expiry, and each lane's for forgetting, come from monotonic clocks, so a wrong wall clock never reaches them. A monotonic clock that leaps,
+which takes a faulty hypervisor or kernel, still adds up to a minute. Results topics are stamped by the brokers. Trimming and garbage collection go by the checkpoint store's times.
+
+**What catches its kind.** `simulate --wrong-clock` fails if a request from a right clock is refused within its window, and a planted bug undoes each half of the fix.
+`one_machines_wrong_clock_hurts_only_its_own_clients_and_raises_alerts` gives real processes a wrong clock. The simulation's first failure, seed 383, was its own: it gave an
+embedded ledger's twin a second clock.
+
+**Not solved.** With one clock, times that got in while it was ahead are refused when they really come. Avoiding that means keeping their keys without bound. The same follows
+if a node starts while only two log servers run, and shares its wrong clock with one of them.
+
+## Two bodies shared a fingerprint
+
+Bodies were compared by a seeded XXH3 of 64 bits. In a short body, a first word that equals XXH3's public secret plus the seed hides the second word. So another body got
+the first one's 200, and never ran. No test tried, as the documents admitted it. The fingerprint is now the first 128 bits of a SHA-256, as the hash of the key always was. 64 bits
+would have left collisions at 2^32 tries. An index entry grows from 40 to 48 bytes, and requests without a key are not hashed.
+`a_key_is_refused_with_a_body_that_was_made_to_collide` sends that pair.
+
+**Relatives.** Row keys are hashed to find slots and cells, but are then compared whole. Files and frames use XXH3 against damage only. Batches and payloads are named by
+XXH3 digests, and do hold clients' bytes. A collision there matters only between two rival batches for one epoch, during a takeover. A client would have to make both, knowing
+all else that each holds. That takes malice and a race, and a cryptographic hash of every payload would slow every event, so they stay.
 
 ## Refusing overload
 

@@ -126,6 +126,22 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: ledgerline_alert{kind="wrong_clock",subject="log-1",job="ledgerline",instance="a"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="wrong_clock",subject="log-1",job="ledgerline",instance="b"}
+        values: _x6 1x30
+      - series: ledgerline_alert{kind="client_clock",subject="a",job="ledgerline",instance="a"}
+        values: _x6 1x30
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 30m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="LedgerlineWrongClock"}', value: 1 }
+          - { labels: '{alertname="LedgerlineClientClock"}', value: 1 }
+
+  - interval: 1m
+    input_series:
       - series: ledgerline_backpressure{job="ledgerline",instance="a"}
         values: 0+0x5 1x30
     promql_expr_test:

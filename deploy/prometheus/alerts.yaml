@@ -140,6 +140,21 @@ groups:
           summary: "A node cannot reach Kafka, or a partition lacks its brokers."
           runbook: docs/operations.md#ledgerlinekafkaunavailable
 
+      - alert: LedgerlineWrongClock
+        expr: max by (job, subject) (ledgerline_alert{kind="wrong_clock"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.subject }} is more than 5 s off."
+          runbook: docs/operations.md#ledgerlinewrongclock
+
+      - alert: LedgerlineClientClock
+        expr: max by (job) (ledgerline_alert{kind="client_clock"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "A client sends an Idempotency-Time that is ahead, or from before the window."
+          runbook: docs/operations.md#ledgerlineclientclock
+
       - alert: LedgerlineCheckpointsLate
         # An idle ledger needs none.
         expr: |

@@ -70,6 +70,7 @@ pub use ledgerline_protocol::message::{
 };
 pub use ledgerline_protocol::posted::{
     Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
+    agreed_time_ms,
 };
 pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};
 pub use ledgerline_protocol::results::Results;

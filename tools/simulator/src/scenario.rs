@@ -25,6 +25,14 @@ pub struct Reconfiguration {
     pub upgrades: bool,
 }
 
+/// One machine's wall clock, which its node, its log server and its clients all read.
+#[derive(Clone, Debug)]
+pub(crate) struct WrongClock {
+    pub machine: usize,
+    pub error_ms: i64,
+    pub during: std::ops::Range<Duration>,
+}
+
 /// One run's cluster, traffic and weather. A test may change the public fields before it runs.
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -68,6 +76,7 @@ pub struct Scenario {
     /// How many partitions each stream starts with.
     pub(crate) partitions: Vec<u32>,
     pub(crate) brokers: usize,
+    pub(crate) wrong_clock: Option<WrongClock>,
     pub(crate) course: Course,
     /// Each process takes one of these at its start, as nodes may differ in their settings.
     pub(crate) settings: Vec<(Settings, publisher::Settings)>,
@@ -151,6 +160,7 @@ impl Scenario {
             reconfigurations: Vec::new(),
             flaw: None,
             lifetime: None,
+            wrong_clock: None,
             has_verdicts: false,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
@@ -237,6 +247,20 @@ impl Scenario {
     /// The same storm, which only one replica of each shard survives, and no flaw.
     pub fn with_lone_survivors(self) -> Scenario {
         Scenario { course: Course::Liveness, flaw: None, ..self }
+    }
+
+    /// The same scenario with one machine's wall clock wrong, for a while or for good, and no flaw.
+    pub fn with_wrong_clock(self) -> Scenario {
+        const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+        let dice = &mut Dice::new(self.seed.rotate_left(40) ^ 5);
+        // With only one clock, requests are refused once the time that it showed has really come.
+        let size_ms =
+            if self.is_embedded() { YEAR_MS } else { dice.pick(&[15, 250, 5_000, YEAR_MS]) };
+        let from = dice.up_to(self.storm / 2);
+        let until = if dice.one_in(2) { from + dice.up_to(self.storm / 2) } else { Duration::MAX };
+        let (machine, error_ms) = (dice.index(4), dice.pick(&[1, 1, -1]) * size_ms);
+        let wrong_clock = Some(WrongClock { machine, error_ms, during: from..until });
+        Scenario { wrong_clock, flaw: None, ..self }
     }
 
     /// An embedded ledger has no sources, and gives results only to its clients.

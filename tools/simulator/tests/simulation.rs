@@ -123,6 +123,22 @@ fn results_flow_with_one_replica_of_each_shard_whatever_it_has_slept_through() {
 }
 
 #[test]
+fn one_machines_wrong_clock_hurts_no_other_machines_requests_under_faults() {
+    let coverage = run_all((0..400).map(|seed| {
+        let mut scenario = Scenario::from_seed(seed);
+        if seed % 4 == 0 {
+            scenario = Scenario::with_shape(seed, 1, 1);
+            scenario.lanes = 1;
+        }
+        scenario.with_wrong_clock()
+    }));
+    for what in ["times refused", "wrong times admitted"] {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 20, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn every_promise_holds_when_some_events_are_rejected_as_poison() {
     let coverage = run_all((0..200).map(|seed| {
         let mut scenario = Scenario::from_seed(seed).with_reconfigurations();

@@ -16,6 +16,8 @@ use crate::{Lane, Member};
 
 /// A server answers within a second even if nothing changes.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// A reading of a server's clock is recent for this long.
+const RECENT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Directory {
@@ -23,6 +25,8 @@ pub(super) struct Directory {
     servers: BTreeMap<String, Option<Result<View, Failure>>>,
     /// When a server last claimed each lane.
     led_at: BTreeMap<Lane, Instant>,
+    /// What each server's clock last showed, and when that was.
+    clocks: BTreeMap<String, (Duration, Instant)>,
 }
 
 impl Directory {
@@ -50,6 +54,19 @@ impl Directory {
     pub fn servers_in_groups(&self) -> Vec<Member> {
         let in_groups = self.views().filter(|(_, view)| !view.lanes.is_empty());
         in_groups.flat_map(|(_, view)| view.servers.clone()).collect()
+    }
+
+    pub fn clocks(&self) -> Vec<(String, u64)> {
+        let readings = self.clocks.iter().map(|(name, (shown, at))| (at.elapsed(), name, *shown));
+        let mut readings = Vec::from_iter(readings);
+        readings.sort_unstable();
+        let recent = readings.partition_point(|(age, ..)| *age < RECENT);
+        // If two servers disagree, the last reading of a third decides, however old it is.
+        readings.truncate(if recent == 2 { 3 } else { recent });
+        let now = |(age, name, shown): (Duration, &String, Duration)| {
+            (name.clone(), shown.saturating_add(age).as_millis() as u64)
+        };
+        readings.into_iter().map(now).collect()
     }
 
     /// Describes servers that are misconfigured. Servers that are merely down are reported only if
@@ -87,6 +104,7 @@ impl Shared {
         let is_configured = || self.peers.configured().iter().any(|server| server.name == name);
         let mut version = 0;
         loop {
+            let asked_at = Instant::now();
             let answer = self.peers.call(&name, Request::Watch { version }, WATCH_TIMEOUT).await;
             let view = answer.and_then(|answer| match answer {
                 Response::View(view) => Ok(view),
@@ -99,10 +117,17 @@ impl Shared {
             self.directory.send_if_modified(|directory| {
                 let led = view.iter().flat_map(|view| &view.lanes).filter(|it| it.1.is_some());
                 directory.led_at.extend(led.map(|(&lane, _)| (lane, Instant::now())));
+                // An answer that has waited out a pause of this process tells an old time.
+                if let Ok(view) = &view
+                    && asked_at.elapsed() < WATCH_TIMEOUT
+                {
+                    directory.clocks.insert(name.clone(), (view.clock, Instant::now()));
+                }
                 directory.servers.insert(name.clone(), Some(view));
                 is_forgotten = has_failed && !is_configured() && directory.has_forgotten(&name);
                 if is_forgotten {
                     directory.servers.remove(&name);
+                    directory.clocks.remove(&name);
                 }
                 version != last_version
             });

@@ -110,6 +110,12 @@ impl Client {
         Ok(())
     }
 
+    /// The servers that have answered lately, each with what its wall clock shows now, in
+    /// milliseconds since 1970.
+    pub fn clocks(&self) -> Vec<(String, u64)> {
+        self.shared.directory.borrow().clocks()
+    }
+
     /// What keeps this client from working just now, each with its remedy.
     pub fn problems(&self) -> Vec<String> {
         let mut problems = self.shared.directory.borrow().problems();

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_security::split;
 use openraft::Instant as _;
@@ -22,7 +22,7 @@ use super::{Shared, follower, subscription};
 use crate::client::check_servers;
 use crate::raft::{Command, Snapshot, Types, record_bytes};
 use crate::wire::handshake::{self, FOR_HEARTBEATS, FOR_REQUESTS, HANDSHAKE_TIMEOUT};
-use crate::wire::{RaftMessage, Request, Response, frame};
+use crate::wire::{RaftMessage, Request, Response, View, frame};
 use crate::{Error, Lane};
 
 const MAX_CONNECTIONS: usize = 16_384;
@@ -257,7 +257,8 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
         Request::Watch { version } => {
             let mut views = shared.view.subscribe();
             _ = timeout(LONGEST_WATCH, views.wait_for(|view| view.version != version)).await;
-            Ok(Response::View(shared.view.borrow().clone()))
+            let clock = UNIX_EPOCH.elapsed().unwrap_or_default();
+            Ok(Response::View(View { clock, ..shared.view.borrow().clone() }))
         }
         Request::Status => Ok(Response::Status(shared.status())),
         Request::Create { lane, lanes, members } => {

@@ -7,6 +7,7 @@ mod link;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest, VoteResponse};
@@ -200,4 +201,6 @@ pub(crate) struct View {
     pub lanes: BTreeMap<Lane, Option<LeaderId>>,
     /// The servers in its groups. One that is in no group gives all that it has heard of.
     pub servers: Vec<Member>,
+    /// What its wall clock showed as it answered, since 1970.
+    pub clock: Duration,
 }

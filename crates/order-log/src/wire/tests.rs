@@ -58,7 +58,12 @@ fn samples() -> Vec<Vec<u8>> {
         Response::Pulse(Pulse::from([(0, beat)])),
         Response::Conflict(id(1, 2), Some(vec![id(1, 1)])),
         Response::Batch(Batch { records, end: 3, at_end: true }),
-        Response::View(View { version: 1, lanes: BTreeMap::from([(0, None)]), servers: members }),
+        Response::View(View {
+            version: 1,
+            lanes: BTreeMap::from([(0, None)]),
+            servers: members,
+            ..View::default()
+        }),
         Response::Status(ServerStatus::default()),
     ];
     requests.map(|request| framed(&request)).chain(responses.iter().map(framed)).collect()

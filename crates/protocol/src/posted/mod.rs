@@ -15,12 +15,14 @@
 //! could belong to a key that has gone. A request without an `Idempotency-Key` gets a random key,
 //! which is kept for a shorter time.
 
+mod times;
 mod window;
 mod wire;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{MAX_EVENT_BYTES, SLOTS, StreamId};
 
+pub use self::times::agreed_time_ms;
 pub use self::window::KeyWindow;
 pub use self::window::Retention;
 pub use self::wire::read_lines;

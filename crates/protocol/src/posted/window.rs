@@ -2,16 +2,17 @@
 //!
 //! Keys of about one age form a *cohort*. By the lane's own time, a cohort's window first *ends*,
 //! and after a grace period its keys are forgotten. That time never runs faster than real time, so
-//! no key goes early. Two marks rise as keys go, and neither depends on any clock being right:
+//! no key goes early. Two things are noted as keys go, and neither depends on any clock being right:
 //!
 //! - the epoch in which their window ended. A copy that a gateway received before then is refused.
-//! - their latest `Idempotency-Time`. A copy that names this time or an earlier one is refused.
+//! - their `Idempotency-Time`s. A copy that names one of those is refused.
 
 use std::time::Duration;
 
 use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
+use super::times::Times;
 use super::{Piece, Request};
 use crate::{Epoch, Settings};
 
@@ -43,8 +44,8 @@ pub struct KeyWindow {
     next_id: u32,
     /// The latest epoch in which the window of a forgotten key ended.
     forgotten_end: Epoch,
-    /// The latest `Idempotency-Time` of a forgotten key.
-    forgotten_sent_ms: Option<u64>,
+    /// The `Idempotency-Time` of every forgotten key.
+    forgotten_times: Times,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,8 +54,8 @@ pub struct Cohort {
     /// The epoch of its first piece.
     first: Epoch,
     pub pieces: u64,
-    /// The latest `Idempotency-Time` among them.
-    sent_ms: Option<u64>,
+    /// The `Idempotency-Time` of each.
+    times: Times,
     /// When its window ends, or did end.
     ends: LedgerTime,
     grace_ms: u32,
@@ -95,7 +96,7 @@ impl KeyWindow {
 
     /// Whether a key that was first sent at the request's time may have been forgotten.
     pub fn may_have_forgotten(&self, request: &Request) -> bool {
-        request.sent_ms.is_some() && request.sent_ms <= self.forgotten_sent_ms
+        request.sent_ms.is_some_and(|sent_ms| self.forgotten_times.contains(sent_ms))
     }
 
     /// The cohort for a key that is new in this epoch, at this time.
@@ -116,8 +117,8 @@ impl KeyWindow {
         }
         let (id, first, ends) = (self.next_id, epoch, latest);
         self.next_id += 1;
-        let (sent_ms, ended) = (None, None);
-        self.cohorts.push(Cohort { id, first, pieces: 0, sent_ms, ends, grace_ms, ended });
+        let (times, ended) = (Times::default(), None);
+        self.cohorts.push(Cohort { id, first, pieces: 0, times, ends, grace_ms, ended });
         id
     }
 
@@ -126,7 +127,7 @@ impl KeyWindow {
         let index = self.index_of(id).expect("a piece joins a cohort that is remembered");
         let cohort = &mut self.cohorts[index];
         cohort.pieces += 1;
-        cohort.sent_ms = cohort.sent_ms.max(piece.sent_ms);
+        piece.sent_ms.into_iter().for_each(|sent_ms| cohort.times.add(sent_ms));
     }
 
     /// Ends windows and forgets cohorts, as of a batch of this epoch and time.
@@ -134,7 +135,7 @@ impl KeyWindow {
         self.cohorts.retain_mut(|cohort| match cohort.ended {
             Some(end) if time > cohort.ends.plus(Duration::from_millis(cohort.grace_ms.into())) => {
                 self.forgotten_end = self.forgotten_end.max(end);
-                self.forgotten_sent_ms = self.forgotten_sent_ms.max(cohort.sent_ms);
+                self.forgotten_times.add_all(&cohort.times);
                 false
             }
             None if time > cohort.ends => {

@@ -4,6 +4,7 @@
 //! gateway lasts as long as the process, and so do its tickets and metrics.
 
 mod allowance;
+mod clocks;
 mod posting;
 mod posts;
 mod stored;
@@ -30,6 +31,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 pub use self::allowance::Allowance;
+use self::clocks::Clocks;
 pub use self::posting::{Moment, Submission};
 pub use self::posts::Posts;
 use self::stored::StoredAnswers;
@@ -62,6 +64,8 @@ pub enum Failure {
     Busy,
     /// It had no effect, since its key belongs to another request.
     KeyReused,
+    /// It had no effect, since its `Idempotency-Time` is so far in the future.
+    Ahead(String),
     /// It is too old for the ledger to know whether it has run.
     Expired,
     /// Its events may or may not take effect.
@@ -98,6 +102,7 @@ pub struct Gateway {
     pub(crate) tickets: Tickets,
     pub(crate) posts: Posts,
     stored: StoredAnswers,
+    clocks: Clocks,
     /// The newest epoch that every lane is known to have logged.
     logged: AtomicU64,
     /// Whether the running replica has caught up since its start.
@@ -118,12 +123,18 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn new(application: Arc<Application>, name: &str, node: NodeId) -> Gateway {
+    pub(crate) fn new(
+        application: Arc<Application>,
+        name: &str,
+        node: NodeId,
+        idempotency_window: Duration,
+    ) -> Gateway {
         Gateway {
             application,
             tickets: Tickets::new(),
             posts: Posts::default(),
             stored: StoredAnswers::new(),
+            clocks: Clocks::new(idempotency_window),
             logged: AtomicU64::new(0),
             has_caught_up: watch::Sender::new(false),
             metrics: Metrics::new(),
@@ -319,6 +330,7 @@ impl Gateway {
                 let _ = questions.try_send(asker);
                 status.problems.extend(log.problem());
                 status.alerts.extend(log.alerts());
+                status.alerts.extend(self.clocks.alerts(&self.name, &**log));
                 status.held_results = log.held_results();
                 status.sources = log.lag();
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());

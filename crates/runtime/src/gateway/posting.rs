@@ -68,8 +68,12 @@ impl Gateway {
             // clocks miss, the request then carries an old epoch, and the lane treats it as a late
             // copy.
             post.request.after = Epoch(self.logged.load(Relaxed));
-            if Moment::now().since(received_at) > LONGEST_RECEIPT {
+            let waited = Moment::now().since(received_at);
+            if waited > LONGEST_RECEIPT {
                 return Err(Failure::Unavailable("the node was held up; try again".into()));
+            }
+            if let Some(sent_ms) = post.request.sent_ms {
+                self.clocks.admit(sent_ms, waited, &*running.log)?;
             }
             Ok((self.posts.send(post, allowance.clone()), running.checkpoint_store.clone()))
         };

@@ -179,6 +179,10 @@ impl Log for ClusterLog {
         }
     }
 
+    fn clocks(&self) -> Option<Vec<(String, u64)>> {
+        Some(self.order.clocks())
+    }
+
     fn completed(&self, checkpoint: Epoch) {
         self.kafka.iter().for_each(|kafka| kafka.completed(checkpoint));
     }

@@ -21,6 +21,11 @@ pub trait Log: Send + Sync {
         None
     }
 
+    /// If there are log servers, those that answer, with their clocks in milliseconds since 1970.
+    fn clocks(&self) -> Option<Vec<(String, u64)>> {
+        None
+    }
+
     /// Says that a checkpoint is complete, so that the results up to it need not stay in memory.
     fn completed(&self, _checkpoint: Epoch) {}
 

@@ -72,7 +72,8 @@ impl Node {
         // Check the mesh's security settings now. The mesh itself starts only after a restore,
         // which may take long.
         own.mesh.as_ref().map(|address| mesh::protections(&config, address)).transpose()?;
-        let gateway = Arc::new(Gateway::new(application.clone(), name, id));
+        let gateway =
+            Arc::new(Gateway::new(application.clone(), name, id, config.idempotency_window()));
         Ok(Node { application, config, own, gateway, memory, only_replays: false })
     }
 

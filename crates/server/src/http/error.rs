@@ -55,6 +55,10 @@ impl From<Failure> for Error {
                 "this Idempotency-Key belongs to a request with another body, stream or route; \
                  give each request a key of its own",
             ),
+            Failure::Ahead(error) => Kind::BadRequest.because(format!(
+                "the Idempotency-Time is {error} the ledger's clock; write it in milliseconds since \
+                 1970, and check the clock that set it"
+            )),
             Failure::Expired => {
                 let message = "the request is from before the window in which keys are kept, so \
                     the ledger cannot tell whether it has run, and does not run it now. Read the \

@@ -105,7 +105,7 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
         return Ok(([(CONNECTION, "close")], Kind::Unavailable.because(refusal)).into_response());
     };
     let stream = find_stream(api, stream).await?;
-    let Idempotency { key, sent_ms } = Idempotency::read(&head.headers, api.idempotency_window)?;
+    let Idempotency { key, sent_ms } = Idempotency::read(&head.headers)?;
     let (content_type, ranges) = match route {
         Route::Event => (JSON, Vec::from_iter(std::iter::once(0..body.len()))),
         Route::Batch => (NDJSON, split_lines(&body)?),

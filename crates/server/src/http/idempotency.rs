@@ -1,22 +1,15 @@
 //! The headers `Idempotency-Key` and `Idempotency-Time`.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
 use aws_lc_rs::digest::{Context, SHA256, digest};
 use axum::http::HeaderMap;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::RequestKey;
-use ledgerline_runtime::gateway::Failure;
 
 use super::error::{Error, Kind};
 
 const KEY: &str = "Idempotency-Key";
 const TIME: &str = "Idempotency-Time";
 const MAX_KEY_BYTES: usize = 255;
-/// How far ahead of this node's clock an `Idempotency-Time` may be. Once a lane forgets a key, it
-/// refuses every request whose time is not later than that key's. Keys outlast the window by more
-/// than this margin, so a client with a fast clock cannot shorten the window for others.
-const MOST_AHEAD: Duration = Duration::from_secs(30);
 
 /// What a client has said about a request's copies.
 #[derive(Default)]
@@ -26,8 +19,8 @@ pub(super) struct Idempotency {
 }
 
 impl Idempotency {
-    /// Reads the headers. A time from before the window is refused.
-    pub fn read(headers: &HeaderMap, window: Duration) -> Result<Idempotency, Error> {
+    /// Reads the headers. The gateway judges the time.
+    pub fn read(headers: &HeaderMap) -> Result<Idempotency, Error> {
         let key = only(headers, KEY)?.map(hash).transpose()?;
         let Some(text) = only(headers, TIME)? else {
             return Ok(Idempotency { key, sent_ms: None });
@@ -39,18 +32,6 @@ impl Idempotency {
             str::from_utf8(text).ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
                 Kind::BadRequest.because(format!("write {TIME} as whole milliseconds since 1970"))
             })?;
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let sent = Duration::from_millis(sent_ms);
-        if sent > now + MOST_AHEAD {
-            return Err(Kind::BadRequest.because(format!(
-                "{TIME} is {sent_ms}, which is more than {MOST_AHEAD:?} ahead of this node's clock \
-                 at {}; write it in milliseconds since 1970, and check both clocks",
-                now.as_millis()
-            )));
-        }
-        if sent + window < now {
-            return Err(Failure::Expired.into());
-        }
         Ok(Idempotency { key, sent_ms: Some(sent_ms) })
     }
 }

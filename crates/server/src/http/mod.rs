@@ -16,7 +16,7 @@ mod rows;
 mod web_pages;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
 use axum::extract::{MatchedPath, Request, State};
@@ -54,7 +54,6 @@ struct Api {
     gateway: Arc<Gateway>,
     admission: Admission,
     survey: Survey,
-    idempotency_window: Duration,
 }
 
 type Shared = State<Arc<Api>>;
@@ -67,12 +66,7 @@ pub(crate) fn serve(
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let admission = Admission::for_memory(config.memory_bytes());
-    let api = Arc::new(Api {
-        gateway,
-        admission,
-        survey: Survey::new(config),
-        idempotency_window: config.idempotency_window(),
-    });
+    let api = Arc::new(Api { gateway, admission, survey: Survey::new(config) });
     accept(listener, router(api, config)?, config, closing)
 }
 

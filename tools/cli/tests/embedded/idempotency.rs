@@ -97,7 +97,7 @@ fn a_key_is_refused_with_a_body_that_was_made_to_collide() {
     let send = |number: u8| {
         let line = format!("\n{{\"x\":{number},{}", &transfer("a", 1, 2, 1)[1..]);
         let body = [&word.to_le_bytes(), line.as_bytes()].concat();
-        server.client.post_with(TRANSFERS, &[(KEY, "k")], body)
+        server.client.post_with(TRANSFERS, &[(KEY, "k")], &body)
     };
     assert_eq!(send(1).0, StatusCode::OK);
     assert_eq!(send(9).0, StatusCode::UNPROCESSABLE_ENTITY);

@@ -2,6 +2,8 @@
 
 mod api;
 mod bad_input;
+#[cfg(target_os = "linux")]
+mod clocks;
 mod crashes;
 mod hostile;
 mod idempotency;

@@ -175,7 +175,7 @@ pub struct Client {
 pub type Answer = (StatusCode, String);
 
 impl Client {
-    fn new(address: String) -> Client {
+    pub fn new(address: String) -> Client {
         let http = reqwest::blocking::Client::builder().no_proxy().timeout(PATIENCE);
         Client { address, http: http.build().unwrap() }
     }
@@ -195,7 +195,7 @@ impl Client {
         &self,
         path: &str,
         headers: &[(&str, &str)],
-        body: impl AsRef<[u8]>,
+        body: &(impl AsRef<[u8]> + ?Sized),
     ) -> Answer {
         let request = self.http.post(format!("http://{}{path}", self.address));
         let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));

@@ -33,6 +33,9 @@ struct Arguments {
     /// After the storm, heals only one replica of each shard.
     #[arg(long, conflicts_with = "failover")]
     liveness: bool,
+    /// Sets one machine's wall clock wrong, with its node, log server and clients.
+    #[arg(long, conflicts_with = "failover")]
+    wrong_clock: bool,
     /// Starts no more seeds once this many have failed.
     #[arg(long, default_value_t = 10)]
     most_failures: u64,
@@ -86,6 +89,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
     }
     if arguments.liveness {
         scenario = scenario.with_lone_survivors();
+    }
+    if arguments.wrong_clock {
+        scenario = scenario.with_wrong_clock();
     }
     if arguments.without_faults {
         scenario = scenario.without_faults();

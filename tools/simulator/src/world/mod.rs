@@ -7,6 +7,7 @@ mod agenda;
 mod bounds;
 mod checkpoint_store;
 mod clients;
+mod clocks;
 mod configurations;
 mod expiry;
 mod fan_out;

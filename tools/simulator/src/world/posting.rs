@@ -45,6 +45,8 @@ struct Posted {
     unrefused: u32,
     refusals: u32,
     has_rival: bool,
+    /// Whether its time is from a wrong clock. Only then may it be refused within its window.
+    is_misdated: bool,
 }
 
 struct Copy {
@@ -61,6 +63,9 @@ impl World<'_> {
         let is_keyed = is_failover || !self.dice.one_in(3);
         // A clock that leaps shortens the window, and then only a client's time protects it.
         let is_timed = is_keyed && (self.scenario.lifetime.is_some() || self.dice.one_in(2));
+        let is_misdated = self.scenario.wrong_clock.is_some()
+            && (0..self.machines.len()).any(|machine| self.has_wrong_clock(machine))
+            && self.dice.one_in(2);
         let request = Request {
             ticket: Ticket { node: self.machines[0].node, number: 0 },
             key: RequestKey([self.dice.any(), self.dice.any()]),
@@ -68,10 +73,10 @@ impl World<'_> {
             fingerprint: 0,
             stream: StreamId(self.dice.index(self.layout.first_lanes.len()) as u16),
             lines: lines as u16,
-            sent_ms: is_timed.then_some(self.now.as_millis() as u64),
+            sent_ms: is_timed.then_some(self.wall_clock_ms(is_misdated)),
             after: Epoch(0),
         };
-        let index = self.add_request(request, self.now);
+        let index = self.add_request(request, self.now, is_misdated && is_timed);
         if is_failover {
             let live = self.live_processes();
             let first = self.dice.index(live.len());
@@ -94,7 +99,7 @@ impl World<'_> {
         }
     }
 
-    fn add_request(&mut self, request: Request, sent_at: Duration) -> usize {
+    fn add_request(&mut self, request: Request, sent_at: Duration, is_misdated: bool) -> usize {
         let (first, index) = (self.history.next_id(), self.posting.requests.len());
         let partition = Partition::posted(request.stream, self.layout.lane_of_key(request.key));
         if !self.results.partitions.contains_key(&partition) {
@@ -117,14 +122,15 @@ impl World<'_> {
             unrefused: 0,
             refusals: 0,
             has_rival: false,
+            is_misdated,
         });
         index
     }
 
     fn add_rival(&mut self, first: usize) -> usize {
-        let Posted { post, sent_at, .. } = &self.posting.requests[first];
+        let Posted { post, sent_at, is_misdated, .. } = &self.posting.requests[first];
         let lines = self.dice.within(1..=3) as u16;
-        let rival = self.add_request(Request { lines, ..post.request }, *sent_at);
+        let rival = self.add_request(Request { lines, ..post.request }, *sent_at, *is_misdated);
         let requests = &mut self.posting.requests;
         (requests[first].has_rival, requests[rival].has_rival) = (true, true);
         requests[rival].is_open = false;
@@ -164,6 +170,9 @@ impl World<'_> {
         let process = self.process(id);
         let (node, machine) = (process.node, process.machine);
         let after = process.done.max(process.checkpointer.complete);
+        if self.refuses_time(machine, request) {
+            return;
+        }
         let (number, posted) = (self.posting.tickets, &mut self.posting.requests[request]);
         self.posting.tickets += 1;
         posted.unrefused += 1;
@@ -182,6 +191,29 @@ impl World<'_> {
                 Ok(())
             });
         }
+    }
+
+    /// Whether a gateway refuses a copy for its time. A wrong clock may hurt only its own machine's
+    /// clients, or those of a ledger that has no other machine.
+    fn refuses_time(&mut self, gateway: MachineId, index: usize) -> bool {
+        let Posted { post, is_misdated, .. } = &self.posting.requests[index];
+        let (sent_ms, is_misdated) = (post.request.sent_ms, *is_misdated);
+        if self.scenario.wrong_clock.is_none() || sent_ms.is_none_or(|it| self.admits(gateway, it))
+        {
+            if is_misdated {
+                self.coverage.note("wrong times admitted");
+            }
+            return false;
+        }
+        self.coverage.note("times refused");
+        self.posting.requests[index].is_open = false;
+        let is_alone = self.scenario.is_embedded() && self.has_wrong_clock(gateway);
+        let is_excused = is_misdated || is_alone || self.has_left_window(index);
+        self.after(Duration::ZERO, move |_| {
+            check!(is_excused, Progress, "request {index} is refused for another machine's clock");
+            Ok(())
+        });
+        true
     }
 
     /// A node gives its next replica the requests that the last one left, unless it has crashed.
@@ -262,7 +294,9 @@ impl World<'_> {
             PostOutcome::Expired => {
                 self.coverage.note("copies expired");
                 posted.is_open = false;
-                let is_old = self.has_left_window(copy) || self.history.times.leaps > 0;
+                let is_old = posted.is_misdated
+                    || self.has_left_window(index)
+                    || self.history.times.leaps > 0;
                 check!(is_old, Progress, "a fresh copy of request {index} is said to have expired");
             }
             PostOutcome::Stale => {
@@ -288,8 +322,8 @@ impl World<'_> {
         text
     }
 
-    fn has_left_window(&self, copy: &Copy) -> bool {
-        let sent_at = self.posting.requests[copy.request].sent_at;
+    fn has_left_window(&self, request: usize) -> bool {
+        let sent_at = self.posting.requests[request].sent_at;
         self.now >= sent_at + self.shortest(|settings| settings.key_window)
     }
 
@@ -300,7 +334,10 @@ impl World<'_> {
         self.now >= since + self.shortest(|settings| settings.key_grace)
     }
 
-    fn shortest(&self, of: impl Fn(&ledgerline_engine::Settings) -> Duration) -> Duration {
+    pub(super) fn shortest(
+        &self,
+        of: impl Fn(&ledgerline_engine::Settings) -> Duration,
+    ) -> Duration {
         self.scenario.settings.iter().map(|(settings, _)| of(settings)).min().unwrap_or_default()
     }
 

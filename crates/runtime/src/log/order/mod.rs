@@ -117,6 +117,10 @@ impl OrderLog {
         ))
     }
 
+    pub(super) fn clocks(&self) -> Vec<(String, u64)> {
+        self.client.clocks()
+    }
+
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {
         self.client.problems().into_iter().map(|message| Alert {
             kind: "order_log".into(),

@@ -1,0 +1,89 @@
+//! Judging a request's `Idempotency-Time` by the log servers' clocks, and naming wrong clocks.
+
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use ledgerline_engine::agreed_time_ms;
+use ledgerline_support::Alert;
+use parking_lot::Mutex;
+
+use super::Failure;
+use crate::log::Log;
+
+/// How far ahead an `Idempotency-Time` may be. Once a lane forgets a key, it refuses every request
+/// with that key's time. Keys outlast the window by more than this margin, so a client with a fast
+/// clock cannot shorten the window for others.
+const MOST_AHEAD_MS: u64 = 30_000;
+/// A clock that is further off than this raises an alert.
+const TOLERATED_MS: u64 = 5000;
+/// How long the alert about a client's clock outlasts its request.
+const ALERT_FOR: Duration = Duration::from_secs(300);
+const NO_TIME: &str =
+    "the node hears from no log server, so it cannot check an Idempotency-Time; try another node";
+
+pub(super) struct Clocks {
+    window_ms: u64,
+    /// When a request with a suspect time last came, and how far off that time was.
+    last_suspect: Mutex<Option<(Instant, String)>>,
+}
+
+impl Clocks {
+    pub fn new(window: Duration) -> Clocks {
+        Clocks { window_ms: window.as_millis() as u64, last_suspect: Mutex::default() }
+    }
+
+    /// Refuses a time that is ahead, or was before the window when the request came `waited` ago.
+    pub fn admit(&self, sent_ms: u64, waited: Duration, log: &dyn Log) -> Result<(), Failure> {
+        let now_ms = match log.clocks() {
+            Some(servers) if servers.is_empty() => {
+                return Err(Failure::Unavailable(NO_TIME.into()));
+            }
+            servers => agreed_time_ms(own_ms(), servers.iter().flatten().map(|it| it.1)),
+        };
+        let ahead_ms = sent_ms.saturating_sub(now_ms);
+        let is_expired =
+            now_ms.saturating_sub(sent_ms) > self.window_ms + waited.as_millis() as u64;
+        if is_expired || ahead_ms > TOLERATED_MS {
+            *self.last_suspect.lock() = Some((Instant::now(), error(sent_ms, now_ms)));
+        }
+        if ahead_ms > MOST_AHEAD_MS {
+            return Err(Failure::Ahead(error(sent_ms, now_ms)));
+        }
+        if is_expired { Err(Failure::Expired) } else { Ok(()) }
+    }
+
+    /// The alerts of the node with this name: about its own clock, the log servers' and its clients'.
+    pub fn alerts(&self, node: &str, log: &dyn Log) -> Vec<Alert> {
+        let (own_ms, mut clocks) = (own_ms(), log.clocks().unwrap_or_default());
+        let now_ms = agreed_time_ms(own_ms, clocks.iter().map(|it| it.1));
+        clocks.push((node.into(), own_ms));
+        clocks.retain(|(_, clock_ms)| clock_ms.abs_diff(now_ms) > TOLERATED_MS);
+        let machines = clocks.into_iter().map(|(subject, clock_ms)| Alert {
+            kind: "wrong_clock".into(),
+            message: format!(
+                "the clock of {subject} is {} the time that the log servers agree on; set it right",
+                error(clock_ms, now_ms)
+            ),
+            subject,
+        });
+        let suspect = self.last_suspect.lock().clone().filter(|(at, _)| at.elapsed() < ALERT_FOR);
+        let clients = suspect.map(|(_, error)| Alert {
+            kind: "client_clock".into(),
+            subject: node.into(),
+            message: format!(
+                "a request's Idempotency-Time was {error} the ledger's clock; check the clocks of \
+                 the clients and the ledger, and that clients stop retrying within the window"
+            ),
+        });
+        machines.chain(clients).collect()
+    }
+}
+
+fn own_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// Such as `12 s ahead of`.
+fn error(clock_ms: u64, now_ms: u64) -> String {
+    let side = if clock_ms > now_ms { "ahead of" } else { "behind" };
+    format!("{} s {side}", clock_ms.abs_diff(now_ms).saturating_add(500) / 1000)
+}

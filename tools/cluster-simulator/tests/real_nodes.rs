@@ -56,6 +56,7 @@ fn results_flow_with_one_real_replica_of_each_shard_and_a_bare_majority_of_log_s
     let rare_paths = [
         "bare majorities",
         "log servers called back",
+        "log servers given up",
         "outages of all brokers",
         "reads of a trimmed order log",
         "sleepers",

@@ -305,10 +305,12 @@ impl World {
         let what = match way {
             0 if may_lose_disk => {
                 replace_folder(&disk, Path::new("nothing"));
+                machine.has_lost_disk = true;
                 "disks emptied"
             }
             1 | 2 if may_lose_disk && old_disk.exists() => {
                 replace_folder(&disk, &old_disk);
+                machine.has_lost_disk = true;
                 "old disks"
             }
             3 if may_lose_disk && machine.is_node() => {

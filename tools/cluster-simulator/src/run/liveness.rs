@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use ledgerline_simulated_os::ProcessId;
+use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::millis;
 use reqwest::Method;
 use tokio::task::JoinHandle;
@@ -16,8 +17,8 @@ use super::clients::success_of;
 use super::faults::Remedy;
 use super::machines::Role;
 use super::scenario::Scenario;
-use super::story::{log_servers_left, reach, say, weather_storm, work_left};
-use super::{World, world};
+use super::story::{describe, log_servers_left, reach, say, weather_storm, work_left};
+use super::{World, operator, world};
 
 /// Machines are named by their place in `World::machines`.
 struct Cast {
@@ -158,6 +159,11 @@ async fn regain_majority(fates: &Fates, Loss { counting, remedies }: Loss) {
     } else if is_majority {
         return world(|world| world.note("bare majorities"));
     }
+    // Going on without a server counts as the loss of its disk, and the log bears no more of those.
+    let has_disks = |it: &World| fates.survivors.iter().all(|&at| !it.machines[at].has_lost_disk);
+    if world(|world| has_disks(world) && !world.dice.one_in(3)) {
+        return go_on_without(&fates.doomed, remedies).await;
+    }
     say("every log server runs once more");
     world(|world| {
         world.note("log servers called back");
@@ -166,6 +172,24 @@ async fn regain_majority(fates: &Fates, Loss { counting, remedies }: Loss) {
     });
     reach("the log servers' return", log_servers_left).await;
     lose_log_servers(fates).await;
+}
+
+async fn go_on_without(doomed: &[usize], remedies: Vec<Remedy>) {
+    say("the operator goes on without the lost log servers");
+    let names: Vec<_> = world(|it| doomed.iter().map(|&at| it.machines[at].role.name()).collect());
+    let stops: Vec<_> = world(|world| doomed.iter().map(|&it| world.crash(it, true)).collect());
+    if let Err(error) = operator::go_on_without(&names).await {
+        let evidence = format!("cannot go on without {names:?}: {error:#}{}", describe().await);
+        world(|world| world.fail(Promise::Progress, evidence));
+    }
+    world(|world| {
+        world.note("log servers given up");
+        // One that comes back after all must do no harm, and nothing may come to depend on it.
+        if world.dice.one_in(3) {
+            world.apply_all(remedies);
+            world.apply_all(stops);
+        }
+    });
 }
 
 /// A posted event needs no result, as its client may give up. So this posts until one gets one.

@@ -47,6 +47,8 @@ pub struct Machine {
     pub has_halted: bool,
     /// Whether its disk has ever been damaged.
     pub is_damaged: bool,
+    /// Whether its disk has ever been emptied, or replaced by an old one.
+    pub has_lost_disk: bool,
     /// Whether it is lost for good, so that nothing is expected of it.
     pub is_doomed: bool,
     /// How many processes it has started.
@@ -99,6 +101,7 @@ impl Machine {
             fillings,
             has_halted,
             is_damaged,
+            has_lost_disk: false,
             is_doomed: false,
             starts: 0,
         }

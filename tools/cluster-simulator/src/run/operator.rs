@@ -1,4 +1,5 @@
-//! The operator, who creates the ledger, reconfigures it, and releases held results partitions.
+//! The operator, who creates the ledger, reconfigures it, releases held results partitions, and
+//! gives up log servers.
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use ledgerline_kafka_connector as connector;
 use ledgerline_publisher::Hold;
 use ledgerline_runtime::ORDER_LOG_FOLDER;
 use ledgerline_runtime::log::embedded::Segments;
+use ledgerline_runtime::log::order;
 use ledgerline_runtime::status::Status;
 use ledgerline_simulated_os as os;
 use ledgerline_simulator::Promise;
@@ -132,6 +134,14 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
             world.note(if upgrades { "versions activated" } else { "layouts changed" });
         });
     }
+    Ok(())
+}
+
+/// What `order-log recover --without` does.
+pub async fn go_on_without(names: &[String]) -> Result<()> {
+    let scenario = world(|world| world.scenario);
+    let config = scenario.config(scenario.shapes[0], 0, "".as_ref());
+    order::go_on_without(&config, &CheckpointStore::open(&config.checkpoints)?, names).await?;
     Ok(())
 }
 

@@ -240,7 +240,7 @@ async fn catching_up_left() -> u64 {
     left
 }
 
-async fn describe() -> String {
+pub async fn describe() -> String {
     let mut text = world(|world| {
         let unpublished = world.unpublished();
         format!(

@@ -52,6 +52,7 @@ Older entries use the project's first words, which gave way to the field's:
 - [forged-tickets](forged-tickets.md): a producer could make an HTTP client get another event's result.
 - [batches-that-expand](batches-that-expand.md): reading a source batch of any size in bounded memory.
 - [odd-batches](odd-batches.md): one odd batch stopped the ledger; reading as Java does, holding a partition, and skipping exactly.
+- [not-promised](not-promised.md): every entry of "What is not promised": which were fixed, which take malice, and which cannot be fixed.
 - [source-gaps](source-gaps.md): a gap in a source skipped events; holding at it, and telling it from the gaps before the start.
 - [kafka-or-raft-order-log](kafka-or-raft-order-log.md): the two order logs, timed in turn on the same machines.
 - [order-log-restarts](order-log-restarts.md): a new Raft id at every start, so that no old disk ever votes.

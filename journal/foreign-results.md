@@ -80,7 +80,8 @@ swallows the ledger's next batch. The acknowledgement then bears the forgery's t
 earlier than its own request can have arrived. A forgery within about a round trip of the request still passes. So does an older one, if the
 shell learnt the broker's clock from an answer that held only such repeats.
 
-If Kafka loses a marked tail, others fill it, and records are then deleted up to exactly the marked offset, the loss does not show.
+If Kafka loses a marked tail, others fill it, and records are then deleted up to exactly the marked offset, the loss shows
+[only if the broker remembers the producer](not-promised.md).
 
 ## What failed, and wrong guesses
 

@@ -67,7 +67,7 @@ A first record in the topic lost, because every consumer would meet it. `init` s
 so the error says to delete the results topics in that case.
 
 A results topic that somebody else created is labelled afterwards. That needs `AlterConfigs`, two `init`s in the same moment can both pass, and a tool that
-manages topics may take the label off again.
+manages topics may take the label off again. [The first two are cured since](not-promised.md).
 
 ## What is left
 

@@ -33,6 +33,8 @@ const CONTROLLER_WAIT: Duration = Duration::from_secs(10);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(120);
 const TOPIC_RESOURCE: i8 = 2;
 const BROKER_RESOURCE: i8 = 4;
+const SET: i8 = 0;
+const APPEND: i8 = 2;
 const TRANSACTION_COORDINATOR: i8 = 1;
 
 /// The topic in which Kafka keeps the state of producers' transactions.
@@ -152,9 +154,18 @@ impl Client {
 
     /// Changes some of a topic's settings. Brokers learn of it a moment later.
     pub async fn alter_topic(&self, topic: &str, settings: &[(String, String)]) -> Result<()> {
+        self.alter(topic, settings, SET).await
+    }
+
+    /// Adds an item to the end of a setting that is a list, unless it is there. That is atomic.
+    pub async fn append_to_setting(&self, topic: &str, name: &str, item: &str) -> Result<()> {
+        self.alter(topic, &[(name.to_owned(), item.to_owned())], APPEND).await
+    }
+
+    async fn alter(&self, topic: &str, settings: &[(String, String)], operation: i8) -> Result<()> {
         let settings = settings.iter().map(|(name, value)| {
             let setting = AlterableConfig::default().with_name(name.clone().into());
-            setting.with_value(Some(value.clone().into()))
+            setting.with_value(Some(value.clone().into())).with_config_operation(operation)
         });
         let resource = AlterConfigsResource::default()
             .with_resource_type(TOPIC_RESOURCE)

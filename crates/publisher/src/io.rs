@@ -57,7 +57,7 @@ pub enum Found {
     Batches(Vec<Stored>),
     /// Kafka has lost the record before that place.
     Diverged,
-    /// The place is not in the log.
+    /// The place is not in the log, or the record before it is not and may have been lost.
     OutOfRange {
         /// The first offset that has not been deleted.
         start: u64,

@@ -231,7 +231,7 @@ impl Outlet {
         };
         let resume = Mark { next: end.producer.unwrap_or(reached.next), ..reached };
         let most = most.min(self.made).max(least);
-        let likely = likely.filter(|&it| it <= most);
+        let likely = likely.filter(|it| (least..=most).contains(it));
         let is_sequence_unknown =
             end.producer.is_none() && matches!(doubt, Doubt::Deleted | Doubt::Damaged);
         self.hold = Some(Hold { doubt, resume, least, most, likely, is_sequence_unknown });

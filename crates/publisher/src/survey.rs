@@ -61,8 +61,9 @@ impl Survey {
     /// The count if all that moved the broker on to `next` was the ledger's own batches.
     pub fn count_if_all_own(&self, next: Sequence) -> Option<u64> {
         let proven = self.proven.unwrap_or(self.origin);
-        let records = next.number.wrapping_sub(proven.next.number) & i32::MAX;
-        (next.epoch == proven.next.epoch).then_some(proven.count + records as u64)
+        // Sequences have 31 bits. A lost tail leaves the broker behind the proven count.
+        let records = next.number.wrapping_sub(proven.next.number) << 1 >> 1;
+        proven.count.checked_add_signed(records.into()).filter(|_| next.epoch == proven.next.epoch)
     }
 
     /// Takes a mark from a sibling or the checkpoint store, if it is further on.
@@ -105,7 +106,7 @@ impl Survey {
     pub fn read(&mut self, end: &End) -> Finding {
         match (self.at, &end.found) {
             (Some(_), Found::Batches(batches)) => batches.iter().for_each(|it| self.pass(it)),
-            (Some(at), &Found::OutOfRange { start }) if at.offset < start => {
+            (Some(at), &Found::OutOfRange { start }) if at.offset <= start => {
                 self.pass_deleted(start, end.producer);
             }
             (at, _) => {

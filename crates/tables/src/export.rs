@@ -1,7 +1,7 @@
 //! Exporting a complete checkpoint from the checkpoint store, while the ledger runs on.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use ledgerline_engine::Epoch;
 use parking_lot::Mutex;
 
 use super::parquet_writer::{ParquetFile, RowGroup};
-use super::snapshot::{SNAPSHOT_FILE, checksum_of, files_of_export};
+use super::snapshot::{checksum_of, files_of_export};
 use super::{
     Draft, Format, MAX_RESTARTS, Snapshot, csv, is_missing, progress_bar, source_positions, workers,
 };
@@ -101,8 +101,7 @@ fn write(
     let application = application.name().to_owned();
     let snapshot =
         Snapshot { epoch: manifest.epoch(), application, format, rows, checksums, sources };
-    let text = serde_json::to_string_pretty(&snapshot)? + "\n";
-    fs::write(draft.dir().join(SNAPSHOT_FILE), text).with_context(|| unwritable(out))?;
+    snapshot.write(&draft.dir()).with_context(|| unwritable(out))?;
     Ok(snapshot)
 }
 

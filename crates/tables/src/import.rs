@@ -86,6 +86,16 @@ fn find_whole_files<'a>(application: &'a Application, folder: &Path) -> Result<V
     let snapshot = Snapshot::of_folder(folder)?;
     let mut files = find_files(application, folder)?;
     ensure!(!files.is_empty() || !Draft::was_begun_in(folder), unfinished(folder));
+    if !folder.join(SNAPSHOT_FILE).exists() {
+        for file in files.iter().filter(|file| file.format == Format::Parquet) {
+            ensure!(
+                !parquet_reader::is_exported(&file.path)?,
+                "{} is from an export, whose {SNAPSHOT_FILE} is missing; copy or export it again. \
+                 To load the tables unchecked, put a {SNAPSHOT_FILE} beside them that holds `{{}}`",
+                file.path.display(),
+            );
+        }
+    }
     let Some(Snapshot { rows, mut checksums, .. }) = snapshot else { return Ok(files) };
     for (table, rows) in rows {
         match files.iter_mut().find(|file| file.table.name() == table) {

@@ -13,6 +13,7 @@ use parquet::data_type::{BoolType, ByteArrayType, DataType, Int32Type, Int64Type
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
+use super::parquet_writer::EXPORT_LABEL;
 use super::{ReadRow, workers};
 
 const BATCH_ROWS: usize = 4096;
@@ -22,6 +23,12 @@ type Reader = SerializedFileReader<File>;
 fn open(path: &Path) -> Result<Reader> {
     let open = || anyhow::Ok(Reader::new(File::open(path)?)?);
     open().with_context(|| format!("cannot read {} as Parquet", path.display()))
+}
+
+pub(super) fn is_exported(path: &Path) -> Result<bool> {
+    let file = open(path)?;
+    let labels = file.metadata().file_metadata().key_value_metadata();
+    Ok(labels.into_iter().flatten().any(|label| label.key == EXPORT_LABEL))
 }
 
 /// About how large the file's rows are once decoded.

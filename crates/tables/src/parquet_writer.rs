@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use parquet::basic::{Compression, LogicalType, Repetition, Type as PhysicalType};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer};
 use parquet::data_type::ByteArray;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::{ColumnDescPtr, Type};
@@ -19,6 +20,8 @@ use parquet::schema::types::{ColumnDescPtr, Type};
 const GROUP_BYTES: usize = 16 << 20;
 /// Columns with few distinct values fit, and the others give up on a dictionary early.
 const DICTIONARY_BYTES: usize = 64 << 10;
+/// The key in a file's metadata that tells an export's table from one written by hand.
+pub(super) const EXPORT_LABEL: &str = "ledgerline.export";
 
 pub(super) struct ParquetFile {
     writer: Mutex<SerializedFileWriter<File>>,
@@ -31,6 +34,7 @@ impl ParquetFile {
         let fields = table.columns().iter().map(field).collect::<Result<_>>()?;
         let schema = Type::group_type_builder(table.name()).with_fields(fields).build()?;
         let properties = WriterProperties::builder()
+            .set_key_value_metadata(Some(vec![KeyValue::new(EXPORT_LABEL.into(), String::new())]))
             .set_compression(Compression::SNAPPY)
             .set_dictionary_page_size_limit(DICTIONARY_BYTES);
         let properties = Arc::new(properties.build());

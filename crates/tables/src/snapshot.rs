@@ -5,16 +5,21 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Epoch, Position};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use super::{Draft, Format};
 
 pub(super) const SNAPSHOT_FILE: &str = "snapshot.json";
+/// A CSV file has no place to say that it is from an export, so this file says it for the folder.
+const NOTICE_FILE: &str = "EXPORT.txt";
+const NOTICE: &str = "This folder holds an export of a Ledgerline ledger. It loads only together \
+    with its snapshot.json, against which the tables are checked.\n";
+const CHECKSUM_FIELD: &str = "checksum";
 
 /// The content of `snapshot.json`. A folder has that file only while it holds one whole export.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +58,30 @@ impl Snapshot {
     /// The description of the export in `folder`, or `None` if its tables were written by hand.
     pub fn of_folder(folder: &Path) -> Result<Option<Snapshot>> {
         Draft::recover(folder)?;
-        read(folder)
+        let snapshot = read(folder)?;
+        ensure!(
+            snapshot.is_some() || !folder.join(NOTICE_FILE).exists(),
+            "{} holds an export without its {SNAPSHOT_FILE}, so its tables may lack rows; copy or \
+             export it again. To load them unchecked, as if written by hand, delete {NOTICE_FILE}",
+            folder.display()
+        );
+        Ok(snapshot)
+    }
+
+    /// Writes this into `folder`, and marks the folder as an export.
+    pub fn write(&self, folder: &Path) -> Result<()> {
+        let mut json = serde_json::to_value(self)?;
+        json[CHECKSUM_FIELD] = self.checksum().into();
+        fs::write(folder.join(NOTICE_FILE), NOTICE)?;
+        Ok(fs::write(folder.join(SNAPSHOT_FILE), format!("{json:#}\n"))?)
+    }
+
+    /// It leaves out the counts and the tables' checksums. Those are compared with the files, and
+    /// whoever edits a table changes them.
+    fn checksum(&self) -> String {
+        let rows = self.rows.keys().map(|table| (table.clone(), 0)).collect();
+        let covered = Snapshot { rows, checksums: BTreeMap::new(), ..self.clone() };
+        format!("{:016x}", xxh3_64(&serde_json::to_vec(&covered).expect("it is plain data")))
     }
 }
 
@@ -79,7 +107,7 @@ pub(super) fn unfinished(folder: &Path) -> String {
     )
 }
 
-/// A file with no row counts is a person's note of an epoch, as `verify` takes one.
+/// A file with nothing but an epoch is a person's note, as `verify` takes one.
 fn read(folder: &Path) -> Result<Option<Snapshot>> {
     let path = folder.join(SNAPSHOT_FILE);
     let read = || {
@@ -87,16 +115,30 @@ fn read(folder: &Path) -> Result<Option<Snapshot>> {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read?,
         };
-        let json: serde_json::Value = serde_json::from_slice(&text)?;
-        anyhow::Ok(json.get("rows").is_some().then(|| serde_json::from_value(json)).transpose()?)
+        let json: serde_json::Map<_, _> = serde_json::from_slice(&text)?;
+        if json.keys().all(|field| field == "epoch") {
+            return Ok(None);
+        }
+        let snapshot = Snapshot::deserialize(&json)?;
+        let checksum = snapshot.checksum();
+        ensure!(
+            json.get(CHECKSUM_FIELD).is_some_and(|stored| *stored == checksum)
+                && snapshot.checksums.keys().all(|table| snapshot.rows.contains_key(table)),
+            "it fails its checksum. If you changed its epoch, tables or sources on purpose, set \
+             `{CHECKSUM_FIELD}` to \"{checksum}\""
+        );
+        Ok(Some(snapshot))
     };
     read().with_context(|| format!("cannot read {}; copy or export it again", path.display()))
 }
 
-/// The names of the table files that an export put in `folder`, as far as can be told.
+/// The names of the other files that an export put in `folder`, as far as can be told.
 pub(super) fn files_of_export(folder: &Path) -> Vec<String> {
-    let Ok(Some(Snapshot { format, rows, .. })) = read(folder) else { return Vec::new() };
-    rows.keys().map(|table| format.file_name(table)).collect()
+    let mut names = vec![NOTICE_FILE.to_owned()];
+    if let Ok(Some(Snapshot { format, rows, .. })) = read(folder) {
+        names.extend(rows.keys().map(|table| format.file_name(table)));
+    }
+    names
 }
 
 /// Where `checkpoint` stands in the sources of the ledger that has this identity.

@@ -223,8 +223,8 @@ fn parquet_with_other_columns_is_refused() {
     let (out, _) =
         convert(&Arc::new(tallyway::application()), tempdir().unwrap().path(), Format::Parquet)
             .unwrap();
-    let message =
-        refusal(&[("notes.parquet", &fs::read(out.path().join("wallets.parquet")).unwrap())]);
+    let wallets = fs::read(out.path().join("wallets.parquet")).unwrap();
+    let message = refusal(&[("notes.parquet", &wallets), ("snapshot.json", b"{}")]);
     assert!(message.starts_with("notes.parquet, field `currency`: the table has no"), "{message}");
 }
 
@@ -334,6 +334,52 @@ fn a_file_of_another_export_with_as_many_rows_is_refused_until_its_checksum_is_d
         json["checksums"].as_object_mut().unwrap().remove("notes").unwrap();
         fs::write(&path, json.to_string()).unwrap();
         assert_eq!(load(), Ok(1));
+    }
+}
+
+#[test]
+fn no_changed_bit_of_snapshot_json_changes_what_it_says() {
+    let out = exported_notes(2, Format::Csv);
+    let path = out.path().join("snapshot.json");
+    let mut snapshot = tables::Snapshot::of_folder(out.path()).unwrap().unwrap();
+    let position = ledgerline_engine::Position { leader_epoch: 3, offset: 1200 };
+    let (topic, topic_id, partitions) = ("notes".into(), "id".into(), [(0, position)].into());
+    snapshot.sources.insert("notes".into(), tables::TopicPositions { topic, topic_id, partitions });
+    snapshot.write(out.path()).unwrap();
+    let whole = fs::read(&path).unwrap();
+    for (at, bit) in (0..whole.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let mut damaged = whole.clone();
+        damaged[at] ^= 1 << bit;
+        fs::write(&path, &damaged).unwrap();
+        match tables::Snapshot::of_folder(out.path()) {
+            Err(_) => {}
+            Ok(found) if found.as_ref() == Some(&snapshot) => {}
+            // The counts and the tables' checksums are compared with the files.
+            Ok(_) => assert!(
+                convert(&notebook(), out.path(), Format::Csv).is_err(),
+                "{} loads",
+                String::from_utf8_lossy(&damaged)
+            ),
+        }
+    }
+}
+
+#[test]
+fn an_export_without_its_snapshot_json_does_not_pass_for_tables_written_by_hand() {
+    for format in [Format::Csv, Format::Parquet] {
+        let out = exported_notes(2, format);
+        let (out, path) = (out.path(), out.path().join("snapshot.json"));
+        let load = || convert(&notebook(), out, Format::Csv).map(|it| it.1.rows["notes"]);
+        fs::write(&path, "{}").unwrap();
+        assert!(load().unwrap_err().contains("holds an export"));
+        fs::remove_file(&path).unwrap();
+        assert!(load().unwrap_err().contains("holds an export"));
+        fs::remove_file(out.join("EXPORT.txt")).unwrap();
+        if format == Format::Parquet {
+            assert!(load().unwrap_err().contains("is from an export"));
+            fs::write(&path, "{}").unwrap();
+        }
+        assert_eq!(load(), Ok(2));
     }
 }
 

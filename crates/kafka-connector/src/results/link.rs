@@ -10,7 +10,9 @@ use ledgerline_kafka::{
     Acks, Appended, BatchWriter, Compression, Connection, Ends, ErrorCode, FetchLimits,
     FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
 };
-use ledgerline_publisher::{Batch, Broker, End, Found, Input, Look, Outcome, Request, Sequence};
+use ledgerline_publisher::{
+    Batch, Broker, End, Found, Input, Look, Outcome, Place, Request, Sequence,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -47,6 +49,8 @@ pub struct Link {
     troubles: Arc<Mutex<Troubles>>,
     writer: BatchWriter,
     reads: usize,
+    /// The last look at each partition in which [`Link::may_hide_lost_tail`] found nothing.
+    cleared: BTreeMap<Partition, Look>,
     /// The broker's clock had passed this many milliseconds by this instant.
     clock: Option<(i64, Instant)>,
 }
@@ -57,7 +61,8 @@ impl Link {
         topics: Arc<ResultsTopics>,
         troubles: Arc<Mutex<Troubles>>,
     ) -> Link {
-        Link { connection, topics, troubles, writer: BatchWriter::default(), reads: 0, clock: None }
+        let (writer, reads, cleared, clock) = Default::default();
+        Link { connection, topics, troubles, writer, reads, cleared, clock }
     }
 
     pub fn broker(&self) -> Broker {
@@ -123,7 +128,7 @@ impl Link {
     }
 
     async fn end_of(
-        &self,
+        &mut self,
         look: &Look,
         Ends { high_watermark: committed, log_end: appended }: Ends,
         fetched: Option<ledgerline_kafka::Result<FetchOutcome<bytes::Bytes>>>,
@@ -132,7 +137,10 @@ impl Link {
         let found = match look.from.zip(fetched) {
             None => Found::Batches(Vec::new()),
             Some((from, Ok(FetchOutcome::Records(bytes)))) => {
-                Found::Batches(signer.sort(look.partition, &bytes, from, committed))
+                match self.may_hide_lost_tail(look, from).await? {
+                    true => Found::OutOfRange { start: from.offset },
+                    false => Found::Batches(signer.sort(look.partition, &bytes, from, committed)),
+                }
             }
             Some((_, Ok(FetchOutcome::Diverged(_)))) => Found::Diverged,
             Some((_, Err(error))) if error.code() == Some(ErrorCode::OffsetOutOfRange) => {
@@ -151,6 +159,26 @@ impl Link {
                 next.map(|it| Sequence { epoch: it.producer_epoch, number: it.base_sequence });
         }
         Ok(End { committed, appended, found, producer })
+    }
+
+    /// A new leader cannot tell whether it lost the records before `from` once its log begins
+    /// there. Its memory of the ledger's producer can, if it has one.
+    async fn may_hide_lost_tail(
+        &mut self,
+        look: &Look,
+        from: Place,
+    ) -> ledgerline_kafka::Result<bool> {
+        if from.leader_epoch.is_none_or(|epoch| epoch == look.leader.epoch)
+            || self.cleared.get(&look.partition) == Some(look)
+        {
+            return Ok(false);
+        }
+        let (partition, signer) = (self.topics.partition(look.partition), self.topics.signer);
+        let start = self.connection.offset(&partition, OffsetOf::Start).await?;
+        let may_hide = start as u64 == from.offset
+            && self.connection.next_sequence(&partition, signer.producer_id).await?.is_some();
+        self.cleared.extend((!may_hide).then_some((look.partition, *look)));
+        Ok(may_hide)
     }
 
     async fn produce(&mut self, batches: &[Batch], expires: Instant) -> Result<Option<Input>> {

@@ -336,3 +336,26 @@ async fn gaps_from_before_the_ledgers_start_hold_nothing_and_later_ones_among_th
     rewrite(&keep_only(2));
     ledger.following().await.offsets_until_gap(&mut { START }, 2..4);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn starting_from_an_export_refuses_a_gap_that_it_lacks_unless_told_to_skip_what_is_lost() {
+    let ledger = Ledger::new().await;
+    ledger.three_batches().await(&keep_only(0));
+    let Ledger { config, application, .. } = &ledger;
+    let store = ledger.checkpoint_store();
+    let prepared = kafka::prepare(config, application, &store).await.unwrap();
+    let start_at = async |start, offset| {
+        let topic = ledger.source().to_owned();
+        let topic_id = prepared.identity.topic_ids[&topic].clone();
+        let partitions = [(0, Position { leader_epoch: 0, offset })].into();
+        let positions = ledgerline_tables::TopicPositions { topic, topic_id, partitions };
+        let exported = [("notes".to_owned(), positions)].into();
+        prepared.starts_at(config, application, Some(start), &exported, &store).await
+    };
+    let refusal = start_at(kafka::Start::Export, 2).await.unwrap_err();
+    assert_says(refusal, &["3..5", "export-skipping-lost"]);
+    start_at(kafka::Start::Export, 5).await.unwrap();
+    start_at(kafka::Start::ExportSkippingLost, 2).await.unwrap();
+    let node = ledger.following().await;
+    assert_eq!(node.events_until(&mut { START }, "g").len(), 5);
+}

@@ -102,6 +102,50 @@ async fn the_topics_of_a_ledger_that_has_published_nothing_are_refused_whoever_c
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn exactly_one_of_several_racing_inits_gets_the_topics_whoever_created_them() {
+    for is_created_by_hand in [true, true, true, false] {
+        let ledger = Ledger::planned(shared_broker(), 1);
+        if is_created_by_hand {
+            let settings = [("message.timestamp.type", "LogAppendTime")];
+            ledger.create_topic(ledger.source(), 2, &retention::SAFE_SOURCE).await;
+            ledger.create_topic(ledger.names.results(STREAM), 2, &settings).await;
+        }
+        let init = async |number: u32| {
+            let url = format!("{}-{number}", ledger.checkpoint_store().url());
+            let store = CheckpointStore::open(&CheckpointsConfig { url, ..Default::default() });
+            kafka::prepare(&ledger.config, &ledger.application, &store.unwrap()).await.map(drop)
+        };
+        // The winner may run again, and the others stay out.
+        let mut winners = std::collections::BTreeSet::new();
+        for _ in 0..2 {
+            let outcomes = futures::future::join_all((0..4).map(&init)).await;
+            assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
+            winners.insert(outcomes.iter().position(Result::is_ok));
+            for error in outcomes.into_iter().filter_map(Result::err) {
+                assert_says(error, &["claimed", "topic_prefix"]);
+            }
+        }
+        assert_eq!(winners.len(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_topic_that_init_cannot_claim_is_refused_with_the_command_that_claims_it() {
+    let mut ledger = Ledger::planned(shared_broker(), 1);
+    let results = ledger.names.results(STREAM).to_owned();
+    // Nothing can be added to this list, which is as good as a missing right to alter it.
+    let all = ("leader.replication.throttled.replicas", "*");
+    ledger.create_topic(&results, 2, &[("message.timestamp.type", "LogAppendTime"), all]).await;
+    let error = format!("{:#}", ledger.create().await.unwrap_err());
+    let (_, setting) = error.split_once(&format!("--topic {results} --add-config ")).unwrap();
+    let (name, value) = setting.split_once('`').unwrap().0.split_once('=').unwrap();
+    ledger.client.alter_topic(&results, &[(name.into(), value.into())]).await.unwrap();
+    let is_set = async || ledger.client.topic_settings(&results).await.unwrap()[name] == value;
+    eventually("the broker knows of the claim", is_set).await;
+    ledger.create().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_deleted_topic_raises_an_alert_on_a_running_node_and_a_starting_one() {
     let ledger = Ledger::new().await;
     let node = ledger.start().await;

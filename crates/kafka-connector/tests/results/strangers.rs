@@ -160,6 +160,33 @@ fn foreign_records_that_take_the_offsets_of_a_lost_tail_do_not_stand_in_for_it()
 }
 
 #[test]
+fn a_lost_tail_is_noticed_though_foreign_records_refill_its_offsets_and_exactly_those_are_deleted()
+{
+    let ledger = disturbed(TestCluster::kafka(1));
+    let mut replica = ledger.replica();
+    for epoch in 1..=10 {
+        replica.publish(epoch..epoch + 1, true);
+        replica.await_published(epoch);
+    }
+    ledger.save_marks();
+    drop(replica);
+    cut_power(&ledger, [55, 100, 100]);
+    let partition = first_partition();
+    let kept = ledger.within_patience(ledger.client.offset(&partition, OffsetOf::End)).unwrap();
+    let kept = kept as u64;
+    ledger.append(None, (kept..10 * PER_EPOCH).map(|count| record(0, count))).unwrap();
+    delete_everything(&ledger);
+
+    let mut replica = ledger.replica();
+    replica.publish(1..11, true);
+    let (partition, hold) = replica.await_hold();
+    assert_eq!((hold.doubt, hold.likely), (Doubt::Deleted, Some(kept)));
+    replica.publishing.release(partition, hold.release(kept));
+    replica.await_published(10);
+    ledger.assert_first_holds(kept / PER_EPOCH + 1..11);
+}
+
+#[test]
 fn a_checkpoints_count_outlasts_the_deletion_of_the_last_result_and_of_foreign_records_after_it() {
     let mut ledger = disturbed(TestCluster::steady_broker());
     let running = started(&ledger);

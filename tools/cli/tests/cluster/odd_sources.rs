@@ -13,6 +13,9 @@ use tokio::runtime::Runtime;
 use crate::stock::Results;
 use crate::{BINARY, eventually};
 
+const CHECKSUM_AT: usize = 17;
+const LAST_OFFSET_DELTA_AT: usize = 26;
+
 struct Scene {
     ledger: TestLedger,
     client: Client,
@@ -161,4 +164,50 @@ fn skipping_a_batch_whose_checksum_stays_wrong_gives_up_no_other_event() {
     scene.skip("2..4").unwrap();
     scene.expect(&[(4, "c")]);
     eventually("the alert ends", || !scene.ledger.succeeds(&["status"]).contains("is held"));
+}
+
+#[test]
+fn a_gap_holds_its_partition_through_restarts_and_takeovers_until_a_skip_names_it() {
+    let scene = Scene::new();
+    let segment =
+        scene.ledger.kafka.broker(0).data_dir().join(format!("transfers-0/{:020}.log", 0));
+    // Each batch of two records is rewritten in place, as if compaction had removed the second.
+    let mut at = 0;
+    for id in ["a", "b", "c", "d"] {
+        let kept = plain(&[id]);
+        let mut pairs = (0..kept.len()).map(|size_bytes| {
+            let mut writer = BatchWriter::default();
+            writer.push(None, Some(&vec![b' '; size_bytes]), &[]);
+            writer.push(None, None, &[]);
+            writer.finish(None, Compression::None)
+        });
+        scene.append(0, pairs.find(|pair| pair.len() == kept.len()).unwrap());
+        let mut compacted = kept.to_vec();
+        compacted[LAST_OFFSET_DELTA_AT] = 1;
+        let checksum = crc_fast::crc32_iscsi(&compacted[CHECKSUM_AT + 4..]);
+        compacted[CHECKSUM_AT..][..4].copy_from_slice(&checksum.to_be_bytes());
+        let file = fs::File::options().write(true).open(&segment).unwrap();
+        file.write_all_at(&compacted[CHECKSUM_AT..], at + CHECKSUM_AT as u64).unwrap();
+        at += kept.len() as u64;
+    }
+    scene.ledger.start();
+    scene.expect(&[(0, "a")]);
+    scene.wait_for_hold("1..2");
+    scene.restart_with_empty_disks(|| {});
+    find(&scene.ledger.nodes[0]).unwrap().kill();
+    scene.append(1, plain(&["elsewhere"]));
+    scene.expect(&[(0, "elsewhere")]);
+    scene.ledger.start();
+    scene.wait_for_hold("1..2");
+    assert!(scene.skip("1..4").unwrap_err().contains("are 1..2"));
+    scene.skip("1..2").unwrap();
+    scene.expect(&[(2, "b")]);
+
+    scene.wait_for_hold("3..4");
+    let skip = ["skip-input", "--partition", "transfers-0", "--offsets", "3..4"];
+    let skip_before = |end| scene.ledger.run(&[&skip[..], &["--and-all-before", end]].concat());
+    assert!(skip_before("9").unwrap_err().contains("nothing is skipped"));
+    skip_before("6").unwrap();
+    scene.expect(&[(4, "c"), (6, "d")]);
+    scene.wait_for_hold("7..8");
 }

@@ -15,7 +15,7 @@ A lost topic is now only held. Its results leave memory with each checkpoint, as
 | A `Decision` in each lane, like `skip-input`'s | Topic ids that differ by lane and change while a replica runs. So every source position, chunk, mark and sibling's hint needs a generation, and every reader of the identity must read the order log's tail too. |
 | A reconfiguration, whose boundary lane 0 records | New ids in the next identity, and a checkpoint that forgets the old offsets. Every replica restarts from that, so nothing in memory ever knows two topics. |
 
-We chose the second, without building the first. It pauses the ledger for as long as a state sync takes. Four things outlast a state sync, and each needed care:
+We chose the second (f8489a2), without building the first. It pauses the ledger for as long as a state sync takes. Four things outlast a state sync, and each needed care:
 
 - **Batches** that other lanes cut before the boundary run after it. Their events count, but their positions and decisions do not.
 - **Saved marks and trimming notes** carry the configuration since which their topic exists.
@@ -25,6 +25,7 @@ We chose the second, without building the first. It pauses the ledger for as lon
 
 A new results topic gets everything that the checkpoint store keeps, and not only what was never published, as nobody knows how far consumers had read.
 A recreated source keeps its number of partitions, since adding some would part a key's later events from its earlier ones.
+It does get more replicas: the first version refused a topic that had one, which is what auto-creation makes by default.
 
 ## Copying a stopped ledger
 

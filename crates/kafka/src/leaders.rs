@@ -24,7 +24,7 @@ use crate::{BrokerId, Connection, Metadata, Result, TopicPartition};
 /// The replicas of some partitions, with the preferred leader first.
 pub type ReplicaOrders = BTreeMap<TopicPartition, Vec<BrokerId>>;
 
-const SUBJECT: &str = "a change of leaders";
+const SUBJECT: &str = "a change of replicas or leaders";
 
 impl Connection {
     /// Puts each partition's replicas in this order, and has the first lead.
@@ -41,27 +41,29 @@ impl Connection {
             }
         }
         self.keep_electable(&mut orders).await?;
-        let mut by_topic: BTreeMap<&str, Vec<_>> = BTreeMap::new();
-        for (partition, replicas) in &orders {
-            by_topic.entry(&partition.topic).or_default().push((partition.index, replicas));
-        }
+        self.reassign(&orders).await?;
+        let elect = by_topic(&orders).into_iter().map(|(topic, partitions)| {
+            let named = TopicPartitions::default().with_topic(topic_name(topic));
+            named.with_partitions(partitions.iter().map(|(index, _)| *index).collect())
+        });
+        let elect = ElectLeadersRequest::default().with_topic_partitions(Some(elect.collect()));
+        check(SUBJECT, self.send(&elect, PATIENCE).await?.error_code, None)
+    }
 
-        let (mut reorder, mut elect) = (AlterPartitionReassignmentsRequest::default(), Vec::new());
-        for (topic, partitions) in by_topic {
-            let reordered = partitions.iter().map(|(index, replicas)| {
+    /// Gives each partition these replicas. New ones then copy its records in the background.
+    pub async fn reassign(&self, orders: &ReplicaOrders) -> Result<()> {
+        let mut request = AlterPartitionReassignmentsRequest::default();
+        for (topic, partitions) in by_topic(orders) {
+            let partitions = partitions.into_iter().map(|(index, replicas)| {
                 let replicas = replicas.iter().copied().map(Into::into).collect();
-                let partition = ReassignablePartition::default().with_partition_index(*index);
+                let partition = ReassignablePartition::default().with_partition_index(index);
                 partition.with_replicas(Some(replicas))
             });
             let named = ReassignableTopic::default().with_name(topic_name(topic));
-            reorder.topics.push(named.with_partitions(reordered.collect()));
-            let named = TopicPartitions::default().with_topic(topic_name(topic));
-            elect.push(named.with_partitions(partitions.iter().map(|(index, _)| *index).collect()));
+            request.topics.push(named.with_partitions(partitions.collect()));
         }
-        let reordered = self.send(&reorder, PATIENCE).await?;
-        check(SUBJECT, reordered.error_code, reordered.error_message.as_deref())?;
-        let elect = ElectLeadersRequest::default().with_topic_partitions(Some(elect));
-        check(SUBJECT, self.send(&elect, PATIENCE).await?.error_code, None)
+        let answer = self.send(&request, PATIENCE).await?;
+        check(SUBJECT, answer.error_code, answer.error_message.as_deref())
     }
 
     /// Looks at the last moment, because a reordering that no election follows does harm: the old
@@ -82,4 +84,12 @@ impl Connection {
         });
         Ok(())
     }
+}
+
+fn by_topic(orders: &ReplicaOrders) -> BTreeMap<&str, Vec<(i32, &[BrokerId])>> {
+    let mut by_topic: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+    for (partition, replicas) in orders {
+        by_topic.entry(&partition.topic).or_default().push((partition.index, &replicas[..]));
+    }
+    by_topic
 }

@@ -30,6 +30,7 @@ pub struct Audit {
 impl Audit {
     pub fn new(config: &KafkaConfig, topics: Arc<Topics>) -> Audit {
         let seen = topics.checked.iter().map(|(name, it)| (name.clone(), it.settings.clone()));
+        let seen = seen.filter(|(_, settings)| !settings.is_empty());
         Audit { config: config.clone(), seen: Mutex::new(seen.collect()), topics }
     }
 

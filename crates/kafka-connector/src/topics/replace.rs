@@ -1,16 +1,20 @@
 //! Making a new topic fit to take the place of one that was deleted.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{LaneId, Mark, Partition, Place, Replacement, Sequence, StreamTopic};
-use ledgerline_kafka::{Client, OffsetOf, TopicPartition};
+use ledgerline_kafka::{Client, OffsetOf, ReplicaOrders, TopicPartition};
+use tokio::time::{Instant, sleep};
 
 use super::placement::Wanted;
 use super::settings::Role;
-use super::{TopicNames, Topics, audit, claim, create, find, recorded_id};
+use super::{
+    LEADERLESS_PATIENCE, LEADERLESS_RETRY, TopicNames, Topics, audit, claim, create, find,
+    recorded_id,
+};
 
 /// New topics that are ready for a ledger to switch to.
 pub struct NewTopics {
@@ -57,6 +61,7 @@ impl NewTopics {
             if id == recorded {
                 continue;
             }
+            add_replicas(&client, name, config.replication.into()).await?;
             let mut origins = Vec::new();
             // More partitions in a source would part each key's next events from its earlier ones.
             if role != Role::Source {
@@ -97,6 +102,35 @@ impl NewTopics {
         }
         Ok(())
     }
+}
+
+/// Kafka's auto-creation makes one copy by default. Returns once every partition has enough.
+async fn add_replicas(client: &Client, name: &str, copies: usize) -> Result<()> {
+    let (partitions, metadata) = (find(client, name).await?.partitions, client.metadata());
+    let live: Vec<_> = metadata.brokers().map(|(broker, _)| broker).collect();
+    let mut wanted = ReplicaOrders::new();
+    for (index, partition) in partitions.into_iter().enumerate() {
+        let mut replicas = partition.replicas;
+        while replicas.len() < copies {
+            let in_turn = live.iter().cycle().skip(index).take(live.len()).copied();
+            let shares_rack =
+                |it: &_| replicas.iter().any(|&at| metadata.rack(at) == metadata.rack(*it));
+            let next = in_turn.filter(|it| !replicas.contains(it)).min_by_key(shares_rack);
+            replicas.push(next.with_context(|| format!("`{name}` needs {copies} live brokers"))?);
+            wanted.insert(TopicPartition::new(name, index as i32), replicas.clone());
+        }
+    }
+    let Some(first) = wanted.keys().next() else { return Ok(()) };
+    client.connect_to_leader(first).await?.reassign(&wanted).await?;
+    let deadline = Instant::now() + LEADERLESS_PATIENCE;
+    while find(client, name).await?.partitions.iter().any(|it| it.in_sync.len() < copies) {
+        ensure!(
+            Instant::now() < deadline,
+            "the new replicas of `{name}` are not in sync yet; try again"
+        );
+        sleep(LEADERLESS_RETRY).await;
+    }
+    Ok(())
 }
 
 /// Where results can begin in a partition of a new topic, and whether the ledger has written before

@@ -157,6 +157,19 @@ fn a_topic_that_is_recreated_under_load_gets_every_result_once() {
     assert_holds_once(&ledger, POSTED, rounds * 10);
 }
 
+#[test]
+fn topics_that_were_recreated_with_one_replica_get_three() {
+    let (kafka, tables) = (ledgerline_local::TestCluster::kafka(3), tempfile::tempdir().unwrap());
+    let ledger = TestLedger::create_on(kafka, crate::BINARY, (1, 1), tables.path());
+    recreate(&ledger, SOURCE);
+    recreate(&ledger, RESULTS);
+    send(&ledger, 0, "new", 0..5);
+    ledger.start();
+    ledger.succeeds(&["topics", "replace", "--topic", SOURCE, "--topic", RESULTS]);
+    assert_holds_once(&ledger, RESULTS, 5);
+    assert!(!ledger.succeeds(&["init"]).contains("Warning"), "`init` checks the replicas");
+}
+
 /// The commands of "Starting over", without their `--config`.
 fn runbook() -> Vec<Vec<String>> {
     let (_, text) =

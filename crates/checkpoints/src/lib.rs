@@ -3,7 +3,8 @@
 //!
 //! ```text
 //! ledger.json    the identity; once it exists, there is a ledger
-//! HALTED         only if replicas disagreed; no node starts while it exists
+//! HALTED         only if replicas disagreed, or the order log lost batches; no node runs while it exists
+//! losses.json    only after such a loss: what nodes had read, and how many losses were accepted
 //! order-log.json the current log servers, once the lanes exist on them
 //! manifests/     one per complete checkpoint
 //! parts/         one per shard and checkpoint: its digests, lanes, delta, results and keys
@@ -40,6 +41,7 @@ mod keys;
 mod layer;
 mod lineage;
 mod location;
+mod losses;
 mod manifest;
 mod marks;
 mod merge;
@@ -74,12 +76,13 @@ pub use self::garbage::{Collected, Retention};
 pub use self::genesis::StartingTables;
 use self::layer::LayerName;
 pub use self::lineage::{Lineage, Stamp};
+pub use self::losses::LogLosses;
+use self::losses::ORDER_LOG_IN_DOUBT;
 pub use self::manifest::Manifest;
 use self::marks::LaneMarks;
 pub use self::merge::Merged;
 use self::objects::Objects;
 pub use self::objects::block_on;
-pub use self::order_log::ORDER_LOG_IN_DOUBT;
 pub use self::part::SortedPart;
 pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
@@ -150,20 +153,15 @@ impl CheckpointStore {
         self.objects.create(HALTED, format!("{reason}\n").into()).await.map(drop)
     }
 
-    /// Lets nodes start again, if the ledger is halted for this reason and no other.
-    pub async fn lift_halt(&self, reason: &str) -> Result<()> {
-        if self.objects.get(HALTED).await?.is_some_and(|given| given == format!("{reason}\n")) {
-            self.objects.delete(vec![HALTED.into()]).await?;
-        }
-        self.check_not_halted().await
-    }
-
     /// Fails with [`CheckpointStoreError::Refused`] if the ledger is halted.
     pub async fn check_not_halted(&self) -> Result<()> {
         let Some(reason) = self.objects.get(HALTED).await? else { return Ok(()) };
         let (reason, object) = (String::from_utf8_lossy(&reason), self.objects.locate(HALTED));
         Err(CheckpointStoreError::Refused(match reason.trim_end() {
-            reason @ ORDER_LOG_IN_DOUBT => format!("the ledger is halted: {reason}"),
+            reason if reason.starts_with(ORDER_LOG_IN_DOUBT) => format!(
+                "the ledger is halted: {reason}. Follow \"When old disks come back\", under \"Losing \
+                 a majority\" in docs/order-log.md"
+            ),
             reason => format!(
                 "the ledger is halted: {reason}\nOnce the cause is fixed, delete {object} and start \
                  the nodes"

@@ -7,11 +7,6 @@ use ledgerline_config::LogServers;
 
 use super::{CheckpointStore, ORDER_LOG, Result, document};
 
-/// Why a ledger is halted while its order log may lack batches that were run.
-pub const ORDER_LOG_IN_DOUBT: &str = "its order log may have lost batches that were run. Follow \
-    \"Losing a majority\" in docs/order-log.md: `order-log recover` lifts this halt if the log \
-    covers every published result";
-
 impl CheckpointStore {
     /// The servers that hold the order log, or `None` if its lanes have yet to be created.
     pub async fn log_servers(&self) -> Result<Option<LogServers>> {

@@ -57,7 +57,7 @@ pub use fetch::{Fetch, Fetched};
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};
-pub use ledgerline_protocol::chain::Chain;
+pub use ledgerline_protocol::chain::{Chain, LogPosition};
 pub use ledgerline_protocol::checkpoint::{Checkpoint, LaneState, SourceState};
 pub use ledgerline_protocol::codec::Malformed;
 pub use ledgerline_protocol::decision::{Decision, Proposal};

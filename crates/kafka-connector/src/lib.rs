@@ -4,7 +4,6 @@
 //! replica may use them. Broker faults are waited out. Only what no retry can cure stops the node.
 
 mod lag;
-mod published;
 pub mod results;
 mod sources;
 mod start;
@@ -22,11 +21,12 @@ use ledgerline_config::{Budget, KafkaConfig};
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Layout, LogCommand, ShardId, SourceState};
 use ledgerline_kafka::Client;
 use ledgerline_support::{Alert, CaughtUp, HeldResults, Inputs, SourceLag, Tasks, supervise};
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::lag::{Lag, Monitor};
-pub use self::published::published_epochs;
 use self::results::{Destinations, Publishing};
+pub use self::results::{LastResult, Provenance, Published, published_epochs};
 pub use self::sources::skip_arguments;
 use self::sources::{Sources, Wishes};
 pub use self::start::Start;
@@ -56,7 +56,7 @@ impl KafkaLog {
         (config, budget): (&KafkaConfig, Budget),
         application: &Application,
         identity: &Identity,
-        (shard, caught_up): (ShardId, CaughtUp),
+        (shard, caught_up, provenance): (ShardId, CaughtUp, watch::Receiver<Provenance>),
         checkpoint: &Checkpoint,
         checkpoint_store: &CheckpointStore,
         inputs: &Inputs,
@@ -67,16 +67,12 @@ impl KafkaLog {
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
         let topics = Arc::new(wait_for_topics(&client, config, &names, ids).await?);
         let trimmer = Arc::new(Trimmer::new(&client, config, ids, &topics, checkpoint_store));
-        let results = Destinations {
-            topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
-            posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),
-        };
-        let (results, sink) = ((results, budget.publisher()), inputs.clone());
+        let (results, sink) = ((Destinations::of(&names), budget.publisher()), inputs.clone());
         let publishing = Publishing::start(
             &client,
             results,
             identity,
-            shard,
+            (shard, provenance),
             checkpoint,
             checkpoint_store.clone(),
             sink,

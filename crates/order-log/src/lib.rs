@@ -11,6 +11,7 @@
 
 mod client;
 mod error;
+mod history;
 mod raft;
 mod server;
 mod status;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientConfig, Plan, Reader, Records, Recovered};
 pub use error::{Error, ReadError};
+pub use history::History;
 pub use server::{Server, ServerConfig, Tls, Tuning};
 pub use status::{LaneStatus, LaneSummary, LogStatus, Role, ServerReport, ServerStatus};
 

@@ -8,7 +8,7 @@ use openraft::EntryPayload;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-use crate::Member;
+use crate::{History, Member};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Command, R = (), Node = Node);
 
@@ -67,8 +67,7 @@ pub(crate) struct Snapshot {
     pub assigned: Vec<Member>,
     /// How many lanes the log has, so that any one copy tells which others should exist.
     pub lanes: u16,
-    /// Drawn when the lane is created. A ledger that lost its log may create another.
-    pub creation: u64,
+    pub history: History,
 }
 
 impl Snapshot {
@@ -77,11 +76,17 @@ impl Snapshot {
         self.meta.last_log_id = Some(entry.log_id);
         match &entry.payload {
             EntryPayload::Membership(membership) => {
+                // Only a founder writes to the log without having been a member.
+                let (author, before) = (entry.log_id.leader_id.node_id, &self.meta.last_membership);
+                if before.membership().get_node(&author).is_none() {
+                    self.history.resume(author);
+                }
                 self.meta.last_membership =
                     StoredMembership::new(Some(entry.log_id), membership.clone());
             }
             EntryPayload::Normal(Command::Assign(members)) => self.assigned.clone_from(members),
-            _ => {}
+            EntryPayload::Normal(_) => self.history.append(entry.log_id.index),
+            EntryPayload::Blank => {}
         }
     }
 

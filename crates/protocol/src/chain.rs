@@ -1,9 +1,22 @@
 //! Following a lane's hash-chained batches without running them, for tools that look at a log.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
 use crate::{Checkpoint, Epoch, LaneId, Malformed};
+
+/// Names a record of the order log, and all before it, among all the histories that its lane has had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The lane.
+    pub lane: LaneId,
+    /// A lane begins a new timeline, under a random id, whenever it resumes after a majority of its
+    /// log servers has restarted.
+    pub timeline: u64,
+    /// The record's offset.
+    pub offset: i64,
+}
 
 /// A lane, as far as its records have been seen. It accepts the same batches as a replica does.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +42,11 @@ impl Chain {
     /// The epoch of the last batch that counted.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Whether this record is that batch.
+    pub fn ends_with(&self, record: &Bytes) -> bool {
+        matches!(Batch::decode(self.ledger, record), Ok(Some(it)) if it.digest == self.digest)
     }
 
     /// Takes the lane's next record, and says whether it is a batch that counts.

@@ -22,7 +22,7 @@ pub mod results;
 pub mod settings;
 pub mod source;
 
-pub use chain::Chain;
+pub use chain::{Chain, LogPosition};
 pub use checkpoint::{Checkpoint, LaneState, SourceState};
 pub use codec::Malformed;
 pub use decision::{Decision, Proposal};

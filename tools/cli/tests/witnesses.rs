@@ -2,11 +2,12 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use ledgerline_local::{Ports, Process, Reaper};
+use rdkafka::consumer::{BaseConsumer, Consumer};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -20,19 +21,23 @@ const NODES: [&str; 2] = ["node-0-0", "node-0-1"];
 struct Cluster {
     reaper: Reaper,
     root: TempDir,
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Cluster {
     fn start(brokers: u8) -> Cluster {
+        Cluster::with_lanes(brokers, 1)
+    }
+
+    fn with_lanes(brokers: u8, lanes: u8) -> Cluster {
         let (root, ports) = (TempDir::new().unwrap(), Ports::reserve(16).unwrap());
         fs::create_dir(root.path().join("tables")).unwrap();
         let wallets = "id,currency,balance\n1,USD,1000000\n2,USD,0\n";
         fs::write(root.path().join("tables/wallets.csv"), wallets).unwrap();
         let base = ports.base();
-        let cluster = Cluster { reaper: Reaper::start().unwrap(), root, _ports: ports };
+        let cluster = Cluster { reaper: Reaper::start().unwrap(), root, ports };
         cluster.succeeds(&format!(
-            "local up --dir cluster --shards 1 --replicas 2 --lanes 1 --brokers {brokers} \
+            "local up --dir cluster --shards 1 --replicas 2 --lanes {lanes} --brokers {brokers} \
              --from tables --tune checkpoint_interval_ms=3600000 --port-base {base}"
         ));
         cluster
@@ -106,6 +111,80 @@ impl Cluster {
         eventually(&format!("{node} answers {id}"), || self.try_transfer(node, id).is_some());
     }
 
+    fn signal_broker(&self, signal: &str) {
+        let pid = self.listed("broker-0")["pid"].to_string();
+        assert!(Command::new("kill").args([signal, &pid]).status().unwrap().success());
+    }
+
+    /// Copies the log servers' folders, as a snapshot of their disks would.
+    fn back_up(&self, backup: &str) {
+        let running: Vec<_> = LOGS.iter().filter_map(|name| self.process(name)).collect();
+        running.iter().for_each(Process::pause);
+        fs::create_dir(self.path(backup)).unwrap();
+        LOGS.iter().for_each(|name| copy(&self.path(name), &self.path(backup).join(name)));
+        running.iter().for_each(Process::resume);
+    }
+
+    /// Kills every node and log server, and starts the log servers on that backup.
+    fn restore(&self, backup: &str) {
+        self.kill(&NODES);
+        self.restore_logs(backup);
+    }
+
+    fn restore_logs(&self, backup: &str) {
+        self.kill(&LOGS);
+        self.wipe(&LOGS);
+        LOGS.iter().for_each(|name| copy(&self.path(backup).join(name), &self.path(name)));
+        self.launch(&LOGS);
+    }
+
+    fn wipe(&self, names: &[&str]) {
+        names.iter().for_each(|name| fs::remove_dir_all(self.path(name)).unwrap());
+    }
+
+    /// Takes a backup of the log servers, and then has the ledger acknowledge some more events.
+    fn run_past_a_backup(&self) {
+        self.transfer(NODES[0], "first");
+        self.back_up("old");
+        for round in 0..20 {
+            self.transfer(NODES[round % 2], &format!("lost-{round}"));
+        }
+    }
+
+    /// Waits until every node has stopped, and returns the reason that a start is then refused with.
+    fn await_halt(&self) -> String {
+        eventually("the nodes have stopped", || NODES.iter().all(|it| self.process(it).is_none()));
+        let refusal = self.run(&format!("node {CONFIG} --name {}", NODES[0])).unwrap_err();
+        assert_says(&refusal, "the ledger is halted");
+        assert_says(&self.status()["findings"][0].to_string(), "the ledger is halted");
+        refusal
+    }
+
+    /// Starts a node that must halt the ledger before it answers anything.
+    fn start_and_halt(&self, node: &str) -> String {
+        self.launch(&[node]);
+        eventually("it has stopped", || {
+            assert_eq!(self.try_transfer(node, "later"), None, "it went on from a short log");
+            self.process(node).is_none()
+        });
+        self.await_halt()
+    }
+
+    fn balance(&self, node: &str) -> Value {
+        let http = self.listed(node)["http"].as_str().unwrap().to_owned();
+        let row = reqwest::blocking::get(format!("http://{http}/v1/tables/wallets/rows/2"));
+        row.unwrap().json::<Value>().unwrap()["balance"].clone()
+    }
+
+    /// How many records a partition of `transfers.posted` holds.
+    fn posted(&self, lane: i32) -> i64 {
+        let mut config = rdkafka::ClientConfig::new();
+        config.set("bootstrap.servers", format!("127.0.0.1:{}", self.ports.base()));
+        let consumer: BaseConsumer = config.create().unwrap();
+        let ends = consumer.fetch_watermarks("transfers.posted", lane, Duration::from_secs(5));
+        ends.map_or(-1, |(_, end)| end)
+    }
+
     fn status(&self) -> Value {
         let arguments = format!("status {CONFIG} --json");
         let output = self.command().args(arguments.split_whitespace()).output().unwrap();
@@ -146,6 +225,15 @@ fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[track_caller]
+fn assert_says(message: &str, part: &str) {
+    assert!(message.contains(part), "`{part}` is not in: {message}");
+}
+
 #[test]
 fn a_node_that_slept_past_the_trim_wakes_though_its_sibling_has_died() {
     let (cluster, [sleeper, sibling]) = (Cluster::start(0), NODES);
@@ -162,4 +250,140 @@ fn a_node_that_slept_past_the_trim_wakes_though_its_sibling_has_died() {
     cluster.process(sleeper).unwrap().resume();
     cluster.transfer(sleeper, "last");
     assert_eq!(cluster.status()["serving"], true);
+}
+
+#[test]
+fn a_nodes_disk_halts_a_restored_log_and_nothing_is_lost_once_the_newer_disks_are_back() {
+    let (cluster, recover) = (Cluster::start(0), format!("order-log recover {CONFIG}"));
+    cluster.run_past_a_backup();
+    cluster.back_up("new");
+    cluster.restore("old");
+    assert_says(&cluster.start_and_halt(NODES[0]), "which node node-0-0 shows");
+
+    cluster.wipe(&NODES);
+    assert_says(&cluster.run(&recover).unwrap_err(), "stays halted");
+    cluster.restore("new");
+    cluster.succeeds(&recover);
+    cluster.launch(&NODES);
+    cluster.transfer(NODES[1], "last");
+    assert_eq!(cluster.balance(NODES[1]), 22);
+}
+
+#[test]
+fn a_node_that_returns_after_the_restored_log_has_grown_and_been_trimmed_still_halts_it() {
+    let (cluster, [wiped, late]) = (Cluster::start(0), NODES);
+    cluster.run_past_a_backup();
+    cluster.restore("old");
+    cluster.wipe(&[wiped]);
+    cluster.launch(&[wiped]);
+    (0..60).for_each(|round| cluster.transfer(wiped, &format!("other-{round}")));
+    cluster.trim(wiped);
+    // A second resumption must not make it forget the first.
+    cluster.kill(&LOGS);
+    cluster.launch(&LOGS);
+    cluster.transfer(wiped, "resumed");
+    assert_says(&cluster.start_and_halt(late), "which node node-0-1 shows");
+
+    cluster.succeeds(&format!("order-log recover {CONFIG} --accept-data-loss"));
+    cluster.launch(&NODES);
+    NODES.iter().for_each(|node| cluster.transfer(node, node));
+}
+
+#[test]
+fn a_checkpoint_halts_a_restored_log_though_no_node_remembers_it() {
+    let cluster = Cluster::start(0);
+    cluster.run_past_a_backup();
+    eventually("a checkpoint", || cluster.try_post(NODES[0], "/v1/checkpoints", "", "").is_some());
+    cluster.restore("old");
+    cluster.wipe(&NODES);
+    cluster.start_and_halt(NODES[0]);
+    let refusal = cluster.run(&format!("order-log recover {CONFIG} --accept-data-loss"));
+    assert_says(&refusal.unwrap_err(), "which the checkpoint store shows");
+}
+
+#[test]
+fn kafka_is_not_waited_for_and_halts_a_restored_log_when_it_returns() {
+    let (cluster, node) = (Cluster::start(1), NODES[0]);
+    cluster.run_past_a_backup();
+    eventually("the results are published", || cluster.posted(0) == 21);
+    cluster.signal_broker("-STOP");
+    cluster.restore("old");
+    cluster.wipe(&NODES);
+    cluster.launch(&NODES);
+    (0..60).for_each(|round| cluster.transfer(node, &format!("other-{round}")));
+    cluster.trim(node);
+
+    cluster.signal_broker("-CONT");
+    assert_says(&cluster.await_halt(), "the last result in transfers.posted-0");
+    eventually("the broker answers", || cluster.posted(0) >= 0);
+    assert_eq!(cluster.posted(0), 21, "results of one history follow those of another");
+    let refusal = cluster.run(&format!("order-log recover {CONFIG} --accept-data-loss"));
+    assert_says(&refusal.unwrap_err(), "stays halted");
+}
+
+#[test]
+fn a_node_that_keeps_running_and_has_seen_nothing_that_is_lost_checks_a_resumed_lane_too() {
+    let (cluster, [sleeper, sibling]) = (Cluster::start(1), NODES);
+    cluster.transfer(sleeper, "first");
+    cluster.process(sleeper).unwrap().pause();
+    cluster.kill(&LOGS);
+    cluster.back_up("old");
+    cluster.launch(&LOGS);
+    cluster.transfer(sibling, "lost");
+    eventually("the results are published", || cluster.posted(0) == 2);
+    cluster.kill(&[sibling]);
+    cluster.restore_logs("old");
+
+    cluster.process(sleeper).unwrap().resume();
+    eventually("it has stopped", || {
+        cluster.try_transfer(sleeper, "later");
+        cluster.process(sleeper).is_none()
+    });
+    assert_says(&cluster.await_halt(), "the last result in transfers.posted-0");
+    assert_eq!(cluster.posted(0), 2);
+}
+
+#[test]
+fn a_result_is_a_witness_of_the_other_lanes_batches_of_its_epoch() {
+    let cluster = Cluster::with_lanes(1, 2);
+    cluster.back_up("old");
+    cluster.transfer(NODES[0], "only");
+    eventually("it is published", || cluster.posted(0) + cluster.posted(1) == 1);
+    let other = cluster.posted(0);
+    cluster.kill(&[&NODES[..], &LOGS].concat());
+    for folder in LOGS.map(|name| format!("{name}/lanes/lane-{other}")) {
+        cluster.wipe(&[&folder]);
+        copy(&cluster.path("old").join(&folder), &cluster.path(&folder));
+    }
+    cluster.wipe(&NODES);
+    cluster.launch(&[&NODES[..], &LOGS].concat());
+    assert_says(&cluster.await_halt(), &format!("lane {other} no longer holds the batch"));
+}
+
+#[test]
+fn a_log_that_lacks_nothing_resumes_by_itself_whatever_became_of_the_nodes_notes() {
+    let (cluster, everybody) = (Cluster::start(0), [&LOGS[..], &NODES].concat());
+    let note = cluster.path(NODES[0]).join("last-read");
+    cluster.transfer(NODES[0], "first");
+    eventually("it is noted", || fs::read(&note).is_ok_and(|it| !it.is_empty()));
+    let old = fs::read(&note).unwrap();
+    let mut torn = old.clone();
+    torn[17] ^= 1;
+    for (round, bytes) in [&old[..], &torn, &old[..20], &[0; 4096]].into_iter().enumerate() {
+        cluster.transfer(NODES[0], &format!("round-{round}"));
+        cluster.kill(&everybody);
+        fs::write(&note, bytes).unwrap();
+        cluster.launch(&everybody);
+    }
+    NODES.iter().for_each(|node| cluster.transfer(node, node));
+
+    // The resumption after this backup is lost, but no record is.
+    cluster.kill(&everybody);
+    cluster.back_up("whole");
+    cluster.launch(&LOGS);
+    eventually("it has resumed", || cluster.status()["lanes"][0]["leader"].is_string());
+    cluster.restore("whole");
+    cluster.launch(&NODES);
+    cluster.transfer(NODES[0], "last");
+    assert_eq!(cluster.balance(NODES[0]), 8);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use ledgerline_engine::Partition;
+use ledgerline_engine::{LogPosition, Partition};
 use ledgerline_kafka::{
     Acks, Appended, BatchWriter, Compression, Connection, Ends, ErrorCode, FetchLimits,
     FetchOutcome, FetchPartition, OffsetOf, Position, ProducerSequence,
@@ -14,10 +14,12 @@ use ledgerline_publisher::{
     Batch, Broker, End, Found, Input, Look, Outcome, Place, Request, Sequence,
 };
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::Provenance;
 use super::alerts::Troubles;
-use super::seal::{SEAL_HEADER, damaged};
+use super::seal::{POSITION_HEADER, SEAL_HEADER, damaged};
 use super::topics::ResultsTopics;
 
 /// How long a partition with a stalled follower may hold up the others of its request. After that
@@ -27,7 +29,7 @@ const REPLICATION_WAIT: Duration = Duration::from_millis(100);
 /// broker's decompression.
 const COMPRESS_FROM_BYTES: usize = 2048;
 /// Other partitions' batches wait for a read, so a long one is made in pieces.
-const READ_LIMITS: FetchLimits =
+pub(super) const READ_LIMITS: FetchLimits =
     FetchLimits { wait: Duration::ZERO, partition_bytes: 1 << 20, total_bytes: 2 << 20 };
 /// For this long, a broker's clock and ours drift apart by no more than about a millisecond.
 const CLOCKS_AGREE_FOR: Duration = Duration::from_secs(10);
@@ -47,6 +49,7 @@ pub struct Link {
     connection: Connection,
     topics: Arc<ResultsTopics>,
     troubles: Arc<Mutex<Troubles>>,
+    provenance: watch::Receiver<Provenance>,
     writer: BatchWriter,
     reads: usize,
     /// The last look at each partition in which [`Link::may_hide_lost_tail`] found nothing.
@@ -60,9 +63,10 @@ impl Link {
         connection: Connection,
         topics: Arc<ResultsTopics>,
         troubles: Arc<Mutex<Troubles>>,
+        provenance: watch::Receiver<Provenance>,
     ) -> Link {
         let (writer, reads, cleared, clock) = Default::default();
-        Link { connection, topics, troubles, writer, reads, cleared, clock }
+        Link { connection, topics, troubles, provenance, writer, reads, cleared, clock }
     }
 
     pub fn broker(&self) -> Broker {
@@ -78,7 +82,7 @@ impl Link {
         match request {
             Request::ReadEnds(looks) => self.read_ends(&looks).await,
             Request::Produce { batches, expires } => {
-                self.produce(&batches, started_at + expires).await
+                self.produce(batches, started_at + expires).await
             }
         }
     }
@@ -181,8 +185,20 @@ impl Link {
         Ok(may_hide)
     }
 
-    async fn produce(&mut self, batches: &[Batch], expires: Instant) -> Result<Option<Input>> {
-        let encode = |batch: &Batch| (self.topics.partition(batch.partition), self.encode(batch));
+    async fn produce(
+        &mut self,
+        mut batches: Vec<Batch>,
+        expires: Instant,
+    ) -> Result<Option<Input>> {
+        let Provenance { read, is_listing, unchecked } = self.provenance.borrow().clone();
+        batches.retain(|batch| !is_listing && !unchecked.contains(&batch.partition));
+        if batches.is_empty() {
+            return Ok(Some(Input::Produced(self.broker(), BTreeMap::new())));
+        }
+        let encode = |batch: &Batch| {
+            let read = read.get(&self.topics.layout.lane_of(batch.partition));
+            (self.topics.partition(batch.partition), self.encode(batch, read))
+        };
         let encoded = batches.iter().map(encode).collect();
         // A pause after this check is bounded too: brokers close connections that stay silent.
         let sent_at = Instant::now();
@@ -235,10 +251,11 @@ impl Link {
         Some(time_ms + passed.as_millis() as i64 - CLOCK_SLACK_MS)
     }
 
-    fn encode(&mut self, batch: &Batch) -> bytes::Bytes {
+    fn encode(&mut self, batch: &Batch, read: Option<&LogPosition>) -> bytes::Bytes {
         let signer = self.topics.signer;
         let seal = signer.seal(batch.partition, batch.sequence, batch.first, batch.count as u64);
-        let mut headers = &[(SEAL_HEADER, seal.as_bytes())][..];
+        let read = read.map(|&read| signer.position(read)).unwrap_or_default();
+        let mut headers = &[(SEAL_HEADER, seal.as_bytes()), (POSITION_HEADER, read.as_bytes())][..];
         for (key, value) in batch.iter() {
             self.writer.push(key, Some(value), std::mem::take(&mut headers));
         }

@@ -6,6 +6,7 @@
 
 mod alerts;
 mod link;
+mod published;
 mod seal;
 mod topics;
 
@@ -19,16 +20,17 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Epoch, LaneState, Partition, Results, ShardId};
 use ledgerline_kafka::Client;
-use ledgerline_publisher::{Broker, Input, Mark, Output, Published, Publisher, Request, Settings};
+use ledgerline_publisher::{Broker, Input, Mark, Output, Publisher, Request, Settings};
 use ledgerline_support::{Alert, HeldResults, Inputs};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::alerts::Troubles;
 use self::link::Link;
+pub use self::published::{LastResult, Provenance, Published, published_epochs};
 pub use self::seal::SEAL_HEADER;
 pub use self::topics::Destinations;
 use self::topics::ResultsTopics;
@@ -56,7 +58,7 @@ impl Publishing {
         client: &Client,
         (destinations, settings): (Destinations, Settings),
         identity: &Identity,
-        shard: ShardId,
+        (shard, provenance): (ShardId, watch::Receiver<Provenance>),
         checkpoint: &Checkpoint,
         checkpoint_store: CheckpointStore,
         inputs: Inputs,
@@ -76,6 +78,7 @@ impl Publishing {
             publisher: Publisher::new(settings, &identity.layout, shard, checkpoint),
             topics: Arc::new(ResultsTopics::new(destinations, identity, shard)?),
             lanes: checkpoint.lanes.clone(),
+            provenance,
             client: client.clone(),
             checkpoint_store,
             inputs: inputs.clone(),
@@ -102,7 +105,7 @@ impl Publishing {
     }
 
     /// Takes note of what a sibling saw published.
-    pub fn published_elsewhere(&self, published: Vec<Published>) {
+    pub fn published_elsewhere(&self, published: Vec<ledgerline_publisher::Published>) {
         self.send(Input::PublishedElsewhere(published));
     }
 
@@ -137,6 +140,7 @@ struct Shell {
     topics: Arc<ResultsTopics>,
     /// As of the checkpoint that publishing began from.
     lanes: Vec<LaneState>,
+    provenance: watch::Receiver<Provenance>,
     client: Client,
     checkpoint_store: CheckpointStore,
     inputs: Inputs,
@@ -258,7 +262,12 @@ impl Shell {
     fn send(&mut self, broker: Broker, request: Request) {
         let link = self.idle_links.remove(&broker).or_else(|| {
             let connection = self.client.connect(broker.0).ok()?;
-            Some(Link::new(connection, self.topics.clone(), self.troubles.clone()))
+            Some(Link::new(
+                connection,
+                self.topics.clone(),
+                self.troubles.clone(),
+                self.provenance.clone(),
+            ))
         });
         let Some(mut link) = link else { return self.handle(Input::Disconnected(broker)) };
         let started_at = self.started_at;

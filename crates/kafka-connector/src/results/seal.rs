@@ -7,13 +7,15 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_engine::Partition;
+use ledgerline_engine::{LaneId, LogPosition, Partition};
 use ledgerline_kafka::{Batch, Batches, Scratch};
 use ledgerline_publisher::{Author, Place, Sequence, Stored};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The name of the header.
 pub const SEAL_HEADER: &str = "ledgerline-results";
+/// The header beside it, `TIMELINE,OFFSET,CHECK`: how far the publisher had read the lane.
+pub const POSITION_HEADER: &str = "ledgerline-log";
 
 /// Under whose name a ledger publishes.
 #[derive(Clone, Copy)]
@@ -30,6 +32,21 @@ impl Signer {
         let facts = [stream.into(), index.into(), epoch as u64, number as u64, first, count];
         let check = xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.ledger);
         format!("{first},{count},{check:016x}")
+    }
+
+    /// The value of [`POSITION_HEADER`].
+    pub fn position(&self, LogPosition { lane, timeline, offset }: LogPosition) -> String {
+        let facts = [lane.0.into(), timeline, offset as u64];
+        let check = xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.ledger);
+        format!("{timeline:x},{offset},{check:016x}")
+    }
+
+    /// Reads such a value, unless another ledger or lane wrote it.
+    pub fn position_in(&self, lane: LaneId, header: &[u8]) -> Option<LogPosition> {
+        let mut fields = str::from_utf8(header).ok()?.split(',');
+        let timeline = u64::from_str_radix(fields.next()?, 16).ok()?;
+        let position = LogPosition { lane, timeline, offset: fields.next()?.parse().ok()? };
+        (self.position(position).as_bytes() == header).then_some(position)
     }
 
     /// Sorts out the batches that a fetch at `from` brought. Those of other producers are never

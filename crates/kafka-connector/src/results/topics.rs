@@ -10,6 +10,7 @@ use ledgerline_kafka::{Metadata, TopicId, TopicPartition};
 use ledgerline_publisher::{Broker, Leader};
 
 use super::seal::Signer;
+use crate::TopicNames;
 use crate::topics::is_lost;
 
 /// Where a ledger's results go.
@@ -18,6 +19,15 @@ pub struct Destinations {
     pub topics: Vec<String>,
     /// Likewise, the topic for each stream's posted events.
     pub posted: Vec<String>,
+}
+
+impl Destinations {
+    pub(crate) fn of(names: &TopicNames) -> Destinations {
+        Destinations {
+            topics: names.streams().map(|stream| names.results(stream).to_owned()).collect(),
+            posted: names.streams().map(|stream| names.posted(stream).to_owned()).collect(),
+        }
+    }
 }
 
 pub struct ResultsTopics {
@@ -72,9 +82,10 @@ impl ResultsTopics {
         lost.map(|(_, topic)| topic).collect()
     }
 
-    /// The leaders of those of this shard's partitions that have one.
-    pub fn leaders(&self, metadata: &Metadata) -> Vec<(Partition, Leader)> {
-        let mut leaders = Vec::new();
+    /// The partitions of all shards, each with its leader if it has one. A topic that is missing or
+    /// was created anew has none.
+    pub fn partitions(&self, metadata: &Metadata) -> Vec<(Partition, Option<Leader>)> {
+        let mut partitions = Vec::new();
         let results = self.topics.iter().zip(0..).map(|topic| (topic, false));
         let posted = self.posted.iter().zip(0..).map(|topic| (topic, true));
         for (((name, id), stream), is_posted) in results.chain(posted) {
@@ -85,15 +96,19 @@ impl ResultsTopics {
                     true if index >= self.layout.lanes.into() => break,
                     true => Partition::posted(StreamId(stream), LaneId(index as u16)),
                 };
-                let is_ours =
-                    self.layout.sequencer_of(self.layout.lane_of(partition)) == self.shard;
-                if let Some(broker) = described.leader.filter(|_| is_ours) {
-                    let leader = Leader { broker: Broker(broker), epoch: described.leader_epoch };
-                    leaders.push((partition, leader));
-                }
+                let leader =
+                    |broker| Leader { broker: Broker(broker), epoch: described.leader_epoch };
+                partitions.push((partition, described.leader.map(leader)));
             }
         }
-        leaders
+        partitions
+    }
+
+    /// The leaders of those of this shard's partitions that have one.
+    pub fn leaders(&self, metadata: &Metadata) -> Vec<(Partition, Leader)> {
+        let is_ours = |it| self.layout.sequencer_of(self.layout.lane_of(it)) == self.shard;
+        let ours = self.partitions(metadata).into_iter().filter(|(it, _)| is_ours(*it));
+        ours.filter_map(|(partition, leader)| Some((partition, leader?))).collect()
     }
 
     /// The partition as Kafka's tools name it, such as `transfers.results-3`.

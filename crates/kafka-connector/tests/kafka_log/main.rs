@@ -144,7 +144,8 @@ impl Ledger {
         let Self { config, application, .. } = self;
         let config = (config, Budget::new(8 << 30, application, &identity.layout));
         let caught_up = CaughtUp::new(1);
-        let shard = (ShardId(0), caught_up.clone());
+        let shard =
+            (ShardId(0), caught_up.clone(), tokio::sync::watch::channel(Default::default()).1);
         let log = KafkaLog::start(
             config,
             application,

@@ -124,7 +124,7 @@ impl Ledger {
                 Default::default(),
             ),
             &self.identity,
-            ShardId(0),
+            (ShardId(0), tokio::sync::watch::channel(Default::default()).1),
             &self.checkpoint,
             self.checkpoint_store.clone(),
             inputs,

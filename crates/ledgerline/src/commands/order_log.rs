@@ -22,15 +22,13 @@ pub enum OrderLog {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// Makes lanes that have lost their majority go on from the best copy that is left
+    /// Lets the ledger go on after its order log has lost a majority, or has lost batches
     ///
     /// If one server is gone and the other disks are whole, name it with `--without`. That loses
     /// nothing, and the nodes keep running.
     ///
-    /// For `--accept-data-loss`, stop the nodes first, and any log server that is not to take part.
-    /// The ledger may start again only if that copy covers every result in Kafka and every
-    /// checkpoint; otherwise it stays halted.
-    #[command(group(clap::ArgGroup::new("terms").required(true)))]
+    /// With no flag it gives up nothing. It lifts the ledger's halt if the order log holds all that
+    /// Kafka, the checkpoint store and the halting nodes have seen, as when the newer disks are back.
     Recover {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
@@ -39,8 +37,9 @@ pub enum OrderLog {
         /// damaged. With five copies, it may be given twice.
         #[arg(long, value_name = "NAME", group = "terms")]
         without: Vec<String>,
-        /// Accepts that results which Kafka does not hold may be lost or changed, though clients have
-        /// seen them.
+        /// Makes lanes without a majority go on from their best copy, and accepts that results which
+        /// neither Kafka nor a checkpoint holds may be lost or changed, though clients have seen them.
+        /// Stop the nodes first, and any log server that is not to take part.
         #[arg(long, group = "terms")]
         accept_data_loss: bool,
     },
@@ -50,10 +49,12 @@ impl OrderLog {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
         match self {
             OrderLog::Apply { config } => apply(&config).await,
-            OrderLog::Recover { config, without, accept_data_loss: false } => {
+            OrderLog::Recover { config, without, .. } if !without.is_empty() => {
                 go_on_without(&config, &without).await
             }
-            OrderLog::Recover { config, .. } => recover(&config, &application).await,
+            OrderLog::Recover { config, accept_data_loss, .. } => {
+                recover(&config, &application, accept_data_loss).await
+            }
         }
     }
 }
@@ -89,18 +90,24 @@ async fn go_on_without(file: &Path, names: &[String]) -> Result<()> {
     Ok(())
 }
 
-async fn recover(file: &Path, application: &Arc<Application>) -> Result<()> {
+async fn recover(file: &Path, application: &Arc<Application>, accepts_loss: bool) -> Result<()> {
     let config = Config::load(file)?;
     let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
     let version = checkpoint_store.current_identity().await?.version_in(application)?;
-    let Recovery { lanes, epoch } = order::recover(&config, version, &checkpoint_store).await?;
+    let Recovery { lanes, epoch } =
+        order::recover(&config, version, &checkpoint_store, accepts_loss).await?;
     for lane in &lanes {
         println!("Lane {} goes on from the copy on {}.", lane.lane, lane.from_server);
     }
     println!(
         "The order log is whole up to epoch {epoch}, which covers every result in Kafka and every \
-         checkpoint. A posted event whose result names a later epoch is either lost, or runs again \
-         and may get another result: read the tables before you post it again. Start the nodes."
+         checkpoint. Start the nodes."
     );
+    if accepts_loss {
+        println!(
+            "A posted event whose result names a later epoch is either lost, or runs again and may \
+             get another result: read the tables before you post it again."
+        );
+    }
     Ok(())
 }

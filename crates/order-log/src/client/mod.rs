@@ -24,7 +24,7 @@ use self::append::Queue;
 use self::directory::Directory;
 pub use self::read::{Reader, Records};
 use crate::wire::{Failure, Peers, Request, Response};
-use crate::{Error, Lane, Member};
+use crate::{Error, History, Lane, Member};
 
 /// For a request that may wait for a commit.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -100,6 +100,18 @@ impl Client {
     /// Reads the lane's committed records, from the first at or after this offset.
     pub fn read(&self, lane: Lane, from: i64) -> Reader {
         Reader::start(self.clone(), lane, from.max(0) as u64)
+    }
+
+    /// The lane's history, with every record that was committed before this call. It waits through
+    /// any outage.
+    pub async fn history(&self, lane: Lane) -> History {
+        let mut directory = self.shared.directory.subscribe();
+        loop {
+            match self.shared.ask_leader(lane, Request::History { lane }).await {
+                Ok(Response::History(history)) => return history,
+                _ => _ = timeout(RETRY_PAUSE, directory.changed()).await,
+            }
+        }
     }
 
     /// Lets the servers drop the lane's records below this offset, which must be committed.

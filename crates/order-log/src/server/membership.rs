@@ -135,7 +135,7 @@ async fn admit(
     let Ok(Response::Report(Some(report))) = asked.await else { return None };
     let (theirs, ours) = (report.term / TERMS_PER_HISTORY, term / TERMS_PER_HISTORY);
     let snapshot = copy.store.snapshot();
-    let is_foreign = report.creation.is_some_and(|creation| creation != snapshot.creation);
+    let is_foreign = report.creation.is_some_and(|creation| creation != snapshot.history.creation);
     if theirs > ours && !is_foreign {
         return None;
     }

@@ -103,7 +103,7 @@ impl LaneCopy {
         Report {
             id: self.id,
             disk: self.store.disk,
-            creation: latest.meta.last_log_id.map(|_| latest.creation),
+            creation: latest.meta.last_log_id.map(|_| latest.history.creation),
             leads,
             term: self.store.vote().0.map_or(0, |vote| vote.leader_id.term),
             last: latest.meta.last_log_id,

@@ -102,7 +102,7 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
 /// A deposed leader's word would not do, but its log cannot be ahead of a later voter's.
 fn has_moved(shared: &Shared, copy: &LaneCopy, leader: &Report) -> bool {
     leader.settled
-        && leader.creation == Some(copy.latest().creation)
+        && leader.creation == Some(copy.latest().history.creation)
         && leader.committed >= copy.store.last()
         && leader.assigned.iter().all(|server| server.name != shared.config.name)
 }
@@ -163,7 +163,7 @@ async fn found_again(
     let membership = latest.meta.last_membership.membership();
     let names: BTreeSet<_> = voters(membership).map(|(_, node)| &node.member.name).collect();
     if let Some((name, _)) =
-        reports.iter().find(|(_, r)| r.creation.is_some_and(|c| c != latest.creation))
+        reports.iter().find(|(_, r)| r.creation.is_some_and(|c| c != latest.history.creation))
     {
         let [one, other] = if name < me { [name, me] } else { [me, name] };
         return Err(Obstacle::Stuck(format!(

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_security::split;
-use openraft::Instant as _;
 use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
+use openraft::{Instant as _, ReadPolicy};
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -23,7 +23,7 @@ use crate::client::check_servers;
 use crate::raft::{Command, Snapshot, Types, record_bytes};
 use crate::wire::handshake::{self, FOR_HEARTBEATS, FOR_REQUESTS, HANDSHAKE_TIMEOUT};
 use crate::wire::{RaftMessage, Request, Response, View, frame};
-use crate::{Error, Lane};
+use crate::{Error, History, Lane};
 
 const MAX_CONNECTIONS: usize = 16_384;
 /// The most requests in progress on one connection. Further ones wait in its socket.
@@ -261,12 +261,18 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             Ok(Response::View(View { clock, ..shared.view.borrow().clone() }))
         }
         Request::Status => Ok(Response::Status(shared.status())),
+        Request::History { lane } => {
+            let copy = held(lane)?;
+            let raft = copy.raft().ok_or_else(|| not_held(shared, lane))?;
+            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(text)?;
+            Ok(Response::History(copy.machine.committed.borrow().history.clone()))
+        }
         Request::Create { lane, lanes, members } => {
             check_servers(&members).map_err(text)?;
 
             let copy = opened(shared, lane, true).await?.ok_or_else(|| not_held(shared, lane))?;
-            let (assigned, creation) = (members, rand::random());
-            let snapshot = Snapshot { assigned, lanes, creation, ..Snapshot::default() };
+            let (assigned, history) = (members, History::new(rand::random()));
+            let snapshot = Snapshot { assigned, lanes, history, ..Snapshot::default() };
             resume::create(shared, &copy, snapshot).await.map(|()| Response::Done).map_err(obstacle)
         }
         Request::RecoverAcceptingDataLoss { lane } => {

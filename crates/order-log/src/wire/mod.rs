@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use link::{Channel, Failure, Link, Peers};
 
 use crate::raft::{Entry, LeaderId, LogId, RaftId, Snapshot, Types, Vote, end_of, record};
-use crate::{Lane, Member, ReadError, ServerStatus};
+use crate::{History, Lane, Member, ReadError, ServerStatus};
 
 /// Offsets and terms stay below this, so that no sum of them overflows.
 const MAX_NUMBER: u64 = 1 << 62;
@@ -63,6 +63,10 @@ pub(crate) enum Request {
         version: u64,
     },
     Status,
+    /// Answered by a leader that a majority confirms, so that no committed record is left out.
+    History {
+        lane: Lane,
+    },
     Assign {
         lane: Lane,
         members: Vec<Member>,
@@ -135,6 +139,7 @@ pub(crate) enum Response {
     Batch(Batch),
     Unreadable(ReadError),
     View(View),
+    History(History),
     Status(ServerStatus),
     Recovered {
         end: u64,
@@ -182,6 +187,8 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     pub records: Vec<Record>,
+    /// The last record's timeline.
+    pub timeline: u64,
     pub end: u64,
     pub at_end: bool,
 }

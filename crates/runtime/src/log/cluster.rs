@@ -11,7 +11,7 @@ use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Budget, Config};
+use ledgerline_config::{Budget, Config, NodeConfig};
 use ledgerline_engine::{Checkpoint, Epoch, Input, LogCommand, Results, ShardId, SourceState};
 use ledgerline_kafka_connector::KafkaLog;
 use ledgerline_support::{Alert, HeldResults, Inputs, SourceLag, Tasks, supervise};
@@ -53,14 +53,22 @@ impl ClusterLog {
         (config, budget): (&Config, Budget),
         application: &Arc<Application>,
         identity: &Identity,
-        shard: ShardId,
+        (own, shard): (&NodeConfig, ShardId),
         checkpoint: &Checkpoint,
         checkpoint_store: &CheckpointStore,
         inputs: &Inputs,
     ) -> Result<ClusterLog> {
         let mut tasks = Tasks::new();
-        let order =
-            OrderLog::start(config, identity, shard, checkpoint_store, inputs, &mut tasks).await?;
+        let order = OrderLog::start(
+            config,
+            (application, identity),
+            (own, shard),
+            checkpoint,
+            checkpoint_store,
+            inputs,
+            &mut tasks,
+        )
+        .await?;
         let kafka = config.kafka.clone().map(|config| {
             let kafka = Arc::new(Kafka {
                 started: OnceLock::new(),
@@ -70,7 +78,7 @@ impl ClusterLog {
             });
             let (application, identity) = (application.clone(), identity.clone());
             let (checkpoint, checkpoint_store) = (checkpoint.clone(), checkpoint_store.clone());
-            let shard = (shard, order.caught_up());
+            let shard = (shard, order.caught_up(), order.provenance());
             let (waiting, inputs) = (Arc::downgrade(&kafka), inputs.clone());
             tasks.spawn(async move {
                 let log = KafkaLog::start(

@@ -143,7 +143,7 @@ impl Node {
     ) -> Result<Arc<dyn Log>> {
         let application = Arc::clone(application);
         if self.config.is_cluster() {
-            let (config, shard) = ((&self.config, self.budget(role)), id.shard);
+            let (config, shard) = ((&self.config, self.budget(role)), (&self.own, id.shard));
             let log = ClusterLog::start(
                 config,
                 &application,

@@ -64,7 +64,7 @@ pub struct Surveyor {
     security: SecurityConfig,
     client: reqwest::Client,
     log_servers: Vec<LogServerConfig>,
-    /// It knows of log servers that are newer than the file.
+    /// It knows of log servers that are newer than the file, and of a halt.
     checkpoint_store: Option<CheckpointStore>,
     lanes: u16,
     replication: usize,
@@ -93,8 +93,17 @@ impl Surveyor {
             )
             .await
         };
-        let (nodes, servers) = tokio::join!(join_all(nodes), servers);
-        Overview::of(nodes, servers, self.lanes, self.replication)
+        let (nodes, servers, halt) = tokio::join!(join_all(nodes), servers, self.halt());
+        let mut overview = Overview::of(nodes, servers, self.lanes, self.replication);
+        overview.findings.splice(..0, halt);
+        overview
+    }
+
+    /// Why the ledger is halted, if it is. No node is left to say so.
+    async fn halt(&self) -> Option<String> {
+        let checked = timeout(STORE_PATIENCE, self.checkpoint_store.as_ref()?.check_not_halted());
+        let halted = checked.await.ok()?.err().filter(|error| !error.is_retryable())?;
+        Some(format!("No node may run, as {halted}."))
     }
 
     async fn current_log_servers(&self) -> Option<Vec<LogServerConfig>> {

@@ -4,31 +4,39 @@
 //! up twice. Only reading says that a batch is durable: a log server hands out a record only once a
 //! majority of its lane's group has fsynced it.
 
+mod judge;
+mod last_read;
 mod packing;
 mod reader;
 mod recover;
 mod servers;
+mod witnesses;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
+use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, LogServers};
+use ledgerline_config::{Config, LogServers, NodeConfig};
 use ledgerline_engine::{Checkpoint, LaneId, ShardId};
+use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, Plan};
 use ledgerline_support::{Alert, CaughtUp, Inputs, Tasks};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
+use self::last_read::LastRead;
 use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
 pub use self::servers::{apply, connect, follow_servers, go_on_without};
+use self::witnesses::{Witnesses, watch_for_halt};
 
 /// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
 /// the replica.
@@ -43,6 +51,7 @@ pub struct OrderLog {
     client: Client,
     lanes: BTreeMap<LaneId, Lane>,
     caught_up: CaughtUp,
+    provenance: watch::Receiver<Provenance>,
     /// For each of those lanes, the offset before which nothing is needed.
     retired: watch::Sender<Vec<(LaneId, i64)>>,
 }
@@ -57,8 +66,9 @@ impl OrderLog {
     /// server, and creates the lanes.
     pub(super) async fn start(
         config: &Config,
-        identity: &Identity,
-        shard: ShardId,
+        (application, identity): (&Arc<Application>, &Identity),
+        (own, shard): (&NodeConfig, ShardId),
+        checkpoint: &Checkpoint,
         checkpoint_store: &CheckpointStore,
         inputs: &Inputs,
         tasks: &mut Tasks,
@@ -72,22 +82,46 @@ impl OrderLog {
                 |servers: Option<Vec<_>>| servers.iter().for_each(|it| follower.configure(it));
             match follow_servers(&listed, &store, configure).await {}
         });
+        let last_read = LastRead {
+            path: own.dir.join(last_read::FILE),
+            ledger: identity.ledger,
+            accepted_losses: patiently(|| checkpoint_store.log_losses()).await?.accepted,
+        };
+        let read = last_read.load().await?;
+        let (noted, provenance) =
+            watch::channel(Provenance { read, is_listing: true, ..Provenance::default() });
+        let (wanted, resumptions) = mpsc::unbounded_channel();
+        let witnesses = Arc::new(Witnesses {
+            client: client.clone(),
+            checkpoint_store: checkpoint_store.clone(),
+            kafka: config.kafka.clone(),
+            application: application.clone(),
+            identity: identity.clone(),
+            own: (own.name.clone(), identity.layout.lanes_of(shard).collect()),
+            checkpoint: checkpoint.clone(),
+            provenance: noted,
+            checked: watch::Sender::default(),
+            wanted,
+        });
+        tasks.spawn(last_read.keep(provenance.clone()));
+        tasks.spawn(witnesses.clone().run(resumptions));
+        tasks.spawn(watch_for_halt(checkpoint_store.clone()));
+
         let caught_up = CaughtUp::new(identity.layout.lanes);
         let lanes = identity.layout.lanes_of(shard).map(|id| {
             let (appends, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
             // A replica asks again only once it has its answer, which bounds this queue.
             let (reads, requests) = mpsc::unbounded_channel();
-            let (client, inputs, caught_up) = (client.clone(), inputs.clone(), caught_up.clone());
+            let (inputs, caught_up) = (inputs.clone(), caught_up.clone());
             tasks.spawn(append_packed(client.clone(), id, batches));
-            let checkpoint_store = checkpoint_store.clone();
-            let reader = Reader { client, checkpoint_store, lane: id, inputs, caught_up };
+            let reader = Reader { witnesses: witnesses.clone(), lane: id, inputs, caught_up };
             tasks.spawn(reader.run(requests));
             (id, Lane { appends, reads })
         });
         let lanes = lanes.collect();
         let retired = watch::Sender::default();
         tasks.spawn(trim_retired(client.clone(), retired.subscribe()));
-        Ok(OrderLog { client, lanes, caught_up, retired })
+        Ok(OrderLog { client, lanes, caught_up, provenance, retired })
     }
 
     pub(super) fn append(&self, lane: LaneId, batch: Bytes) {
@@ -119,6 +153,10 @@ impl OrderLog {
 
     pub(super) fn clocks(&self) -> Vec<(String, u64)> {
         self.client.clocks()
+    }
+
+    pub(super) fn provenance(&self) -> watch::Receiver<Provenance> {
+        self.provenance.clone()
     }
 
     pub(super) fn alerts(&self) -> impl Iterator<Item = Alert> {

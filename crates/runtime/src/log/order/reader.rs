@@ -1,22 +1,22 @@
 //! Answers a replica's requests to read one lane.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use ledgerline_checkpoints::{CheckpointStore, ORDER_LOG_IN_DOUBT, patiently};
-use ledgerline_engine::{Input, LaneId};
-use ledgerline_order_log::{Client, ReadError, Records};
+use anyhow::Result;
+use ledgerline_engine::{Input, LaneId, LogPosition};
+use ledgerline_order_log::{ReadError, Records};
 use ledgerline_support::{CaughtUp, Inputs};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Unpacker;
+use super::witnesses::Witnesses;
 
 /// How often a replica that needs trimmed records says so, while it waits for its state sync.
 const TRIMMED_RETRY: Duration = Duration::from_secs(5);
 
 pub(super) struct Reader {
-    pub client: Client,
-    pub checkpoint_store: CheckpointStore,
+    pub witnesses: Arc<Witnesses>,
     pub lane: LaneId,
     pub inputs: Inputs,
     pub caught_up: CaughtUp,
@@ -31,14 +31,22 @@ impl Reader {
         let mut open = None;
         while let Some(offset) = requests.recv().await {
             let (mut stream, _, at_end) = (open.take().filter(|(_, next, _)| *next == offset))
-                .unwrap_or_else(|| (self.client.read(self.lane.0, offset), offset, false));
+                .unwrap_or_else(|| (self.witnesses.client.read(lane.0, offset), offset, false));
             self.caught_up.set(lane, at_end);
-            let Records { records, at_end } = self.next(&mut stream, offset).await?;
+            let Records { records, timeline, at_end } = match self.next(&mut stream, offset).await {
+                Ok(records) => records,
+                Err(lost) => {
+                    let read = self.witnesses.provenance.borrow().read.get(&lane).copied();
+                    return self.witnesses.halt(&lost.to_string(), read).await;
+                }
+            };
             self.caught_up.set(lane, false);
+            let last = records.last().map(|&(offset, _)| LogPosition { lane, timeline, offset });
+            self.witnesses.admit(last).await;
             let records: Vec<_> = (records.into_iter())
                 .map(|(offset, record)| (offset, unpacker.unpack(record)))
                 .collect();
-            open = Some((stream, records.last().map_or(offset, |(last, _)| last + 1), at_end));
+            open = Some((stream, last.map_or(offset, |last| last.offset + 1), at_end));
             self.inputs.send(Input::Log { lane, records, at_end });
         }
         Ok(())
@@ -48,25 +56,16 @@ impl Reader {
         &self,
         stream: &mut ledgerline_order_log::Reader,
         offset: i64,
-    ) -> Result<Records> {
+    ) -> Result<Records, ReadError> {
         loop {
             match stream.next().await {
-                Ok(records) => return Ok(records),
                 Err(error @ ReadError::Trimmed { .. }) => {
                     self.caught_up.set(self.lane, false);
                     tracing::info!("waiting to learn of a newer checkpoint: {error}");
                     tokio::time::sleep(TRIMMED_RETRY).await;
-                    *stream = self.client.read(self.lane.0, offset);
+                    *stream = self.witnesses.client.read(self.lane.0, offset);
                 }
-                Err(error @ ReadError::Lost { .. }) => {
-                    // A restart would forget what this node has seen, and go on from the short log.
-                    tracing::error!("halting the ledger: {error}");
-                    patiently(|| self.checkpoint_store.halt(ORDER_LOG_IN_DOUBT)).await?;
-                    bail!(
-                        "the order log has lost records that this ledger has used, so the ledger \
-                         is halted: {error}. Follow \"Losing a majority\" there"
-                    );
-                }
+                read => return read,
             }
         }
     }

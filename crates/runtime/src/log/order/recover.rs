@@ -1,23 +1,22 @@
-//! Going on after a lane has lost a majority of its log servers' disks.
+//! Lifting the halt of a ledger whose order log was in doubt.
 //!
-//! The best copy that is left may lack batches that were run. Their events would be ordered anew,
-//! and could get other results than those that are out. So the ledger is halted first, and may start
-//! again only if the recovered log reaches as far as every published result and uploaded checkpoint.
+//! It makes the nodes' own checks, but waits for every witness that it can reach: the checkpoint
+//! store, with what the halting nodes had read, and Kafka. Nodes check their disks when they start.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::join_all;
 use ledgerline_api::Application;
-use ledgerline_checkpoints::{CheckpointStore, Finding, ORDER_LOG_IN_DOUBT};
+use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
-use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Chain, Checkpoint, Epoch, LaneId};
-use ledgerline_kafka_connector::published_epochs;
-use ledgerline_order_log::{Client, ReadError, Recovered};
+use ledgerline_engine::Epoch;
+use ledgerline_kafka_connector::Published;
+use ledgerline_order_log::Recovered;
 use tokio::time::timeout;
 
-use super::{Unpacker, connect, require_stopped_nodes};
+use super::judge::{Judge, Loss, Saved};
+use super::{connect, require_stopped_nodes};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -29,80 +28,59 @@ pub struct Recovery {
     pub epoch: Epoch,
 }
 
-/// Makes the lanes without a majority go on from their best copies. The ledger stays halted unless
-/// this succeeds.
+/// Lifts the halt unless a witness contradicts the order log.
+///
+/// Accepting data loss first makes the lanes without a majority go on from their best copies, and
+/// gives up what only nodes have seen. It never goes against Kafka or a checkpoint.
 pub async fn recover(
     config: &Config,
     application: &Application,
     checkpoint_store: &CheckpointStore,
+    accepts_data_loss: bool,
 ) -> Result<Recovery> {
     let identity = checkpoint_store.current_identity().await?;
     let client = connect(config, identity.ledger, checkpoint_store).await?;
-    require_stopped_nodes(&identity.configure(config)).await?;
-    checkpoint_store.halt(ORDER_LOG_IN_DOUBT).await?;
-    let lanes = client.recover_accepting_data_loss(PATIENCE).await?;
+    let (mut saved, mut lanes) = (Saved::ask(checkpoint_store).await?, Vec::new());
+    if accepts_data_loss {
+        require_stopped_nodes(&identity.configure(config)).await?;
+        checkpoint_store.halt_for_order_log("`order-log recover` has not succeeded", None).await?;
+        lanes = client.recover_accepting_data_loss(PATIENCE).await?;
+        saved = Saved { read: Vec::new(), ..Saved::ask(checkpoint_store).await? };
+    } else {
+        ensure!(
+            checkpoint_store.check_not_halted().await.is_err(),
+            "the ledger is not halted. If a lane has lost a majority of its disks, follow \"Losing a \
+             majority\" in docs/order-log.md, which says when to pass --accept-data-loss"
+        );
+    }
 
-    let checkpoint = checkpoint_store.newest_manifest().await?.checkpoint;
-    let ends = identity.layout.all_lanes().map(|lane| {
-        last_epoch(&client, Chain::after(identity.ledger, &checkpoint, lane), &checkpoint, lane)
-    });
-    let ends = timeout(PATIENCE, try_join_all(ends)).await.context("a lane cannot be read")??;
-    let epoch = ends.into_iter().min().expect("there is a lane");
-    let needed = newest_epoch_out(config, application, &identity, checkpoint_store).await?;
-    ensure!(
-        needed <= epoch,
-        "the recovered order log is whole only up to epoch {epoch}, and results or tables of epoch \
-         {needed} are out. Going on could contradict them, so the ledger stays halted. The tables \
-         of epoch {} are safe: follow \"Starting over\" in docs/operations.md",
-        checkpoint.epoch,
-    );
-    checkpoint_store.lift_halt(ORDER_LOG_IN_DOUBT).await?;
+    let (all, safe) = (Vec::from_iter(identity.layout.all_lanes()), saved.checkpoint.epoch);
+    let check = async {
+        let mut judge = Judge::new(&client, identity.ledger, &all, &saved.checkpoint).await?;
+        if let Some(kafka) = &config.kafka {
+            let published = Published::new(kafka, application, &identity)?;
+            let partitions = published.partitions().await;
+            let lasts = join_all(partitions.iter().map(|&it| published.last_result(it))).await;
+            for (partition, last) in partitions.into_iter().zip(lasts) {
+                let Some(last) = last else { continue };
+                judge.published(last, &published.name(partition)).await?;
+            }
+        }
+        judge.saved(saved).await?;
+        judge.last_epoch().await
+    };
+    let checked = timeout(PATIENCE, check).await.context(
+        "the ledger stays halted, as a lane or a results partition cannot be read. Start every log \
+         server and broker, see what `status` says, and repeat this command",
+    )?;
+    let epoch = checked.map_err(|error| match error.downcast::<Loss>() {
+        Ok(loss) => anyhow!(
+            "{loss}. Going on could contradict that, so the ledger stays halted. The tables of epoch \
+             {safe} are safe. \"When old disks come back\" in docs/order-log.md says how to put newer \
+             disks back, and when only \"Starting over\" is left"
+        ),
+        Err(other) => other,
+    })?;
+    checkpoint_store.lift_order_log_halt(accepts_data_loss).await?;
     Ok(Recovery { lanes, epoch })
-}
-
-async fn last_epoch(
-    client: &Client,
-    mut chain: Chain,
-    checkpoint: &Checkpoint,
-    lane: LaneId,
-) -> Result<Epoch> {
-    let from = checkpoint.lanes[usize::from(lane.0)].log_offset;
-    let (mut reader, mut unpacker) = (client.read(lane.0, from), Unpacker::default());
-    loop {
-        let read = match reader.next().await {
-            Err(ReadError::Lost { .. }) => bail!(
-                "the best copy of lane {lane} ends before the newest checkpoint, so the ledger stays \
-                 halted. The tables of epoch {} are safe: follow \"Starting over\" in \
-                 docs/operations.md",
-                checkpoint.epoch
-            ),
-            read => read?,
-        };
-        for (_, record) in read.records {
-            chain.accept(&unpacker.unpack(record))?;
-        }
-        if read.at_end {
-            return Ok(chain.epoch());
-        }
-    }
-}
-
-/// The newest epoch of which a result is in Kafka, or a shard's tables or a verdict on a poison event
-/// are in the checkpoint store.
-async fn newest_epoch_out(
-    config: &Config,
-    application: &Application,
-    identity: &Identity,
-    checkpoint_store: &CheckpointStore,
-) -> Result<Epoch> {
-    let mut epochs: Vec<_> =
-        checkpoint_store.uploaded_parts().await?.into_iter().map(|it| it.1).collect();
-    // A verdict names its event by its place, and would reject any other that came to be there.
-    let cases = checkpoint_store.cases(&[]).await?.into_iter();
-    epochs.extend(cases.filter(|it| it.finding == Some(Finding::Poison)).map(|it| it.call.epoch));
-    if let Some(kafka) = &config.kafka {
-        let published = timeout(PATIENCE, published_epochs(kafka, application, identity)).await;
-        epochs.extend(published.context("Kafka does not say what is published")??.into_values());
-    }
-    Ok(epochs.into_iter().max().unwrap_or_default())
 }

@@ -1,0 +1,193 @@
+//! The ledger's last result in each results partition, as the brokers and no node tell it.
+//!
+//! Each batch of results says how far its publisher had read the lane. That makes the partition a
+//! witness against an order log that has since lost those records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use ledgerline_api::Application;
+use ledgerline_config::KafkaConfig;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Epoch, LaneId, LogPosition, Partition, ShardId};
+use ledgerline_kafka::{
+    Batch, Batches, BrokerId, Client, Connection, FetchOutcome, FetchPartition, OffsetOf, Position,
+    Scratch,
+};
+use parking_lot::Mutex;
+use serde::Deserialize;
+
+use super::Destinations;
+use super::link::READ_LIMITS;
+use super::seal::POSITION_HEADER;
+use super::topics::ResultsTopics;
+use crate::TopicNames;
+
+const RETRY: Duration = Duration::from_millis(100);
+/// Each pass of the search for the ledger's last batch covers this many times more offsets.
+const SEARCH_GROWTH: i64 = 4;
+
+/// What the order log's readers tell a replica's publisher.
+#[derive(Clone, Debug, Default)]
+pub struct Provenance {
+    /// How far each lane has been read.
+    pub read: BTreeMap<LaneId, LogPosition>,
+    /// Whether it is still unknown which partitions belong in `unchecked`.
+    pub is_listing: bool,
+    /// The partitions whose last result has yet to be checked against the order log. Nothing is
+    /// written there, as it would follow results of another history, and hide them.
+    pub unchecked: BTreeSet<Partition>,
+}
+
+/// The ledger's last result in a partition.
+pub struct LastResult {
+    /// The epoch that it ran in.
+    pub epoch: Epoch,
+    /// How far its publisher had read the partition's lane.
+    pub read: LogPosition,
+}
+
+/// A reader of the ends of a ledger's results topics. Its calls wait out any outage.
+pub struct Published {
+    client: Client,
+    names: TopicNames,
+    topics: ResultsTopics,
+    connections: Mutex<BTreeMap<BrokerId, Arc<Connection>>>,
+}
+
+/// For each lane, the epoch of its newest result in Kafka. It waits out any outage.
+pub async fn published_epochs(
+    config: &KafkaConfig,
+    application: &Application,
+    identity: &Identity,
+) -> Result<BTreeMap<LaneId, Epoch>> {
+    let published = Published::new(config, application, identity)?;
+    let lasts = published.partitions().await.into_iter().map(|it| published.last_result(it));
+    let mut lasts: Vec<_> = join_all(lasts).await.into_iter().flatten().collect();
+    lasts.sort_by_key(|last| last.epoch);
+    Ok(lasts.into_iter().map(|last| (last.read.lane, last.epoch)).collect())
+}
+
+impl Published {
+    /// Begins to look for the brokers.
+    pub fn new(
+        config: &KafkaConfig,
+        application: &Application,
+        identity: &Identity,
+    ) -> Result<Published> {
+        let names = TopicNames::new(config, application);
+        let topics = ResultsTopics::new(Destinations::of(&names), identity, ShardId(0))?;
+        Ok(Published { client: config.client()?, names, topics, connections: Mutex::default() })
+    }
+
+    /// The partition as Kafka's tools name it.
+    pub fn name(&self, partition: Partition) -> String {
+        self.topics.name(partition)
+    }
+
+    /// Every results partition, but for those of topics that were deleted or created anew.
+    pub async fn partitions(&self) -> Vec<Partition> {
+        let Destinations { topics, posted } = Destinations::of(&self.names);
+        let names = [topics, posted].concat();
+        let metadata = persist(|| async { Ok(self.client.describe(&names).await?) }).await;
+        self.topics.partitions(&metadata).into_iter().map(|(partition, _)| partition).collect()
+    }
+
+    /// `None` if the partition holds none of the ledger's results.
+    pub async fn last_result(&self, partition: Partition) -> Option<LastResult> {
+        persist(|| self.search(partition)).await
+    }
+
+    /// Reads ever longer stretches before the end, to get past the batches of other writers.
+    async fn search(&self, partition: Partition) -> Result<Option<LastResult>> {
+        let place = self.topics.partition(partition);
+        let leader = self.client.metadata().leader(&place).context("it has no leader")?;
+        let connection = self.connection(leader.broker)?;
+        let asked = [(place.clone(), leader.epoch)];
+        let ends = async || connection.ends(&asked).await?.swap_remove(0);
+        let mut known = ends().await?;
+        let appended = known.log_end;
+        // What is not replicated yet cannot be read, and may be the very result that matters.
+        while known.high_watermark < appended.min(known.log_end) {
+            known = ends().await?;
+            tokio::time::sleep(RETRY / 10).await;
+        }
+        let start = connection.offset(&place, OffsetOf::Start).await?;
+        let (mut end, mut reach, mut last) = (known.high_watermark as i64, 1, None);
+        while last.is_none() && start < end {
+            let from = start.max(end - reach);
+            let mut next = from;
+            while next < end {
+                let wanted = FetchPartition {
+                    partition: place.clone(),
+                    topic_id: self.topics.topic_id(partition),
+                    current_leader_epoch: leader.epoch,
+                    from: Position::at(next),
+                };
+                next += 1;
+                let bytes = match connection.fetch_uncommitted(&[wanted], READ_LIMITS).await?.pop()
+                {
+                    Some(Ok(FetchOutcome::Records(bytes))) => bytes,
+                    Some(Err(ledgerline_kafka::Error::Damaged(_))) => continue,
+                    _ => bail!("it cannot be read just now"),
+                };
+                for batch in Batches::new(&bytes).map_while(Result::ok) {
+                    next = next.max(batch.end_offset());
+                    last = self.last_in(partition, &batch).or(last);
+                }
+            }
+            (end, reach) = (from, reach * SEARCH_GROWTH);
+        }
+        Ok(last)
+    }
+
+    fn connection(&self, broker: BrokerId) -> Result<Arc<Connection>> {
+        let mut connections = self.connections.lock();
+        if connections.get(&broker).is_none_or(|it| it.is_broken()) {
+            connections.insert(broker, Arc::new(self.client.connect(broker)?));
+        }
+        Ok(connections[&broker].clone())
+    }
+
+    /// `None` unless the batch is intact and the ledger's own. Nothing less proves anything.
+    fn last_in(&self, partition: Partition, batch: &Batch) -> Option<LastResult> {
+        let (signer, lane) = (self.topics.signer, self.topics.layout.lane_of(partition));
+        if batch.producer_id() != signer.producer_id || batch.verify().is_err() {
+            return None;
+        }
+        let (mut read, mut epoch) = (None, None);
+        let _ = batch.read(&mut Scratch::default(), 0, |record| {
+            read = read.or_else(|| signer.position_in(lane, record.header(POSITION_HEADER)?));
+            if record.offset + 1 == batch.end_offset() {
+                epoch = record.value.and_then(epoch_of);
+            }
+            ControlFlow::Continue(())
+        });
+        Some(LastResult { epoch: epoch?, read: read? })
+    }
+}
+
+/// Reads a result, or a posted event with its result.
+fn epoch_of(json: &[u8]) -> Option<Epoch> {
+    #[derive(Deserialize)]
+    struct Record {
+        epoch: Option<Epoch>,
+        result: Option<Box<Record>>,
+    }
+    let record: Record = serde_json::from_slice(json).ok()?;
+    record.epoch.or_else(|| record.result?.epoch)
+}
+
+async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
+    loop {
+        match attempt().await {
+            Ok(answer) => return answer,
+            Err(error) => tracing::debug!("cannot read the last results yet: {error:#}"),
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}

@@ -1,0 +1,188 @@
+//! Checking a replica's lanes against their witnesses: when it starts, and whenever one resumes.
+//!
+//! Log servers cannot tell a restart from disks that were restored from a backup. So the replica gets
+//! no record of a lane's new timeline until the lane has been checked against this node's disk, and
+//! the other witnesses have had a moment to speak. One that is down is heard when it returns. A
+//! proven loss halts the ledger, and each node looks for that halt.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ledgerline_api::Application;
+use ledgerline_checkpoints::{CheckpointStore, patiently};
+use ledgerline_config::KafkaConfig;
+use ledgerline_config::identity::Identity;
+use ledgerline_engine::{Checkpoint, LaneId, LogPosition};
+use ledgerline_kafka_connector::{Provenance, Published};
+use ledgerline_order_log::Client;
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use super::judge::{Judge, Loss, Saved};
+
+/// How long a lane that has resumed waits for the witnesses that are up, other nodes among them.
+const HEARING: Duration = Duration::from_secs(1);
+const HALT_POLL: Duration = Duration::from_secs(1);
+
+/// One replica's checks.
+pub(super) struct Witnesses {
+    pub client: Client,
+    pub checkpoint_store: CheckpointStore,
+    pub kafka: Option<KafkaConfig>,
+    pub application: Arc<Application>,
+    pub identity: Identity,
+    /// This node's name, and the lanes that it reads.
+    pub own: (String, Vec<LaneId>),
+    /// The checkpoint that the replica started from.
+    pub checkpoint: Checkpoint,
+    /// It begins with what this node's disk says that it has read.
+    pub provenance: watch::Sender<Provenance>,
+    /// The timelines whose records the replica may have. Until the first check, it is empty.
+    pub checked: watch::Sender<BTreeSet<u64>>,
+    /// Records that were read from other timelines than those.
+    pub wanted: mpsc::UnboundedSender<LogPosition>,
+}
+
+impl Witnesses {
+    /// Returns once the replica may be told what was read from a lane, and notes the last record.
+    pub async fn admit(&self, last: Option<LogPosition>) {
+        let is_checked = |checked: &BTreeSet<u64>| match last {
+            Some(last) => checked.contains(&last.timeline),
+            None => !checked.is_empty(),
+        };
+        if !is_checked(&self.checked.borrow()) {
+            last.into_iter().for_each(|last| _ = self.wanted.send(last));
+            let _ = self.checked.subscribe().wait_for(is_checked).await;
+        }
+        last.into_iter().for_each(|last| self.note(last));
+    }
+
+    fn note(&self, position: LogPosition) {
+        self.provenance.send_modify(|provenance| {
+            let known = provenance.read.entry(position.lane).or_insert(position);
+            if known.offset < position.offset {
+                *known = position;
+            }
+        });
+    }
+
+    /// Makes the checks, and ends only with an error.
+    pub async fn run(
+        self: Arc<Self>,
+        mut wanted: mpsc::UnboundedReceiver<LogPosition>,
+    ) -> Result<()> {
+        let mut newest = None;
+        loop {
+            let resumption = async {
+                loop {
+                    let position = wanted.recv().await.expect("this holds a sender");
+                    // A check that is under way may be about to cover it.
+                    let _ = self.checked.subscribe().wait_for(|it| !it.is_empty()).await;
+                    if !self.checked.borrow().contains(&position.timeline) {
+                        return position;
+                    }
+                }
+            };
+            newest = tokio::select! {
+                Err(error) = self.check(newest) => {
+                    let loss: Loss = error.downcast()?;
+                    return self.halt(&loss.to_string(), loss.position).await;
+                }
+                position = resumption => Some(position),
+            };
+            self.checked.send_replace(BTreeSet::new());
+        }
+    }
+
+    async fn check(&self, newest: Option<LogPosition>) -> Result<()> {
+        let (name, lanes) = &self.own;
+        self.provenance.send_modify(|provenance| provenance.is_listing = true);
+        let judge = Judge::new(&self.client, self.identity.ledger, lanes, &self.checkpoint).await?;
+        let read = self.provenance.borrow().read.clone();
+        for position in read.into_values().chain(newest) {
+            judge.read(position, &format!("node {name}")).await?;
+        }
+        if lanes.is_empty() {
+            return Ok(());
+        }
+        let (mut timelines, mut has_resumed) = (BTreeSet::new(), false);
+        for (&lane, known) in &judge.lanes {
+            // Results that are published from the checkpoint go this far.
+            let offset = self.checkpoint.lanes[usize::from(lane.0)].log_offset - 1;
+            if let Some(timeline) = known.history.timeline_at(offset) {
+                self.note(LogPosition { lane, timeline, offset });
+            }
+            let end = self.provenance.borrow().read.get(&lane).map_or(0, |it| it.offset + 1);
+            has_resumed |= known.history.resumed_at() >= Some(end);
+            timelines.extend(known.history.timelines());
+        }
+
+        let judge = Mutex::new(judge);
+        let store = async {
+            let saved = Saved::ask(&self.checkpoint_store).await?;
+            judge.lock().await.saved(saved).await
+        };
+        let go_on = async {
+            if has_resumed {
+                tracing::info!("the order log has resumed; checking it against its witnesses");
+                sleep(HEARING).await;
+                fail_if_halted(&self.checkpoint_store, HEARING / 4).await?;
+            }
+            self.checked.send_replace(timelines);
+            Ok(())
+        };
+        tokio::try_join!(store, self.check_kafka(&judge, has_resumed), go_on).map(drop)
+    }
+
+    /// Other lanes' results say which epochs this shard's lanes have had, which matters only just
+    /// after one of those has resumed.
+    async fn check_kafka(&self, judge: &Mutex<Judge>, has_resumed: bool) -> Result<()> {
+        let Some(config) = &self.kafka else { return Ok(()) };
+        let published = &Published::new(config, &self.application, &self.identity)?;
+        let mut partitions = published.partitions().await;
+        partitions
+            .retain(|&it| has_resumed || self.own.1.contains(&self.identity.layout.lane_of(it)));
+        self.provenance.send_modify(|provenance| {
+            (provenance.is_listing, provenance.unchecked) =
+                (false, partitions.iter().copied().collect());
+        });
+        let ask = |partition| async move { (partition, published.last_result(partition).await) };
+        let mut answers: FuturesUnordered<_> = partitions.into_iter().map(ask).collect();
+        while let Some((partition, last)) = answers.next().await {
+            if let Some(last) = last {
+                judge.lock().await.published(last, &published.name(partition)).await?;
+            }
+            self.provenance.send_modify(|provenance| _ = provenance.unchecked.remove(&partition));
+        }
+        Ok(())
+    }
+
+    /// Gives the replica nothing more, halts the ledger, and returns the error that stops this node.
+    pub async fn halt(&self, why: &str, lost: Option<LogPosition>) -> Result<()> {
+        self.checked.send_replace(BTreeSet::new());
+        self.provenance.send_modify(|provenance| provenance.is_listing = true);
+        tracing::error!("halting the ledger, as its order log has lost records: {why}");
+        patiently(|| self.checkpoint_store.halt_for_order_log(why, lost)).await?;
+        patiently(|| self.checkpoint_store.check_not_halted()).await?;
+        bail!("the order log has lost records: {why}")
+    }
+}
+
+/// Stops this node soon after another has halted the ledger.
+pub(super) async fn watch_for_halt(checkpoint_store: CheckpointStore) -> Result<()> {
+    loop {
+        sleep(HALT_POLL).await;
+        fail_if_halted(&checkpoint_store, Duration::MAX).await?;
+    }
+}
+
+async fn fail_if_halted(checkpoint_store: &CheckpointStore, patience: Duration) -> Result<()> {
+    match timeout(patience, checkpoint_store.check_not_halted()).await {
+        Ok(Err(halted)) if !halted.is_retryable() => Err(halted.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,6 +1,7 @@
 //! `chaos`: load under faults, and the check of what clients sent and saw.
 
 use std::fs;
+use std::io::{stdin, stdout};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use ledgerline_config::Config;
 use ledgerline_config::security::Role;
-use ledgerline_trials::chaos::{Fault, Ledger, Shape, Sources, Trial, Verdict, schedule};
+use ledgerline_trials::chaos::{
+    Fault, Ledger, Operation, Shape, Sources, Trial, Verdict, interleave, schedule,
+};
 use ledgerline_trials::load::{Accounts, Preset, fresh_seed};
 use tokio::runtime::Handle;
 
@@ -26,6 +29,9 @@ pub struct Chaos {
     /// How many wallets the starting tables have
     #[arg(long, default_value_t = 100_000)]
     wallets: u64,
+    /// The starting tables [default: what `generate` writes for --wallets]
+    #[arg(long, value_name = "TABLES")]
+    from: Option<PathBuf>,
     /// Events a second through Kafka; every node also gets events and reads over HTTP
     #[arg(long, default_value_t = 5_000, value_parser = value_parser!(u64).range(1..=10_000_000))]
     rate: u64,
@@ -54,8 +60,8 @@ struct OwnCluster {
     /// How many nodes hold each shard
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..=3))]
     replicas: u16,
-    /// How many Kafka brokers it has
-    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=8))]
+    /// How many Kafka brokers it has; 0 only with --driven
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(0..=8))]
     brokers: u16,
     /// Does not fsync the sources, so a power loss takes their tails
     #[arg(long)]
@@ -63,12 +69,18 @@ struct OwnCluster {
     /// A line for the [tuning] section; may be repeated
     #[arg(long, value_name = "NAME=VALUE")]
     tune: Vec<String>,
-    /// The faults to draw from [default: all]
+    /// The faults to draw from [default: all, unless --operations is given]
     #[arg(long, value_enum, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// How many rounds of faults there are [default: one for each fault]
     #[arg(long)]
     rounds: Option<u16>,
+    /// What an operator does, at random places among the rounds [default: all, unless --faults is given]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    operations: Vec<Operation>,
+    /// Sends no load and judges nothing, but breaks the cluster as standard input says; keeps the folder
+    #[arg(long, conflicts_with_all = ["faults", "rounds", "operations", "reconfigure"])]
+    driven: bool,
     /// Begins a reconfiguration before each round, which moves every node to another shard
     #[arg(long, alias = "changes")]
     reconfigure: bool,
@@ -80,9 +92,6 @@ struct ExistingCluster {
     /// Its configuration file
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Its starting tables [default: what `generate` writes for --wallets]
-    #[arg(long, value_name = "TABLES", requires = "config")]
-    from: Option<PathBuf>,
     /// How long the load lasts
     #[arg(long, default_value_t = 60, requires = "config")]
     seconds: u32,
@@ -97,6 +106,9 @@ impl Chaos {
     fn run_trial(&self, runtime: &Handle) -> Result<()> {
         let trial = self.prepare()?;
         let (seed, dir) = (trial.seed, trial.dir.display());
+        if self.own.driven {
+            return trial.drive(&self.own.shape(), runtime, stdin().lock(), stdout());
+        }
         eprintln!("The seed is {seed}.");
         let verdict = match &self.existing.config {
             Some(config) => self.existing.run(config, &trial, runtime),
@@ -115,8 +127,8 @@ impl Chaos {
         fs::create_dir_all(&self.dir).with_context(|| format!("cannot create {shown}"))?;
         ensure!(self.dir.read_dir()?.next().is_none(), "{shown} is not empty; name a new --dir");
         let dir = self.dir.canonicalize()?;
-        let tables = self.existing.from.clone().unwrap_or_else(|| dir.join("tables"));
-        if self.existing.from.is_none() {
+        let tables = self.from.clone().unwrap_or_else(|| dir.join("tables"));
+        if self.from.is_none() {
             accounts.write_tables(&tables)?;
         }
         ensure!(tables.is_dir(), "--from {} is not a folder of tables", tables.display());
@@ -135,23 +147,32 @@ impl Chaos {
 }
 
 impl OwnCluster {
-    fn run(&self, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
+    fn shape(&self) -> Shape {
         let OwnCluster { shards, replicas, brokers, unsynced_sources, reconfigure, .. } = *self;
-        let shape = Shape {
+        Shape {
             shards,
             replicas,
             brokers,
             unsynced_sources,
             tuning: self.tune.clone(),
             reconfigure,
-        };
+        }
+    }
+
+    fn run(&self, trial: &Trial, runtime: &Handle) -> Result<Verdict> {
+        let shape = self.shape();
+        ensure!(shape.brokers > 0, "the clients of `chaos` need Kafka; give --brokers 1 or more");
         if let Some(fault) = self.faults.iter().find(|fault| !fault.suits(&shape)) {
             anyhow::bail!("no ledger of this shape survives {fault}; give --brokers 3");
         }
-        let wanted = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
+        let (wanted, operations) = match (&self.faults[..], &self.operations[..]) {
+            ([], []) => (Fault::value_variants(), Operation::value_variants()),
+            named => named,
+        };
+        ensure!(self.rounds.is_none() || !wanted.is_empty(), "--rounds needs --faults");
         let faults: Vec<_> = wanted.iter().copied().filter(|fault| fault.suits(&shape)).collect();
         let rounds = schedule(trial.seed, &faults, self.rounds.map_or(faults.len(), usize::from));
-        trial.stage(&shape, &rounds, runtime, &tell)
+        trial.stage(&shape, &interleave(trial.seed, rounds, operations), runtime, &tell)
     }
 }
 

@@ -2,11 +2,14 @@
 //!
 //! Clients use the ledger in every way that it offers, and keep a [`Record`] of what they send
 //! and see. Meanwhile faults strike: those of a seeded [`schedule`] on a cluster that the trial
-//! starts, or anybody's on a cluster elsewhere. When all is mended, the topics are read back and
+//! starts, with an operator's [work](Operation) in between, or anybody's on a cluster elsewhere.
+//! When all is mended, the topics are read back and
 //! the record is [checked](check) against them and against a serial run.
 
 mod check;
 mod clients;
+mod driven;
+mod operator;
 mod play;
 mod record;
 mod schedule;
@@ -14,6 +17,7 @@ mod stage;
 mod topics;
 
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -22,17 +26,17 @@ use tokio::runtime::Handle;
 
 pub use self::check::{Sources, Verdict, check};
 use self::clients::Clients;
+pub use self::operator::Operation;
 use self::play::Play;
 pub use self::record::{
-    Export, Fate, Key, Keyed, KeyedCopy, Partition, Read, Record, Reply, Seen, Sent,
+    Export, Fate, Input, Key, Keyed, KeyedCopy, Partition, Read, Record, Reply, Seen, Sent,
 };
-pub use self::schedule::{Fault, Round, schedule};
+pub use self::schedule::{Fault, Round, Step, interleave, schedule};
 pub use self::stage::Shape;
 use self::stage::Stage;
 use crate::Stream;
 use crate::load::{Accounts, Load};
 use crate::model::Model;
-use crate::verify::Promise;
 
 const NEWS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -106,30 +110,30 @@ impl Trial {
             news(format!("{:6.1} s  {clients}", clients.elapsed().as_secs_f64()));
         }
         clients.end_load()?;
-        self.expect_results(&mut clients, "after the load", || Ok(()))?;
+        clients.expect_results("after the load", |_| true, || Ok(()))?;
         self.judge(clients, ledger, sources, false, news)
     }
 
-    /// Starts a cluster on this machine, and loads it through these rounds of faults.
+    /// Starts a cluster on this machine, and loads it through these steps.
     pub fn stage(
         &self,
         shape: &Shape,
-        rounds: &[Round],
+        steps: &[Step],
         runtime: &Handle,
         news: &dyn Fn(String),
     ) -> Result<Verdict> {
         let mut stage = Stage::start(self, shape, runtime).context("cannot start the cluster")?;
         let ledger = stage.ledger()?;
         let mut clients = Clients::start(self, &ledger, runtime)?;
-        let mut play = Play { trial: self, shape, stage: &mut stage, clients: &mut clients, news };
-        if let Err(error) = play.all(rounds) {
+        let mut play = Play { shape, stage: &mut stage, clients: &mut clients, news };
+        if let Err(error) = play.all(steps) {
             return stage.save_statuses().and(Err(error));
         }
-        let loses_power =
-            rounds.iter().flat_map(|round| &round.faults).any(|fault| fault.cuts_power());
+        let mut faults = steps.iter().flat_map(Step::faults);
+        let loses_power = faults.clone().any(|fault| fault.cuts_power());
         let may_lose = loses_power && shape.unsynced_sources;
         let sources = if may_lose { Sources::MayLoseTails } else { Sources::Whole };
-        let has_stranger = rounds.iter().any(|round| round.faults.contains(&Fault::ForeignWriter));
+        let has_stranger = faults.any(|fault| *fault == Fault::ForeignWriter);
         let verdict = self.judge(clients, &ledger, sources, has_stranger, news);
         stage.supervise().and(verdict)
     }
@@ -138,14 +142,11 @@ impl Trial {
         self.dir.join("snapshots")
     }
 
-    fn expect_results(
-        &self,
-        clients: &mut Clients,
-        when: &str,
-        meanwhile: impl FnMut() -> Result<()>,
-    ) -> Result<()> {
-        let Some(silent) = clients.probe(meanwhile)? else { return Ok(()) };
-        Promise::Progress.broken(format!("{silent} gave no result for {:?} {when}", self.patience))
+    /// The binary, with every version of the application that an operator may have activated.
+    fn command(&self) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(["--versions", "99"]);
+        command
     }
 
     fn judge(
@@ -160,7 +161,8 @@ impl Trial {
         let mut record = clients.finish()?;
         // A consumer that resumes in mid-batch after a lost tail also meets records without a seal.
         record.disturbed.retain(|_| has_stranger);
-        let partitions = topics::read(ledger, self, has_stranger)?;
+        let mut partitions = topics::read(ledger, self, has_stranger, !record.deleted.is_empty())?;
+        topics::put_back_deleted(&mut record, &mut partitions);
         check(&record, &partitions, sources, Model::load(&self.tables)?)
     }
 }

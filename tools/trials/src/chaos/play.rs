@@ -1,4 +1,4 @@
-//! The rounds of a trial on its own cluster: strike, wait, mend, and expect results.
+//! The steps of a trial on its own cluster. A round strikes, waits, mends, and expects results.
 
 use std::time::{Duration, Instant};
 
@@ -7,8 +7,9 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use super::clients::Clients;
+use super::operator::Operator;
 use super::stage::Stage;
-use super::{Round, Shape, Trial};
+use super::{Operation, Round, Shape, Step};
 
 const WARMUP: Duration = Duration::from_secs(3);
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(50);
@@ -18,7 +19,6 @@ const ROUNDS_PER_DISK_COPY: usize = 8;
 const LATEST_FAULT_IN_RECONFIGURATION_MS: u64 = 3_000;
 
 pub(super) struct Play<'a> {
-    pub trial: &'a Trial,
     pub shape: &'a Shape,
     pub stage: &'a mut Stage,
     pub clients: &'a mut Clients,
@@ -26,26 +26,46 @@ pub(super) struct Play<'a> {
 }
 
 impl Play<'_> {
-    pub fn all(&mut self, rounds: &[Round]) -> Result<()> {
+    pub fn all(&mut self, steps: &[Step]) -> Result<()> {
         self.wait(WARMUP)?;
-        let mut recovered = true;
-        for (number, round) in rounds.iter().enumerate() {
-            if number % ROUNDS_PER_DISK_COPY == 0 {
-                self.stage.copy_disks()?;
+        let (mut recovered, mut number) = (true, 0);
+        for step in steps {
+            match step {
+                Step::Round(round) => {
+                    if number % ROUNDS_PER_DISK_COPY == 0 {
+                        self.stage.copy_disks()?;
+                    }
+                    number += 1;
+                    self.round(round, recovered).with_context(|| format!("in round {number}"))?;
+                    recovered = round.respite.is_none();
+                }
+                &Step::Operation(operation, seed) => {
+                    if !std::mem::replace(&mut recovered, true) {
+                        self.recover()?;
+                    }
+                    self.operate(operation, seed).with_context(|| format!("in {operation}"))?;
+                }
             }
-            self.round(round, recovered).with_context(|| format!("in round {}", number + 1))?;
-            recovered = round.respite.is_none();
         }
         self.recover()?;
         self.clients.end_load()?;
         self.expect_results("after the load")
     }
 
+    fn operate(&mut self, operation: Operation, seed: u64) -> Result<()> {
+        self.tell(format!("{operation} begins"));
+        let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut operator = Operator { stage: self.stage, random, clients: Some(self.clients) };
+        let done = operator.operate(operation)?;
+        self.tell(format!("{operation} is done: {done}"));
+        Ok(())
+    }
+
     /// A fault need be masked only if it is alone, and finds the cluster `recovered`.
     fn round(&mut self, round: &Round, recovered: bool) -> Result<()> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(round.seed);
         if self.shape.reconfigure {
-            self.stage.begin_reconfiguration()?;
+            self.stage.begin_rotation()?;
             self.tell("changing the layout".into());
             self.wait(Duration::from_millis(round.seed % LATEST_FAULT_IN_RECONFIGURATION_MS))?;
         }
@@ -74,7 +94,7 @@ impl Play<'_> {
     }
 
     fn expect_results(&mut self, when: &str) -> Result<()> {
-        self.trial.expect_results(self.clients, when, || self.stage.supervise())
+        self.clients.expect_results(when, |_| true, || self.stage.supervise())
     }
 
     fn wait(&mut self, time: Duration) -> Result<()> {

@@ -30,7 +30,14 @@ pub struct Record {
     pub reads: Vec<Read>,
     /// Every snapshot that was exported.
     pub exports: Vec<Export>,
+    /// What was deleted from the topics, and did not come back, as it was read just before.
+    pub deleted: Vec<Partition>,
+    /// The source records that `skip-input` was told to give up. None of them may have a result.
+    pub skipped: Vec<((Stream, u32), Input)>,
 }
+
+/// A source record's offset and event; `None` if it is malformed.
+pub type Input = (u64, Option<Event>);
 
 /// One attempt to send an event.
 #[derive(Clone, Copy, Debug)]
@@ -164,8 +171,8 @@ pub struct Export {
 pub struct Partition {
     /// Its stream and number, to which [`Partition::POSTED`] is added if it holds posted events.
     pub name: (Stream, u32),
-    /// Each input record's offset and event; `None` if it is malformed.
-    pub inputs: Vec<(u64, Option<Event>)>,
+    /// Each input record. Offsets begin again where the source was replaced.
+    pub inputs: Vec<Input>,
     /// Each result, with its offset in the results topic.
     pub results: Vec<(u64, Answer)>,
 }

@@ -10,7 +10,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
-use super::Shape;
+use super::{Operation, Shape};
 
 /// Something that goes wrong, and stays so until its round ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -172,7 +172,37 @@ pub struct Round {
     pub respite: Option<Duration>,
 }
 
-/// The rounds that a seed stands for, drawn from `faults`, which must not be empty.
+/// One step of a trial.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// A round of faults.
+    Round(Round),
+    /// An operation, with the seed of its choices.
+    Operation(Operation, u64),
+}
+
+impl Step {
+    pub(super) fn faults(&self) -> &[Fault] {
+        match self {
+            Step::Round(round) => &round.faults,
+            Step::Operation(..) => &[],
+        }
+    }
+}
+
+/// Puts each operation at a random place among the rounds, which keep their order.
+pub fn interleave(seed: u64, rounds: Vec<Round>, operations: &[Operation]) -> Vec<Step> {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let mut steps: Vec<_> = rounds.into_iter().map(Step::Round).collect();
+    for &operation in operations {
+        let place = random.random_range(0..=steps.len());
+        steps.insert(place, Step::Operation(operation, random.random()));
+    }
+    steps
+}
+
+/// The rounds that a seed stands for, drawn from `faults`, of which there must be some if there
+/// are any rounds.
 pub fn schedule(seed: u64, faults: &[Fault], rounds: usize) -> Vec<Round> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
     let extras: Vec<_> = faults

@@ -1,11 +1,9 @@
 //! Reads the sources, the results and the posted events back after a trial, with a stock consumer.
 
-use std::process::Command;
-
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::{Ledger, Partition, Trial};
+use super::{Input, Ledger, Partition, Trial};
 use crate::Stream;
 use crate::model::{Answer, Event, EventId};
 use crate::verify::kafka::Topics;
@@ -26,13 +24,16 @@ struct PostedCount {
     events: u64,
 }
 
-pub(super) fn read(ledger: &Ledger, trial: &Trial, has_stranger: bool) -> Result<Vec<Partition>> {
-    let (mut readings, patience) = (0, trial.patience);
+pub(super) fn read(
+    ledger: &Ledger,
+    trial: &Trial,
+    has_stranger: bool,
+    has_deleted: bool,
+) -> Result<Vec<Partition>> {
+    let mut readings = 0;
     let posted = posted_counts(ledger, trial).context("cannot list the checkpoints")?;
     loop {
-        let mut topics =
-            Topics::open(&ledger.brokers, &ledger.security, &ledger.topic_prefix, patience)?;
-        topics.skip_foreign_records(has_stranger);
+        let mut topics = open(ledger, trial, has_stranger, has_deleted)?;
         topics.await_posted(&posted)?;
         let mut partitions = read_all(topics.source_histories(), read_source)?;
         partitions.extend(read_all(topics.posted_histories(), read_posted)?);
@@ -44,9 +45,69 @@ pub(super) fn read(ledger: &Ledger, trial: &Trial, has_stranger: bool) -> Result
     }
 }
 
+/// What a source partition holds now.
+pub(super) fn read_inputs(
+    ledger: &Ledger,
+    trial: &Trial,
+    name: (Stream, u32),
+) -> Result<Vec<Input>> {
+    let histories = open(ledger, trial, true, true)?.source_histories().into_iter();
+    let history = histories.filter(|history| history.stream == name.0).nth(name.1 as usize);
+    inputs_of(&mut history.context("there is no such partition")?)
+}
+
+/// What one of a stream's three topics holds now. A source's records all get their results first.
+pub(super) fn read_topic(
+    ledger: &Ledger,
+    trial: &Trial,
+    stream: Stream,
+    topic: &str,
+) -> Result<Vec<Partition>> {
+    let topics = open(ledger, trial, true, true)?;
+    let of_stream = |all: Vec<History>| all.into_iter().filter(|it| it.stream == stream).collect();
+    if topic == stream.posted_topic() {
+        return read_all(of_stream(topics.posted_histories()), read_posted);
+    }
+    let mut partitions = read_all(of_stream(topics.source_histories()), read_source)?;
+    for Partition { inputs, results, .. } in &mut partitions {
+        if topic == stream.name() { results.clear() } else { inputs.clear() }
+    }
+    Ok(partitions)
+}
+
+/// Puts the records that an operator's mishaps deleted in front of those that are left.
+pub(super) fn put_back_deleted(record: &mut super::Record, partitions: &mut [Partition]) {
+    for deleted in std::mem::take(&mut record.deleted).into_iter().rev() {
+        let Some(partition) = partitions.iter_mut().find(|it| it.name == deleted.name) else {
+            continue;
+        };
+        // The results that were published again have moved to the front of the new topic.
+        if let Some(&(last_offset, _)) = deleted.results.last() {
+            record.disturbed.insert(deleted.name);
+            partition.results.iter_mut().for_each(|result| result.0 += last_offset + 1);
+            if partition.is_posted() {
+                partition.inputs.iter_mut().for_each(|input| input.0 += last_offset + 1);
+            }
+        }
+        partition.inputs.splice(..0, deleted.inputs);
+        partition.results.splice(..0, deleted.results);
+    }
+}
+
+/// A source that lacks its first records is an error, unless an operator `has_deleted` some.
+fn open(ledger: &Ledger, trial: &Trial, has_stranger: bool, has_deleted: bool) -> Result<Topics> {
+    let Ledger { brokers, security, topic_prefix, .. } = ledger;
+    let mut topics = Topics::open(brokers, security, topic_prefix, trial.patience)?;
+    topics.skip_foreign_records(has_stranger);
+    if has_deleted {
+        topics.begin_sources_at_first_kept();
+    }
+    Ok(topics)
+}
+
 /// How many posted events the newest checkpoint counts. It only says how long to wait for them.
 fn posted_counts(ledger: &Ledger, trial: &Trial) -> Result<Vec<(Stream, u32, u64)>> {
-    let mut command = Command::new(&trial.binary);
+    let mut command = trial.command();
     let output =
         command.args(["checkpoints", "--json", "--config"]).arg(&ledger.config).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -75,12 +136,21 @@ fn read_all(
     })
 }
 
-fn read_source(mut history: History, index: u32) -> Result<Partition> {
-    let (mut record, mut inputs, mut results) = (Record::default(), Vec::new(), Vec::new());
-    let offset = |record: &Record| record.offset.expect("a Kafka record has an offset");
+fn inputs_of(history: &mut History) -> Result<Vec<Input>> {
+    let (mut record, mut inputs) = (Record::default(), Vec::new());
     while history.inputs.read(&mut record, false)? {
         inputs.push((offset(&record), Event::parse(history.stream, &record.value)));
     }
+    Ok(inputs)
+}
+
+fn offset(record: &Record) -> u64 {
+    record.offset.expect("a Kafka record has an offset")
+}
+
+fn read_source(mut history: History, index: u32) -> Result<Partition> {
+    let (mut record, inputs, mut results) =
+        (Record::default(), inputs_of(&mut history)?, Vec::new());
     let mut awaited = inputs.last().map(|(offset, event)| (*offset, event.map(|event| event.id)));
     while history.results.read(&mut record, awaited.is_some())? {
         let answer = parse_result(&record)?;
@@ -94,7 +164,7 @@ fn read_posted(mut history: History, index: u32) -> Result<Partition> {
     let (mut input, mut result) = (Record::default(), Record::default());
     let (mut inputs, mut results) = (Vec::new(), Vec::new());
     while history.inputs.read(&mut input, false)? && history.results.read(&mut result, true)? {
-        let offset = result.offset.expect("a Kafka record has an offset");
+        let offset = offset(&result);
         inputs.push((offset, Event::parse(history.stream, &input.value)));
         results.push((offset, parse_result(&result)?));
     }

@@ -42,6 +42,7 @@ pub struct Topics {
     input_ends: Ends,
     posted_ends: Ends,
     sieve: Option<Sieve>,
+    sources_begin_at_zero: bool,
 }
 
 impl Topics {
@@ -81,6 +82,7 @@ impl Topics {
             input_ends: vec![],
             posted_ends: vec![],
             sieve: None,
+            sources_begin_at_zero: true,
         };
         (topics.input_ends, topics.posted_ends) =
             topics.find_all_ends().with_context(|| format!("cannot read Kafka at {brokers}"))?;
@@ -91,6 +93,11 @@ impl Topics {
     /// one which the ledger itself wrote cannot pass for another writer's.
     pub fn skip_foreign_records(&mut self, skips: bool) {
         self.sieve = skips.then(Sieve::default);
+    }
+
+    /// Reads what is left of a source whose first records were deleted, instead of failing.
+    pub fn begin_sources_at_first_kept(&mut self) {
+        self.sources_begin_at_zero = false;
     }
 
     /// Posted events reach Kafka after their answers. This waits until each of these partitions
@@ -182,15 +189,21 @@ impl Topics {
             security: self.security.clone(),
             partition: TopicPartition::new(format!("{}{}", self.prefix, stream.name()), index),
             patience: self.patience,
+            begins_at_zero: self.sources_begin_at_zero,
         };
-        Box::new(SourceFeed::new(source, self.feed(stream.name(), index, None)))
+        let mut stock = self.feed(stream.name(), index, None);
+        if !self.sources_begin_at_zero {
+            stock.start = Offset::Beginning;
+        }
+        Box::new(SourceFeed::new(source, stock))
     }
 
-    fn feed(&self, topic: &str, partition: i32, sieve: Option<Sieve>) -> Box<dyn Feed> {
+    fn feed(&self, topic: &str, partition: i32, sieve: Option<Sieve>) -> Box<PartitionFeed> {
         Box::new(PartitionFeed {
             config: self.config.clone(),
             topic: format!("{}{topic}", self.prefix),
             partition,
+            start: Offset::Offset(0),
             patience: self.patience,
             sieve,
             consumer: None,
@@ -229,6 +242,7 @@ struct PartitionFeed {
     config: ClientConfig,
     topic: String,
     partition: i32,
+    start: Offset,
     patience: Duration,
     /// For a results partition, whose foreign records are left out.
     sieve: Option<Sieve>,
@@ -243,7 +257,7 @@ impl PartitionFeed {
     fn connect(&self) -> Result<QuietConsumer> {
         let consumer: QuietConsumer = self.config.create_with_context(Quiet)?;
         let mut assignment = TopicPartitionList::new();
-        assignment.add_partition_offset(&self.topic, self.partition, Offset::Offset(0))?;
+        assignment.add_partition_offset(&self.topic, self.partition, self.start)?;
         consumer.assign(&assignment)?;
         Ok(consumer)
     }

@@ -26,6 +26,8 @@ pub(super) struct Source {
     pub security: Security,
     pub partition: TopicPartition,
     pub patience: Duration,
+    /// Otherwise it is read from the first record that Kafka has kept.
+    pub begins_at_zero: bool,
 }
 
 /// Reads a source with the stock feed, unless it holds an odd batch.
@@ -66,21 +68,23 @@ struct Reader {
 impl Reader {
     fn open(source: Source) -> Result<Reader> {
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let (deliveries, end_offset) = runtime.block_on(async {
+        let (deliveries, next_offset, end_offset) = runtime.block_on(async {
             let client = Client::secured([&source.brokers], &source.security)?;
             let deadline = Instant::now() + source.patience;
-            let end_offset = loop {
-                match client.offset(&source.partition, OffsetOf::StableEnd).await {
+            let offset = async |which| loop {
+                match client.offset(&source.partition, which).await {
                     Err(error) if error.is_retriable() && Instant::now() < deadline => {}
-                    end_offset => break end_offset?,
+                    offset => break offset,
                 }
             };
+            let start = if source.begins_at_zero { 0 } else { offset(OffsetOf::Start).await? };
+            let end = offset(OffsetOf::StableEnd).await?;
             let (consumer, deliveries) = Consumer::start(&client, ConsumerOptions::default());
-            consumer.assign(&source.partition, Position::at(0));
-            anyhow::Ok((deliveries, end_offset))
+            consumer.assign(&source.partition, Position::at(start));
+            anyhow::Ok((deliveries, start, end))
         })?;
         let (scratch, records) = Default::default();
-        Ok(Reader { source, deliveries, next_offset: 0, end_offset, scratch, records, runtime })
+        Ok(Reader { source, deliveries, next_offset, end_offset, scratch, records, runtime })
     }
 
     fn finds_odd_batch(mut self) -> Result<bool> {

@@ -51,6 +51,8 @@ pub struct Verdict {
     pub reads: u64,
     /// Acknowledged events that a source lost.
     pub lost_by_kafka: u64,
+    /// Source records that an operator gave up.
+    pub skipped: u64,
     /// Results whose input record a source lost after it was ordered.
     pub outlived_source: u64,
     /// The longest time from an event's acknowledged attempt to its result.
@@ -61,13 +63,13 @@ impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Verdict { serial, results_seen, http_results, refused, in_doubt, reads, .. } = self;
         let Verdict { unreadable, lost_by_kafka, outlived_source, longest_wait, .. } = self;
-        let Verdict { repeated_answers, keys_reused, .. } = self;
+        let Verdict { repeated_answers, keys_reused, skipped, .. } = self;
         write!(
             formatter,
             "{serial}, {reads} reads, {results_seen} results seen live and {http_results} over \
              HTTP, {refused} attempts refused, {unreadable} unreadable and {in_doubt} in doubt; \
              {repeated_answers} answers repeated by key, and {keys_reused} reuses of a key refused; \
-             Kafka lost {lost_by_kafka} acknowledged events, \
+             an operator gave up {skipped} records, Kafka lost {lost_by_kafka} acknowledged events, \
              and {outlived_source} results outlived their source; \
              the longest wait was {longest_wait:.1?}"
         )
@@ -103,6 +105,7 @@ pub fn check(
         in_doubt: count(|fate| matches!(fate, Fate::Unknown)),
         unreadable: count(|fate| matches!(fate, Fate::Unreadable { .. })),
         reads: record.reads.len() as u64,
+        skipped: record.skipped.len() as u64,
         ..Verdict::default()
     };
     let order = trace::serial_order(record, partitions, sources, &mut verdict)?;

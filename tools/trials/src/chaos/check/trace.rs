@@ -62,7 +62,7 @@ pub(super) fn serial_order(
     }
     order.sort_unstable_by_key(|traced| traced.step.answer.place);
     check_http_results(&record.sent, &order)?;
-    verdict.lost_by_kafka = count_lost(&record.sent, &by_name, sources)?;
+    verdict.lost_by_kafka = count_lost(record, &by_name, sources)?;
     Ok(order)
 }
 
@@ -209,16 +209,24 @@ fn check_http_results(sent: &[Sent], order: &[Traced]) -> Result<()> {
     Ok(())
 }
 
-/// How many acknowledged events the sources lack. Every one that they hold has its result.
-fn count_lost(sent: &[Sent], partitions: &PartitionsByName, sources: Sources) -> Result<u64> {
-    let mut lost = sent.iter().filter(|Sent { event, fate, .. }| {
+/// How many acknowledged events the sources lack, apart from those that an operator gave up. Every
+/// one that they hold has its result.
+fn count_lost(record: &Record, partitions: &PartitionsByName, sources: Sources) -> Result<u64> {
+    // A source that was replaced has had the same offsets once in each of its topics.
+    let by_topic = partitions.iter().map(|(name, partition)| {
+        (*name, Vec::from_iter(partition.inputs.chunk_by(|one, next| one.0 < next.0)))
+    });
+    let by_topic: BTreeMap<_, _> = by_topic.collect();
+    let mut lost = record.sent.iter().filter(|Sent { event, fate, .. }| {
         let (partition, offset, event_there) = match *fate {
             Fate::Acknowledged { partition, offset } => (partition, offset, Some(*event)),
             Fate::Unreadable { partition, offset: Some(offset) } => (partition, offset, None),
             _ => return false,
         };
-        let partition = partitions.get(&(event.stream, partition));
-        partition.and_then(|it| at_offset(&it.inputs, offset)) != Some(&event_there)
+        let name = (event.stream, partition);
+        let mut topics = by_topic.get(&name).into_iter().flatten();
+        !topics.any(|inputs| at_offset(inputs, offset) == Some(&event_there))
+            && !record.skipped.contains(&(name, (offset, event_there)))
     });
     if sources == Sources::Whole
         && let Some(sent) = lost.next()

@@ -40,7 +40,7 @@ impl Node {
     }
 
     pub async fn write(self, shared: Arc<Shared>) -> Result<()> {
-        while shared.rest(REST).await {
+        while shared.rest(REST).await && shared.lists(&self.address) {
             let drafts = draw_batch(&shared);
             let stream = drafts[0].stream;
             let route = if drafts.len() == 1 { "events" } else { "batch" };
@@ -60,7 +60,7 @@ impl Node {
     }
 
     pub async fn read(self, shared: Arc<Shared>) -> Result<()> {
-        while shared.rest(REST).await {
+        while shared.rest(REST).await && shared.lists(&self.address) {
             let mut keys: Vec<_> = shared.draws.lock().recent.iter().flat_map(keys_of).collect();
             keys.extend(CURRENCIES.map(Key::FxPosition));
             let request = json!({"rows": keys.iter().map(Key::json).collect::<Vec<_>>()});

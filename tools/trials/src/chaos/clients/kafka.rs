@@ -18,6 +18,7 @@ use ledgerline_kafka::{
 };
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::Shared;
 use crate::Stream;
@@ -69,14 +70,18 @@ impl Outgoing {
 type Batches = BTreeMap<(Stream, u32), Vec<Outgoing>>;
 
 /// Sends the load and the outbox, with one request in flight to each broker, until it is closed.
-pub(super) async fn produce(client: Client, shared: Arc<Shared>) -> Result<()> {
+pub(super) async fn produce(
+    client: Client,
+    shared: Arc<Shared>,
+    closed: CancellationToken,
+) -> Result<()> {
     // A broker is busy while its connection is `None`.
     let mut connections: BTreeMap<BrokerId, Option<Connection>> = BTreeMap::new();
     let mut in_flight = JoinSet::new();
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut drawn = 0;
-    while shared.closed.run_until_cancelled(ticks.tick()).await.is_some() {
+    while closed.run_until_cancelled(ticks.tick()).await.is_some() {
         while let Some(answered) = in_flight.try_join_next() {
             match answered? {
                 (broker, None) => connections.remove(&broker),
@@ -117,7 +122,11 @@ fn take_batches(
     let metadata = client.metadata();
     let mut leaders = HashMap::new();
     let mut requests: BTreeMap<BrokerId, Batches> = BTreeMap::new();
+    let held = *shared.held.lock();
     shared.outbox.lock().retain(|outgoing| {
+        if held == Some(outgoing.partition.0) {
+            return true;
+        }
         let leader = leaders.entry(outgoing.partition).or_insert_with(|| {
             metadata.leader(&shared.ledger.source(outgoing.partition)).map(|leader| leader.broker)
         });
@@ -200,7 +209,11 @@ pub(super) struct ResultsConsumer {
 }
 
 impl ResultsConsumer {
-    pub async fn connect(client: &Client, ledger: &Ledger) -> Result<ResultsConsumer> {
+    pub async fn connect(
+        client: &Client,
+        ledger: &Ledger,
+        start: impl Fn(&str, (Stream, u32)) -> Option<i64>,
+    ) -> Result<ResultsConsumer> {
         let (consumer, deliveries) = Consumer::start(client, ConsumerOptions::default());
         let mut names = HashMap::new();
         for stream in Stream::ALL {
@@ -211,7 +224,10 @@ impl ResultsConsumer {
                 let topic = format!("{}{topic}", ledger.topic_prefix);
                 for (index, end) in (0..).zip(client.offsets(&topic, OffsetOf::End).await?) {
                     let partition = TopicPartition::new(&*topic, index as i32);
-                    consumer.assign(&partition, Position::at(end));
+                    consumer.assign(
+                        &partition,
+                        Position::at(start(&topic, (stream, base + index)).unwrap_or(end)),
+                    );
                     names.insert(partition, (stream, base + index));
                 }
             }
@@ -219,10 +235,10 @@ impl ResultsConsumer {
         Ok(ResultsConsumer { deliveries, names })
     }
 
-    pub async fn run(mut self, shared: Arc<Shared>) -> Result<()> {
+    pub async fn run(mut self, shared: Arc<Shared>, closed: CancellationToken) -> Result<()> {
         let (mut scratch, mut results) = (Scratch::default(), Vec::new());
         let mut sieves: HashMap<_, Sieve> = HashMap::new();
-        while let Some(delivery) = shared.closed.run_until_cancelled(self.deliveries.next()).await {
+        while let Some(delivery) = closed.run_until_cancelled(self.deliveries.next()).await {
             let Content::Records(fetched) = delivery.content else { continue };
             let (partition, at) = (self.names[&delivery.partition], shared.now());
             let (sieve, mut is_disturbed) = (sieves.entry(partition).or_default(), false);

@@ -2,6 +2,9 @@
 //!
 //! It retries until it has an answer, and asks again much later, so that a key's copies lie on both
 //! sides of a fault. It also misuses the key for a second body, sometimes in a race with the first.
+//!
+//! While one machine's clock is wrong, some requests come from that machine. Only those, and the
+//! copies that go to its node, may be refused for their time.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -20,11 +23,16 @@ const COPIES_AT_ONCE: usize = 3;
 const LONGEST_SILENCE_MS: u64 = 40_000;
 /// One request in so many races with another body.
 const RACE_ONE_IN: u32 = 4;
+/// One request in so many comes from the machine whose clock is wrong.
+const WRONG_CLOCK_ONE_IN: u32 = 2;
 
 struct Request {
     shared: Arc<Shared>,
     key: String,
-    sent_ms: u64,
+    began: Duration,
+    sent_ms: i64,
+    /// The node beside its client, if their clock is wrong.
+    wrong_machine: Option<String>,
     bodies: [Vec<Draft>; 2],
 }
 
@@ -33,10 +41,15 @@ pub(super) async fn send_regularly(shared: Arc<Shared>) -> Result<()> {
     while shared.rest(REST).await {
         if requests.len() < MAX_OPEN_KEYS {
             let key = format!("{:032x}", rand::random::<u128>());
-            let sent_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-            let bodies = [(); 2].map(|()| http::draw_batch(&shared));
-            requests
-                .spawn(Arc::new(Request { shared: shared.clone(), key, sent_ms, bodies }).run());
+            let clock = shared.wrong_clock.lock().clone();
+            let clock = clock.filter(|_| rand::random_ratio(1, WRONG_CLOCK_ONE_IN));
+            let (error_ms, wrong_machine) =
+                clock.map_or((0, None), |it| (it.error_ms, Some(it.node)));
+            let sent_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64 + error_ms;
+            let (began, bodies) = (shared.now(), [(); 2].map(|()| http::draw_batch(&shared)));
+            let request =
+                Request { shared: shared.clone(), key, began, sent_ms, wrong_machine, bodies };
+            requests.spawn(Arc::new(request).run());
         }
         while let Some(ended) = requests.try_join_next() {
             ended??;
@@ -50,7 +63,10 @@ impl Request {
         let second = usize::from(rand::random_ratio(1, RACE_ONE_IN));
         let mut copies = self.send_at_once([0, second, 0]).await?;
         let is_over = |copy: &KeyedCopy| matches!(copy.reply, Reply::Results(_) | Reply::Expired);
-        while !copies.iter().any(is_over) && self.shared.rest(REST).await {
+        while !copies.iter().any(is_over)
+            && self.wrong_machine.is_none()
+            && self.shared.rest(REST).await
+        {
             copies.extend(self.send_at_once([0, second, 0]).await?);
         }
         self.shared.rest(Duration::from_millis(rand::random_range(0..LONGEST_SILENCE_MS))).await;
@@ -65,25 +81,37 @@ impl Request {
         self: &Arc<Self>,
         bodies: [usize; COPIES_AT_ONCE],
     ) -> Result<Vec<KeyedCopy>> {
-        let nodes = self.shared.ledger.nodes.len();
-        let copies = (rand::random_range(0..nodes)..).zip(bodies);
-        let copies = copies.map(|(node, body)| self.clone().send(node % nodes, body));
+        let mut nodes = self.shared.nodes.lock().clone();
+        let first = rand::random_range(0..nodes.len());
+        nodes[first] = self.wrong_machine.clone().unwrap_or_else(|| nodes[first].clone());
+        let copies = (first..).zip(bodies);
+        let copies =
+            copies.map(|(at, body)| self.clone().send(nodes[at % nodes.len()].clone(), body));
         JoinSet::from_iter(copies).join_all().await.into_iter().collect()
     }
 
-    async fn send(self: Arc<Self>, node: usize, body: usize) -> Result<KeyedCopy> {
+    async fn send(self: Arc<Self>, node: String, body: usize) -> Result<KeyedCopy> {
         let (ledger, drafts) = (&self.shared.ledger, &self.bodies[body]);
-        let url = format!("{}/v1/streams/{}/batch", ledger.nodes[node], drafts[0].stream.name());
+        let url = format!("{node}/v1/streams/{}/batch", drafts[0].stream.name());
         let request = (ledger.http.post(&url))
             .header("Idempotency-Key", &self.key)
             .header("Idempotency-Time", self.sent_ms)
             .body(Vec::from_iter(drafts.iter().map(Draft::json)).join("\n"));
-        let start = self.shared.now();
+        let is_wrong = || self.shared.wrong_clock.lock().as_ref().is_some_and(|it| it.node == node);
+        let (start, was_wrong) = (self.shared.now(), is_wrong());
         let exchange = async {
             let response = request.send().await?;
             reqwest::Result::Ok((response.status().as_u16(), response.bytes().await?))
         };
-        let reply = match exchange.await {
+        let answer = exchange.await;
+        let has_wrong_clock = self.wrong_machine.is_some() || was_wrong || is_wrong();
+        if matches!(answer, Ok((200, _))) && !has_wrong_clock {
+            let mut newest = self.shared.newest_answered.lock();
+            *newest = self.began.max(*newest);
+        }
+        let reply = match answer {
+            Ok((400, _)) if has_wrong_clock => Reply::Refused,
+            Ok((504, _)) if has_wrong_clock => Reply::Unknown,
             Ok((200, results)) => Reply::Results(results),
             Ok((422, _)) => Reply::KeyReused,
             Ok((429 | 503, _)) => Reply::Refused,

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result};
 use hashbrown::HashMap;
 use ledgerline_kafka::Client;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
@@ -27,6 +27,7 @@ use super::{Ledger, Record, Trial};
 use crate::Stream;
 use crate::load::{Draft, Generator};
 use crate::model::EventId;
+use crate::verify::Promise;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A probe that Kafka lost would never get a result.
@@ -34,10 +35,24 @@ const PROBE_RESEND_INTERVAL: Duration = Duration::from_secs(3);
 /// Reads ask for the rows of this many of the newest events, so that they race with them.
 const RECENT_EVENTS: usize = 4;
 
+/// A machine whose clock is wrong. It runs a node, and a client of that node.
+#[derive(Clone)]
+pub(super) struct WrongClock {
+    pub node: String,
+    pub error_ms: i64,
+}
+
 /// What the clients share.
 struct Shared {
     trial: Trial,
     ledger: Ledger,
+    /// The URLs of the nodes that the ledger has now.
+    nodes: Mutex<Vec<String>>,
+    wrong_clock: Mutex<Option<WrongClock>>,
+    /// The producer sends nothing to this stream.
+    held: Mutex<Option<Stream>>,
+    /// When the newest request began that has a key and the right time, and has got its results.
+    newest_answered: Mutex<Duration>,
     started: Instant,
     record: Mutex<Record>,
     draws: Mutex<Draws>,
@@ -49,7 +64,6 @@ struct Shared {
     batches_begun: AtomicU64,
     /// No more load is drawn, though probes are still sent.
     load_ended: CancellationToken,
-    closed: CancellationToken,
 }
 
 struct Draws {
@@ -60,6 +74,10 @@ struct Draws {
 impl Shared {
     fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    fn lists(&self, node: &String) -> bool {
+        self.nodes.lock().contains(node)
     }
 
     fn draw(&self, count: usize) -> Vec<Draft> {
@@ -83,6 +101,8 @@ pub(super) struct Clients {
     runtime: Handle,
     load: JoinSet<Result<()>>,
     kafka: JoinSet<Result<()>>,
+    /// Ends the producer and the consumer that run now.
+    kafka_closed: CancellationToken,
     probes_sent: u64,
 }
 
@@ -92,6 +112,10 @@ impl Clients {
         let shared = Arc::new(Shared {
             trial: trial.clone(),
             ledger: ledger.clone(),
+            nodes: Mutex::default(),
+            wrong_clock: Mutex::default(),
+            held: Mutex::default(),
+            newest_answered: Mutex::default(),
             started: Instant::now(),
             record: Mutex::default(),
             draws: Mutex::new(Draws { generator, recent: VecDeque::new() }),
@@ -100,60 +124,143 @@ impl Clients {
             exports_begun: AtomicU64::new(0),
             batches_begun: AtomicU64::new(0),
             load_ended: CancellationToken::new(),
-            closed: CancellationToken::new(),
         });
-        let (mut load, mut kafka) = (JoinSet::new(), JoinSet::new());
-        runtime.block_on(async {
+        let (runtime, (load, kafka, kafka_closed)) = (runtime.clone(), Default::default());
+        let mut clients = Clients { shared, runtime, load, kafka, kafka_closed, probes_sent: 0 };
+        clients.connect_to_kafka(|_, _| None)?;
+        clients.follow(ledger.nodes.clone());
+        let Clients { shared, runtime, load, .. } = &mut clients;
+        load.spawn_on(keyed::send_regularly(shared.clone()), runtime);
+        load.spawn_on(snapshots::export_regularly(shared.clone()), runtime);
+        load.spawn_on(snapshots::interrupt_regularly(shared.clone()), runtime);
+        Ok(clients)
+    }
+
+    /// Gives new nodes their writers and readers. Those of nodes that are not listed end.
+    pub fn follow(&mut self, nodes: Vec<String>) {
+        let before = std::mem::replace(&mut *self.shared.nodes.lock(), nodes.clone());
+        for address in nodes.iter().filter(|address| !before.contains(address)) {
+            let node = http::Node::new(&self.shared.ledger.http, address);
+            self.load.spawn_on(node.clone().write(self.shared.clone()), &self.runtime);
+            self.load.spawn_on(node.read(self.shared.clone()), &self.runtime);
+        }
+    }
+
+    /// Makes the producer keep back one stream's events, or none. Nothing is in flight afterwards.
+    pub fn hold(&mut self, stream: Option<Stream>) -> Result<()> {
+        if std::mem::replace(&mut *self.shared.held.lock(), stream) == stream {
+            return Ok(());
+        }
+        self.read_again("")
+    }
+
+    /// Starts a new producer and consumer, which know nothing of deleted topics. The consumer reads
+    /// this topic from its start, and goes on in the others.
+    pub fn read_again(&mut self, topic: &str) -> Result<()> {
+        self.close_kafka()?;
+        let next: HashMap<_, _> =
+            self.record().seen.iter().map(|seen| (seen.partition, seen.offset + 1)).collect();
+        self.connect_to_kafka(|name, partition| {
+            Some(next.get(&partition).filter(|_| name != topic).map_or(0, |next| *next as i64))
+        })
+    }
+
+    /// `start` gives the consumer's first offset in a topic's partition, unless that is its end.
+    fn connect_to_kafka(
+        &mut self,
+        start: impl Fn(&str, (Stream, u32)) -> Option<i64>,
+    ) -> Result<()> {
+        let (shared, ledger) = (&self.shared, &self.shared.ledger);
+        self.runtime.block_on(async {
             let client = Client::secured([&ledger.brokers], &ledger.security)?;
-            let consumer = kafka::ResultsConsumer::connect(&client, ledger).await;
+            let consumer = kafka::ResultsConsumer::connect(&client, ledger, start).await;
             let consumer = consumer.with_context(|| format!("cannot use {}", ledger.brokers))?;
-            kafka.spawn(consumer.run(shared.clone()));
-            kafka.spawn(kafka::produce(client, shared.clone()));
-            for address in &ledger.nodes {
-                let node = http::Node::new(&ledger.http, address);
-                load.spawn(node.clone().write(shared.clone()));
-                load.spawn(node.read(shared.clone()));
-            }
-            load.spawn(keyed::send_regularly(shared.clone()));
-            load.spawn(snapshots::export_regularly(shared.clone()));
-            load.spawn(snapshots::interrupt_regularly(shared.clone()));
-            anyhow::Ok(())
-        })?;
-        Ok(Clients { shared, runtime: runtime.clone(), load, kafka, probes_sent: 0 })
+            self.kafka.spawn(consumer.run(shared.clone(), self.kafka_closed.clone()));
+            self.kafka.spawn(kafka::produce(client, shared.clone(), self.kafka_closed.clone()));
+            Ok(())
+        })
+    }
+
+    fn close_kafka(&mut self) -> Result<()> {
+        std::mem::take(&mut self.kafka_closed).cancel();
+        self.runtime.block_on(join(&mut self.kafka))
+    }
+
+    pub fn set_wrong_clock(&self, clock: Option<WrongClock>) {
+        *self.shared.wrong_clock.lock() = clock;
+    }
+
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        self.shared.record.lock()
     }
 
     pub fn elapsed(&self) -> Duration {
         self.shared.now()
     }
 
-    /// Sends an event to every partition. Names those that give no result within the trial's
-    /// patience. `meanwhile` is called often.
-    pub fn probe(&mut self, mut meanwhile: impl FnMut() -> Result<()>) -> Result<Option<String>> {
+    /// Sends an event to each of the chosen partitions.
+    pub fn send_probes(&mut self, chosen: impl Fn((Stream, u32)) -> bool) -> Vec<EventId> {
         let partitions = |stream: Stream| (0..stream.partitions()).map(move |at| (stream, at));
-        for partition in Stream::ALL.into_iter().flat_map(partitions) {
+        let send = |partition| {
             self.probes_sent += 1;
             let id = format!("probe-{}-{}", self.shared.trial.seed, self.probes_sent);
             let probe = Outgoing::probe(partition, &id);
-            self.shared.probes.lock().insert(probe.event.id, probe);
-        }
-        let (started, mut resend_at) = (Instant::now(), Instant::now());
-        loop {
-            let waiting: Vec<_> = self.shared.probes.lock().values().cloned().collect();
-            if waiting.is_empty() {
-                return Ok(None);
+            self.shared.probes.lock().insert(probe.event.id, probe.clone());
+            self.shared.outbox.lock().push_back(probe.clone());
+            probe.event.id
+        };
+        Stream::ALL.into_iter().flat_map(partitions).filter(|it| chosen(*it)).map(send).collect()
+    }
+
+    /// A new event in each of the chosen partitions must get its result within the trial's patience.
+    /// `meanwhile` is called often.
+    pub fn expect_results(
+        &mut self,
+        when: &str,
+        chosen: impl Fn((Stream, u32)) -> bool,
+        meanwhile: impl FnMut() -> Result<()>,
+    ) -> Result<()> {
+        let (ids, mut sent_at) = (self.send_probes(chosen), Instant::now());
+        self.wait_while(when, meanwhile, |shared| {
+            let probes = shared.probes.lock();
+            let waiting: Vec<_> = ids.iter().filter_map(|id| probes.get(id).cloned()).collect();
+            let ((stream, index), count) = (waiting.first()?.partition, waiting.len());
+            if sent_at.elapsed() >= PROBE_RESEND_INTERVAL {
+                sent_at = Instant::now();
+                shared.outbox.lock().extend(waiting);
             }
-            if started.elapsed() > self.shared.trial.patience {
-                let ((stream, index), count) = (waiting[0].partition, waiting.len());
-                return Ok(Some(format!("{count} partitions, such as {} {index},", stream.name())));
-            }
-            if Instant::now() >= resend_at {
-                resend_at = Instant::now() + PROBE_RESEND_INTERVAL;
-                self.shared.outbox.lock().extend(waiting);
+            Some(format!("{count} partitions, such as {} {index}, gave no result", stream.name()))
+        })
+    }
+
+    /// Likewise for a new request with an idempotency key.
+    pub fn expect_answers(
+        &mut self,
+        when: &str,
+        meanwhile: impl FnMut() -> Result<()>,
+    ) -> Result<()> {
+        let now = self.elapsed();
+        self.wait_while(when, meanwhile, |shared| {
+            (*shared.newest_answered.lock() < now).then(|| "no new request got results".into())
+        })
+    }
+
+    fn wait_while(
+        &mut self,
+        when: &str,
+        mut meanwhile: impl FnMut() -> Result<()>,
+        mut problem: impl FnMut(&Shared) -> Option<String>,
+    ) -> Result<()> {
+        let (patience, started) = (self.shared.trial.patience, Instant::now());
+        while let Some(problem) = problem(&self.shared) {
+            if started.elapsed() > patience {
+                return Promise::Progress.broken(format!("{problem} for {patience:?} {when}"));
             }
             self.check()?;
             meanwhile()?;
             std::thread::sleep(POLL_INTERVAL);
         }
+        Ok(())
     }
 
     /// Fails if a client has met an answer that no fault explains.
@@ -170,12 +277,16 @@ impl Clients {
         self.runtime.block_on(join(&mut self.load))
     }
 
+    /// Exports a snapshot, which must succeed.
+    pub fn export(&self) -> Result<()> {
+        let exported = self.runtime.block_on(snapshots::export(&self.shared))?;
+        exported.map_err(anyhow::Error::msg).context("cannot export a snapshot")
+    }
+
     /// Exports a last snapshot, and stops.
     pub fn finish(mut self) -> Result<Record> {
-        let exported = self.runtime.block_on(snapshots::export(&self.shared))?;
-        exported.map_err(anyhow::Error::msg).context("cannot export the final snapshot")?;
-        self.shared.closed.cancel();
-        self.runtime.block_on(join(&mut self.kafka))?;
+        self.export()?;
+        self.close_kafka()?;
         Ok(std::mem::take(&mut self.shared.record.lock()))
     }
 }

@@ -88,7 +88,7 @@ pub(super) async fn interrupt_regularly(shared: Arc<Shared>) -> Result<()> {
 }
 
 fn command(shared: &Shared, out: &Path) -> Command {
-    let mut command = Command::new(&shared.trial.binary);
+    let mut command = Command::from(shared.trial.command());
     command.args(["snapshot", "export", "--config"]).arg(&shared.ledger.config);
     command.arg("--out").arg(out).kill_on_drop(true);
     command

@@ -1,80 +1,98 @@
 //! The configuration files: one for clients, and one for each process, which names its links.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 
+use anyhow::Result;
 use ledgerline_local::BUCKET;
 
-use super::log_servers::LogServer;
 use super::network::Link;
-use super::node::{Node, Process};
-use super::{LANES, Stage, loopback};
+use super::{LANES, Process, Stage, loopback};
 
 /// Frequent checkpoints put more of them in the way of faults.
 const USUAL_TUNING: [&str; 3] = ["checkpoint_interval_ms = 2000", "memory_mib = 1024", "cores = 2"];
 
 impl Stage {
-    pub(super) fn config_file(&self) -> PathBuf {
+    /// The file of clients and commands.
+    pub fn config_file(&self) -> PathBuf {
         self.trial.dir.join("ledgerline.toml")
     }
 
-    /// The configuration of a process that runs as the node of that index, or else that of clients.
-    pub(super) fn config(&self, own: Option<(usize, &Process)>) -> String {
-        let links = own.map(|(index, _)| &self.nodes[index].to_log_servers[..]);
-        self.all_but_order_log(own) + &self.order_log_config(links, None)
-    }
-
-    pub(super) fn log_server_config(&self, index: usize) -> String {
-        let links = &self.log_servers[index].to_peers;
-        self.all_but_order_log(None) + &self.order_log_config(Some(links), Some(index))
-    }
-
-    fn order_log_config(&self, links: Option<&[Link]>, own: Option<usize>) -> String {
-        let mut text = format!("[order_log]\nlanes = {LANES}\n");
-        for (index, LogServer { process, .. }) in self.log_servers.iter().enumerate() {
-            let link = links.filter(|_| own != Some(index)).map(|links| &links[index]);
-            let address = loopback(link.map_or(process.mesh_port, |link| link.port));
-            let (name, http) = (process.name(), loopback(process.http_port));
-            _ = writeln!(text, "[[log_servers]]\nname = '{name}'\ndir = '{name}'");
-            _ = writeln!(text, "address = '{address}'\nhttp = '{http}'");
+    /// Gives every process the links that it lacks, and each new one its file.
+    pub fn connect_new_processes(&mut self) -> Result<()> {
+        let mut targets: Vec<_> = self.processes().map(|process| process.mesh_port).collect();
+        targets.push(self.servers.s3.port);
+        let brokers: Vec<_> = self.servers.brokers.iter().map(|broker| broker.port).collect();
+        for process in self.nodes.iter_mut().chain(&mut self.log_servers) {
+            if process.links.is_empty() {
+                let links = Link::open_to_brokers(&brokers, &self.runtime)?;
+                process.links.extend(brokers.iter().copied().zip(links));
+            }
+            for &port in &targets {
+                if !process.links.contains_key(&port) {
+                    process.links.insert(port, Link::open(port, &self.runtime)?);
+                }
+            }
         }
-        text
+        let mut new = self.processes().filter(|process| !process.config_file().exists());
+        new.try_for_each(|it| replace(&it.config_file(), self.config(Some((it, it)))))
     }
 
-    fn all_but_order_log(&self, own: Option<(usize, &Process)>) -> String {
-        let links = own.map(|(index, _)| &self.nodes[index]);
-        let store = loopback(links.map_or(self.servers.s3.port, |node| node.to_store.port));
-        let brokers = self.servers.brokers.iter().enumerate().map(|(index, broker)| {
-            loopback(links.map_or(broker.port, |node| node.to_brokers[index].port))
-        });
+    /// Gives every process, and the clients, a file that lists the present nodes and log servers.
+    pub fn hand_out_configs(&self) -> Result<()> {
+        replace(&self.config_file(), self.config(None))?;
+        self.processes().try_for_each(|it| replace(&it.config_file(), self.config(Some((it, it)))))
+    }
+
+    /// The configuration of clients, or else of a process that runs in the place of another. That
+    /// other is the process itself, unless it is a twin.
+    pub(super) fn config(&self, own: Option<(&Process, &Process)>) -> String {
+        let dialled = |port: u16| loopback(own.map_or(port, |(_, place)| place.links[&port].port));
+        let store = dialled(self.servers.s3.port);
         let mut text = format!(
             "[checkpoints]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
-             [kafka]\nbrokers = {:?}\nreplication = {}\nallow_event_loss_on_power_cut = {}\n\
-             [tuning]\n{}\n",
-            brokers.collect::<Vec<_>>(),
-            self.shape.brokers.min(3),
-            self.shape.unsynced_sources,
+             [tuning]\n{}\n[order_log]\nlanes = {LANES}\nreplication = {}\n",
             self.tuning().join("\n"),
+            self.log_servers.len(),
         );
-        for (index, Node { shard, process, .. }) in self.nodes.iter().enumerate() {
-            let (process, mesh_port) = match own {
-                Some((own, process)) if own == index => (process, process.mesh_port),
-                _ => (process, links.map_or(process.mesh_port, |node| node.to_peers[index].port)),
+        if self.shape.brokers > 0 {
+            _ = writeln!(
+                text,
+                "[kafka]\nbrokers = {:?}\nreplication = {}\nallow_event_loss_on_power_cut = {}",
+                Vec::from_iter(self.servers.brokers.iter().map(|broker| dialled(broker.port))),
+                self.shape.brokers.min(3),
+                self.shape.unsynced_sources,
+            );
+        }
+        for listed in self.processes() {
+            let (process, address) = match own {
+                Some((own, _)) if own.name() == listed.name() => (own, loopback(own.mesh_port)),
+                _ => (listed, dialled(listed.mesh_port)),
+            };
+            _ = match listed.shard {
+                Some(shard) => writeln!(text, "[[nodes]]\nshard = {shard}\nmesh = '{address}'"),
+                None => writeln!(text, "[[log_servers]]\naddress = '{address}'"),
             };
             let (name, dir) = (process.name(), process.dir.file_name().unwrap_or_default());
-            let (mesh, http) = (loopback(mesh_port), loopback(process.http_port));
-            let shard = (shard + self.shard_shift) % self.shape.shards;
-            _ = writeln!(text, "[[nodes]]\nname = '{name}'\nshard = {shard}\ndir = {dir:?}");
-            _ = writeln!(text, "mesh = '{mesh}'\nhttp = '{http}'");
+            let http = loopback(process.http_port);
+            _ = writeln!(text, "name = '{name}'\ndir = {dir:?}\nhttp = '{http}'");
         }
         text
     }
 
+    /// Of the lines that set one name, the last counts.
     fn tuning(&self) -> Vec<&str> {
         let name = |line: &str| line.split('=').next().map(|name| name.trim().to_owned());
-        let given = self.shape.tuning.iter().map(String::as_str);
-        let usual = USUAL_TUNING.into_iter();
-        let usual = usual.filter(|usual| given.clone().all(|line| name(line) != name(usual)));
-        usual.chain(given.clone()).collect()
+        let lines = USUAL_TUNING.into_iter().chain(self.shape.tuning.iter().map(String::as_str));
+        BTreeMap::from_iter(lines.map(|line| (name(line), line))).into_values().collect()
     }
+}
+
+/// A command may be reading the file at any moment.
+fn replace(file: &Path, text: String) -> Result<()> {
+    let draft = file.with_extension("draft");
+    fs::write(&draft, text)?;
+    Ok(fs::rename(draft, file)?)
 }

@@ -1,6 +1,7 @@
 //! How each fault is brought about. Any of them may meet a victim that another has struck already.
 
 use std::fs;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,11 +10,9 @@ use rand::{Rng, RngExt};
 use rustix::process::Signal;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Stage;
 use super::disks::{self, SyncedLengths};
-use super::network::Condition;
-use super::node::{Node, Process};
 use super::stranger::write_steadily;
+use super::{Condition, Process, Stage};
 use crate::Stream;
 use crate::chaos::Fault;
 
@@ -25,11 +24,11 @@ impl Stage {
         let index = random.random_range(0..self.nodes.len());
         match fault {
             KillNode | PauseNode | WipeNode | CorruptDisk | OldDisk | FullDisk => {
-                strike_process(fault, &mut self.nodes[index].process, random)?;
+                strike_process(fault, &mut self.nodes[index], random)?;
             }
             Twin => self.start_twin(index, random)?,
             SlowNode | IsolateNode | MuteNode | DeafenNode | CutKafka | CutLog | CutStore => {
-                self.strike_links(fault, index);
+                self.strike_links(fault, &self.nodes[index]);
             }
             Split => {
                 let sides: Vec<bool> = self.nodes.iter().map(|_| random.random()).collect();
@@ -39,7 +38,7 @@ impl Stage {
             KillShard | WipeShard => {
                 let shard = self.nodes[index].shard;
                 self.kill_nodes(|node| node.shard == shard, fault == WipeShard)?;
-                return Ok(format!("shard {shard}"));
+                return Ok(format!("shard {}", shard.unwrap_or_default()));
             }
             KillNodes | WipeNodes => {
                 return self.kill_nodes(|_| true, fault == WipeNodes).map(|()| "all".into());
@@ -56,48 +55,52 @@ impl Stage {
                 return Ok("results".into());
             }
             HugeReads => return Ok(self.flood_with_reads()),
-            KillEverything => return self.kill_at_once(&self.servers.all(), true),
-            PowerLoss | KafkaPowerLoss => return self.cut_power(fault == PowerLoss, random),
+            KillEverything => {
+                self.kill_at_once(&self.servers.all(), |_| true);
+                return Ok("all".into());
+            }
+            PowerLoss | KafkaPowerLoss => {
+                let synced = self.note_synced(self.shape.unsynced_sources, 0..1_500, random)?;
+                let kafka = [&self.servers.brokers[..], &self.servers.controllers].concat();
+                self.kill_at_once(&kafka, |_| fault == PowerLoss);
+                synced.into_iter().try_for_each(SyncedLengths::lose_the_rest)?;
+                return Ok("all".into());
+            }
         }
-        Ok(self.nodes[index].process.name().into())
+        Ok(self.nodes[index].name().into())
     }
 
     /// Keeps a copy of each process's disk as a crash would leave it now, for [`Fault::OldDisk`]
     /// and [`Fault::OldLogDisk`].
     pub fn copy_disks(&self) -> Result<()> {
-        self.processes().try_for_each(|process| {
-            process.freeze();
-            let copied = disks::copy(&process.dir, &process.old_dir());
-            process.signal(Signal::CONT);
-            copied
-        })
+        self.processes().try_for_each(Process::back_up)
     }
 
     fn start_twin(&mut self, index: usize, random: &mut impl Rng) -> Result<()> {
         self.twin = None;
-        let (http_port, mesh_port) = self.node_ports(self.nodes.len() as u16);
-        let (name, dir) = (self.nodes[index].process.name(), self.trial.dir.join("twin"));
-        let mut twin = Process::new("node", name, dir, http_port, mesh_port);
+        let node = &self.nodes[index];
+        let mut twin = Process::new(node.name(), node.shard, self.trial.dir.join("twin"))?;
         twin.wipe()?;
-        fs::write(twin.config_file(), self.config(Some((index, &twin))))?;
-        twin.repair(&self.trial.binary, &self.reaper)?;
+        fs::write(twin.config_file(), self.config(Some((&twin, node))))?;
+        twin.repair(&self.launcher)?;
         for peer in self.nodes.iter().filter(|_| random.random()) {
-            peer.to_peers[index].lead_to(mesh_port);
+            peer.link_to(node).lead_to(twin.mesh_port);
         }
         self.twin = Some(twin);
         Ok(())
     }
 
-    fn strike_links(&self, fault: Fault, index: usize) {
-        let node = &self.nodes[index];
-        let inward = self.nodes.iter().map(|peer| &peer.to_peers[index]);
+    fn strike_links(&self, fault: Fault, node: &Process) {
+        let inward = self.nodes.iter().map(|peer| peer.link_to(node));
         let links: Vec<_> = match fault {
-            Fault::MuteNode => node.to_peers.iter().collect(),
+            Fault::MuteNode => self.nodes.iter().map(|peer| node.link_to(peer)).collect(),
             Fault::DeafenNode => inward.collect(),
-            Fault::CutKafka => node.to_brokers.iter().collect(),
-            Fault::CutLog => node.to_log_servers.iter().collect(),
-            Fault::CutStore => vec![&node.to_store],
-            _ => node.links().chain(inward).collect(),
+            Fault::CutKafka => {
+                self.servers.brokers.iter().map(|it| &node.links[&it.port]).collect()
+            }
+            Fault::CutLog => self.log_servers.iter().map(|it| node.link_to(it)).collect(),
+            Fault::CutStore => vec![&node.links[&self.servers.s3.port]],
+            _ => node.links.values().chain(inward).collect(),
         };
         let condition = if fault == Fault::SlowNode { Condition::Slow } else { Condition::Cut };
         links.iter().for_each(|link| link.set(condition));
@@ -107,30 +110,28 @@ impl Stage {
         let mut count = 0;
         for (from, node) in self.nodes.iter().enumerate() {
             for to in (0..self.nodes.len()).filter(|&to| to != from && is_cut(from, to)) {
-                node.to_peers[to].set(Condition::Cut);
+                node.link_to(&self.nodes[to]).set(Condition::Cut);
                 count += 1;
             }
         }
         format!("{count} links")
     }
 
-    /// Freezes all of them first, so that none sees another die.
-    fn kill_nodes(&mut self, chosen: impl Fn(&Node) -> bool, wipe: bool) -> Result<()> {
-        let mut victims: Vec<_> = self.nodes.iter_mut().filter(|node| chosen(node)).collect();
-        victims.iter().for_each(|node| node.process.signal(Signal::STOP));
-        for Node { process, .. } in &mut victims {
-            if wipe { process.wipe()? } else { process.kill() }
-        }
-        Ok(())
+    fn kill_nodes(&mut self, chosen: impl Fn(&Process) -> bool, wipe: bool) -> Result<()> {
+        self.kill_at_once(&[], |it| it.shard.is_some() && chosen(it));
+        self.nodes.iter_mut().filter(|node| wipe && chosen(node)).try_for_each(Process::wipe)
     }
 
-    fn kill_at_once(&mut self, servers: &[Server], nodes_too: bool) -> Result<String> {
+    /// Kills these servers, and the chosen nodes and log servers. It freezes all of them first, so
+    /// that none sees another die.
+    pub fn kill_at_once(&mut self, servers: &[Server], chosen: impl Fn(&Process) -> bool) {
         let servers: Vec<_> = servers.iter().filter_map(find).collect();
+        let all = self.log_servers.iter_mut().chain(&mut self.nodes).chain(&mut self.leaving);
+        let mut victims: Vec<_> = all.filter(|process| chosen(process)).collect();
         servers.iter().for_each(|server| server.pause());
-        self.kill_log_servers(|_| nodes_too);
-        self.kill_nodes(|_| nodes_too, false)?;
+        victims.iter().for_each(|process| process.signal(Signal::STOP));
+        victims.iter_mut().for_each(|process| process.kill());
         servers.iter().for_each(|server| server.kill());
-        Ok("all".into())
     }
 
     fn strike_broker(&self, fault: Fault, random: &mut impl Rng) -> Result<String> {
@@ -143,24 +144,28 @@ impl Stage {
         Ok(stop_server(broker, fault == Fault::PauseBroker))
     }
 
-    /// Each broker loses what it wrote in a last moment of its own length.
-    fn cut_power(&mut self, nodes_too: bool, random: &mut impl Rng) -> Result<String> {
+    /// Notes what each broker would keep in a power cut that came when this returns. Each is noted
+    /// so many milliseconds before the next, and so loses a last moment of its own length.
+    pub(super) fn note_synced(
+        &self,
+        sources_are_unsynced: bool,
+        gap_ms: Range<u64>,
+        random: &mut impl Rng,
+    ) -> Result<Vec<SyncedLengths>> {
         self.await_brokers()?;
         let is_unsynced = |folder: &str| {
             let topic = folder.rsplit_once('-').map_or(folder, |(topic, _)| topic);
             let is_source = Stream::named(topic).is_some();
             topic.ends_with(".results")
                 || topic.ends_with(".posted")
-                || (is_source && self.shape.unsynced_sources)
+                || (is_source && sources_are_unsynced)
         };
         let mut synced = Vec::new();
         for broker in &self.servers.brokers {
             synced.push(SyncedLengths::note(&broker.data_dir(), is_unsynced)?);
-            std::thread::sleep(Duration::from_millis(random.random_range(0..1_500)));
+            std::thread::sleep(Duration::from_millis(random.random_range(gap_ms.clone())));
         }
-        let victims = [&self.servers.brokers[..], &self.servers.controllers].concat();
-        let victims = self.kill_at_once(&victims, nodes_too)?;
-        synced.into_iter().try_for_each(SyncedLengths::lose_the_rest).map(|()| victims)
+        Ok(synced)
     }
 }
 
@@ -178,10 +183,7 @@ pub(super) fn strike_process(
             process.may_stop = true;
             disks::corrupt(&process.dir, random)?;
         }
-        Fault::OldDisk => {
-            process.kill();
-            disks::copy(&process.old_dir(), &process.dir)?;
-        }
+        Fault::OldDisk => process.restore()?,
         _ => process.kill(),
     }
     Ok(())

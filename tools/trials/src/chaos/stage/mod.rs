@@ -1,14 +1,16 @@
 //! A cluster of real processes on this machine, built to be broken.
 //!
 //! Each node has a configuration file of its own, in which every other address is that of a
-//! [`Link`]. No process outlives the stage, however the trial ends.
+//! relay. No process outlives the stage, however the trial ends.
 
+mod commands;
 mod config;
 mod disks;
 mod faults;
 mod log_servers;
 mod network;
-mod node;
+mod orders;
+mod process;
 mod reads;
 mod reconfiguration;
 mod stranger;
@@ -23,15 +25,17 @@ use ledgerline_local::{Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, s
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::log_servers::{LOG_SERVERS, LogServer};
-use self::network::{Condition, Link};
-use self::node::{Node, Process};
-use self::reconfiguration::Applying;
+use self::commands::{Launcher, Running};
+pub(super) use self::network::Condition;
+pub(super) use self::orders::Act;
+pub(super) use self::process::Process;
 use super::{Ledger, Trial};
 use crate::Stream;
 use crate::verify::Promise;
 
-const LANES: usize = 8;
+pub(super) const LANES: usize = 8;
+/// Any one of them may fail.
+pub(super) const LOG_SERVERS: usize = 3;
 const SERVER_PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Above this many events a second, brokers need their full tuning.
@@ -55,30 +59,29 @@ pub struct Shape {
 }
 
 pub(super) struct Stage {
-    trial: Trial,
-    shape: Shape,
-    runtime: Handle,
-    servers: Servers,
-    log_servers: Vec<LogServer>,
-    nodes: Vec<Node>,
+    pub trial: Trial,
+    pub shape: Shape,
+    pub runtime: Handle,
+    pub servers: Servers,
+    pub log_servers: Vec<Process>,
+    pub nodes: Vec<Process>,
+    /// The nodes that an unfinished reconfiguration leaves out. They may exit at any moment.
+    pub leaving: Vec<Process>,
+    /// Processes that are gone for good. Their names, ports and relays go to nobody else.
+    retired: Vec<Process>,
     twin: Option<Process>,
     stranger: Option<AbortOnDropHandle<()>>,
-    /// How far the newest reconfiguration moves each node's shard from its first.
-    shard_shift: u16,
-    applying: Option<Applying>,
-    /// After the servers' ports come two for each node, two for a twin, and two for each log server.
-    ports: Ports,
-    reaper: Reaper,
+    /// The `layout apply` of an unfinished reconfiguration.
+    applying: Option<Running>,
+    _ports: Ports,
+    pub launcher: Launcher,
 }
 
 impl Stage {
     /// Starts the cluster from the trial's tables, and returns when it serves.
     pub fn start(trial: &Trial, shape: &Shape, runtime: &Handle) -> Result<Stage> {
         Jars::locate()?.fetch()?;
-        let node_count = shape.shards * shape.replicas;
-        let ports = Ports::reserve(
-            Servers::port_count(shape.brokers) + 2 * (node_count + 1 + LOG_SERVERS),
-        )?;
+        let ports = Ports::reserve(Servers::port_count(shape.brokers))?;
         let size = if trial.rate > SMALL_SERVERS_RATE { Size::Full } else { Size::Small };
         let mut servers = Servers::new(&trial.dir, shape.brokers, ports.base(), size);
         servers.keep_controllers(1);
@@ -89,23 +92,24 @@ impl Stage {
             servers,
             log_servers: Vec::new(),
             nodes: Vec::new(),
+            leaving: Vec::new(),
+            retired: Vec::new(),
             twin: None,
             stranger: None,
-            shard_shift: 0,
             applying: None,
-            ports,
-            reaper: Reaper::start()?,
+            _ports: ports,
+            launcher: Launcher {
+                binary: trial.binary.clone(),
+                versions: 1,
+                reaper: Reaper::start()?,
+            },
         };
-        stage.nodes = (0..node_count).map(|index| stage.new_node(index)).collect::<Result<_>>()?;
-        stage.log_servers =
-            (0..LOG_SERVERS).map(|index| stage.new_log_server(index)).collect::<Result<_>>()?;
-        fs::write(stage.config_file(), stage.config(None))?;
-        for (index, server) in stage.log_servers.iter().enumerate() {
-            fs::write(server.process.config_file(), stage.log_server_config(index))?;
+        for index in 0..shape.shards * shape.replicas {
+            stage.add_node(index / shape.replicas)?;
         }
-        for (index, node) in stage.nodes.iter().enumerate() {
-            fs::write(node.process.config_file(), stage.config(Some((index, &node.process))))?;
-        }
+        (0..LOG_SERVERS).try_for_each(|_| stage.add_log_server())?;
+        stage.connect_new_processes()?;
+        stage.hand_out_configs()?;
         stage.repair_servers()?;
         stage.init()?;
         stage.repair()?;
@@ -115,13 +119,12 @@ impl Stage {
 
     /// How clients reach the cluster. Their connections are never cut.
     pub fn ledger(&self) -> Result<Ledger> {
-        let url = |node: &Node| format!("http://{}", loopback(node.process.http_port));
         Ok(Ledger {
             config: self.config_file(),
             brokers: self.servers.bootstrap(),
             security: Default::default(),
             topic_prefix: String::new(),
-            nodes: self.nodes.iter().map(url).collect(),
+            nodes: self.nodes.iter().map(Process::url).collect(),
             http: Ledger::http_client(reqwest::Client::builder().tls_certs_only([]))?,
         })
     }
@@ -130,28 +133,21 @@ impl Stage {
     pub fn repair(&mut self) -> Result<()> {
         self.supervise()?;
         (self.twin, self.stranger) = (None, None);
-        for node in &self.nodes {
-            node.links().for_each(|link| link.set(Condition::Sound));
-            let peers = node.to_peers.iter().zip(&self.nodes);
-            peers.for_each(|(link, peer)| link.lead_to(peer.process.mesh_port));
+        for (&port, link) in self.processes().flat_map(|process| &process.links) {
+            link.set(Condition::Sound);
+            link.lead_to(port);
         }
-        for server in &mut self.log_servers {
-            server.to_peers.iter().for_each(|link| link.set(Condition::Sound));
-            server.process.repair(&self.trial.binary, &self.reaper)?;
-        }
-        for node in &mut self.nodes {
-            node.process.repair(&self.trial.binary, &self.reaper)?;
+        for process in self.log_servers.iter_mut().chain(&mut self.nodes).chain(&mut self.leaving) {
+            process.repair(&self.launcher)?;
         }
         self.repair_servers()
     }
 
     /// Restarts a node that has stopped over a damaged disk. Fails if one stops for no reason.
     pub fn supervise(&mut self) -> Result<()> {
-        let log_servers = self.log_servers.iter_mut().map(|server| &mut server.process);
-        let nodes = self.nodes.iter_mut().map(|node| &mut node.process);
-        for process in nodes.chain(&mut self.twin).chain(log_servers) {
+        for process in self.nodes.iter_mut().chain(&mut self.twin).chain(&mut self.log_servers) {
             if process.has_stopped()? && !process.disk_is_full() {
-                process.repair(&self.trial.binary, &self.reaper)?;
+                process.repair(&self.launcher)?;
             }
         }
         Ok(())
@@ -161,11 +157,22 @@ impl Stage {
     pub fn await_recovery(&mut self) -> Result<()> {
         self.await_brokers()?;
         self.await_log_servers()?;
+        self.wait_while(|stage| {
+            let unready = stage.nodes.iter().find(|node| !node.is_ready());
+            Ok(unready.map(|node| format!("{} is not ready", node.name())))
+        })
+    }
+
+    /// Supervises the processes for as long as `problem` names one, which must end within the
+    /// trial's patience.
+    pub fn wait_while(
+        &mut self,
+        mut problem: impl FnMut(&mut Stage) -> Result<Option<String>>,
+    ) -> Result<()> {
         let (patience, started) = (self.trial.patience, Instant::now());
-        while let Some(node) = self.nodes.iter().find(|node| !node.process.is_ready()) {
+        while let Some(problem) = problem(self)? {
             if started.elapsed() > patience {
-                let name = node.process.name();
-                return Promise::Progress.broken(format!("{name} is not ready in {patience:?}"));
+                return Promise::Progress.broken(format!("after {patience:?}, {problem}"));
             }
             std::thread::sleep(POLL_INTERVAL);
             self.supervise()?;
@@ -180,12 +187,51 @@ impl Stage {
         })
     }
 
-    fn processes(&self) -> impl Iterator<Item = &Process> {
-        let log_servers = self.log_servers.iter().map(|server| &server.process);
-        self.nodes.iter().map(|node| &node.process).chain(log_servers)
+    /// The nodes and log servers that the configuration lists.
+    pub fn processes(&self) -> impl Iterator<Item = &Process> {
+        self.nodes.iter().chain(&self.log_servers)
+    }
+
+    /// The node or log server of that name.
+    pub fn process(&mut self, name: &str) -> Result<&mut Process> {
+        let mut all = self.nodes.iter_mut().chain(&mut self.log_servers);
+        all.find(|it| it.name() == name).with_context(|| format!("there is no process `{name}`"))
+    }
+
+    /// Lists a node under a name that none has had. It does not run yet.
+    pub fn add_node(&mut self, shard: u16) -> Result<()> {
+        let node = self.new_process(&format!("node-{shard}"), Some(shard))?;
+        self.nodes.push(node);
+        Ok(())
+    }
+
+    /// Likewise for a log server.
+    pub fn add_log_server(&mut self) -> Result<()> {
+        let server = self.new_process("log", None)?;
+        self.log_servers.push(server);
+        Ok(())
+    }
+
+    /// Kills a process that is no longer listed, and deletes its folder.
+    pub fn retire(&mut self, mut process: Process) -> Result<()> {
+        process.wipe()?;
+        self.retired.push(process);
+        Ok(())
+    }
+
+    fn new_process(&self, prefix: &str, shard: Option<u16>) -> Result<Process> {
+        let mut names = (0..u32::MAX).map(|number| format!("{prefix}-{number}"));
+        let name = names.find(|name| !self.trial.dir.join(name).with_extension("log").exists());
+        let name = name.context("all names are taken")?;
+        let process = Process::new(&name, shard, self.trial.dir.join(&name))?;
+        fs::write(process.log_file(), "")?;
+        Ok(process)
     }
 
     fn await_brokers(&self) -> Result<()> {
+        if self.shape.brokers == 0 {
+            return Ok(());
+        }
         let streams = Stream::ALL
             .into_iter()
             .flat_map(|it| [it.name(), it.results_topic(), it.posted_topic()]);
@@ -210,7 +256,7 @@ impl Stage {
     }
 
     fn repair_servers(&self) -> Result<()> {
-        bring_up(&self.servers.all(), Lifetime::TiedTo(&self.reaper), SERVER_PATIENCE)
+        bring_up(&self.servers.all(), Lifetime::TiedTo(&self.launcher.reaper), SERVER_PATIENCE)
     }
 
     /// Kills `init` ever later, until one run ends by itself. Each must resume what the last left.
@@ -231,34 +277,13 @@ impl Stage {
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
-
-    /// The HTTP and mesh ports of a node. Those after the last node's are the twin's.
-    fn node_ports(&self, index: u16) -> (u16, u16) {
-        let first = Servers::port_count(self.shape.brokers) + 2 * index;
-        (self.ports.port(first), self.ports.port(first + 1))
-    }
-
-    fn new_node(&self, index: u16) -> Result<Node> {
-        let Shape { shards, replicas, .. } = self.shape;
-        let name = format!("node-{}-{}", index / replicas, index % replicas);
-        let (http_port, mesh_port) = self.node_ports(index);
-        let to_peer = |peer| Link::open(self.node_ports(peer).1, &self.runtime);
-        let broker_ports: Vec<_> = self.servers.brokers.iter().map(|broker| broker.port).collect();
-        Ok(Node {
-            shard: index / replicas,
-            process: Process::new("node", &name, self.trial.dir.join(&name), http_port, mesh_port),
-            to_peers: (0..shards * replicas).map(to_peer).collect::<Result<_>>()?,
-            to_brokers: Link::open_to_brokers(&broker_ports, &self.runtime)?,
-            to_log_servers: self.links_to_log_servers()?,
-            to_store: Link::open(self.servers.s3.port, &self.runtime)?,
-        })
-    }
 }
 
 impl Drop for Stage {
     fn drop(&mut self) {
         // The reaper would kill them too, but they must be gone before their folders can be.
         self.nodes.clear();
+        self.leaving.clear();
         self.log_servers.clear();
         shut_down(&self.servers.all(), Duration::ZERO);
     }

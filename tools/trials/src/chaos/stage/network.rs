@@ -22,14 +22,14 @@ const BROKER_LIST_BYTES: usize = 1024;
 const MAX_KAFKA_RESPONSE_BYTES: u32 = 256 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Condition {
+pub(in crate::chaos) enum Condition {
     Sound,
     Slow,
     Cut,
 }
 
 /// The relay from one node to one port.
-pub(super) struct Link {
+pub(in crate::chaos) struct Link {
     /// The port that the node dials.
     pub port: u16,
     condition: watch::Sender<Condition>,

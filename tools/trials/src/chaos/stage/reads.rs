@@ -31,7 +31,7 @@ impl Stage {
                 _ => Key::Entry(format!("{number}-{place:0LONG_ID_BYTES$}")),
             };
             let rows: Vec<_> = (0..KEYS_PER_READ).map(|place| key(place).json()).collect();
-            let (body, port) = (json!({"rows": rows}).to_string(), node.process.http_port);
+            let (body, port) = (json!({"rows": rows}).to_string(), node.http_port);
             // A node may be down or frozen, or may turn the read away.
             std::thread::spawn(move || {
                 let mut socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;

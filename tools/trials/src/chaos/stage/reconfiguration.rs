@@ -1,61 +1,90 @@
 //! Changing the layout while faults strike, as an operator would: by running the command.
-//!
-//! Each reconfiguration gives every node the next shard. So all must load other slots and take
-//! other ids, while their configuration files grow stale, and the same processes stay each other's
-//! siblings.
 
-use std::fs::{self, File};
-use std::process::{Child, Command, Stdio};
-use std::time::Instant;
+use anyhow::Result;
 
-use anyhow::{Context, Result};
-
-use super::{POLL_INTERVAL, Stage};
-use crate::verify::Promise;
-
-/// A `layout apply` that runs, or ran. It is killed when this is dropped.
-pub(super) struct Applying(Child);
-
-impl Drop for Applying {
-    fn drop(&mut self) {
-        let _ = (self.0.kill(), self.0.wait());
-    }
-}
+use super::{Process, Stage};
 
 impl Stage {
-    /// Begins a reconfiguration, or kills the command of an unfinished one and runs it again.
-    pub fn begin_reconfiguration(&mut self) -> Result<()> {
-        if self.applying.take().is_none() {
-            self.shard_shift = (self.shard_shift + 1) % self.shape.shards;
+    /// How many shards the listed nodes hold.
+    pub fn shards(&self) -> u16 {
+        self.nodes.iter().filter_map(|node| node.shard).max().map_or(0, |last| last + 1)
+    }
+
+    /// Begins a reconfiguration that gives every node the next shard, or kills the command of an
+    /// unfinished one and runs it again. So all must load other slots and take other ids, while
+    /// their configuration files grow stale, and the same processes stay each other's siblings.
+    pub fn begin_rotation(&mut self) -> Result<()> {
+        if self.applying.is_none() {
+            let shards = self.shards();
+            let held = self.nodes.iter_mut().filter_map(|node| node.shard.as_mut());
+            held.for_each(|shard| *shard = (*shard + 1) % shards);
         }
-        let file = self.trial.dir.join("next.toml");
-        fs::write(&file, self.config(None))?;
-        let log = File::options().create(true).append(true).open(file.with_extension("log"))?;
-        let mut command = Command::new(&self.trial.binary);
-        command.args(["layout", "apply", "--config"]).arg(file);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        self.reaper.adopt(&mut command);
-        self.applying = Some(Applying(command.spawn().context("cannot run `layout apply`")?));
+        self.apply_layout()
+    }
+
+    /// Lists and starts the nodes for so many shards and replicas. It keeps as many nodes as it can.
+    pub fn prepare_resize(&mut self, shards: u16, replicas: u16) -> Result<()> {
+        let count = usize::from(shards * replicas);
+        self.leaving.extend(self.nodes.split_off(count.min(self.nodes.len())));
+        for index in 0..shards * replicas {
+            match self.nodes.get_mut(usize::from(index)) {
+                Some(node) => node.shard = Some(index / replicas),
+                None => self.add_node(index / replicas)?,
+            }
+        }
+        self.connect_new_processes()?;
+        self.repair()
+    }
+
+    /// Runs `layout apply` for the nodes that are listed, after killing one that still runs.
+    pub fn apply_layout(&mut self) -> Result<()> {
+        self.applying = None;
+        self.applying = Some(self.begin_command(&["layout", "apply"])?);
         Ok(())
+    }
+
+    /// Kills `layout apply`, and leaves its reconfiguration unfinished.
+    pub fn interrupt_reconfiguration(&mut self) {
+        self.applying.as_mut().map(|running| running.child.kill());
     }
 
     /// Sees the reconfiguration through, if there is one. A command that a fault made fail is
     /// repeated.
     pub fn finish_reconfiguration(&mut self) -> Result<()> {
-        let (patience, started) = (self.trial.patience, Instant::now());
-        while let Some(Applying(command)) = &mut self.applying {
-            match command.try_wait()? {
-                Some(status) if status.success() => self.applying = None,
-                _ if started.elapsed() > patience => {
-                    let problem =
-                        format!("a reconfiguration is unfinished after {patience:?}; see next.log");
-                    return Promise::Progress.broken(problem);
-                }
-                Some(_) => self.begin_reconfiguration()?,
-                None => self.supervise()?,
+        self.wait_while(|stage| {
+            let Some(running) = &mut stage.applying else { return Ok(None) };
+            let problem = format!("a reconfiguration is unfinished; see {:?}", running.output);
+            match running.child.try_wait()? {
+                Some(status) if status.success() => return Ok(None),
+                Some(_) => stage.apply_layout()?,
+                None => {}
             }
-            std::thread::sleep(POLL_INTERVAL);
-        }
+            Ok(Some(problem))
+        })?;
+        self.applying = None;
         Ok(())
     }
+
+    /// Waits for the nodes that a finished reconfiguration has left out to exit by themselves.
+    pub fn await_leavers(&mut self) -> Result<()> {
+        self.wait_while(|stage| first_to_stay(&mut stage.leaving))
+    }
+
+    /// Does what follows a resize: deletes the nodes that left, and hands out the new file.
+    pub fn tidy_after_resize(&mut self) -> Result<()> {
+        std::mem::take(&mut self.leaving).into_iter().try_for_each(|node| self.retire(node))?;
+        self.hand_out_configs()
+    }
+}
+
+/// Names one of these processes that has not exited yet.
+pub(super) fn first_to_stay<'a>(
+    processes: impl IntoIterator<Item = &'a mut Process>,
+) -> Result<Option<String>> {
+    for process in processes {
+        if !process.has_left()? {
+            return Ok(Some(format!("{} has not exited", process.name())));
+        }
+    }
+    Ok(None)
 }

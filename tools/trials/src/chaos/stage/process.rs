@@ -1,76 +1,72 @@
-//! The process of a node or a log server, and a node's links.
+//! The process of a node or a log server, with its links.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_local::Reaper;
+use ledgerline_local::Ports;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use serde_json::Value;
 
+use super::commands::Launcher;
 use super::network::Link;
 use crate::verify::Promise;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A process that runs under the name of a node or a log server. It is killed when this is dropped.
-pub(super) struct Process {
-    /// The command that runs it.
-    role: &'static str,
+pub(in crate::chaos) struct Process {
+    /// The shard of a node. A log server has none.
+    pub shard: Option<u16>,
     name: String,
     /// Its folder. Its configuration and its log lie beside it, and so survive a wipe.
     pub dir: PathBuf,
     pub http_port: u16,
     pub mesh_port: u16,
+    /// The relays over which it reaches everything else, by the port that each leads to.
+    pub links: BTreeMap<u16, Link>,
+    /// Environment variables for its next start.
+    pub environment: Vec<(&'static str, String)>,
     child: Option<Child>,
     /// A node may stop when its disk fails, and leave the rest to its next start.
     pub may_stop: bool,
     disk_is_full: bool,
-}
-
-/// A node, with the links over which it reaches everything else.
-pub(super) struct Node {
-    pub shard: u16,
-    pub process: Process,
-    /// By node. The link to itself is never used.
-    pub to_peers: Vec<Link>,
-    pub to_brokers: Vec<Link>,
-    pub to_log_servers: Vec<Link>,
-    pub to_store: Link,
-}
-
-impl Node {
-    pub fn links(&self) -> impl Iterator<Item = &Link> {
-        self.to_peers
-            .iter()
-            .chain(&self.to_brokers)
-            .chain(&self.to_log_servers)
-            .chain([&self.to_store])
-    }
+    _ports: Ports,
 }
 
 impl Process {
-    pub fn new(
-        role: &'static str,
-        name: &str,
-        dir: PathBuf,
-        http_port: u16,
-        mesh_port: u16,
-    ) -> Process {
-        let name = name.into();
-        Process {
-            role,
-            name,
+    pub fn new(name: &str, shard: Option<u16>, dir: PathBuf) -> Result<Process> {
+        let ports = Ports::reserve(2)?;
+        Ok(Process {
+            shard,
+            name: name.into(),
             dir,
-            http_port,
-            mesh_port,
+            http_port: ports.port(0),
+            mesh_port: ports.port(1),
+            links: BTreeMap::new(),
+            environment: Vec::new(),
             child: None,
             may_stop: false,
             disk_is_full: false,
-        }
+            _ports: ports,
+        })
+    }
+
+    pub fn link_to(&self, other: &Process) -> &Link {
+        &self.links[&other.mesh_port]
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", super::loopback(self.http_port))
+    }
+
+    pub fn pid(&self) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
     }
 
     pub fn name(&self) -> &str {
@@ -81,26 +77,27 @@ impl Process {
         self.dir.with_extension("toml")
     }
 
-    pub fn old_dir(&self) -> PathBuf {
+    fn old_dir(&self) -> PathBuf {
         self.dir.with_extension("old")
     }
 
-    fn log_file(&self) -> PathBuf {
+    pub fn log_file(&self) -> PathBuf {
         self.dir.with_extension("log")
     }
 
     /// Starts it if it is down, and undoes a pause and a full disk.
-    pub fn repair(&mut self, binary: &Path, reaper: &Reaper) -> Result<()> {
+    pub fn repair(&mut self, launcher: &Launcher) -> Result<()> {
         if std::mem::take(&mut self.disk_is_full) {
             self.limit_files("unlimited")?;
         }
         self.signal(Signal::CONT);
         if self.child.is_none() {
             let log = File::options().create(true).append(true).open(self.log_file())?;
-            let mut command = Command::new(binary);
-            command.args([self.role, "--name", &self.name, "--config"]).arg(self.config_file());
+            let mut command = launcher.command();
+            command.arg(if self.shard.is_some() { "node" } else { "log-server" });
+            command.args(["--name", &self.name, "--config"]).arg(self.config_file());
+            command.envs(self.environment.iter().cloned());
             command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            reaper.adopt(&mut command);
             self.child =
                 Some(command.spawn().with_context(|| format!("cannot start {}", self.name))?);
         }
@@ -126,6 +123,16 @@ impl Process {
             .broken(format!("{name} stopped ({status}). {} ends:\n{last_lines}", file.display()))
     }
 
+    /// Whether it is down, as it has been asked to be. Only a clean exit counts.
+    pub fn has_left(&mut self) -> Result<bool> {
+        match self.child.as_mut().map(Child::try_wait).transpose()? {
+            Some(None) => return Ok(false),
+            Some(Some(status)) if !status.success() => _ = self.has_stopped()?,
+            _ => self.child = None,
+        }
+        Ok(true)
+    }
+
     pub fn signal(&self, signal: Signal) {
         // The child is not reaped while we hold it, so the id is still its own.
         self.child.as_ref().map(|child| kill_process(Pid::from_child(child), signal));
@@ -141,6 +148,20 @@ impl Process {
     pub fn kill(&mut self) {
         self.signal(Signal::KILL);
         self.child.take().map(|mut child| child.wait());
+    }
+
+    /// Keeps a copy of its disk as a crash would leave it now.
+    pub fn back_up(&self) -> Result<()> {
+        self.freeze();
+        let copied = super::disks::copy(&self.dir, &self.old_dir());
+        self.signal(Signal::CONT);
+        copied
+    }
+
+    /// Kills it, and gives it the disk of its last backup, or else an empty one.
+    pub fn restore(&mut self) -> Result<()> {
+        self.kill();
+        super::disks::copy(&self.old_dir(), &self.dir)
     }
 
     pub fn wipe(&mut self) -> Result<()> {
@@ -178,6 +199,17 @@ impl Process {
             socket.read_to_string(&mut response).map(|_| response)
         };
         ask().unwrap_or_else(|error| error.to_string())
+    }
+
+    /// What it says about itself, or null.
+    pub fn status(&self) -> Value {
+        let response = self.get("/v1/status");
+        let body = response.split_once("\r\n\r\n").map_or("", |(_, body)| body);
+        serde_json::from_str(body).unwrap_or_default()
+    }
+
+    pub fn is_alive(&self) -> bool {
+        self.get("/healthz").starts_with("HTTP/1.0 200")
     }
 
     pub fn is_ready(&self) -> bool {

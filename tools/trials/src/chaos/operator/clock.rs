@@ -1,0 +1,71 @@
+//! One machine's wrong clock. Its processes get a C library that adds an error to the time of day.
+
+use std::fs;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::{Operator, names};
+use crate::chaos::clients::WrongClock;
+use crate::chaos::stage::Act;
+
+const SHIM: &str = r#"
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (!failed && clock == CLOCK_REALTIME) time->tv_sec += atol(getenv("CLOCK_ERROR_S"));
+    return failed;
+}"#;
+/// Long enough for a few checkpoints.
+const WRONG_FOR: Duration = Duration::from_secs(6);
+
+impl Operator<'_> {
+    pub(super) fn set_wrong_clock(&mut self, is_ahead: bool) -> Result<String> {
+        let hours = self.random.random_range(2..48) * if is_ahead { 1 } else { -1 };
+        let machine = [&self.stage.nodes, &self.stage.log_servers]
+            .map(|all| names(all).choose(self.random).cloned().unwrap_or_default());
+        let environment =
+            vec![("LD_PRELOAD", self.build_shim()?), ("CLOCK_ERROR_S", (hours * 3600).to_string())];
+        let node = self.stage.process(&machine[0])?.url();
+        self.stage.act(Act::Stop, &machine)?;
+        self.clients()?.set_wrong_clock(Some(WrongClock { node, error_ms: hours * 3_600_000 }));
+        self.start_machine(&machine, environment)?;
+        sleep(WRONG_FOR);
+        if self.stage.nodes.len() > 1 {
+            self.expect_service("while one clock was wrong")?;
+            let is_about_clocks = |kind: &str| kind.contains("clock");
+            self.await_alert("a wrong clock", |it| {
+                it["kind"].as_str().is_some_and(is_about_clocks)
+            })?;
+        }
+        self.stage.await_log_servers()?;
+        self.stage.act(Act::Stop, &machine)?;
+        self.clients()?.set_wrong_clock(None);
+        self.start_machine(&machine, Vec::new())?;
+        Ok(format!("{hours:+} hours on {}", machine.join(" and ")))
+    }
+
+    fn start_machine(&mut self, names: &[String], with: Vec<(&'static str, String)>) -> Result<()> {
+        for name in names {
+            self.stage.process(name)?.environment = with.clone();
+        }
+        self.stage.act(Act::Start, names)
+    }
+
+    fn build_shim(&self) -> Result<String> {
+        let source = self.stage.trial.dir.join("clock.c");
+        let library = source.with_extension("so");
+        fs::write(&source, SHIM)?;
+        let built =
+            Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
+        ensure!(built.context("a wrong clock needs the C compiler `cc`")?.success(), "`cc` failed");
+        Ok(library.display().to_string())
+    }
+}

@@ -9,6 +9,7 @@ import threading
 import time
 import traceback
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 import batches
@@ -17,13 +18,15 @@ import model
 import stalls
 from clients import CODECS, POSTED_TOPICS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
 from crowd import MEMORY, Coverage, Crowd
-from faults import MASKED, UNMASKED, Cluster, wait_until
+from faults import MASKED, STAGED, STAGED_MASKED, UNMASKED
 from keyed import Poster
+from local import LOCAL, Local
 from log_faults import LOG_FAULTS, LOG_MASKED, await_rejoin
 from mishaps import MISHAPS
 from operations import OPERATIONS, unsafe_topics
 from posted_checks import point, unpack
 from posted_faults import POSTED_FAULTS
+from stage import Stage, wait_until
 from takeovers import TAKEOVERS
 from upkeep import UPKEEP
 from workload import genesis
@@ -33,7 +36,8 @@ FAULTS = MASKED | UNMASKED | OPERATIONS
 LATER_FAULTS = LOG_FAULTS | POSTED_FAULTS
 # These run only when they are named, so a seed draws what it always drew.
 ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS | MEMORY
-NEED_KAFKA = ("broker", "partitions", "result", "huge-record", "copy-ledger")
+NEED_KAFKA = ("broker", "partitions", "result", "huge-record", "copy-ledger", "kafka", "topics")
+STEPS = FAULTS | LATER_FAULTS | STAGED | ON_REQUEST
 # Posted events must be answered during these too.
 KAFKA_OUTAGES = ("pause-brokers",)
 POSTERS = 3
@@ -65,9 +69,11 @@ def expect_results(clients, when):
         raise RuntimeError("\n    ".join([f"no results for {PATIENCE_S} s {when}, in {places}", *causes]))
 
 
-def break_things(cluster, clients, names):
+def break_things(cluster, clients, steps, names):
     time.sleep(5)
-    cluster.keep_old_disks()
+    cluster.do("kill", cluster.every("node"))
+    if steps is STEPS:
+        cluster.do("back-up", cluster.every("node"))
     cluster.up()
     answered = clients.probe.expect_answers("at the start")
     for name in names:
@@ -77,18 +83,13 @@ def break_things(cluster, clients, names):
         print(time.strftime("%T"), name, flush=True)
         if clients.crowd:
             clients.crowd.rush()
-        if operation := (OPERATIONS | LATER_FAULTS | ON_REQUEST).get(name):
-            operation(cluster, clients)
-        else:
-            FAULTS[name](cluster)
+        steps[name](cluster, clients)
         time.sleep(cluster.random.uniform(0, 3))
-        if name in MASKED | LOG_MASKED | TAKEOVERS:
+        if name in MASKED | LOG_MASKED | STAGED_MASKED | TAKEOVERS:
             expect_results(clients, f"during {name}")
-        if name in (*MASKED, *LOG_MASKED, *TAKEOVERS, *KAFKA_OUTAGES):
+        if name in (*MASKED, *LOG_MASKED, *STAGED_MASKED, *TAKEOVERS, *KAFKA_OUTAGES):
             clients.probe.expect_answers(f"during {name}")
-        for process in cluster.died_unasked():
-            log = (cluster.folder / process / "output.log").read_text(errors="replace")[-1500:]
-            clients.record.incidents.append(f"{process} stopped by itself, by the end of {name}: {log}")
+        cluster.expect_no_stop()
         cluster.up()
         clients.probe.expect_remembered(answered, f"after {name}")
         expect_results(clients, f"after {name}")
@@ -156,9 +157,11 @@ def take_last_snapshot(cluster, record):
 
 
 def choose_faults(cluster, options):
-    """The faults of log servers and posted events are drawn apart and come last, so old seeds draw as before."""
+    """Each later group of steps is drawn apart and comes after the others, so old seeds draw as before."""
     names = [] if options.only_later_faults else cluster.random.sample(list(FAULTS), len(FAULTS))
     names += random.Random(options.seed).sample(list(LATER_FAULTS), len(LATER_FAULTS))
+    names += [] if options.only_later_faults else random.Random(options.seed).sample(list(STAGED), len(STAGED))
+    names = cluster.random.sample(list(LOCAL), len(LOCAL)) if options.local else names
     return [name for name in names if cluster.brokers or not any(word in name for word in NEED_KAFKA)]
 
 
@@ -178,11 +181,13 @@ def run(cluster, options):
     threads = [start(record, *client) for client in work]
     names = options.faults or choose_faults(cluster, options)
     try:
-        break_things(cluster, clients, names)
+        break_things(cluster, clients, LOCAL if options.local else STEPS, names)
     except RuntimeError as error:
         print(error, flush=True)
         record.incidents.append(str(error))
-        cluster.up()
+        # What is left of the ledger is still judged.
+        with suppress(RuntimeError):
+            cluster.up()
     stop.set()
     for thread in threads:
         thread.join()
@@ -227,27 +232,27 @@ def main():
     parser.add_argument("--cores", type=int, default=2, help="of each node; from 4 on, threads share a large epoch")
     parser.add_argument("--memory-mib", type=int, default=1024, help="of each node")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
-    parser.add_argument("--port-base", type=int, default=27000)
-    steps = FAULTS | LATER_FAULTS | ON_REQUEST
-    parser.add_argument("--faults", nargs="+", choices=steps, help="default: the usual ones, once each")
+    parser.add_argument("--local", action="store_true", help=f"runs on `local up`, with the steps {', '.join(LOCAL)}")
+    parser.add_argument("--port-base", type=int, default=27000, help="for --local; the stage finds free ports")
+    parser.add_argument("--faults", nargs="+", choices=STEPS | LOCAL, help="default: the usual ones, once each")
     parser.add_argument("--only-later-faults", action="store_true", help="only those of log servers and posted events")
     options = parser.parse_args()
+    if misfits := set(options.faults or ()) - set(LOCAL if options.local else STEPS):
+        parser.error(f"{', '.join(misfits)} can run only {'without' if options.local else 'with'} --local")
     folder = options.folder.resolve()
     model.write_tables(genesis(options.crowd), folder / "tables")
-    cluster = Cluster(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
-    layout = ("--shards", options.shards, "--replicas", options.replicas, "--port-base", options.port_base)
-    layout += ("--brokers", options.brokers)
+    cluster = (Local if options.local else Stage)(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
+    layout = ("--shards", options.shards, "--replicas", options.replicas, "--brokers", options.brokers)
+    layout += ("--port-base", options.port_base) if options.local else ("--seed", options.seed, "--patience", PATIENCE_S)
     cluster.memory_mib = options.memory_mib
     tuning = ("--tune", f"memory_mib={options.memory_mib}", "--tune", f"cores={options.cores}")
     tuning += ("--tune", f"checkpoint_interval_ms={options.checkpoint_ms}")
     tuning += tuple(word for line in options.tune for word in ("--tune", line))
-    cluster.up("--from", folder / "tables", *layout, *tuning, *["--unsynced-sources"] * options.unsynced_sources)
+    cluster.start("--from", folder / "tables", *layout, *tuning, *["--unsynced-sources"] * options.unsynced_sources)
     try:
         record = run(cluster, options)
     finally:
-        if cluster.twin_process:
-            cluster.twin_process.kill()
-        cluster.down()
+        cluster.close()
     return report(record, folder, options.seed)
 
 

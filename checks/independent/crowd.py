@@ -8,13 +8,11 @@ import re
 import threading
 import time
 from collections import Counter
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from clients import read_rows, request
-from faults import one_of_each_shard
 from keyed import Poster, Request
-from log_faults import running
 from model import DAY_MS
 from workload import CROWD_START
 
@@ -105,28 +103,25 @@ class Coverage:
 
 
 def set_memory(cluster, mib):
-    cluster.config.write_text(re.sub(r"(?m)^memory_mib = \d+", f"memory_mib = {mib}", cluster.config.read_text()))
+    cluster.order("tune", f"memory_mib={mib}")
 
 
 def less_memory(cluster, nodes):
     """The nodes restart with too little memory for their tables, and are killed again while they adapt to that."""
     set_memory(cluster, LEAST_MEMORY_MIB)
-    cluster.strike(nodes)
+    cluster.do("kill", nodes)
     for _ in range(3):
-        with ExitStack() as stack:
-            children = [stack.enter_context(running(cluster, node)) for node in nodes]
+        with cluster.running(nodes):
             time.sleep(cluster.random.uniform(0.3, 3))
-            if any(child.poll() is not None for child in children):
-                raise RuntimeError("a node with less memory stopped by itself; see by-hand.log")
 
 
 def more_memory(cluster, _clients):
     set_memory(cluster, cluster.memory_mib)
-    cluster.strike(cluster.every("node"))
+    cluster.do("kill", cluster.every("node"))
 
 
 MEMORY = {
     "less-memory": lambda c, _: less_memory(c, c.every("node")),
-    "less-memory-for-one-of-each-shard": lambda c, _: less_memory(c, one_of_each_shard(c)),
+    "less-memory-for-one-of-each-shard": lambda c, _: less_memory(c, c.one_of_each_shard()),
     "more-memory": more_memory,
 }

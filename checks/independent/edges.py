@@ -9,7 +9,6 @@ import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from signal import SIGSTOP
 from time import monotonic as now
 from time import sleep, time
 
@@ -18,7 +17,8 @@ import odd_batches
 from clients import ACCOUNT_KEYS, EIGHT_DAYS_MS, Tail, export, read_rows, request
 from cluster import PATIENCE_S
 from embedded import Server, expect, failures
-from faults import Cluster, wait_until
+from local import Local
+from stage import wait_until
 from workload import Workload, genesis
 
 MEMORY_MIB, READERS, STALL_S = 768, 400, 90
@@ -74,7 +74,7 @@ def oddly_encoded(cluster, ledger, workload):
 
 def backfill(cluster, ledger, workload):
     """Events that are older than Kafka's default retention wait through several of its checks, while no node runs."""
-    cluster.strike(cluster.every("node"))
+    cluster.do("kill", cluster.every("node"))
     values = [json.dumps(workload.event("payments")).encode() for _ in range(200)]
     error = odd_batches.produce(cluster.admin, "payments", 0, odd_batches.batch("no compression", values, None, EIGHT_DAYS_MS))
     expect(not error, f"Kafka refused old timestamps with the error {error}")
@@ -101,7 +101,7 @@ def stalled_reads(cluster, ledger):
     paused = cluster.any_shard()
     node = next(node for node in cluster.every("node") if node not in paused)
     body = json.dumps({"rows": [{"table": "entries", "key": f"{number:064}"} for number in range(1000)]})
-    cluster.strike(paused, SIGSTOP)
+    cluster.do("pause", paused)
     before_mib, until = peak_mib(node), now() + STALL_S
 
     def read(_number):
@@ -140,19 +140,19 @@ def main():
         expect(server.tables() == ledger.rows, "a web page changed the embedded ledger's tables")
     finally:
         server.process.kill()
-    cluster = Cluster(binary, folder / "cluster", random.Random(options.seed))
+    cluster = Local(binary, folder / "cluster", random.Random(options.seed))
     layout = ("--shards", 2, "--replicas", 2, "--port-base", options.port_base)
     cluster.up("--from", folder / "tables", *layout, "--tune", f"memory_mib={MEMORY_MIB}", "--tune", "cores=2")
     try:
         web_pages(cluster.any("node")["http"])
         oddly_encoded(cluster, ledger, Workload(options.seed, "odd"))
-        expect(not cluster.died_unasked(), f"{cluster.died_unasked()} stopped")
+        cluster.expect_no_stop()
         backfill(cluster, ledger, Workload(options.seed, "old"))
         stalled_reads(cluster, ledger)
         snapshot = export(binary, cluster.config, folder / "snapshot")
         expect(getattr(snapshot, "rows", None) == ledger.rows, f"the tables are not the serial run: {snapshot}")
     finally:
-        cluster.down()
+        cluster.close()
     print(f"seed {options.seed}", "FAILED" if failures else "passed")
     return bool(failures)
 

@@ -11,7 +11,8 @@ from pathlib import Path
 
 import model
 from clients import ACCOUNT_KEYS, export, read_rows, request
-from faults import free_address, send_garbage, wait_until
+from faults import free_address, send_garbage
+from stage import wait_until
 from workload import Workload, genesis
 
 failures = []

@@ -1,14 +1,12 @@
 """The ways to break the log servers. No step spoils more than one disk of a group, so nothing may be lost."""
 
 import json
-import shutil
 import time
-from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from signal import SIGKILL, SIGSTOP, SIGTERM
 
 from clients import request
-from faults import wait_until
+from faults import step
+from stage import wait_until
 
 PATIENCE_S = 120
 
@@ -35,41 +33,26 @@ def any_leader(cluster):
     return next(filter(leads, servers), servers[0])
 
 
-def backup_of(cluster, server):
+def back_up(cluster, server):
     """A server's first backup is kept, so later steps restore ever older disks."""
-    backup = cluster.folder.parent / "old" / server["name"]
-    if not backup.exists():
-        cluster.strike([server], SIGSTOP)
-        time.sleep(0.2)
-        shutil.copytree(server["dir"], backup)
-        cluster.wake([server])
+    if server["name"] not in cluster.backed_up:
+        cluster.backed_up.add(server["name"])
+        cluster.do("back-up", [server])
         time.sleep(3)
-    return backup
 
 
 def spoil(cluster, server, how, together=()):
     """Kills a server, with any others at the same moment, and leaves its disk empty, old or corrupt."""
-    backup = how == "old" and backup_of(cluster, server)
-    cluster.strike([server, *(process for process in together if process is not server)])
-    print(f"    the disk of {server['name']} is {how}", flush=True)
+    if how == "old":
+        back_up(cluster, server)
+    cluster.do("kill", [server, *together])
     if how != "corrupt":
-        cluster.wipe(server)
-        return backup and shutil.copytree(backup, server["dir"])
+        return cluster.do({"empty": "wipe", "old": "restore"}[how], [server])
+    print(f"    every lane of {server['name']} is corrupt", flush=True)
     for lane in sorted(Path(server["dir"]).glob("lanes/lane-*[0-9]")):
         data = (path := max(lane.glob("wal/*.wal"))).read_bytes()
         at, cut = int(len(data.rstrip(b"\0")) * cluster.random.uniform(0.5, 1)), cluster.random.random() < 0.4
         path.write_bytes(data[:at] + (cluster.random.randbytes(16) + data[at + 16 :]) * (not cut))
-
-
-@contextmanager
-def running(cluster, process):
-    """Runs one process by hand, which `local up` cannot do."""
-    verb = "log-server" if process["role"] == "log" else "node"
-    with cluster.start_node(cluster.config, process["name"], "by-hand.log", verb) as child:
-        try:
-            yield child
-        finally:
-            child.kill()
 
 
 def hide_the_only_good_copy(cluster, clients):
@@ -78,16 +61,13 @@ def hide_the_only_good_copy(cluster, clients):
     The nodes lose their disks and memory too, so that none could notice a loss.
     """
     behind, spoilt, good = cluster.random.sample(cluster.every("log"), 3)
-    backup_of(cluster, spoilt)
-    cluster.strike([behind], SIGSTOP)
+    back_up(cluster, spoilt)
+    cluster.do("pause", [behind])
     time.sleep(3)
     spoil(cluster, spoilt, cluster.random.choice(("empty", "old")), [good, *cluster.every("node")])
-    with ExitStack() as stack:
-        for node in cluster.every("node"):
-            cluster.wipe(node)
-        for process in (spoilt, *cluster.every("node")):
-            stack.enter_context(running(cluster, process))
-        cluster.wake([behind])
+    cluster.do("wipe", cluster.every("node"))
+    with cluster.running([spoilt, *cluster.every("node")]):
+        cluster.do("start", [behind])
         if clients.probe.post_one(10):
             raise RuntimeError(f"the order log went on without {good['name']}, which has the only good copy")
     cluster.up()
@@ -97,17 +77,13 @@ def hide_the_only_good_copy(cluster, clients):
 
 def crash_loop(cluster, _clients):
     """Kills and restarts servers faster than they can rejoin."""
-    cluster.strike(servers := cluster.every("log"))
-    with ExitStack() as stack:
-        children = {server["name"]: stack.enter_context(running(cluster, server)) for server in servers}
+    cluster.do("kill", servers := cluster.every("log"))
+    with cluster.running(servers):
         for _ in range(30):
             time.sleep(cluster.random.choice((0.02, 0.1, 0.3, 1)))
             server = cluster.random.choice(servers)
-            if (code := children[server["name"]].poll()) is not None:
-                raise RuntimeError(f"{server['name']} stopped by itself, with {code}; see by-hand.log")
-            children[server["name"]].kill()
-            children[server["name"]].wait()
-            children[server["name"]] = stack.enter_context(running(cluster, server))
+            for act in ("kill", "start"):
+                cluster.do(act, [server], quietly=True)
 
 
 def rejoin_and_lose_another(cluster, _clients):
@@ -116,11 +92,15 @@ def rejoin_and_lose_another(cluster, _clients):
     spoil(cluster, first, cluster.random.choice(("empty", "old", "corrupt")))
     cluster.up()
     await_rejoin(cluster)
-    spoil(cluster, next(server for server in cluster.every("log") if server["name"] == second["name"]), "empty")
+    spoil(cluster, second, "empty")
 
 
-def strike_some(count, signal, seconds=0):
-    return lambda c, _: (c.strike(c.random.sample(c.every("log"), count), signal), time.sleep(seconds))
+def leader(cluster):
+    return [any_leader(cluster)]
+
+
+def some(count):
+    return lambda cluster: cluster.random.sample(cluster.every("log"), count)
 
 
 def spoil_one(how, *roles):
@@ -129,18 +109,18 @@ def spoil_one(how, *roles):
 
 # Results and answers must go on while one of these lasts.
 LOG_MASKED = {
-    "kill-log": lambda c, _: c.strike([any_leader(c)]),
-    "stop-log": lambda c, _: c.strike([any_leader(c)], SIGTERM),
-    "pause-log": lambda c, _: (c.strike([any_leader(c)], SIGSTOP), time.sleep(6)),
+    "kill-log": step("kill", leader),
+    "stop-log": step("stop", leader),
+    "pause-log": step("pause", leader, 6),
     "wipe-log": spoil_one("empty"),
     "old-log-disk": spoil_one("old"),
     "corrupt-log-disk": spoil_one("corrupt"),
     "rejoin-and-lose-another": rejoin_and_lose_another,
 }
 LOG_FAULTS = LOG_MASKED | {
-    "kill-log-majority": strike_some(2, SIGKILL),
-    "pause-log-majority": strike_some(2, SIGSTOP, 6),
-    "kill-logs": strike_some(3, SIGKILL),
+    "kill-log-majority": step("kill", some(2)),
+    "pause-log-majority": step("pause", some(2), 6),
+    "kill-logs": step("kill", some(3)),
     "kill-logs-wipe-one": spoil_one("empty", "log", "node"),
     "kill-logs-age-one": spoil_one("old", "log", "node"),
     "kill-logs-corrupt-one": spoil_one("corrupt", "log", "node"),

@@ -18,11 +18,11 @@ import model
 import stalls
 from clients import ACCOUNT_KEYS, RESULTS_TOPICS, Clients, Tail, read_rows, request
 from cluster import PATIENCE_S, name_writers, read_posted, report, take_last_snapshot
-from faults import Configured, wait_until
 from keyed import Poster
 from log_faults import not_counting
 from operations import unsafe_topics
 from posted_checks import point, unpack
+from stage import Configured, wait_until
 from workload import genesis
 
 READERS = 8

@@ -8,8 +8,8 @@ from signal import SIGCONT, SIGSTOP
 from types import SimpleNamespace
 
 from clients import request
-from faults import one_of_each_shard, wait_until
 from operations import copy_ledger
+from stage import wait_until
 from upkeep import PATIENCE_S, newest_checkpoint, objects
 
 
@@ -23,20 +23,18 @@ def await_checkpoints(cluster, count):
         last, deadline = newest_checkpoint(cluster), time.monotonic() + PATIENCE_S
         while newest_checkpoint(cluster) == last:
             if time.monotonic() > deadline:
-                raise RuntimeError(f"no checkpoint followed {last} in {PATIENCE_S} s; {cluster.died_unasked()} stopped")
+                cluster.expect_no_stop()
+                raise RuntimeError(f"no checkpoint followed {last} in {PATIENCE_S} s")
             time.sleep(0.002)
 
 
 def damage_new_manifest(cluster, _clients):
     """Every replica of a shard restores an empty disk, and RocksDB's manifest is then cut short or garbled."""
     nodes = cluster.any_shard()
-    cluster.strike(nodes, wipe=True)
+    cluster.do("wipe", nodes)
     for node in nodes:
-        with cluster.start_node(cluster.config, node["name"], "restoring.log") as process:
-            try:
-                await_ready(node)
-            finally:
-                process.kill()
+        with cluster.running([node]):
+            await_ready(node)
     for node in nodes:
         path = max(Path(node["dir"]).glob("store*/tables/MANIFEST-*"))
         data = path.read_bytes()
@@ -50,7 +48,7 @@ def damage_new_manifest(cluster, _clients):
 def leave_unfinished_uploads(cluster, _clients):
     """S3Proxy lists what it was killed in the middle of as NAME-UUID. All nodes later restore past such names."""
     store = cluster.every("s3")
-    cluster.strike(store)
+    cluster.do("kill", store)
     checkpoint_store, epoch = Path(store[0]["dir"], "data/ledgerline/ledger"), newest_checkpoint(cluster)
     # Bases at the newest checkpoint would stand in for every layer that is needed.
     bases = {name[20:] for name in objects(cluster, "layers/*_base_*.json")}
@@ -59,9 +57,7 @@ def leave_unfinished_uploads(cluster, _clients):
         (checkpoint_store / f"{name}-{uuid.UUID(bytes=cluster.random.randbytes(16), version=4)}").write_bytes(content)
     for count in (0, 4):
         await_checkpoints(cluster, count)
-        if stopped := cluster.died_unasked():
-            raise RuntimeError(f"{stopped} stopped among unfinished uploads")
-        cluster.strike(cluster.every("node"), wipe=True)
+        cluster.do("wipe", cluster.every("node"))
         cluster.up()
 
 
@@ -71,17 +67,17 @@ def copy_slowly(cluster, clients):
     def command(*words):
         if words[0] != "init":
             return cluster.command(*words)
-        for node in one_of_each_shard(cluster):
+        for node in cluster.one_of_each_shard():
             request(node["http"], "POST", "/v1/bases")
         await_checkpoints(cluster, 1)
-        cluster.strike(cluster.every("node"), SIGSTOP)
+        cluster.do("pause", cluster.every("node"))
         pins = objects(cluster, "pins/*")
         with subprocess.Popen([cluster.binary, *words], stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as copy:
             while copy.poll() is None and not objects(cluster, "pins/*") - pins:
                 time.sleep(0.001)
             time.sleep(cluster.random.uniform(0.02, 0.12))
             copy.send_signal(SIGSTOP)
-            cluster.wake(cluster.every("node"))
+            cluster.do("start", cluster.every("node"))
             time.sleep(6)
             copy.send_signal(SIGCONT)
             said = copy.communicate(timeout=400)[0].decode()
@@ -89,7 +85,7 @@ def copy_slowly(cluster, clients):
             raise RuntimeError(f"a slow copy failed: {said}")
         return said
 
-    copy_ledger(SimpleNamespace(**vars(cluster), command=command, start_node=cluster.start_node), clients)
+    copy_ledger(SimpleNamespace(**vars(cluster), command=command), clients)
 
 
 MISHAPS = {

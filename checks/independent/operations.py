@@ -8,40 +8,9 @@ import time
 from confluent_kafka.admin import ConfigResource
 
 from clients import export, request
-from faults import free_address, one_of_each_shard, wait_until
+from faults import free_address, staged
 from model import TOPICS
-
-
-def another_layout(cluster):
-    now = len({node["shard"] for node in cluster.every("node")})
-    shards, replicas = cluster.random.choice([n for n in range(1, 6) if n != now]), cluster.random.choice((2, 3))
-    print(f"    to {shards} shards of {replicas}", flush=True)
-    return shards, replicas
-
-
-def expect_layout(cluster, shards, replicas):
-    found = sorted(node["shard"] for node in cluster.every("node"))
-    if found != sorted([*range(shards)] * replicas):
-        raise RuntimeError(f"the nodes hold the shards {found}, not {shards} of {replicas} replicas")
-
-
-def resize(cluster, _clients):
-    shards, replicas = another_layout(cluster)
-    cluster.local("resize", "--shards", shards, "--replicas", replicas)
-    cluster.read_processes()
-    expect_layout(cluster, shards, replicas)
-
-
-def interrupt_resize(cluster, _clients):
-    """Kills the command and every old node, at some point of the reconfiguration. `local up` must finish it."""
-    shards, replicas = another_layout(cluster)
-    flags = ["--dir", cluster.folder, "--shards", str(shards), "--replicas", str(replicas)]
-    with subprocess.Popen([cluster.binary, "local", "resize", *flags], stdout=subprocess.DEVNULL) as command:
-        time.sleep(cluster.random.uniform(1, 6))
-        command.kill()
-    cluster.strike(cluster.every("node"))
-    cluster.up()
-    expect_layout(cluster, shards, replicas)
+from stage import wait_until
 
 
 def send_huge_record(cluster, clients):
@@ -65,7 +34,7 @@ def forge_result(cluster, clients, suffix=".results"):
 
     if not wait_until(alerted, 120):
         raise RuntimeError(f"no node raised an alert for foreign records in {topic}-{partition}")
-    cluster.strike(one_of_each_shard(cluster))
+    cluster.do("kill", cluster.one_of_each_shard())
     clients.forge(topic, partition, forged, seconds=5)
 
 
@@ -80,7 +49,8 @@ def copy_ledger(cluster, clients):
     )
     listed = cluster.command("checkpoints", "--store", cluster.config, "--json")
     clients.record.checkpoints += map(json.loads, listed.splitlines())
-    with cluster.start_node(config, "log", "copy.log", "log-server") as server:
+    words = [cluster.binary, "log-server", "--config", config, "--name", "log"]
+    with open(config.with_suffix(".log"), "w") as log, subprocess.Popen(words, stdout=log, stderr=log) as server:
         try:
             said = cluster.command("init", "--config", config, "--from-store", cluster.config, "--accept-missing-events")
         finally:
@@ -94,12 +64,12 @@ def copy_ledger(cluster, clients):
 
 def write_bases(cluster, _clients):
     """Every shard writes new bases while garbage is collected. Then all nodes have to restore from what is left."""
-    for node in one_of_each_shard(cluster):
+    for node in cluster.one_of_each_shard():
         status, body = request(node["http"], "POST", "/v1/bases")
         if status not in range(200, 300):
             raise RuntimeError(f"{node['name']} was asked for bases, and answered {status} {body[:200]}")
     time.sleep(cluster.random.uniform(4, 12))
-    cluster.strike(cluster.every("node"), wipe=True)
+    cluster.do("wipe", cluster.every("node"))
 
 
 def unsafe_topics(admin, sources_are_synced):
@@ -112,8 +82,8 @@ def unsafe_topics(admin, sources_are_synced):
 
 
 OPERATIONS = {
-    "resize": resize,
-    "interrupted-resize": interrupt_resize,
+    "resize": staged("operate", "resize"),
+    "interrupted-resize": staged("operate", "interrupted-resize"),
     "huge-record": send_huge_record,
     "foreign-result": forge_result,
     "copy-ledger": copy_ledger,

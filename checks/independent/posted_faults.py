@@ -2,11 +2,8 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
-from signal import SIGSTOP
 
 from clients import draw_request, post
-from log_faults import running
 from operations import forge_result
 
 PAUSE_S = 8  # The documents say "more than 5 s".
@@ -23,25 +20,23 @@ def wake_with_requests_waiting(cluster, clients):
         clients.record.add_posted(start, topic, values, "refused")
         return status
 
-    cluster.strike([node], SIGSTOP)
+    cluster.do("pause", [node])
     time.sleep(0.5)
     with ThreadPoolExecutor(len(drawn)) as pool:
         statuses = pool.map(send, range(len(drawn)))
         time.sleep(PAUSE_S)
-        cluster.wake([node])
+        cluster.do("start", [node])
     if set(statuses := list(statuses)) - {503, "broken"}:
         raise RuntimeError(f"requests that waited {PAUSE_S} s for {node['name']} got {statuses}")
 
 
 def restart_without_kafka(cluster, clients):
     """Every node starts on an empty disk while all brokers are down, and must answer all the same."""
-    cluster.strike(cluster.every("broker"))
+    cluster.do("kill", cluster.every("broker"))
     clients.probe.expect_answers("while Kafka is down")
     before = clients.probe.expect_answers("while Kafka is down")
-    cluster.strike(cluster.every("node"), wipe=True)
-    with ExitStack() as stack:
-        for node in cluster.every("node"):
-            stack.enter_context(running(cluster, node))
+    cluster.do("wipe", cluster.every("node"))
+    with cluster.running(cluster.every("node")):
         clients.probe.expect_remembered(before, "from nodes that started while Kafka is down")
         clients.probe.expect_answers("from nodes that started while Kafka is down")
 

@@ -1,9 +1,7 @@
 """A replica that has fallen behind must serve its shard alone. Its siblings stay out until results have flowed."""
 
 import time
-from signal import SIGKILL, SIGSTOP
 
-from faults import one_of_each_shard
 from model import TOPICS
 from workload import Workload
 
@@ -29,40 +27,40 @@ def send_large_batches(cluster, clients, count):
 
 
 def others(cluster, nodes):
-    return [node for node in cluster.every("node") if node not in nodes]
+    return [node for node in cluster.every("node") if node["name"] not in [one["name"] for one in nodes]]
 
 
 def wake_and_lose_siblings(cluster, clients):
-    sleepers = one_of_each_shard(cluster)
-    cluster.strike(sleepers, SIGSTOP)
+    sleepers = cluster.one_of_each_shard()
+    cluster.do("pause", sleepers)
     send_large_batches(cluster, clients, 1)
     time.sleep(cluster.random.choice((0, 1, 3, 15)))
-    cluster.wake(sleepers)
+    cluster.do("start", sleepers)
     time.sleep(cluster.random.choice((0, 0.02, 0.1, 0.5)))
-    cluster.strike(others(cluster, sleepers), cluster.random.choice((SIGKILL, SIGKILL, SIGSTOP)))
+    cluster.do(cluster.random.choice(("kill", "kill", "pause")), others(cluster, sleepers))
 
 
 def wake_into_backlog(cluster, clients):
     """The sleepers missed epochs, nobody is left to ask for them, and the sources have filled since."""
-    sleepers = one_of_each_shard(cluster)
-    cluster.strike(sleepers, SIGSTOP)
+    sleepers = cluster.one_of_each_shard()
+    cluster.do("pause", sleepers)
     time.sleep(cluster.random.uniform(0.5, 8))
-    cluster.strike(others(cluster, sleepers))
+    cluster.do("kill", others(cluster, sleepers))
     send_large_batches(cluster, clients, 4)
-    cluster.wake(sleepers)
+    cluster.do("start", sleepers)
 
 
 def trade_places(cluster, clients):
     """The replicas take turns to sleep, so that each takes over before it has caught up."""
-    awake = one_of_each_shard(cluster)
+    awake = cluster.one_of_each_shard()
     asleep = others(cluster, awake)
-    cluster.strike(asleep, SIGSTOP)
+    cluster.do("pause", asleep)
     send_large_batches(cluster, clients, 1)
     for _ in range(12):
         time.sleep(cluster.random.uniform(0.05, 2))
         awake, asleep = asleep, awake
-        cluster.wake(awake)
-        cluster.strike(asleep, SIGSTOP)
+        cluster.do("start", awake)
+        cluster.do("pause", asleep)
 
 
 TAKEOVERS = {

@@ -1,4 +1,4 @@
-"""What a healthy ledger does to its checkpoint store and its order log, and what `local down` leaves."""
+"""What a healthy ledger does to its checkpoint store and its order log."""
 
 import json
 import re
@@ -6,8 +6,8 @@ import time
 from pathlib import Path
 
 from clients import request
-from faults import alive, one_of_each_shard, wait_until
 from log_faults import lanes_held
+from stage import wait_until
 
 PATIENCE_S = 120
 DELTA_ROWS = re.compile(r"\d+_\d+_\d+-\d+\.\w+\.rows")
@@ -57,7 +57,7 @@ def expect_bases(cluster, _clients):
             epochs.setdefault(base[2], int(base[1]))
         return len(epochs) >= len(asked)
 
-    old, asked, epochs = objects(cluster, "layers/*"), one_of_each_shard(cluster), {}
+    old, asked, epochs = objects(cluster, "layers/*"), cluster.one_of_each_shard(), {}
     for node, path in [(node, "/v1/bases") for node in asked] + [(asked[0], "/v1/checkpoints")]:
         status, body = request(node["http"], "POST", path)
         if status not in range(200, 300):
@@ -70,14 +70,4 @@ def expect_bases(cluster, _clients):
     print(f"    the checkpoint is {json.loads(body)['epoch']}, and the bases are at {sorted(set(epochs.values()))}")
 
 
-def down_twice(cluster, _clients):
-    for _ in range(2):
-        cluster.down()
-        listed = json.loads((cluster.folder / "cluster.json").read_text())["processes"]
-        left = [process["name"] for process in listed if process["pid"] is not None]
-        left += [process["name"] for process in cluster.processes if alive(process["pid"])]
-        if left or len(listed) != len(cluster.processes):
-            raise RuntimeError(f"after `local down`, {len(listed)} processes are listed, and {left} run or have a pid")
-
-
-UPKEEP = {"garbage-collection": expect_garbage_collection, "bases-at-once": expect_bases, "down-twice": down_twice}
+UPKEEP = {"garbage-collection": expect_garbage_collection, "bases-at-once": expect_bases}

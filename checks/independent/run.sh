@@ -1,0 +1,31 @@
+#!/usr/bin/env bash
+# The short form of this check, which scripts/check.sh runs. It installs its Python packages into a scratch folder.
+#
+#   checks/independent/run.sh LEDGERLINE [SEED]    # a fresh seed if none is given
+set -euo pipefail
+ledgerline=$(realpath "$1")
+seed=${2:-$RANDOM}
+cd "$(dirname "$0")"
+python=${PYTHON:-/usr/bin/python3}
+export PYTHONDONTWRITEBYTECODE=1
+
+if ! "$python" -c 'import ensurepip' 2>/dev/null && command -v apt-get >/dev/null; then
+  as_root=()
+  [ "$(id -u)" = 0 ] || as_root=(sudo)
+  # Another check may be installing its own tools just now.
+  apt=("${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600)
+  "${apt[@]}" update || true
+  "${apt[@]}" install -y --no-install-recommends python3-venv >&2
+fi
+
+scratch=$(mktemp -d)
+trap 'echo "The check failed with seed $seed. Its record and logs are in $scratch." >&2' ERR
+"$python" -m venv "$scratch/venv"
+"$scratch/venv/bin/pip" install --quiet --disable-pip-version-check --requirement requirements.txt
+python=$scratch/venv/bin/python
+
+"$python" cluster.py "$ledgerline" "$scratch/trial" --seed "$seed" --rate 500 \
+  --faults kill-node copy-ledger isolate-node replace-log-disks kill-logs-wipe-one resize lose-result-tails
+# The judge must also catch each forgery of that record.
+"$python" doctor.py "$scratch/trial"
+rm -rf "$scratch"

@@ -39,7 +39,7 @@ suite() {
     lib | bins | doc) "${test[@]}" "--$1" ;;
     few_seeds) "$built/simulate" 0..300 ;;
     franz_go) "${test[@]}" --test bench -- --ignored franz_go ;;
-    operations) checks/operations/run.sh "$built/ledgerline" ;;
+    operations | independent) "checks/$1/run.sh" "$built/ledgerline" ;;
     *) "${test[@]}" --test "$1" ;;
   esac >"$log" 2>&1 </dev/null || status=1
   if ((status)); then cat "$log"; else grep -E '^skipped: |NOT checked' "$log" || true; fi
@@ -82,5 +82,5 @@ if command -v go >/dev/null; then
 else
   echo "Go is not installed, so the settings for franz-go were not tested." >&2
 fi
-run_suites operations "${longest[@]}" doc "${all[@]}" lib bins
+run_suites operations independent "${longest[@]}" doc "${all[@]}" lib bins
 echo "All checks passed in $SECONDS s."

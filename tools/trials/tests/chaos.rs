@@ -6,8 +6,8 @@ use std::time::Duration;
 use clap::ValueEnum;
 use ledgerline_trials::Stream;
 use ledgerline_trials::chaos::{
-    Export, Fate, Fault, Key, Keyed, KeyedCopy, Partition, Read, Record, Reply, Seen, Sent,
-    Sources, Verdict, check, schedule,
+    Export, Fate, Fault, Key, Keyed, KeyedCopy, Operation, Partition, Read, Record, Reply, Seen,
+    Sent, Sources, Step, Verdict, check, interleave, schedule,
 };
 use ledgerline_trials::model::{Answer, Event, Model, Outcome, Place};
 use ledgerline_trials::verify::{Promise, Snapshot, Violation};
@@ -74,6 +74,38 @@ impl Story {
         let mut story = Story { sources: Sources::MayLoseTails, ..Story::correct() };
         story.send("lost", Fate::Acknowledged { partition: 0, offset: 5 });
         story.partition.inputs.pop();
+        story.produce("f");
+        story
+    }
+
+    /// Then the source loses all that it holds, with `unread`, which an operator skips. `f` follows.
+    fn with_skipped_input() -> Story {
+        let mut story = Story::correct();
+        story.send("unread", Fate::Acknowledged { partition: 0, offset: 5 });
+        story.partition.inputs.push((5, Some(transfer("unread"))));
+        story.epoch += 1;
+        story.run("f", 0);
+        story.send("f", Fate::Acknowledged { partition: 0, offset: 6 });
+        story.record.skipped.push((PARTITION, story.partition.inputs.remove(5)));
+        let inputs = story.partition.inputs.drain(..5).collect();
+        story.record.deleted.push(Partition { name: PARTITION, inputs, results: Vec::new() });
+        story
+    }
+
+    /// Then the results topic is replaced, by a command that gives up the first two results.
+    fn with_replaced_results() -> Story {
+        let mut story = Story::correct();
+        let results = story.partition.results.drain(..2).collect();
+        story.partition.results.iter_mut().for_each(|result| result.0 -= 2);
+        story.record.deleted.push(Partition { name: PARTITION, inputs: Vec::new(), results });
+        story
+    }
+
+    /// Then the source is replaced, and `f` gets its first offset.
+    fn with_replaced_source() -> Story {
+        let mut story = Story::correct();
+        let inputs = std::mem::take(&mut story.partition.inputs);
+        story.record.deleted.push(Partition { name: PARTITION, inputs, results: Vec::new() });
         story.produce("f");
         story
     }
@@ -329,6 +361,41 @@ fn a_lost_tail_excuses_only_what_kafka_lost() {
 }
 
 #[test]
+fn an_operator_excuses_only_what_a_command_gave_up() {
+    assert_eq!(Story::with_skipped_input().check().unwrap().skipped, 1);
+    let unnamed: Plant = ("a lost record was not named", |story| story.record.skipped.clear());
+    assert_caught(Story::with_skipped_input, Promise::NothingLost, &[unnamed]);
+    let plants: [Plant; 2] = [
+        ("the record before the gap has no result", |story| {
+            story.record.seen.pop();
+            story.partition.results.remove(4);
+        }),
+        ("a skipped record runs", |story| {
+            story.repeat("unread");
+            story.partition.inputs.pop();
+        }),
+    ];
+    assert_caught(Story::with_skipped_input, Promise::OneResultEach, &plants);
+
+    Story::with_replaced_results().check().unwrap();
+    let plants: [Plant; 2] = [
+        ("one more result is not published again", |story| _ = story.partition.results.remove(0)),
+        ("the last is not", |story| {
+            story.record.seen.pop();
+            story.partition.results.pop();
+        }),
+    ];
+    assert_caught(Story::with_replaced_results, Promise::OneResultEach, &plants);
+
+    Story::with_replaced_source().check().unwrap();
+    let passed_over: Plant = ("the new source is read from the old offset", |story| {
+        story.record.seen.pop();
+        story.partition.results.pop();
+    });
+    assert_caught(Story::with_replaced_source, Promise::OneResultEach, &[passed_over]);
+}
+
+#[test]
 fn events_out_of_their_input_order_are_caught() {
     let plants: [Plant; 2] = [
         ("a partition goes back", |story| {
@@ -404,4 +471,15 @@ fn a_seed_repeats_its_schedule_and_one_deck_deals_every_fault() {
     assert_eq!(rounds, schedule(1, all, all.len()));
     assert_ne!(rounds, schedule(2, all, all.len()));
     assert!(all.iter().all(|fault| rounds.iter().any(|round| round.faults[0] == *fault)));
+}
+
+#[test]
+fn operations_fall_among_the_rounds_and_leave_their_schedule_alone() {
+    let (rounds, all) = (schedule(1, Fault::value_variants(), 50), Operation::value_variants());
+    let steps = interleave(1, rounds.clone(), all);
+    assert_ne!(steps, interleave(2, rounds.clone(), all));
+    let (kept, added): (Vec<_>, Vec<_>) =
+        steps.into_iter().partition(|it| matches!(it, Step::Round(_)));
+    assert_eq!(kept, Vec::from_iter(rounds.into_iter().map(Step::Round)));
+    assert_eq!(added.len(), all.len());
 }

@@ -38,6 +38,28 @@ fn every_promise_holds_through_faults_of_log_servers() {
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
+#[test]
+fn every_promise_holds_while_an_operator_replaces_machines_by_the_probes() {
+    operate("replace-node-disks,replace-log-disks,replace-log-servers,go-on-without-log-server");
+}
+
+#[test]
+fn every_promise_holds_while_an_operator_follows_the_runbooks_for_topics_and_clocks() {
+    operate(
+        "skip-input,delete-source,delete-results,delete-posted,clock-ahead,export-without-nodes",
+    );
+}
+
+fn operate(operations: &str) {
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 500 --patience 300".split(' '));
+    chaos.args(["--faults", "kill-nodes", "--operations", operations]);
+    let output = chaos.arg("--dir").arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.stdout.starts_with(b"chaos passed"));
+}
+
 /// At the usual tuning, only epochs of thousands of events use speculation, offers or row
 /// forwarding.
 #[test]

@@ -161,8 +161,7 @@ impl Trial {
         let mut record = clients.finish()?;
         // A consumer that resumes in mid-batch after a lost tail also meets records without a seal.
         record.disturbed.retain(|_| has_stranger);
-        let mut partitions = topics::read(ledger, self, has_stranger, !record.deleted.is_empty())?;
-        topics::put_back_deleted(&mut record, &mut partitions);
+        let partitions = topics::read(ledger, self, has_stranger, !record.deleted.is_empty())?;
         check(&record, &partitions, sources, Model::load(&self.tables)?)
     }
 }

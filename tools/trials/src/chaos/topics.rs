@@ -75,25 +75,6 @@ pub(super) fn read_topic(
     Ok(partitions)
 }
 
-/// Puts the records that an operator's mishaps deleted in front of those that are left.
-pub(super) fn put_back_deleted(record: &mut super::Record, partitions: &mut [Partition]) {
-    for deleted in std::mem::take(&mut record.deleted).into_iter().rev() {
-        let Some(partition) = partitions.iter_mut().find(|it| it.name == deleted.name) else {
-            continue;
-        };
-        // The results that were published again have moved to the front of the new topic.
-        if let Some(&(last_offset, _)) = deleted.results.last() {
-            record.disturbed.insert(deleted.name);
-            partition.results.iter_mut().for_each(|result| result.0 += last_offset + 1);
-            if partition.is_posted() {
-                partition.inputs.iter_mut().for_each(|input| input.0 += last_offset + 1);
-            }
-        }
-        partition.inputs.splice(..0, deleted.inputs);
-        partition.results.splice(..0, deleted.results);
-    }
-}
-
 /// A source that lacks its first records is an error, unless an operator `has_deleted` some.
 fn open(ledger: &Ledger, trial: &Trial, has_stranger: bool, has_deleted: bool) -> Result<Topics> {
     let Ledger { brokers, security, topic_prefix, .. } = ledger;

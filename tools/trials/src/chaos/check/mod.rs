@@ -8,6 +8,7 @@ mod keys;
 mod real_time;
 mod trace;
 
+use std::borrow::Cow;
 use std::fmt;
 use std::time::Duration;
 
@@ -87,6 +88,7 @@ pub fn check(
     for keyed in &record.keyed {
         whole.sent.extend(keys::attempts(keyed)?);
     }
+    let partitions = &*with_deleted(&mut whole, partitions);
     let record = &whole;
     let replies = |is_it: fn(&Reply) -> bool| {
         let keys = record.keyed.iter();
@@ -112,6 +114,26 @@ pub fn check(
     real_time::check(record, &order)?;
     verdict.serial = replay(record, &order, SerialRun::new(starting_tables))?;
     Ok(verdict)
+}
+
+/// Puts the records that were deleted from the topics in front of those that are left.
+fn with_deleted<'a>(record: &mut Record, partitions: &'a [Partition]) -> Cow<'a, [Partition]> {
+    let mut partitions = Cow::Borrowed(partitions);
+    for deleted in record.deleted.drain(..).rev() {
+        let mut all = partitions.to_mut().iter_mut();
+        let partition = all.find(|it| it.name == deleted.name).expect("no partition is removed");
+        // The results that were published again have moved to the front of the new topic.
+        if let Some(&(last_offset, _)) = deleted.results.last() {
+            record.disturbed.insert(deleted.name);
+            partition.results.iter_mut().for_each(|result| result.0 += last_offset + 1);
+            if partition.is_posted() {
+                partition.inputs.iter_mut().for_each(|input| input.0 += last_offset + 1);
+            }
+        }
+        partition.inputs.splice(..0, deleted.inputs);
+        partition.results.splice(..0, deleted.results);
+    }
+    partitions
 }
 
 fn replay(record: &Record, order: &[Traced], mut run: SerialRun) -> Result<Checked> {

@@ -68,10 +68,10 @@ impl Operator<'_> {
     }
 
     pub(super) fn cancel_resize(&mut self) -> Result<String> {
-        let shards = self.stage.shards();
-        (0..shards).try_for_each(|shard| self.stage.add_node(shard))?;
+        let (count, shards) = (self.stage.nodes.len(), self.stage.shards());
+        (0..count / usize::from(shards)).try_for_each(|_| self.stage.add_node(shards))?;
         let applying = self.stage.begin_command(&["layout", "apply"])?;
-        let absent = self.stage.nodes.split_off(self.stage.nodes.len() - usize::from(shards));
+        let absent = self.stage.nodes.split_off(count);
         self.stage.wait_while(|_| {
             let waits = fs::read_to_string(&applying.output)?.contains("nodes are ready");
             Ok((!waits)

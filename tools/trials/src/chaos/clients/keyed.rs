@@ -3,8 +3,8 @@
 //! It retries until it has an answer, and asks again much later, so that a key's copies lie on both
 //! sides of a fault. It also misuses the key for a second body, sometimes in a race with the first.
 //!
-//! While one machine's clock is wrong, some requests come from that machine. Only those, and the
-//! copies that go to its node, may be refused for their time.
+//! While one machine's clock is wrong, some requests come from that machine. Only those may
+//! be refused for their time, whichever node gets them.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -97,14 +97,13 @@ impl Request {
             .header("Idempotency-Key", &self.key)
             .header("Idempotency-Time", self.sent_ms)
             .body(Vec::from_iter(drafts.iter().map(Draft::json)).join("\n"));
-        let is_wrong = || self.shared.wrong_clock.lock().as_ref().is_some_and(|it| it.node == node);
-        let (start, was_wrong) = (self.shared.now(), is_wrong());
+        let start = self.shared.now();
         let exchange = async {
             let response = request.send().await?;
             reqwest::Result::Ok((response.status().as_u16(), response.bytes().await?))
         };
         let answer = exchange.await;
-        let has_wrong_clock = self.wrong_machine.is_some() || was_wrong || is_wrong();
+        let has_wrong_clock = self.wrong_machine.is_some();
         if matches!(answer, Ok((200, _))) && !has_wrong_clock {
             let mut newest = self.shared.newest_answered.lock();
             *newest = self.began.max(*newest);

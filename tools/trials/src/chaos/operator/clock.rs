@@ -40,10 +40,12 @@ impl Operator<'_> {
         sleep(WRONG_FOR);
         if self.stage.nodes.len() > 1 {
             self.expect_service("while one clock was wrong")?;
-            let is_about_clocks = |kind: &str| kind.contains("clock");
-            self.await_alert("a wrong clock", |it| {
-                it["kind"].as_str().is_some_and(is_about_clocks)
-            })?;
+            for name in &machine {
+                let what = format!("the clock of {name}");
+                self.await_alert(&what, |it| {
+                    it["kind"] == "wrong_clock" && it["subject"] == **name
+                })?;
+            }
         }
         self.stage.await_log_servers()?;
         self.stage.act(Act::Stop, &machine)?;

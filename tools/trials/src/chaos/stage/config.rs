@@ -1,6 +1,7 @@
 //! The configuration files: one for clients, and one for each process, which names its links.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -31,8 +32,8 @@ impl Stage {
                 process.links.extend(brokers.iter().copied().zip(links));
             }
             for &port in &targets {
-                if !process.links.contains_key(&port) {
-                    process.links.insert(port, Link::open(port, &self.runtime)?);
+                if let Entry::Vacant(entry) = process.links.entry(port) {
+                    entry.insert(Link::open(port, &self.runtime)?);
                 }
             }
         }

@@ -172,6 +172,7 @@ impl Client {
         persist("recover the order log", wait, &attempt).await?;
         let mut recovered = recovered.into_inner();
         recovered.sort_by_key(|recovered| recovered.lane);
+        recovered.dedup_by_key(|recovered| recovered.lane);
         Ok(recovered)
     }
 

@@ -9,7 +9,7 @@ mod status;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ledgerline_security::Connector;
@@ -29,6 +29,7 @@ use crate::{Error, History, Lane, Member};
 /// For a request that may wait for a commit.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 const TRIM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How a client finds the log.
@@ -178,11 +179,16 @@ async fn persist<T, F: Future<Output = Result<T, String>>>(
     mut attempt: impl FnMut() -> F,
 ) -> Result<T, Error> {
     let mut obstacle = "the log servers did not answer".to_owned();
+    let mut said_at = Instant::now();
     let attempts = async {
         loop {
             match attempt().await {
                 Ok(done) => return done,
                 Err(why) => obstacle = why,
+            }
+            if said_at.elapsed() > EXPLAIN_EVERY {
+                tracing::warn!("waiting to {what}: {obstacle}");
+                said_at = Instant::now();
             }
             sleep(RETRY_PAUSE).await;
         }

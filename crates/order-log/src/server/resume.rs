@@ -84,8 +84,10 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
             }
             if let Some(leader) = reports.values().find(|leader| has_moved(shared, copy, leader)) {
                 leader.assigned.iter().for_each(|server| shared.peers.learn(server));
-                // If the lane went on without this copy, it may hold records that no other does.
-                return copy.retire(if copy.is_awake() { Fate::Delete } else { Fate::SetAside });
+                // A copy that never heard of the move may hold records that no other does.
+                let was_told =
+                    copy.latest().assigned.iter().all(|it| it.name != shared.config.name);
+                return copy.retire(if was_told { Fate::Delete } else { Fate::SetAside });
             }
             let is_overdue = leaderless_since.elapsed() > ELECTION_PATIENCE;
             match found_again(shared, copy, reports, Terms::LoseNothing, is_overdue).await {

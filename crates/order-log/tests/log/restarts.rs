@@ -209,3 +209,44 @@ async fn a_group_of_five_survives_two_wiped_disks() {
     cluster.start_all();
     load.check(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn going_on_without_the_leader_keeps_what_only_one_other_server_has() {
+    let mut cluster = Cluster::of_three(1).await;
+    let load = Load::start(&cluster).await;
+    let roles @ [first, second, third] = cluster.roles(0).await;
+    leave_one_behind(&cluster, &load, roles).await;
+    cluster.lose_power(&[0, 1, 2]);
+    cluster.heal();
+    cluster.start(second);
+    cluster.start(third);
+    cluster.client.go_on_without(&[format!("log-{first}")], PATIENCE).await.unwrap();
+    load.progresses().await;
+
+    cluster.start(first);
+    let set_aside = cluster.folder(first).join("lane-0.set-aside");
+    let status = cluster.until("the old disk is set aside", |_| set_aside.exists()).await;
+    assert!(!status.lanes[0].members.contains(&format!("log-{first}")));
+    load.check(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_of_five_goes_on_without_two_servers_but_not_without_three() {
+    let mut cluster = Cluster::created(5, 5, 2, Settings::default()).await;
+    let load = Load::start(&cluster).await;
+    let names: Vec<_> = cluster.members.iter().map(|member| member.name.clone()).collect();
+    cluster.lose_power(&[0, 1, 2, 3, 4]);
+    cluster.start(3);
+    cluster.start(4);
+    let refused = cluster.client.go_on_without(&names[..3], PATIENCE).await.unwrap_err();
+    assert!(refused.to_string().contains("has lost a majority"), "{refused}");
+
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.start(2);
+    let refused = cluster.client.go_on_without(&names[..1], PATIENCE).await.unwrap_err();
+    assert!(refused.to_string().contains("log-1 is empty or damaged"), "{refused}");
+    cluster.kill(1);
+    cluster.client.go_on_without(&names[..2], PATIENCE).await.unwrap();
+    load.check(&cluster).await;
+}

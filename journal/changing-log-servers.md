@@ -1,7 +1,8 @@
 # Probes, replaced log servers, and going on without one
 
 Three ordinary operations lost events or stalled the ledger. `tools/cli/tests/log_server_changes.rs` now does each as an operator's script would, and
-each of its tests failed before the change.
+before the change
+six of its seven tests failed and the other never ended.
 
 ## An empty server was ready
 
@@ -47,3 +48,9 @@ majority running, nothing warned of the restart, and the ways out needed the dea
 A list of banned disks would be a new concept in every snapshot. Instead the founder writes a new assignment, without that server, ahead of the new membership.
 A leader takes in only assigned servers, and a server that finds its lane gone already lets go of it. It now keeps the files if it was down meanwhile. All lanes
 are tried before any is changed, so that a refusal leaves the return of the missing server enough.
+
+**A wrong guess.** "Was down meanwhile" was first judged by whether the copy had woken in this process. A server that was only cut off has, and would have
+deleted its copy. It now goes by whether the copy's own log has the new assignment.
+
+**What catches their kind.** Those tests, the two scenarios of going on without servers in `crates/order-log/tests/log/restarts.rs`, the planted bugs
+`a-server-that-is-cut-off-stays-ready` and `a-server-is-given-up-beside-an-empty-one`, and the cluster simulator's operator. The change is `a39fe66`.

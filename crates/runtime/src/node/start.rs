@@ -155,39 +155,6 @@ impl Node {
             );
             return Ok(Arc::new(log.await?));
         }
-        if std::env::var_os("LEDGERLINE_GROUP_OF_ONE").is_some() {
-            // A trial: a log server in this process, which lives for as long as that does.
-            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-            let (name, dir) = ("embedded".to_owned(), self.own.dir.join("group-of-one"));
-            let mut config = self.config.clone();
-            config.order_log.lanes = Some(1);
-            config.log_servers.push(ledgerline_config::LogServerConfig {
-                name: name.clone(),
-                dir: dir.clone(),
-                address: listener.local_addr()?.to_string(),
-                http: String::new(),
-            });
-            let server = ledgerline_order_log::Server::start(ledgerline_order_log::ServerConfig {
-                ledger: identity.ledger,
-                name,
-                dir,
-                listener,
-                servers: config.log_members(),
-                tls: Default::default(),
-                tuning: Default::default(),
-            });
-            std::mem::forget(server.await?);
-            let log = ClusterLog::start(
-                (&config, self.budget(role)),
-                &application,
-                identity,
-                id.shard,
-                checkpoint,
-                checkpoint_store,
-                inputs,
-            );
-            return Ok(Arc::new(log.await?));
-        }
         let (folder, ledger, inputs) =
             (self.own.dir.join(ORDER_LOG_FOLDER), identity.ledger, inputs.clone());
         let start = move || EmbeddedLog::start(&folder, ledger, &inputs);

@@ -16,6 +16,9 @@ Older entries use the project's first words, which gave way to the field's:
 | desk; errand | gateway; dispatch |
 | tidying; holding | compaction and garbage collection; backpressure |
 
+[runs/](runs) has the logs of [benchmarks](runs/benchmarks-quorum-log.md) and [fault runs](runs/fault-runs.md), commit by commit. "Version 0.1" is
+commit `1909e44`. It was never released, and [nothing reads its formats](deleting-version-0.1.md) any more.
+
 ## The engine
 
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka. Start here.
@@ -94,6 +97,7 @@ Older entries use the project's first words, which gave way to the field's:
 
 ## Testing and measuring
 
+- [deleting-version-0.1](deleting-version-0.1.md): what reading an unreleased version cost, and where it hid.
 - [crates](crates.md): how the node crate was split, so that imports point one way.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
 - [simulating-real-nodes](simulating-real-nodes.md): the unchanged runtime under a seed, by standing in for the C library.

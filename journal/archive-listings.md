@@ -5,7 +5,7 @@ used five cores. After each checkpoint, every node listed all shards' parts and 
 also listed all parts to see whether it was the last, and again at each poll. That is work for the square of the shards.
 
 One run each, of 85 s at 50,000 events/s with a million wallets, on a 32-core Xeon (Emerald Rapids) VM with the data in memory. These nodes
-had little memory, and so a checkpoint every 4 s. The runs were not verified; [the benchmarks](../docs/benchmarks-0.1.md#many-shards) have some that were.
+had little memory, and so a checkpoint every 4 s. The runs were not verified; [the benchmarks](runs/benchmarks-0.1.md#many-shards) have some that were.
 
 | option | commit | the S3 server's CPU, s | p50 / p99, ms | parts at the end |
 | --- | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Separate AMD EPYC VMs of 2 and 4 cores, at `1c4d35e`, with 40M wallets and the standard load. These are single trials of 20 to 66 s,
 one after another, so the hosts changed between them. Only the last three rows of the second table were verified.
-The runs that count are in [earlier-runs.md](../docs/earlier-runs.md#rate-against-shards).
+The runs that count are in [earlier-runs.md](runs/earlier-runs.md#rate-against-shards).
 
 ## The problem
 

@@ -28,3 +28,25 @@ before it is replayed.
 file size. By hand, at 5a4e5a2 and 12f2cd7: a 400 MiB tmpfs was filled under load and results resumed when
 it had room; with `strace -e inject=fdatasync:error=EIO` the event got 504, the process exited, and a
 restart did not have the event. No test cuts real power.
+
+## Revisited: a Raft group of one
+
+The log servers have a store of their own, so this log is a second one, of 610 lines. We tried a log server inside the embedded process, reached
+through the cluster's client over the loopback interface (31d3ac5). Both ran in turn from one binary, on one AMD EPYC VM with 32 cores: 700,000
+posted events/s for 30 s, with 40 million wallets. Every run was verified.
+
+| pair | log | p50 in ms | p99 in ms | µs of CPU an event | stolen, in core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| 1 | its own | 46 | 133 | 9.52 | 3.6 |
+| 1 | a group of one | 78 | 148 | 10.31 | 9.8 |
+| 2 | its own | 43 | 70 | 8.85 | 1.5 |
+| 2 | a group of one | 49 | 129 | 9.39 | 0.5 |
+| 3 | its own | 43 | 73 | 8.75 | 0.6 |
+| 3 | a group of one | 44 | 95 | 9.17 | 2.9 |
+
+**We keep the embedded log** (2aa9684). The group of one was slower in each pair, and took 5 to 8% more CPU, though the ranges overlap. We did not
+profile it. It compresses each batch, and sends it through a socket twice. Reading the code gave two more reasons:
+
+- A log server takes a zeroed sector in its last segment for a torn write, and relies on its peers to have what it drops. A group of one has no
+  peers, so it would silently lose acknowledged batches that the seals above protect.
+- It would open a second port, on which anybody on the machine could append to the log without a token.

@@ -30,7 +30,7 @@ so we changed none of that. There were three other causes.
   have capped a rate that is held at 150 ms. `b95c811` gives it 256.
 
 These changes were not timed one by one. With all of them, the embedded ledger topped out at 1,070,000 to 1,130,000 events/s in the runs for
-[strands](strands.md), which had 10 million wallets and their data in memory. **That misses the goal of 1,500,000.** [benchmarks.md](../docs/benchmarks.md) has the current figures.
+[strands](strands.md), which had 10 million wallets and their data in memory. **That misses the goal of 1,500,000.** [benchmarks.md](runs/benchmarks-quorum-log.md) has the current figures.
 
 ## Wake-ups and requests
 

@@ -1,6 +1,6 @@
 # A review of the HTTP edge, the order log and the commands that write
 
-**The task.** A reviewer who had written none of it read the code at 1768a1e, and tried what looked wrong on real processes.
+**The task.** An independent review read the code at 1768a1e, and tried what looked wrong on real processes.
 It found nothing that loses an acknowledged event or applies one twice. It found these, worst first.
 
 | bug | how it got past the tests | what now catches its kind |

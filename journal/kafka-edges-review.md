@@ -1,6 +1,6 @@
 # An independent review of the Kafka and file edges
 
-A reviewer who had written none of it read the sources, the publisher, trimming, `init`, the exports and their cures, and then attacked a
+An independent review read the sources, the publisher, trimming, `init`, the exports and their cures, and then attacked a
 running cluster. The recipes that had shown the original bugs no longer did: 10,011 of 10,011 events around an odd batch got results, so
 did 49 of 49 beside a steady foreign writer, and none of 50 HTTP clients got another event's answer from forged tickets. The review found four
 other bugs. Each has a test on a real broker that failed before its fix.

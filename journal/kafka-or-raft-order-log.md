@@ -6,7 +6,7 @@ ledger's latency, and a failed one stopped all results for over a second. On 52 
 **Options.** A Kafka topic (`1909e44`), or a Raft group for each lane on log servers of our own, built on openraft (`7e27b91`). Trials before
 this round had already ruled out reassigning the topic away from a silent broker, single-copy partitions with a quorum of our own, and BookKeeper.
 
-Both ran in turn on the same 29 AMD EPYC VMs, at 250,000 events/s through Kafka, and both were verified. [The benchmarks](../docs/benchmarks.md#through-kafka)
+Both ran in turn on the same 29 AMD EPYC VMs, at 250,000 events/s through Kafka, and both were verified. [The benchmarks](runs/benchmarks-quorum-log.md#through-kafka)
 have every run and its stolen time. Times are in ms.
 
 | | Kafka's order log | Raft's |

@@ -2,7 +2,7 @@
 
 **The problem.** At 250,000 events/s, `a149545` had a p99 of 350 to 540 ms on a 32-core AMD EPYC VM, though its disk alone does
 the order log's fsyncs in 2 to 3 ms. We sampled the disk and each process every second, beside that second's p99. The verified
-runs are in [earlier-runs.md](../docs/earlier-runs.md#one-machine): 75, 100 and 153 ms, and 90 for ten minutes. **The goal of 75 is
+runs are in [earlier-runs.md](runs/earlier-runs.md#one-machine): 75, 100 and 153 ms, and 90 for ten minutes. **The goal of 75 is
 missed.** The trials below were made once each, and are not verified.
 
 ## Four causes

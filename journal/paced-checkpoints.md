@@ -29,7 +29,7 @@ to 55 in the first, but from 71 to 89 in the second, where one stall of 128 ms c
 the new code had the worse p99 more often than not, on a machine that we could not keep quiet. So this awaits separate machines.
 The four changes were not timed apart, and loopback cannot show what the paced uploads gain.
 
-[Timed in turn](../docs/benchmarks-0.1.md#one-machine) on a machine of their own, at 350,000/s, the p99 then went from 116, 395 and 172 to 121, 99 and 83.
+[Timed in turn](runs/benchmarks-0.1.md#one-machine) on a machine of their own, at 350,000/s, the p99 then went from 116, 395 and 172 to 121, 99 and 83.
 That comparison also has the fewer bytes and the changes to Kafka in it. Signed uploads over TLS were tried by hand against S3Proxy, and have no test.
 
 **What is left** is a smaller hump during the upload, and one as the checkpoint is stored. A profile of that moment showed slots of the

@@ -1,7 +1,7 @@
 # Posted events and Kafka's legs on one 32-core machine
 
 **The problem.** Posted at 250,000 events/s, `1768a1e` had a p99 of 38 ms beside three brokers and 31 without them. The goal is 30. Through Kafka with
-fsynced sources it had 227. The verified runs are in [benchmarks.md](../docs/benchmarks.md#one-machine-with-the-quorum-order-log).
+fsynced sources it had 227. The verified runs are in [benchmarks.md](runs/benchmarks-quorum-log.md#one-machine-with-the-quorum-order-log).
 **Both goals are still missed, and so is holding the rate through a broker's kill.**
 
 The trials here ran once each for 12 s, with 4 million wallets on 32-core AMD EPYC VMs, and were not verified. Times are in ms. CPU is in µs an event.

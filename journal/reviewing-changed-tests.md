@@ -2,8 +2,8 @@
 
 Closing the holes at the ledger's edges, and moving the order log out of Kafka, changed or removed 48 of the 388 tests at 1909e44, and
 parts of the simulator, `chaos`, `verify` and the independent check. The rule is that a fault test may change only if its code is gone, or if it
-expected a stop that is no longer wanted, and that its replacement is as strict about lost and doubled results. Somebody who wrote none of
-those changes read them all, up to 1768a1e, and then those that followed up to 7e27b91. Later renamings were compared by the tests' names only.
+expected a stop that is no longer wanted, and that its replacement is as strict about lost and doubled results. A separate review
+of the diffs covered them all, up to 1768a1e, and then those that followed up to 7e27b91. Later renamings were compared by the tests' names only.
 
 **Strictness had been lost in three places, none of them in a test's own body.** Each time the code around a test had changed what the test meant.
 
@@ -34,13 +34,13 @@ those changes read them all, up to 1768a1e, and then those that followed up to 7
 
 ## A second review, up to 28a144e
 
-Somebody else, who also wrote none of the code, read what the first review had left out, its author's own changes, and every change to an existing
+A second review, again from the diffs, covered what the first had left out, the changes that the first had made, and every change to an existing
 test, invariant or planted bug from 7e27b91 to 28a144e. **No test had lost strictness, but the independent check no longer reached all of the engine.**
 
 | test | change | verdict |
 | --- | --- | --- |
-| independent check | None. But it gives nodes two cores, and its 46 accounts make one group of an epoch and fit in any memory. | **Blind to the new paths:** it ran no strands and no helper threads, and never took a table of accounts out of memory. `--crowd` and `less-memory` now do, and each [caught a planted bug](../docs/fault-runs.md#with-resident-tables-and-shared-epochs). The usual load and its checks are as they were. |
-| `verify`, `chaos` and `cluster::foreign` (91bdf67) | The first reviewer's restorations. | Stricter. The test that now passes `--skip-foreign-records` also shows that `verify` fails without it. With a foreign writer, unsealed records are still skipped in every partition. |
+| independent check | None. But it gives nodes two cores, and its 46 accounts make one group of an epoch and fit in any memory. | **Blind to the new paths:** it ran no strands and no helper threads, and never took a table of accounts out of memory. `--crowd` and `less-memory` now do, and each [caught a planted bug](runs/fault-runs.md#with-resident-tables-and-shared-epochs). The usual load and its checks are as they were. |
+| `verify`, `chaos` and `cluster::foreign` (91bdf67) | The first review's restorations. | Stricter. The test that now passes `--skip-foreign-records` also shows that `verify` fails without it. With a foreign writer, unsealed records are still skipped in every partition. |
 | `verify_passes_over_aborted_input_...` (5760d66) | A revert. | The file is as it was before 77d9bd8. The comment that this commit took from `wait_for_alert` claimed a check that the function does not make. |
 | simulator: `Progress` (d180f30) | A replay counts as progress. | Accepted. It counts only up to an epoch that is fixed at the last real step, so a ledger that runs empty epochs for ever still fails. |
 | simulator: the rest check (d180f30) | Every hold must end first. | As strict. The check itself is unchanged, and a hold that never ends now fails too. |
@@ -69,12 +69,12 @@ All exist, and show what is claimed of them, with these exceptions.
 ## Bringing the independent check up to date
 
 Its new checks were written from the documents, before their author read any code. `doctor.py` forges 56 faults in a real record, and each is caught.
-It now holds a copy with an `Idempotency-Time` to the window in both directions. [The runs](../docs/fault-runs.md) found one broken promise: a gateway that
+It now holds a copy with an `Idempotency-Time` to the window in both directions. [The runs](runs/fault-runs.md) found one broken promise: a gateway that
 woke from a pause called new requests expired. The simulator had excused exactly that, and a review found it at the same time (e76171e).
 
 A wrong guess: when librdkafka 2.16 crashed the recorder, we pinned 2.4, which lacks the faulty code. Its consumer then stuck while it validated
 a leader's epoch, and failed a run. The live consumers now run in child processes, which are replaced if they crash. Those that read the topics back
 in the end do not, so that crash can still cost a record, as it did in seed 8111. They are now closed as soon as they are done.
 
-The second reviewer's own additions to the independent check (`--crowd`, restarts with less memory, and damaged exports) were read by somebody else in turn.
+The second review's own additions to the independent check (`--crowd`, restarts with less memory, and damaged exports) were reviewed in turn.
 Without `--crowd` the checks are as they were. With it, a read of the crowd is not summed for money, as it is only a sample, and snapshots still are.

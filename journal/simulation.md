@@ -51,9 +51,9 @@ One planted bug was missed at first: a publisher that trusts a partition's end f
 long pause in the instant between making a request and sending it, and then silence until the broker
 forgets. Random pauses did not hit that in 2,000 seeds, so the simulation now aims some there.
 
-### A second reader's verdict
+### The verdict of a review
 
-Somebody who wrote neither the engine nor the simulation went over those five changes.
+Those five changes were reviewed apart from the work on the engine and the simulation.
 
 | seed | justified? | what was done |
 | --- | --- | --- |
@@ -75,7 +75,7 @@ shard, and finding no process. A node still owes all those of its own shard afte
 
 ### A review of five later changes to tests
 
-By a reader who wrote none of them, from the code alone.
+It was made from the code alone.
 
 | commit | as strict as the promises? |
 | --- | --- |
@@ -87,7 +87,7 @@ By a reader who wrote none of them, from the code alone.
 
 ### A review of the changes to the independent check
 
-By a reader who wrote none of them, from the code and from 13 more forgeries of a real record.
+It was made from the code and from 13 more forgeries of a real record.
 
 The [new `applied_once`](whose-repeat.md) (6998f10) is as strict about the ledger as the old one. It excuses only
 copies that the brokers ascribe to one producer, and each must still get one result and be rejected. It is stricter in

@@ -1,12 +1,12 @@
 # Benchmarks of version 0.1
 
-The order log was a Kafka topic then, and sources were not fsynced. [The current figures](benchmarks.md) have a page of their own.
+The order log was a Kafka topic then, and sources were not fsynced. [The current figures](../../docs/benchmarks.md) have a page of their own.
 
-The load is [Tallyway's standard one](tallyway.md), with 40 million wallets and a new seed each time. Latency runs from an
+The load is [Tallyway's standard one](../../docs/tallyway.md), with 40 million wallets and a new seed each time. Latency runs from an
 event's scheduled time until a consumer has its result. A rate is **held** if 99% take under 150 ms for 60 s or more. Clusters
 have two replicas, Kafka at replication 3, a fsynced order log, and checkpoints running. `verify` passed on every ledger on this page.
 Times are in ms, and a run was made once unless it is listed more often. [Earlier runs](earlier-runs.md) have a page of their own, and
-shorter, unverified trials are in [the journal](../journal/README.md).
+shorter, unverified trials are in [the journal](../README.md).
 
 **All machines are VMs on shared hosts, and the same run can differ twofold in p99 from one hour to the next.**
 
@@ -93,7 +93,7 @@ And at `01a4a4a` on a Xeon VM, with the script's commands issued by hand:
 | --- | --- | --- | --- | --- | --- |
 | 10k | 20 | 24 | 35 | 39 | |
 | 250k | 60 | 34 | **52** | 144 | |
-| 250k | 60 | 50 | **85** | 119 | through four librdkafka producers and consumers; [one producer is slower](kafka-clients.md) |
+| 250k | 60 | 50 | **85** | 119 | through four librdkafka producers and consumers; [one producer is slower](../../docs/kafka-clients.md) |
 | 400k | 60 | 42 | **81** | 108 | |
 | 500k | 60 | 73 | 1,237 | 1,868 | still behind from a stall in the warm-up; after that, no second was over 225 |
 | 500k | 60 | 246 | 1,327 | 1,524 | the same work took a quarter more CPU, and few cores were idle |
@@ -136,8 +136,8 @@ At 50,000/s with a million wallets for 15 s, on the Xeon VM while it did other w
 | --- | --- | --- | --- | --- | --- |
 | p50 / p99 | 25 / 38 | 30 / 46 | 31 / 59 | 33 / 244 | 61 / 338 |
 
-The last two met [a burst on the S3 server](../journal/fan-out.md#the-archive-when-every-node-tidies-at-once). With that spread out, 32 shards gave 87 and 107.
-Since then [the shards list far less](../journal/archive-listings.md). 64 of them, for 60 s on an EPYC VM, in turn:
+The last two met [a burst on the S3 server](../fan-out.md#the-archive-when-every-node-tidies-at-once). With that spread out, 32 shards gave 87 and 107.
+Since then [the shards list far less](../archive-listings.md). 64 of them, for 60 s on an EPYC VM, in turn:
 
 | | p50 / p99 | | |
 | --- | --- | --- | --- |
@@ -175,7 +175,7 @@ source's broker had acknowledged the event, which is before Ledgerline sees it. 
 | 2 | 250k | 71 | 174 | 240 | 114 | 43 | |
 | 2 | 200k | 62 | **110** | 222 | 138 | 41 | held |
 
-In several runs the worst second came within a few seconds of the paused node's waking. It was [rereading its sources](../journal/waking-node.md), which
+In several runs the worst second came within a few seconds of the paused node's waking. It was [rereading its sources](../waking-node.md), which
 may be why. It no longer does, but these runs were not repeated.
 
 An hour or two earlier the hosts were busier, and [nodes of 2 cores](earlier-runs.md#rate-against-shards) showed no such growth: they held 80,000/s with 2
@@ -246,7 +246,7 @@ which ended after 100 and 156 s. Had it gone on, the rates drained would have ne
 
 1. **Kafka, three times over.** At 1,000,000/s on these VMs, the sources took 29 ms at the median and 100 at the p99, and the order
    log 18 and 47. Results pass through it too. Every epoch waits for the slowest broker of the order log.
-2. **Checkpoints.** All nodes save at once, every 3 s at that rate. [Pacing](../journal/paced-checkpoints.md) has made the next epochs less
+2. **Checkpoints.** All nodes save at once, every 3 s at that rate. [Pacing](../paced-checkpoints.md) has made the next epochs less
    late. Shards list each other's files, though now in turns.
 3. **The largest group,** a third of the standard load, runs on one core at 0.8 µs an event. That would end near 3,000,000/s.
 4. **Bytes through one planner,** about 105 an event for the node whose turn it is.
@@ -254,5 +254,5 @@ which ended after 100 and 156 s. Had it gone on, the rates drained would have ne
 ## Not measured
 
 More than 8 shards on separate machines, four billion entries, and large tables since the state store's and the checkpoint store's formats and merging
-[last changed](../journal/fewer-bytes.md), apart from the backlog, one search and one run of 250 million entries. Metrics cannot be turned off, and were on throughout; a
-profile puts them at [0.7% of the nodes' CPU](../journal/observing-cheaply.md#what-it-costs).
+[last changed](../fewer-bytes.md), apart from the backlog, one search and one run of 250 million entries. Metrics cannot be turned off, and were on throughout; a
+profile puts them at [0.7% of the nodes' CPU](../observing-cheaply.md#what-it-costs).

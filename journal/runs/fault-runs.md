@@ -1,13 +1,13 @@
-# The latest fault runs
+# Fault runs
 
-These are the runs behind [the guarantees](guarantees.md), failures included. The `.py` programs belong to the
-[independent check](../checks/independent), and [`chaos`](chaos.md) is our own. A number is a run's seed.
+These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
+[independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
 ## With resident tables and shared epochs
 
-Somebody who wrote none of the code made these runs, on release builds with fsynced sources. They shared one VM of 32 cores with builds and other tests, at load
+These runs were made independently of the work on the code, on release builds with fsynced sources. They shared one VM of 32 cores with builds and other tests, at load
 averages of up to 290, and had their data in memory. **No run that was judged broke a promise,** apart from the two with planted bugs.
-Each of the 48 usual steps ran at 28a144e, but not all in one run. *Crowd* means [bursts of 20,000 events](../checks/independent) among 200,000 wallets,
+Each of the 48 usual steps ran at 28a144e, but not all in one run. *Crowd* means [bursts of 20,000 events](../../checks/independent) among 200,000 wallets,
 on nodes that count on 8 cores, with restarts from 4,096 MiB of memory to 64 and back.
 
 | check | commit | seed | events | verdict |
@@ -39,11 +39,11 @@ on nodes that count on 8 cores, with restarts from 4,096 MiB of memory to 64 and
   purged with a debugger, and so counted as in doubt, as did about 20,000 that had timed out. It talks only to Kafka, and the cause was not found. 8412 was started in case that record was lost.
 - **Five exports failed in mid-run,** in 8304, 8402 and 8406, each for want of a running node or of the object store.
 - **Not run:** network splits, full disks, slow disks and real power cuts under this check, and most of the steps that run only when named. Promises 55 to 57 of
-  [the list](../checks/independent#the-promises) are new, and have no independent check.
+  [the list](../../checks/independent#the-promises) are new, and have no independent check.
 
 ## With the quorum order log
 
-Somebody who wrote none of the code made these runs, apart from 8201, for which they only wrote the plan. All have fsynced sources, and release builds. All but 8201 shared
+These runs were made independently of the work on the code, apart from 8201, of which only the plan was. All have fsynced sources, and release builds. All but 8201 shared
 one VM of 32 cores with builds and other tests, at load averages of up to 550. A seed was repeated only after a fix, with the same options.
 
 | check | commit | seed | events | verdict |
@@ -74,12 +74,12 @@ Our own checks also ran on 18 VMs at be23215, with 5 million wallets and real po
 | --- | --- | --- |
 | `chaos` 9301 at 60,000/s, also with cuts of one node and of all nodes | 10.1 million | **not judged:** its snapshots filled the recorder's own disk |
 | the same, with room | 10.0 million | passed; Kafka lost nothing that it had acknowledged, and the longest wait was 12.4 s |
-| `bench` at 60,000/s through Kafka and as many posted with hedging, then `verify` | 10.4 million | passed, but [franz-go's consumer stalled](../journal/kafkas-two-legs.md#the-minute-of-silence-after-a-power-cut) |
+| `bench` at 60,000/s through Kafka and as many posted with hedging, then `verify` | 10.4 million | passed, but [franz-go's consumer stalled](../kafkas-two-legs.md#the-minute-of-silence-after-a-power-cut) |
 | one more cut of everything, with its settings mended | 2.8 million more | passed |
 
 ## At 050d757
 
-Somebody who wrote none of the code, and did not read it, ran these on a release build. Each seed was run once, and none failed.
+These were run from the documents alone, on a release build. Each seed was run once, and none failed.
 602 and 507 had failed before, and kept their options. All but 704 shared 14 cores of one VM, three at a time, with their data in memory.
 
 | check | seed | events | verdict |
@@ -100,11 +100,11 @@ Somebody who wrote none of the code, and did not read it, ran these on a release
 - **Compaction and garbage collection took 7, 65, 31 and 61 s in 507.** The slow turns followed killed nodes, whose pins last a minute; that cause is not proven.
 - **`status --json` panics if its output is a full disk,** and exits with 101. Other exit codes were as expected, and piped output was whole.
 - **Not run at this commit:** a full disk under a node, `sync_inputs` under a real power cut, `chaos` and `doctor.py`. Promises 22, 23, 28 and 36 of
-  [the list](../checks/independent#the-promises) have no independent check.
+  [the list](../../checks/independent#the-promises) have no independent check.
 
 ## At 3d91445
 
-Somebody who wrote none of the code, and did not read it, ran these on a release build. Each seed was run once, and **three failed.**
+These were run from the documents alone, on a release build. Each seed was run once, and **three failed.**
 All but 603 shared 18 cores of one VM, at a load average of up to 640, with their data in memory.
 
 | check | seed | events | verdict |
@@ -137,7 +137,7 @@ All but 603 shared 18 cores of one VM, at a load average of up to 640, with thei
 
 ## At cfc91cd
 
-Somebody who wrote none of the code, and did not read it, ran these on a release build. Each seed was run once, and **one failed.**
+These were run from the documents alone, on a release build. Each seed was run once, and **one failed.**
 The first seven shared 18 cores of one VM, at a load average of up to 280, with their data in memory.
 
 | check | seed | events | verdict |
@@ -158,7 +158,7 @@ Seed 503 never started, because the check was given one setting twice.
 collected, restore it from a backup". The rest of the record, its last snapshot included, kept every promise. In a separate trial on
 4 and 12 shards, a copy was paused for 6 s just after it had pinned its checkpoint, while the nodes wrote bases. Two of eight copies
 then missed a file, although their pins were still there. So a pin does not keep every file that its reader has chosen, and this reader
-does not start again, though [the checkpoint store promises both](checkpoints.md#what-is-deleted). Seven exports that were paused alike all
+does not start again, though [the checkpoint store promises both](../../docs/checkpoints.md#what-is-deleted). Seven exports that were paused alike all
 finished, and so did about 80 copies that were not paused.
 
 Before that step, 507's manifests, deltas and order log were twice seen to go, in 7 and 60 s. Its later steps, among them a resize from
@@ -170,19 +170,19 @@ Before that step, 507's manifests, deltas and order log were twice seen to go, i
 - **A node was restarted on a really full disk,** with its folder in 506 and without it in 508. It waited for half a minute, was ready
   within 2 s of there being room, and served its shard alone, all in the same process.
 - **The longest waits for a result were 43 and 44 s,** after the first cut of all seven. The nodes ran again within 14 s, and the records show that the
-  clients were stuck: no stock producer had a send acknowledged for a minute ([librdkafka was waiting on dead connections](../journal/kafkas-two-legs.md#the-minute-of-silence-after-a-power-cut)), and in 508 the HTTP clients sat out their 40 s timeout.
+  clients were stuck: no stock producer had a send acknowledged for a minute ([librdkafka was waiting on dead connections](../kafkas-two-legs.md#the-minute-of-silence-after-a-power-cut)), and in 508 the HTTP clients sat out their 40 s timeout.
   No send waited over 18 s from its acknowledgement to its result.
 
 ## At 01a4a4a
 
-Somebody who wrote none of the code, and did not read it, listed the promises again and ran the checks on a release build.
+The promises were listed again from the documents alone, and the checks were run on a release build.
 Each seed was run once, and none failed. The first six runs shared 16 cores of one VM, with their data in memory.
 
 | check | seed | events | verdict |
 | --- | --- | --- | --- |
 | `cluster.py`, all 30 faults and operations | 401 | 960,000 | passed |
 | the same, with `--sync-inputs` and 3 replicas | 402 | 960,000 | passed |
-| the same, with [the paths of large epochs](chaos.md#the-faults) forced | 403 | 910,000 | passed |
+| the same, with [the paths of large epochs](../../docs/chaos.md#the-faults) forced | 403 | 910,000 | passed |
 | `embedded.py` | 404 | 270,000 drawn | passed |
 | `chaos --changes --rate 20000 --wallets 1000000` | 405 | 3.4 million | passed |
 | `edges.py`: web pages, odd batches, and reads during a stall | 406 | 220 | passed; reads were refused within 15.6 s |
@@ -195,7 +195,7 @@ on a node and a broker, a wiped node, and two power cuts of all seven servers. T
 first cut of all seven they were cut off from each other, so that it struck at one instant. No disk was filled this time.
 
 - **The longest waits for a result were 42 s in 407 and 31 s in 408,** after that first cut, and 14 and 13 s after the second. The
-  nodes' logs show them running 11 s after it. The checker's consumer starts from the beginning when a cut takes its offset, and
+  nodes' logs show them running 11 s after it. The check's consumer starts from the beginning when a cut takes its offset, and
   in 407 its producers were stuck too. That may explain the rest, but it is not proven. The limit is two minutes.
 - **In 401 one of the five stock producers delivered nothing** during the last six faults, after everything had been killed. Its
   18,000 sends timed out and counted as in doubt. It talks only to Kafka; the cause was not found.
@@ -207,7 +207,7 @@ first cut of all seven they were cut off from each other, so that it struck at o
 
 ## At 79a0de1 and d390a20
 
-Somebody else, who had not read the code either, ran these. All passed.
+These too were run from the documents alone. All passed.
 
 | commit | check | seeds |
 | --- | --- | --- |
@@ -222,7 +222,7 @@ Somebody else, who had not read the code either, ran these. All passed.
   `memory_mib = 768`, a node grew from 411 to 1,312 MiB in nine minutes. Reads now wait too, which
   `reads_cannot_fill_memory_while_the_checkpoint_store_is_out_and_are_answered_once_it_is_back` holds.
 - At 79a0de1 a node still grew by about 8 MiB a minute. Each lane's queue of reads was bounded by their number and not by their
-  bytes, and kept every try of every read. [It now has a share of the memory](large-tables.md#memory).
+  bytes, and kept every try of every read. [It now has a share of the memory](../../docs/large-tables.md#memory).
 
 ## Earlier
 
@@ -241,19 +241,19 @@ that was judged had a wrong, lost or repeated result, read or snapshot. Three fa
   node never became ready. Its sibling served on. That fault gives `EFBIG`; a disk that is really full was not tried.
   The trial ended there, so its record was not judged. ee3c0b7 fixes it, and the same seed then passed. Since
   98be791, a node also recovers by itself from a failed write of RocksDB's manifest.
-- **101** stopped at its tenth fault: after all brokers were paused, the checker's consumer got nothing from one
+- **101** stopped at its tenth fault: after all brokers were paused, the check's consumer got nothing from one
   partition for two minutes. All three brokers' files show results being appended meanwhile, and a new consumer then
   read them. So the consumer is the likely cause, but that is not proven. It did not recur in 114 such pauses with no
   node running, nor when the seed's first ten faults were repeated with five more pauses. On a stall, the check now asks
   the brokers who is behind it, and fails either way.
-- **104** failed in the checker's producers. One crashed, and one wrote two records into a source twice. The ledger
+- **104** failed in the check's producers. One crashed, and one wrote two records into a source twice. The ledger
   rejected the repeats as `duplicate`.
 
 Two more runs of `cluster.py` came after the fixes. Neither passed at first.
 
 - **109** (b873be0) failed the check `applied_once` and no other. The stock producer wrote one record into its source
   twice, and each copy got one result. The check took a producer's repeat for the ledger's, and was
-  [replaced](../journal/whose-repeat.md). The seed then passed at a149545, though no producer repeated itself in that
+  [replaced](../whose-repeat.md). The seed then passed at a149545, though no producer repeated itself in that
   run. The repeat of 101's faults had five such repeats, and passed.
 - **110** (e2cc6d5) stopped partway, so its record was not judged. A node that meets a foreign record among the results
   stopped as it should, but named the cure only once it was restarted. It now does so at once, which

@@ -1,6 +1,6 @@
 # Earlier runs
 
-These runs of earlier commits come before those in [benchmarks.md](benchmarks.md), which says how to read them. `verify` passed on every
+These runs of earlier commits come before those in [benchmarks-0.1.md](benchmarks-0.1.md), which says how to read them. `verify` passed on every
 ledger here but two, which are marked. Each section's conclusions are those of its time.
 
 ## One machine
@@ -8,7 +8,7 @@ ledger here but two, which are marked. Each section's conclusions are those of i
 A 32-core AMD EPYC VM with 125 GiB and one virtual disk, which also runs three brokers, S3Proxy and the load. `d390a20`, with
 the defaults of `local up` for 4 shards. Most of its memory had been touched once, which on these VMs costs 2 s a gigabyte the
 first time. CPU is in µs an event; the nodes' figure covers both replicas. The host is shared, and "stolen" is the mean number of
-cores that it kept from the VM. [The journal](../journal/one-shared-disk.md) says what changed since `a149545`.
+cores that it kept from the VM. [The journal](../one-shared-disk.md) says what changed since `a149545`.
 
 ```sh
 scripts/benchmark.sh --warmup 15   # and --rate, --load, --seconds, --fault, --shards, --dir, --embedded --cpus 0-7
@@ -143,7 +143,7 @@ the final snapshot, so the tables were not compared. On B and C it passed. So **
 run is not fully verified.** C ran an hour after A on the same machines, at `79a0de1`. Its 8 shards had just been resized from 4, and we
 have not told that apart from the hosts' noise. An unverified trial at 1,000,000/s gave 121 / 262.
 
-Earlier, without [speculation and row forwarding](../journal/the-short-cut.md):
+Earlier, without [speculation and row forwarding](../the-short-cut.md):
 
 | shards, brokers | commit | rate | seconds | p50 | p99 | worst second | longest wait | |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -195,4 +195,4 @@ a p99 of 578. We had 43 machines and were refused more three times, so 16 and 24
 
 **The fewest cores that have held 250,000/s are 54:** 4 shards on 4-core nodes, and 11 brokers of 2 cores, with one fetcher and the
 settings marked †. At `1c4d35e`, a node's machine was paused for 20 s and another lost power. That gave 87 / **144**, a worst second of
-182 and a longest wait of 108. An unverified trial there with the defaults, and no faults, gave 219 ([the journal](../journal/busy-hosts.md)).
+182 and a longest wait of 108. An unverified trial there with the defaults, and no faults, gave 219 ([the journal](../busy-hosts.md)).

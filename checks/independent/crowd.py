@@ -103,6 +103,7 @@ class Coverage:
 
 
 def set_memory(cluster, mib):
+    cluster.order("tune", "allow_exceeding_memory=true")
     cluster.order("tune", f"memory_mib={mib}")
 
 

@@ -1,11 +1,15 @@
 //! Sorting rows. Slots are hashes, so bucketing by table and slot leaves small, even buckets that
 //! sort inside the processor's cache, by comparing integers.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 use std::convert::Infallible;
+use std::iter::from_fn;
 
 use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
-use ledgerline_engine::Spill;
+use ledgerline_engine::{Changes, Spill};
 use ledgerline_support::pace::Pacer;
 use ledgerline_support::{Pace, background};
 use parking_lot::Mutex;
@@ -15,6 +19,8 @@ use super::SlotSorter;
 use super::row_file::{Row, put_row, row_bytes, rows_in};
 
 const SPILLED_PIECE_BYTES: usize = 4 << 20;
+/// About the memory that sorting rows takes, if they are too large to sort all at once.
+const RUN_BYTES: usize = 24 << 20;
 
 /// The rows that one shard changed between two checkpoints, in key order.
 pub struct Delta {
@@ -56,25 +62,56 @@ impl Delta {
         Self { tables, rows, digest: hasher.digest() }
     }
 
-    /// The same for rows that are too large for memory. It sorts only references, and hands its
-    /// copy to `spill` piece by piece.
+    /// Sorts what a replica has written, at a pace and on some threads if it fits in memory.
+    pub fn of(changes: &Changes, pace: &Pace, threads: usize) -> Self {
+        match changes.have_spilled() {
+            false => Self::paced(changes.by_range(), pace, threads),
+            true => Self::spilled(changes.iter(), &changes.spill),
+        }
+    }
+
+    /// As [`Delta::new`], for rows that are too large for memory. It sorts them run by run.
     pub fn spilled<'a>(changes: impl IntoIterator<Item = Row<'a>>, spill: &Spill) -> Self {
-        let mut rows: Vec<_> = changes.into_iter().collect();
-        rows.reverse();
-        rows.sort_by_key(|(key, _)| *key);
-        rows.dedup_by_key(|(key, _)| *key);
+        let (mut changes, mut runs) = (changes.into_iter().peekable(), Vec::new());
+        while changes.peek().is_some() {
+            let mut bytes = 0;
+            let mut fits = |&(key, value): &Row| {
+                let fits = bytes < RUN_BYTES;
+                bytes += row_bytes(key, value) + size_of::<Row>();
+                fits
+            };
+            runs.push(Self::merged([&Self::new(from_fn(|| changes.next_if(&mut fits)))], spill));
+        }
+        Self::merged(&runs, spill)
+    }
+
+    /// Merges deltas, of which later ones win, and hands the result to `spill` piece by piece.
+    pub fn merged<'a>(deltas: impl IntoIterator<Item = &'a Delta>, spill: &Spill) -> Self {
+        let mut runs: Vec<_> = deltas.into_iter().map(Delta::rows).collect();
+        let count = runs.len();
+        let mut head_of = |run: usize| runs[run].next().map(|(key, row)| (Reverse(key), run, row));
+        let mut heads: BinaryHeap<_> = (0..count).filter_map(&mut head_of).collect();
         let (mut tables, mut hasher, mut piece) = (Vec::new(), Xxh3::new(), Vec::new());
-        for (index, &(key, value)) in rows.iter().enumerate() {
+        let mut rows = 0;
+        while let Some(&(Reverse(key), _, value)) = heads.peek() {
             put_row(&mut piece, key, value);
+            rows += 1;
+            while let Some(mut head) = heads.peek_mut().filter(|head| head.0.0 == key) {
+                match head_of(head.1) {
+                    Some(next) => *head = next,
+                    None => _ = PeekMut::pop(head),
+                }
+            }
             let table = table_of(key);
-            let ends_table = rows.get(index + 1).is_none_or(|(next, _)| table_of(next) != table);
+            let ends_table = heads.peek().is_none_or(|next| table_of(next.0.0) != table);
             if ends_table || piece.len() >= SPILLED_PIECE_BYTES {
                 hasher.update(&piece);
                 tables.resize_with(usize::from(table.0) + 1, Vec::new);
-                tables[usize::from(table.0)].push(spill.keep(std::mem::take(&mut piece)));
+                tables[usize::from(table.0)].push(spill.keep(Bytes::copy_from_slice(&piece)));
+                piece.clear();
             }
         }
-        Self { tables, rows: rows.len(), digest: hasher.digest() }
+        Self { tables, rows, digest: hasher.digest() }
     }
 
     /// Every row, in key order.

@@ -16,6 +16,11 @@ const REMEMBERED_CHECKPOINTS: usize = 2048;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp(pub Epoch, pub u64);
 
+impl Stamp {
+    /// Stands for rows that no complete checkpoint holds yet. No lineage includes it.
+    pub const UNCONFIRMED: Stamp = Stamp(Epoch(0), 1);
+}
+
 /// The stamps of a checkpoint and its recent ancestors, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage(Vec<Stamp>);

@@ -63,10 +63,7 @@ impl SortedPart {
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             keys: part.keys.clone(),
-            delta: Arc::new(match part.spill() {
-                None => Delta::paced(part.changes_by_range(), pace, threads),
-                Some(spill) => Delta::spilled(part.changes(), spill),
-            }),
+            delta: Arc::new(Delta::of(&part.rows, pace, threads)),
         }
     }
 }

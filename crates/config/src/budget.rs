@@ -16,9 +16,6 @@ const OPEN_EVENT_BYTES: usize = 1024;
 /// How many copies of an event's bytes exist while its epoch is open, counting parsed and packed
 /// forms.
 const OPEN_COPIES: usize = 3;
-/// How many times its nominal size a fetch can take in memory: it arrives compressed, and several
-/// are in flight before a partition can be paused.
-const FETCH_GROWTH: usize = 8;
 /// The most that a remembered key takes, in a hash table that has just grown.
 const KEY_BYTES: usize = 144;
 const LEAST_BUFFER_BYTES: usize = 16 << 10;
@@ -35,6 +32,10 @@ pub struct Budget {
 }
 
 impl Budget {
+    /// How many times its nominal size a fetch can take in memory: it arrives compressed, and
+    /// several are in flight before a partition can be paused.
+    pub const FETCH_GROWTH: usize = 8;
+
     /// The budget of a node with this much memory.
     pub fn new(memory_bytes: u64, application: &Application, layout: &Layout) -> Budget {
         let lanes = usize::from(layout.lanes.div_ceil(layout.shards));
@@ -62,6 +63,7 @@ impl Budget {
             batch_work_bytes: wanted.batch_work_bytes.min(batch_room),
             ahead_bytes: wanted.ahead_bytes.min(self.memory_bytes / 16),
             source_buffer_bytes: wanted.source_buffer_bytes.min(source_room),
+            lane_buffer_bytes: self.memory_bytes / 16 / self.lanes,
             read_buffer_bytes: wanted.read_buffer_bytes.min(read_room),
             post_buffer_bytes: wanted.post_buffer_bytes.min(self.memory_bytes / 16 / self.lanes),
             most_keys: (self.memory_bytes / 8 / self.lanes / KEY_BYTES) as u64,
@@ -72,10 +74,10 @@ impl Budget {
     /// How much to fetch from the sources at a time.
     pub fn sources(self) -> ConsumerOptions {
         let ample = ConsumerOptions::default();
-        let partition_bytes = self.buffer_bytes(self.partitions * FETCH_GROWTH);
+        let partition_bytes = self.buffer_bytes(self.partitions * Budget::FETCH_GROWTH);
         ConsumerOptions {
             partition_bytes: ample.partition_bytes.min(partition_bytes),
-            total_bytes: ample.total_bytes.min(self.buffer_bytes(FETCH_GROWTH)),
+            total_bytes: ample.total_bytes.min(self.buffer_bytes(Budget::FETCH_GROWTH)),
             ..ample
         }
     }

@@ -84,7 +84,7 @@ impl Config {
 impl Tuning {
     fn check(&self) -> Result<(), Mistake> {
         let ranges = [
-            ("memory_mib", self.memory_mib, 64..=(1 << 30) - 1, "at least 64, in MiB"),
+            ("memory_mib", self.memory_mib, 64..=(1 << 30) - 1, "at least 512, in MiB"),
             ("cores", self.cores.map(|cores| cores as u64), 1..=1024, "1 to 1024"),
             ("epochs_in_flight", self.epochs_in_flight, 1..=16, "1 to 16"),
             ("posted_backlog_events", self.posted_backlog_events, 1..=u64::MAX, "at least 1"),

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use budget::Budget;
 pub use ledgerline_kafka::Mechanism;
 pub use order_log::{LogServerConfig, LogServers, NO_LOG_SERVERS, OrderLogConfig};
-pub use tuning::{LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
+pub use tuning::{LEAST_MEMORY_MIB, LONGEST_PAUSE, LONGEST_RECEIPT, Tuning, machine_memory_bytes};
 
 use self::order_log::usual_lanes;
 use crate::security::SecurityConfig;

@@ -27,13 +27,20 @@ pub const LONGEST_RECEIPT: Duration = Duration::from_secs(10);
 /// Lanes keep keys for this much longer than the idempotency window, to cover both.
 const WINDOW_SLACK: Duration = LONGEST_PAUSE.saturating_add(LONGEST_RECEIPT);
 
+/// A node with this much memory stays within a quarter more while it runs the largest legal event.
+pub const LEAST_MEMORY_MIB: u64 = 512;
+
 /// Numbers that most users leave alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tuning {
-    /// The memory of each node. By default, the nodes with one host in their addresses share half
-    /// of the machine's.
+    /// The memory of each node, at least 512. By default, the nodes with one host in their addresses
+    /// share half of the machine's.
     pub memory_mib: Option<u64>,
+    /// For tests: accepts a `memory_mib` from 64, though a large event can then take a node far past
+    /// it, at every replay.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_exceeding_memory: bool,
     /// The cores that each node should count on. By default, all that it may use.
     pub cores: Option<usize>,
     /// The least time between two epochs. By default 10, or 2 on an embedded ledger.
@@ -68,14 +75,29 @@ pub struct Tuning {
 impl Config {
     /// The memory that one node may use, if it has its machine to itself or the file says.
     pub fn memory_bytes(&self) -> u64 {
-        self.tuning.memory_mib.map_or_else(|| machine_memory_bytes() / 2, |mib| mib << 20)
+        let usual = |machine: u64| (machine / 2).max((machine / 5 * 4).min(LEAST_MEMORY_MIB << 20));
+        self.tuning.memory_mib.map_or_else(|| usual(machine_memory_bytes()), |mib| mib << 20)
     }
 
     /// The memory that this node may use, with the others that the file puts on its machine.
     pub fn memory_bytes_of(&self, own: &NodeConfig) -> u64 {
         let neighbours = self.nodes.iter().filter(|node| host_of(node) == host_of(own)).count();
         let share_bytes = physical_memory_bytes() / 2 / neighbours.max(1) as u64;
+        let share_bytes = share_bytes.max(LEAST_MEMORY_MIB << 20);
         self.memory_bytes().min(self.tuning.memory_mib.map_or(share_bytes, |_| u64::MAX))
+    }
+
+    /// Refuses a memory that is too small for the largest legal event, whose result may not depend
+    /// on it.
+    pub fn check_memory(&self) -> anyhow::Result<()> {
+        let mib = self.memory_bytes() >> 20;
+        anyhow::ensure!(
+            mib >= LEAST_MEMORY_MIB || self.tuning.allow_exceeding_memory,
+            "{mib} MiB of memory is too little for the largest legal event. Set `memory_mib` under \
+             [tuning], or --memory-mib, to at least {LEAST_MEMORY_MIB}, on a machine or container \
+             that has a quarter more"
+        );
+        Ok(())
     }
 
     /// The share of that memory for the state store's caches.

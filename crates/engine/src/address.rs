@@ -7,8 +7,7 @@ use crate::index::CellId;
 
 const NO_CELL: CellId = CellId::MAX;
 
-/// A row's key, and its cell if one was reserved. A resident table's rows have none, nor have those
-/// of an epoch without a plan.
+/// A row's key, and its cell if one was reserved. A resident table's rows have none.
 #[derive(Clone, Copy)]
 pub(crate) struct Address<'a> {
     pub key: &'a [u8],

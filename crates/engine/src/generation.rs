@@ -11,7 +11,8 @@ use crate::Spill;
 use crate::index::{CellId, Index};
 use crate::write_log::WriteLog;
 
-const INDEX_BYTES_PER_CELL: usize = 16;
+/// With its share of the index.
+const CELL_BYTES: usize = size_of::<Cell>() + 16;
 const CELLS_PER_BLOCK: usize = 8192;
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
 const LARGEST_BLOCK_BYTES: usize = 1 << 20;
@@ -25,6 +26,8 @@ pub(crate) struct Generation {
     rows: Arena,
     /// A row that is both here and in a written cell has its last value in the cell.
     pub log: WriteLog,
+    /// The size of what was flushed before it, since the last checkpoint.
+    pub flushed_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -54,22 +57,30 @@ impl Generation {
         let keys = Arena { overflow: overflow.clone(), ..Arena::default() };
         // A cell that has no row yet points into this empty block.
         let rows = Arena { blocks: vec![Vec::new()], overflow, ..Arena::default() };
-        Generation { index, cells: Vec::new(), count: 0, keys, rows, log: WriteLog::default() }
+        let log = WriteLog::default();
+        Generation { index, cells: Vec::new(), count: 0, keys, rows, log, flushed_bytes: 0 }
     }
 
-    /// Where its bytes have gone, if it has outgrown its share of the memory.
-    pub fn spill(&self) -> Option<&Spill> {
-        let has_spilled = !self.keys.spilled.is_empty() || !self.rows.spilled.is_empty();
-        has_spilled.then_some(&self.rows.overflow.spill)
+    /// Whether its keys or rows have outgrown their share of the memory.
+    pub fn has_spilled(&self) -> bool {
+        !self.keys.spilled.is_empty() || !self.rows.spilled.is_empty()
     }
 
     pub fn cells(&self) -> usize {
         self.count
     }
 
+    /// What waits for its checkpoint, in memory or not.
     pub fn bytes(&self) -> u64 {
-        let cell_bytes = self.count * (size_of::<Cell>() + INDEX_BYTES_PER_CELL);
-        (cell_bytes + self.keys.bytes + self.rows.bytes + self.log.bytes) as u64
+        let bytes = self.count * CELL_BYTES + self.keys.bytes + self.rows.bytes + self.log.bytes;
+        self.flushed_bytes + bytes as u64
+    }
+
+    /// The memory that it takes, or would if its logged writes had to be given cells.
+    pub fn memory_bytes(&self) -> u64 {
+        let unspilled = |arena: &Arena| arena.overflow.after_bytes.min(arena.bytes as u64);
+        let bytes = (self.count + self.log.writes) * CELL_BYTES + self.log.bytes;
+        bytes as u64 + unspilled(&self.keys) + unspilled(&self.rows)
     }
 
     #[inline]

@@ -5,8 +5,8 @@ use ledgerline_api::erased::{StreamId, TableId};
 
 use crate::mark::Published;
 use crate::{
-    Chunk, Decision, Epoch, EvictedTable, Fetch, Fetched, Finished, Job, LaneId, Message, Name,
-    NodeId, Part, Partition, Payload, Position, Post, PostReply, Proposal, Read, Reply,
+    Changes, Chunk, Decision, Epoch, EvictedTable, Fetch, Fetched, Finished, Job, LaneId, Message,
+    Name, NodeId, Part, Partition, Payload, Position, Post, PostReply, Proposal, Read, Reply,
     ResidentTable, Results, Trace,
 };
 
@@ -61,6 +61,8 @@ pub enum Input {
     CheckpointComplete(Epoch),
     /// The state store now holds this checkpoint.
     CheckpointStored(Epoch),
+    /// The state store now holds the rows of the [`Output::Flush`].
+    Flushed,
     /// This node saw these partitions hold this many results under their high watermarks.
     Published(Vec<Published>),
     /// The streams whose topics for posted events are lost. What waits for those holds up no request.
@@ -91,6 +93,11 @@ pub enum Output {
     /// Upload this part. Once its checkpoint is complete, put it into the state store and answer
     /// with [`Input::CheckpointStored`]. Keep the part until after that answer.
     Save(Part),
+    /// These rows have outgrown the memory before their checkpoint. Put them into the state store,
+    /// and answer with [`Input::Flushed`]. They belong to the next part, before its own rows, and
+    /// no other replica may start from that state store unless the part is stored. All earlier
+    /// parts have been.
+    Flush(Changes),
     /// This checkpoint is complete, and so are all before it. It may be ahead of this node.
     Complete(Epoch),
     /// An epoch is done here.

@@ -76,7 +76,7 @@ pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};
 pub use ledgerline_protocol::results::Results;
 pub use ledgerline_protocol::settings::Settings;
 pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};
-pub use part::Part;
+pub use part::{Changes, Part};
 pub use replica::Replica;
 pub use report::{Report, Trace, Wait};
 pub use request_keys::{KeyRecords, RestoredKeys};

@@ -31,8 +31,8 @@ pub struct Part {
     /// The shard's other replicas that this one has not heard from of late, which need not be given
     /// time to upload. It is only a hint.
     pub silent_replicas: Vec<u8>,
-    /// One for each range of slots.
-    pub(crate) rows: Vec<Arc<Generation>>,
+    /// The rows written since `previous`, or since the last [flush](crate::Output::Flush) after it.
+    pub rows: Changes,
 }
 
 impl Part {
@@ -49,12 +49,12 @@ impl Part {
             let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
             rows.set(cell, row);
         }
-        let (time, rows) = (LedgerTime::START, vec![Arc::new(rows)]);
+        let rows = Changes { generations: vec![Arc::new(rows)], spill: Spill::default() };
         let (results, keys, silent_replicas) = Default::default();
         Part {
             epoch,
             previous,
-            time,
+            time: LedgerTime::START,
             ends_configuration: false,
             lanes,
             results,
@@ -63,28 +63,39 @@ impl Part {
             rows,
         }
     }
+}
 
-    /// Where to keep a copy of the rows, if they are too large for memory.
-    pub fn spill(&self) -> Option<&Spill> {
-        self.rows.iter().find_map(|rows| rows.spill())
+/// The rows that a shard has written over some stretch of time. Cloning is cheap.
+#[derive(Clone)]
+pub struct Changes {
+    /// One for each range of slots.
+    pub(crate) generations: Vec<Arc<Generation>>,
+    /// Where to keep a copy that is too large for memory.
+    pub spill: Spill,
+}
+
+impl Changes {
+    /// Whether they are too large for memory.
+    pub fn have_spilled(&self) -> bool {
+        self.generations.iter().any(|rows| rows.has_spilled())
     }
 
-    /// No more rows than this were written since `previous`.
+    /// No more rows than this were written.
     pub fn most_rows(&self) -> usize {
-        self.rows.iter().map(|rows| rows.cells() + rows.log.writes).sum()
+        self.generations.iter().map(|rows| rows.cells() + rows.log.writes).sum()
     }
 
-    /// The rows written since `previous`; `None` if one was deleted. A key may come several times,
-    /// and then its last value counts. The order and the repeats differ from replica to replica.
-    pub fn changes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        self.changes_by_range().flatten()
+    /// The rows; `None` if one was deleted. A key may come several times, and then its last value
+    /// counts. The order and the repeats differ from replica to replica.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
+        self.by_range().flatten()
     }
 
     /// The same, in ranges of slots that don't overlap.
-    pub fn changes_by_range(
+    pub fn by_range(
         &self,
     ) -> impl Iterator<Item = impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone + Send> + Clone + Send
     {
-        self.rows.iter().map(|rows| rows.changes())
+        self.generations.iter().map(|rows| rows.changes())
     }
 }

@@ -24,6 +24,8 @@ pub struct Settings {
     pub ahead_bytes: usize,
     /// A source partition is paused once this many of its bytes wait to be ordered.
     pub source_buffer_bytes: usize,
+    /// All of a lane's partitions are paused once they have this many, as each may overshoot.
+    pub lane_buffer_bytes: usize,
     /// A lane drops its oldest reads once those that wait take this much. Their clients ask again.
     pub read_buffer_bytes: usize,
     /// A lane takes no more posted requests while those that wait take this much.
@@ -83,6 +85,7 @@ impl Default for Settings {
             batch_work_bytes: 16 << 20,
             ahead_bytes: 256 << 20,
             source_buffer_bytes: 2 << 20,
+            lane_buffer_bytes: 256 << 20,
             read_buffer_bytes: 32 << 20,
             post_buffer_bytes: 32 << 20,
             key_window: Duration::from_secs(135),

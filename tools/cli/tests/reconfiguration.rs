@@ -32,7 +32,8 @@ impl Site {
         site.succeeds("generate --wallets 2000 --out tables");
         site.succeeds(&format!(
             "local up --dir cluster --shards {shards} --replicas {replicas} --brokers 1 \
-             --from tables --port-base {} --tune memory_mib=256",
+             --from tables --port-base {} --tune memory_mib=256 \
+             --tune allow_exceeding_memory=true",
             site.ports.base()
         ));
         site

@@ -19,7 +19,8 @@ use crate::{Lifetime, Ports, Service, TestCluster, bring_up, find, log_tail, shu
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-const TUNING: &str = "memory_mib = 256\ncores = 2\ncheckpoint_interval_ms = 1000";
+const TUNING: &str =
+    "memory_mib = 256\nallow_exceeding_memory = true\ncores = 2\ncheckpoint_interval_ms = 1000";
 
 /// A ledger whose processes live no longer than this value. Its object store is a folder.
 #[derive(Debug)]

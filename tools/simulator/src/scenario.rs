@@ -185,6 +185,7 @@ impl Scenario {
         for (settings, _) in &mut scenario.settings {
             settings.batch_work_bytes = usual_or(dice, settings.batch_work_bytes, &[300, 5_000]);
             settings.ahead_bytes = usual_or(dice, settings.ahead_bytes, &[0, 500]);
+            settings.lane_buffer_bytes = settings.source_buffer_bytes * 2;
         }
         scenario
     }

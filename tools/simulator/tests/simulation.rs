@@ -64,6 +64,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "result tails lost",
         "results partitions released",
         "results recalled",
+        "rows flushed",
         "rows forwarded",
         "rows spilled",
         "source records lost",

@@ -16,6 +16,7 @@ use crate::codec::{Malformed, Put, Reader};
 use crate::jobs::forwarding::Redirected;
 use crate::jobs::lending::{Ask, Lent, Request};
 use crate::jobs::plan;
+use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::rows::Rows;
 use crate::shard::Shard;
 use crate::{Epoch, ShardId, Threads};
@@ -74,12 +75,18 @@ impl Loan {
         }
     }
 
+    pub fn is_reserved(&self) -> bool {
+        self.asked.as_ref().unwrap_or(&self.planned).are_placed()
+    }
+
     /// Finds the cells of one step's keys.
     pub fn reserve_some(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Malformed> {
-        let planned = Arc::get_mut(&mut self.planned).expect("it is not shared yet");
-        planned.place_more(KEYS_PER_STEP * shard.context.setup.threads.count(), |keys| {
-            shard.rows.reserve(keys, (epoch, self.row_bytes), &mut shard.context)
-        })
+        let named = self.asked.as_mut().or(Arc::get_mut(&mut self.planned));
+        named
+            .expect("it is not shared yet")
+            .place_more(KEYS_PER_STEP * shard.context.setup.threads.count(), |keys| {
+                shard.rows.reserve(keys, (epoch, self.row_bytes), &mut shard.context)
+            })
     }
 
     /// Goes on writing the current slice's body. Returns it, unless rows must be fetched first.
@@ -159,20 +166,20 @@ impl Loan {
         });
         rows.set_all::<Malformed>(returned, named.len(), (epoch, time))?;
         let Some(Request { ask, addresses }) = request else { return Ok(false) };
-        self.asked = Some(read_asked(addresses, is_planned.then_some(&self.planned))?);
+        self.asked = Some(match is_planned {
+            true => read_asked(&addresses, &self.planned)?,
+            false => Addresses::new(addresses),
+        });
+        self.row_bytes = KEY_OVERHEAD_BYTES;
         (self.redirected, self.writing) = (Redirected::default(), Writing::new(ask));
         Ok(true)
     }
 }
 
-/// The rows that an executor asks for: by their places in the plan's loan, or else by key.
-fn read_asked(addresses: Bytes, planned: Option<&Addresses>) -> Result<Addresses, Malformed> {
+/// The rows that an executor asks for by their places in the plan's loan.
+fn read_asked(addresses: &[u8], planned: &Addresses) -> Result<Addresses, Malformed> {
     const NOT_PLANNED: Malformed = Malformed("a row is asked for that is not in the plan");
-    let Some(planned) = planned else {
-        let mut keys = Addresses::new(addresses);
-        return keys.place_more(usize::MAX, |keys| vec![None; keys.len()]).map(|()| keys);
-    };
-    let (mut reader, mut places) = (Reader(&addresses), Vec::new());
+    let (mut reader, mut places) = (Reader(addresses), Vec::new());
     while !reader.is_empty() {
         let place = reader.bytes()?.try_into().map_err(|_| NOT_PLANNED)?;
         places.push(u32::from_le_bytes(place) as usize);

@@ -50,6 +50,8 @@ struct Lending {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
+    /// An epoch without a plan has had a slice returned, and reserves anew for the next.
+    BetweenSlices,
     Reserving,
     Fetching,
     Lent,
@@ -108,7 +110,8 @@ impl Owner {
             }
         }
         if !oldest.loans.is_empty() {
-            (oldest.slice, oldest.stage) = (oldest.slice + 1, Stage::Fetching);
+            oldest.slice += 1;
+            oldest.stage = if oldest.is_planned { Stage::Fetching } else { Stage::BetweenSlices };
             shard.context.trace(epoch).later_slices += 1;
             oldest.await_returns(shard);
             return Ok(true);
@@ -124,6 +127,12 @@ impl Owner {
 
     /// Finds cells for the next planned epoch, and starts fetching. Says whether it could.
     pub fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        if let Some(only) = self.reserved.back_mut().filter(|it| it.stage == Stage::BetweenSlices) {
+            if shard.rows.need_room(&shard.context) {
+                return Ok(shard.rows.make_room(&mut shard.context));
+            }
+            only.stage = Stage::Reserving;
+        }
         if let Some(newest) = self.reserved.back_mut().filter(|it| it.stage == Stage::Reserving) {
             if !newest.reserve_more(shard)? {
                 newest.fetch_and_redirect(self.away.take(), shard)?;
@@ -134,9 +143,9 @@ impl Owner {
             }
             return Ok(true);
         }
-        // An address is good only for as long as its table stays where it is.
-        if shard.rows.has_tables_to_move() {
-            return Ok(self.reserved.is_empty() && shard.rows.move_tables(&mut shard.context));
+        // An address is good only for as long as its table and its generation stay where they are.
+        if shard.rows.need_room(&shard.context) {
+            return Ok(self.reserved.is_empty() && shard.rows.make_room(&mut shard.context));
         }
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
         let is_known = self.planned.contains_key(&epoch) || self.speculated.contains_key(&epoch);
@@ -164,7 +173,7 @@ impl Owner {
     /// were any.
     fn fetch_speculated(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Malformed> {
         let mut loans = self.speculated.get_mut(&epoch).into_iter().flatten();
-        let Some(loan) = loans.find(|loan| !loan.planned.are_placed()) else { return Ok(false) };
+        let Some(loan) = loans.find(|loan| !loan.is_reserved()) else { return Ok(false) };
         loan.reserve_some(epoch, shard)?;
         shard.rows.fetch_reserved(epoch, &mut shard.context);
         Ok(true)
@@ -173,7 +182,7 @@ impl Owner {
 
 impl Lending {
     fn next_unreserved(&mut self) -> Option<&mut Loan> {
-        self.loans.iter_mut().find(|loan| !loan.planned.are_placed())
+        self.loans.iter_mut().find(|loan| !loan.is_reserved())
     }
 
     /// Finds cells for some more keys, and says whether any are left after those.

@@ -115,12 +115,12 @@ impl Queue {
         }
     }
 
-    /// Pauses the reader when the queue is full, or a sibling has taken the lane far ahead. It
+    /// Pauses the reader when the queue or its lane is full, or a sibling has taken the lane far ahead. It
     /// follows only from the log's end, as what lies before that is ordered already, and may have
     /// been deleted from the source.
-    pub fn steer_reader(&mut self, head: &Head, context: &mut Context) {
+    pub fn steer_reader(&mut self, head: &Head, is_crowded: bool, context: &mut Context) {
         let is_left_behind = head.epoch > context.window_end();
-        if is_left_behind || self.bytes >= context.settings().source_buffer_bytes {
+        if is_left_behind || is_crowded || self.bytes >= context.settings().source_buffer_bytes {
             if self.reader != ReaderState::Paused {
                 self.reader = ReaderState::Paused;
                 context.log(LogCommand::Pause(self.partition));

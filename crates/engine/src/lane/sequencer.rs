@@ -210,7 +210,9 @@ impl Sequencer {
                 self.repeat_under_way(context);
             }
         }
-        self.queues.values_mut().for_each(|queue| queue.steer_reader(head, context));
+        let queued_bytes: usize = self.queues.values().map(|queue| queue.bytes).sum();
+        let is_crowded = queued_bytes >= context.settings().lane_buffer_bytes;
+        self.queues.values_mut().for_each(|queue| queue.steer_reader(head, is_crowded, context));
     }
 
     pub fn is_leading(&self, context: &Context) -> bool {

@@ -11,6 +11,10 @@
 //! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
 //! *closing*: it takes no new cells, and what the open one needs of it is copied at the seal.
 //!
+//! A checkpoint can only follow a whole epoch, and an epoch may touch any number of rows. So a
+//! generation that outgrows the memory is *flushed*: it goes into the state store ahead of its
+//! checkpoint, and an empty one takes its place.
+//!
 //! An epoch prefetches only so many bytes. A cell that is left over says that its row is in the
 //! state store, and a large one is fetched again for each loan that needs it, until it is written.
 //!
@@ -38,7 +42,7 @@ use crate::context::Context;
 use crate::generation::Generation;
 use crate::index::CellId;
 use crate::packed::{PackedRows, WARMED_TOGETHER};
-use crate::{Epoch, Fetch, Fetched, Output, Setup, Threads};
+use crate::{Changes, Epoch, Fetch, Fetched, Output, Setup, Threads};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
 const KEYS_PER_FETCH: usize = 1024;
@@ -54,6 +58,8 @@ pub(crate) struct Rows {
     range_numbers: Box<[u8; SLOTS as usize]>,
     threads: Threads,
     moves: Moves,
+    /// Whether the state store is taking in a flush, so that it must not be read.
+    pub is_flushing: bool,
     /// The last epoch that has written any row.
     written: Epoch,
     /// Keys that have a cell and are not yet asked for.
@@ -80,6 +86,7 @@ impl Rows {
             range_numbers,
             threads: threads.clone(),
             moves: Moves::new(slots),
+            is_flushing: false,
             written: Epoch(0),
             fetch: Fetch::default(),
             fetching: Vec::new(),
@@ -304,7 +311,36 @@ impl Rows {
         }
     }
 
-    /// The memory taken by the generations after a checkpoint.
+    /// While this holds, no further epoch may reserve, and one without a plan gets no further slice.
+    /// Backpressure keeps steady traffic well below it.
+    pub fn need_room(&self, context: &Context) -> bool {
+        let memory_bytes: u64 = self.ranges.iter().map(SlotRange::memory_bytes).sum();
+        self.is_flushing
+            || self.has_tables_to_move()
+            || memory_bytes / 2 > context.settings().unsaved_bytes
+    }
+
+    /// Moves tables or else flushes, and says whether it could. No loan may have cells.
+    pub fn make_room(&mut self, context: &mut Context) -> bool {
+        // A speculative fetch would fill its cells with rows that may be stale by then.
+        if self.is_flushing || !self.fetching.is_empty() {
+            return false;
+        }
+        if self.has_tables_to_move() {
+            self.move_tables(context);
+            return true;
+        }
+        // The state store takes changes in order, and an earlier checkpoint may free enough.
+        self.is_flushing = self.ranges[0].sealed().next().is_none();
+        if self.is_flushing {
+            let generations = self.ranges.iter_mut().map(SlotRange::flush).collect();
+            let spill = context.setup.spill.clone();
+            context.output(Output::Flush(Changes { generations, spill }));
+        }
+        self.is_flushing
+    }
+
+    /// The size of the generations after a checkpoint.
     pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
         self.ranges.iter().map(|range| range.bytes_after(checkpoint)).sum()
     }

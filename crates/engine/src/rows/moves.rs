@@ -63,17 +63,11 @@ impl Rows {
         }
     }
 
-    /// While this holds, no further epoch may reserve.
-    pub fn has_tables_to_move(&self) -> bool {
+    pub(super) fn has_tables_to_move(&self) -> bool {
         !self.moves.arriving.is_empty() || !self.moves.leaving.is_empty()
     }
 
-    /// Moves the tables, and says whether it could. No epoch may have reserved rows.
-    pub fn move_tables(&mut self, context: &mut Context) -> bool {
-        // A speculative fetch would fill its cells with rows that may be stale by then.
-        if !self.fetching.is_empty() {
-            return false;
-        }
+    pub(super) fn move_tables(&mut self, context: &mut Context) {
         for table in std::mem::take(&mut self.moves.arriving) {
             self.adopt(table);
         }
@@ -88,7 +82,6 @@ impl Rows {
             context.output(Output::Evicted(join(table, pieces, self.written)));
         }
         self.forget_stored(self.moves.stored);
-        true
     }
 
     fn adopt(&mut self, ResidentTable { table, slots, spare_bytes }: ResidentTable) {

@@ -291,6 +291,20 @@ impl SlotRange {
         self.sealed.retain(|(checkpoint, _)| *checkpoint > stored);
     }
 
+    /// Gives up the open generation, which must be the only one, and begins an empty one.
+    pub fn flush(&mut self) -> Arc<Generation> {
+        assert!(self.closing.is_none() && self.sealed.is_empty());
+        let mut next = Generation::new(NextIndex::default().take(0), self.overflow.clone());
+        next.flushed_bytes = self.open.bytes();
+        Arc::new(std::mem::replace(&mut self.open, next))
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        let older = self.sealed.iter().map(|(_, rows)| &**rows);
+        let all = older.chain(self.closing.iter().map(|it| &it.rows)).chain([&self.open]);
+        all.map(Generation::memory_bytes).sum()
+    }
+
     pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
         let sealed = self.sealed.iter().filter(|(at, _)| *at > checkpoint);
         let closing = self.closing.as_ref().map_or(0, |closing| closing.rows.bytes());

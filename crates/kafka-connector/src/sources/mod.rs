@@ -51,8 +51,8 @@ const HELD_PACE: Duration = Duration::from_secs(1);
 /// How many times in a row a consumer must report an open transaction before that raises an alert.
 /// Reports come every two seconds.
 const TRANSACTION_REPORTS: u32 = 8;
-/// How many threads may decompress giant records at once.
-const LONG_CUTS: usize = 2;
+/// How many threads may decompress giant records at once. Each may need a window of 128 MiB.
+const LONG_CUTS: usize = 1;
 
 /// Reads all of one replica's sources.
 pub struct Sources {
@@ -69,6 +69,8 @@ pub struct Sources {
     long_cuts: Arc<Semaphore>,
     /// The sizes of the chunks sent last.
     sent_bytes: VecDeque<usize>,
+    /// What was fetched before its partition was paused is dropped if it expands beyond this.
+    paused_bytes: usize,
 }
 
 struct Source {
@@ -109,6 +111,7 @@ impl Sources {
         let mut options = budget.sources();
         let eager_pace = config.fetch_interval_ms.map_or(options.pace, Duration::from_millis);
         (options.pace, options.eager_pace) = (eager_pace.max(STANDBY_PACE), eager_pace);
+        let paused_bytes = options.partition_bytes * Budget::FETCH_GROWTH;
         let (consumer, deliveries) = Consumer::start(client, options);
         Self {
             client: client.clone(),
@@ -123,6 +126,7 @@ impl Sources {
             side_jobs: JoinSet::new(),
             long_cuts: Arc::new(Semaphore::new(LONG_CUTS)),
             sent_bytes: VecDeque::new(),
+            paused_bytes,
         }
     }
 
@@ -281,7 +285,11 @@ impl Sources {
         if cut.rest != Rest::Unread || cut.to != position || overtaken {
             return self.hand_over(name, fetched.from, cut);
         }
-        let (mut scratch, threads) = (Box::new(self.scratch.split_off()), self.long_cuts.clone());
+        // Any number of partitions may wait for a thread, so those that do hold no decoder.
+        let threads = self.long_cuts.clone();
+        let is_next = self.side_jobs.len() < LONG_CUTS;
+        let mut scratch =
+            Box::new(if is_next { self.scratch.split_off() } else { Scratch::default() });
         self.start_side_job(name, async move {
             let permit = threads.acquire_owned().await;
             let cut = task::spawn_blocking(move || {
@@ -294,6 +302,10 @@ impl Sources {
     }
 
     fn hand_over(&mut self, name: &TopicPartition, fetched_from: kafka::Position, cut: Cut) {
+        let bytes: usize = cut.chunks.iter().map(Chunk::bytes).sum();
+        if self.followed[name].paused && bytes > self.paused_bytes {
+            return self.seek(name);
+        }
         let source = self.source(name);
         let is_stuck = cut.to == source.position && !source.overtaken;
         (source.position, source.refusals) = (cut.to, None);

@@ -19,7 +19,7 @@ const CHECKSUM_AT: usize = at::LEADER_EPOCH;
 const ATTRIBUTES_AT: usize = at::MAGIC + 1;
 const TIMESTAMP_AT: usize = ATTRIBUTES_AT + 1;
 /// The offsets of format 1 count back from the last message, so a wrapper is held whole.
-const MOST_UNPACKED_BYTES: usize = 1 << 30;
+const MOST_UNPACKED_BYTES: usize = 64 << 20;
 const INVALID: Flaw = Flaw::Fault("a message is invalid");
 
 pub(super) fn is_intact(message: &[u8]) -> bool {
@@ -98,7 +98,7 @@ fn unpack(
         while let missing_bytes @ 1.. = whole_bytes + size_bytes - unpacked.len() {
             let at = unpacked.len();
             if at > MOST_UNPACKED_BYTES {
-                return Err(Flaw::Beyond("it is in an old format, and expands beyond 1 GiB"));
+                return Err(Flaw::Beyond("it is in an old format, and expands beyond 64 MiB"));
             }
             unpacked.resize(at + missing_bytes.min(1 << 20), 0);
             if !decoder.read_all(input, &mut unpacked[at..])? {

@@ -18,6 +18,9 @@ use crate::{Error, Result};
 
 /// How many half-read batches a [`Scratch`] keeps. Each holds a decoder's window.
 const MOST_UNFINISHED: usize = 8;
+/// A larger decoder is freed after every reading, so its batch is decompressed from the start for
+/// each piece. Zstandard's levels up to 19 need less.
+const MOST_KEPT_DECODER_BYTES: usize = 10 << 20;
 const SURPLUS: Flaw = Flaw::Fault("it holds more than its header says");
 pub(super) const OUTSIDE: Flaw = Flaw::Beyond("a record's offset lies beyond the batch's end");
 
@@ -81,6 +84,10 @@ impl Scratch {
         self.met_unusual
     }
 
+    fn may_keep_decoder(&self) -> bool {
+        self.decoder.memory_bytes() <= MOST_KEPT_DECODER_BYTES
+    }
+
     fn put_aside(&mut self, unfinished: Unfinished) {
         self.unfinished.push_back(unfinished);
         if self.unfinished.len() > MOST_UNFINISHED {
@@ -137,13 +144,16 @@ impl Batch<'_> {
             None => self.read_plain(&mut cursor, visit),
             Some(codec) => self.resume(codec, scratch, from_offset, &mut cursor).and_then(|()| {
                 let flow = self.read_compressed(scratch, &mut cursor, budget_bytes, visit)?;
-                if flow.is_break() && cursor.remaining > 0 {
+                if flow.is_break() && cursor.remaining > 0 && scratch.may_keep_decoder() {
                     let decoder = std::mem::take(&mut scratch.decoder);
                     scratch.put_aside(Unfinished { batch: self.bytes.to_vec(), decoder, cursor });
                 }
                 Ok(flow)
             }),
         };
+        if !scratch.may_keep_decoder() {
+            scratch.decoder = Decoder::default();
+        }
         scratch.met_unusual |= cursor.is_unusual || flow.is_err();
         match flow {
             Ok(Continue(())) => Ok(Ending::Complete),

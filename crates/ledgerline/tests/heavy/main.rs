@@ -17,14 +17,17 @@ use self::site::Site;
 
 const LARGE_BYTES: usize = 60_000;
 
-type Case = (&'static str, fn(&mut Site));
+/// A name, the nodes' `memory_mib`, the most that they may take, and the traffic.
+type Case = (&'static str, u64, u64, fn(&mut Site));
 
 const CASES: &[Case] = &[
-    ("many_large_reads_of_one_row", many_large_reads_of_one_row),
-    ("reads_and_events_over_many_large_rows", reads_and_events_over_many_large_rows),
-    ("large_writes_and_outputs", large_writes_and_outputs),
-    ("very_many_and_very_long_keys", very_many_and_very_long_keys),
-    ("only_its_own_size_rejects_an_event", only_its_own_size_rejects_an_event),
+    ("many_large_reads_of_one_row", 1024, 1024, many_large_reads_of_one_row),
+    ("reads_and_events_over_many_large_rows", 1024, 1024, reads_and_events_over_many_large_rows),
+    ("large_writes_and_outputs", 1024, 1024, large_writes_and_outputs),
+    ("very_many_and_very_long_keys", 1024, 1024, very_many_and_very_long_keys),
+    ("only_its_own_size_rejects_an_event", 1024, 1024, only_its_own_size_rejects_an_event),
+    ("the_largest_events_with_the_least_memory", 512, 640, only_its_own_size_rejects_an_event),
+    ("millions_of_new_rows_in_one_epoch", 512, 640, millions_of_new_rows_in_one_epoch),
 ];
 
 /// Small events first, so that batches are as large as they get when the burst comes.
@@ -121,19 +124,35 @@ fn only_its_own_size_rejects_an_event(site: &mut Site) {
     assert_eq!(site.rejected, 3);
 }
 
+/// The nodes are killed while they run that epoch, with some of its rows on their disks. Each event
+/// reads rows that one long before it wrote, or that a later one will write.
+fn millions_of_new_rows_in_one_epoch(site: &mut Site) {
+    const ROWS: u64 = 9_900;
+    let chore = |number: u64, read: u64| Chore {
+        reads: read * ROWS..read * ROWS + 50,
+        writes: number * ROWS..(number + 1) * ROWS,
+        row_bytes: 1,
+        ..Chore::default()
+    };
+    site.send((0..1000).map(|number| chore(number, 999 - number)));
+    site.crash();
+    site.check();
+}
+
 fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     if arguments.iter().any(|argument| argument == "--config" || argument == "serve") {
         return ledgerline::main(application::build());
     }
     let filter = arguments.first().filter(|it| !it.starts_with('-')).map_or("", String::as_str);
-    for (kind, start) in [("cluster", Site::cluster as fn() -> Site), ("embedded", Site::embedded)]
+    for (kind, start) in
+        [("cluster", Site::cluster as fn(_, _) -> Site), ("embedded", Site::embedded)]
     {
-        for (name, case) in CASES {
+        for &(name, memory_mib, most_mib, case) in CASES {
             if !format!("{kind}::{name}").contains(filter) {
                 continue;
             }
-            let mut site = start();
+            let mut site = start(memory_mib, most_mib);
             run_small_events(&mut site);
             let began = Instant::now();
             case(&mut site);

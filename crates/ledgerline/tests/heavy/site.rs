@@ -14,7 +14,6 @@ use tempfile::TempDir;
 
 use crate::application::{Chore, Model, PARTITIONS};
 
-const MEMORY_MIB: u64 = 1024;
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(300);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,6 +27,7 @@ pub struct Site {
     /// What every checked chore saw, unless it was rejected.
     marks: BTreeMap<u64, Option<u64>>,
     pub rejected: usize,
+    most_mib: u64,
 }
 
 enum Servers {
@@ -39,16 +39,17 @@ struct Embedded {
     process: Option<Child>,
     dir: TempDir,
     ports: Ports,
+    memory_mib: u64,
 }
 
 impl Site {
-    pub fn cluster() -> Site {
+    pub fn cluster(memory_mib: u64, most_mib: u64) -> Site {
         let (binary, no_tables) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
         let ledger = TestLedger::create(binary, 2, 2, no_tables.path());
         let file = ledger.kafka.dir().join("ledgerline.toml");
         let config = fs::read_to_string(&file).unwrap();
         assert!(config.contains("memory_mib = 256"));
-        let memory = format!("memory_mib = {MEMORY_MIB}");
+        let memory = format!("memory_mib = {memory_mib}");
         fs::write(file, config.replace("memory_mib = 256", &memory)).unwrap();
         // The consumer closes after the broker has gone, and a last commit would wait for it.
         let mut config = kafka(&ledger);
@@ -59,19 +60,26 @@ impl Site {
             partitions.add_partition_offset("chores.results", index, Offset::Offset(0)).unwrap();
         }
         results.assign(&partitions).unwrap();
-        Site::start(Servers::Cluster(Box::new(ledger), results))
+        Site::start(Servers::Cluster(Box::new(ledger), results), most_mib)
     }
 
-    pub fn embedded() -> Site {
+    pub fn embedded(memory_mib: u64, most_mib: u64) -> Site {
         let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(1).unwrap());
-        Site::start(Servers::Embedded(Embedded { process: None, dir, ports }))
+        Site::start(Servers::Embedded(Embedded { process: None, dir, ports, memory_mib }), most_mib)
     }
 
-    fn start(servers: Servers) -> Site {
+    fn start(servers: Servers, most_mib: u64) -> Site {
         let client = reqwest::blocking::Client::builder().no_proxy().timeout(PATIENCE);
         let (model, pending, marks, rejected) = Default::default();
-        let mut site =
-            Site { servers, client: client.build().unwrap(), model, pending, marks, rejected };
+        let mut site = Site {
+            servers,
+            client: client.build().unwrap(),
+            model,
+            pending,
+            marks,
+            rejected,
+            most_mib,
+        };
         site.launch();
         site
     }
@@ -79,10 +87,10 @@ impl Site {
     fn launch(&mut self) {
         match &mut self.servers {
             Servers::Cluster(ledger, _) => ledger.launch(),
-            Servers::Embedded(Embedded { process, dir, ports }) => {
+            Servers::Embedded(Embedded { process, dir, ports, memory_mib }) => {
                 let mut command = Command::new(std::env::current_exe().unwrap());
                 command.args(["serve", "--listen", &format!("127.0.0.1:{}", ports.port(0))]);
-                command.args(["--memory-mib", &MEMORY_MIB.to_string(), "--dir"]).arg(dir.path());
+                command.args(["--memory-mib", &memory_mib.to_string(), "--dir"]).arg(dir.path());
                 *process = Some(command.env("LEDGERLINE_LOG", "warn").spawn().unwrap());
             }
         }
@@ -206,7 +214,7 @@ impl Site {
             peak.expect("the node is alive").parse::<u64>().unwrap() >> 10
         });
         let peak_mib = peaks_mib.max().unwrap();
-        assert!(peak_mib <= MEMORY_MIB, "a node took {peak_mib} MiB");
+        assert!(peak_mib <= self.most_mib, "a node took {peak_mib} MiB");
         peak_mib
     }
 

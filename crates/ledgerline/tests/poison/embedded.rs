@@ -60,7 +60,7 @@ impl Site {
     fn restart(&mut self) {
         self.kill();
         let mut serve = Command::new(&self.binary);
-        serve.args(["serve", "--memory-mib", "256", "--dir"]).arg(self.path("ledger"));
+        serve.args(["serve", "--memory-mib", "512", "--dir"]).arg(self.path("ledger"));
         serve.envs(self.variables.clone());
         serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
         self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));

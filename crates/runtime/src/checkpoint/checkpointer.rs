@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::FutureExt;
-use ledgerline_api::erased::{LedgerTime, TableId};
-use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention, SortedPart, Stamp};
-use ledgerline_engine::{Epoch, Input, Layout, NodeId, Part};
+use ledgerline_checkpoints::{
+    CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp,
+};
+use ledgerline_engine::{Changes, Epoch, Input, Layout, NodeId, Part};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
 use ledgerline_support::{Inputs, Pace, background};
 use parking_lot::Mutex;
@@ -26,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::compaction::{self, Retire, Stored, Turns};
 use super::failure::{Failure, persist};
 
+const STORING: &str = "storing a checkpoint";
 /// How long a replica waits for the replica ahead of it to upload, on top of the time that a paced
 /// upload takes.
 const TURN: Duration = Duration::from_millis(300);
@@ -97,9 +99,14 @@ pub struct Setup {
 /// Saves one replica's checkpoints. It stops when dropped, and none of its methods block.
 pub struct Checkpointer {
     /// Bounded by the engine, which counts a part against its memory until it is stored.
-    parts: mpsc::UnboundedSender<(Part, Instant)>,
+    parts: mpsc::UnboundedSender<Unsaved>,
     complete: watch::Sender<Epoch>,
     _tasks: JoinSet<()>,
+}
+
+enum Unsaved {
+    Part(Part, Instant),
+    Flush(Changes),
 }
 
 impl Checkpointer {
@@ -115,7 +122,10 @@ impl Checkpointer {
         let (stored, last_stored) = watch::channel(Stored::default());
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_store(checkpoint_store.clone(), completions.clone(), inputs.clone()));
+        let writer = state_store.writer();
         let uploader = Uploader {
+            writer: writer.clone(),
+            flushed: Vec::new(),
             checkpoint_store: checkpoint_store.clone(),
             node,
             replicas: layout.replicas,
@@ -125,7 +135,7 @@ impl Checkpointer {
         };
         let upload = uploader.run(unsaved, to_ingest);
         tasks.spawn(supervise(upload, checkpoint_store.clone(), inputs.clone()));
-        let ingest = ingest_all(state_store.writer(), uploaded, stored, inputs.clone());
+        let ingest = ingest_all(writer, uploaded, stored, inputs.clone());
         tasks.spawn(supervise(ingest, checkpoint_store.clone(), inputs.clone()));
         let turns = Turns::new(last_stored, node, layout.shards);
         let merge = compaction::merge(checkpoint_store.clone(), node, turns.clone());
@@ -138,7 +148,12 @@ impl Checkpointer {
     /// Handles [`Output::Save`](ledgerline_engine::Output::Save).
     pub fn save(&self, part: Part) {
         // This fails only after an error that is already stopping the node.
-        let _ = self.parts.send((part, Instant::now()));
+        let _ = self.parts.send(Unsaved::Part(part, Instant::now()));
+    }
+
+    /// Handles [`Output::Flush`](ledgerline_engine::Output::Flush).
+    pub fn flush(&self, rows: Changes) {
+        let _ = self.parts.send(Unsaved::Flush(rows));
     }
 
     /// Handles [`Output::Complete`](ledgerline_engine::Output::Complete).
@@ -208,7 +223,7 @@ async fn follow_store(
 /// there are.
 struct Uploaded {
     part: Part,
-    sorted: SortedPart,
+    delta: Arc<Delta>,
     stamp: Stamp,
     /// The time between the part before and this one.
     gap: Duration,
@@ -217,6 +232,9 @@ struct Uploaded {
 }
 
 struct Uploader {
+    writer: Writer,
+    /// The rows of the next part that are in the state store already, oldest first.
+    flushed: Vec<Arc<Delta>>,
     checkpoint_store: CheckpointStore,
     node: NodeId,
     replicas: u8,
@@ -228,11 +246,18 @@ struct Uploader {
 impl Uploader {
     async fn run(
         mut self,
-        mut parts: mpsc::UnboundedReceiver<(Part, Instant)>,
+        mut parts: mpsc::UnboundedReceiver<Unsaved>,
         to_ingest: mpsc::UnboundedSender<Uploaded>,
     ) -> Result<(), Failure> {
         let (mut last_at, mut hurry_on_drop) = (Instant::now(), None);
-        while let Some((mut part, at)) = parts.recv().await {
+        while let Some(unsaved) = parts.recv().await {
+            let (mut part, at) = match unsaved {
+                Unsaved::Part(part, at) => (part, at),
+                Unsaved::Flush(rows) => {
+                    self.flush(rows).await?;
+                    continue;
+                }
+            };
             let gap = at - std::mem::replace(&mut last_at, at);
             // Skip the pacing for a configuration's last part, which events are waiting for, and
             // when another part is already queued, which means that this replica is behind.
@@ -240,40 +265,66 @@ impl Uploader {
                 if part.ends_configuration || !parts.is_empty() { Duration::ZERO } else { gap };
             let hurry = CancellationToken::new();
             let hurry_if_dropped = hurry.clone().drop_guard();
-            let mut sorted = self.complete(&part, gap, &hurry).await?;
+            let delta = self.complete(&part, gap, &hurry).await?;
             self.inputs.send(Input::CheckpointComplete(part.epoch));
             // Free the results now. They are in the checkpoint store, and ingesting the rows can
             // take seconds.
-            let results = [&mut part.results, &mut sorted.results].map(std::mem::take);
-            let keys = [&mut part.keys, &mut sorted.keys].map(std::mem::take);
+            let (results, keys) =
+                (std::mem::take(&mut part.results), std::mem::take(&mut part.keys));
             background::spawn("free", move || drop((results, keys)));
-            let newest =
-                persist("storing a checkpoint", || self.checkpoint_store.newest_manifest()).await?;
+            let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
             drop(hurry_on_drop.replace(hurry_if_dropped));
-            let _ = to_ingest.send(Uploaded { part, sorted, stamp, gap, hurry });
+            let _ = to_ingest.send(Uploaded { part, delta, stamp, gap, hurry });
         }
         Ok(())
     }
 
-    /// Returns once the part's checkpoint is complete. A replica that did not upload still compares
-    /// its part with the checkpoint store's first, so rows that diverged never reach its disk.
+    /// Puts rows into the state store ahead of their checkpoint. Until that is stored, a restart
+    /// discards the state store.
+    async fn flush(&mut self, rows: Changes) -> Result<(), Failure> {
+        let sort = move || {
+            let (sorted, spill) = (Delta::of(&rows, &Pace::default(), 1), rows.spill.clone());
+            drop(rows);
+            Delta::merged([&sorted], &spill)
+        };
+        let delta = Arc::new(background::run("sort", sort).await);
+        if !delta.is_empty() {
+            store(&self.writer, &delta, Stamp::UNCONFIRMED).await?;
+            self.flushed.push(delta);
+        }
+        self.inputs.send(Input::Flushed);
+        Ok(())
+    }
+
+    /// Returns once the part's checkpoint is complete, with the rows that the state store lacks. A
+    /// replica that did not upload still compares its part with the checkpoint store's first, so
+    /// rows that diverged never come to count on its disk.
     async fn complete(
         &mut self,
         part: &Part,
         gap: Duration,
         hurry: &CancellationToken,
-    ) -> Result<SortedPart, Failure> {
+    ) -> Result<Arc<Delta>, Failure> {
         const STEP: &str = "uploading a checkpoint";
-        let (place, rows) = (self.place(part), part.most_rows());
+        let (place, rows) = (self.place(part), part.rows.most_rows());
         let results: usize = part.results.iter().map(|results| results.count as usize).sum();
         if place > 0 {
             self.hears_of_completion(part.epoch, SORTING.time(gap, rows)).await;
         }
         let (unsorted, pace) = (part.clone(), SORTING.pace(gap, rows, hurry));
         let threads = SORTING.threads(gap, rows, self.cores);
-        let sort = move || SortedPart::paced(&unsorted, &pace, threads);
-        let sorted = background::run("sort", sort).await;
+        let flushed = std::mem::take(&mut self.flushed);
+        let sort = move || {
+            let mut sorted = SortedPart::paced(&unsorted, &pace, threads);
+            let unstored = sorted.delta.clone();
+            if !flushed.is_empty() {
+                let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);
+                sorted.delta = Arc::new(Delta::merged(all, &unsorted.rows.spill));
+            }
+            (sorted, unstored)
+        };
+        let (sorted, unstored) = background::run("sort", sort).await;
         let rows = sorted.delta.len() + results;
         let turn = TURN + TURN_PER_ROW.mul_f64(rows as f64) + UPLOADING.time(gap, rows);
         self.hears_of_completion(part.epoch, turn * place).await;
@@ -289,7 +340,8 @@ impl Uploader {
         {
             poll = SLOWEST_POLL.min(poll * 2);
         }
-        Ok(sorted)
+        background::spawn("free", move || drop(sorted));
+        Ok(unstored)
     }
 
     /// How many live replicas get to upload before this one. The order rotates, and most parts are
@@ -316,22 +368,24 @@ async fn ingest_all(
     inputs: Inputs,
 ) -> Result<(), Failure> {
     let mut last_stored_at = Instant::now();
-    while let Some(Uploaded { part, sorted, stamp, gap, hurry }) = parts.recv().await {
-        let writer = writer.paced(INGESTING.pace(gap, sorted.delta.len(), &hurry));
-        let left = Arc::new(Mutex::new(sorted.delta.tables().collect()));
-        let time = part.time;
-        let attempt = || {
-            let (writer, sorted, left) = (writer.clone(), sorted.clone(), left.clone());
-            background::run("ingest", move || ingest(&writer, &sorted, stamp, time, &left))
+    while let Some(Uploaded { part, delta, stamp, gap, hurry }) = parts.recv().await {
+        writer.check_follows(part.previous)?;
+        store(&writer.paced(INGESTING.pace(gap, delta.len(), &hurry)), &delta, stamp).await?;
+        let (time, epoch) = (part.time, part.epoch);
+        let commit = || {
+            let writer = writer.clone();
+            background::run("ingest", move || {
+                writer.expire(time).and_then(|()| writer.commit(epoch))
+            })
         };
-        persist("storing a checkpoint", attempt).await?;
-        let bytes = sorted.delta.bytes();
-        tracing::debug!(epoch = %part.epoch, rows = sorted.delta.len(), bytes, "stored a checkpoint");
+        persist(STORING, commit).await?;
+        let bytes = delta.bytes();
+        tracing::debug!(%epoch, rows = delta.len(), bytes, "stored a checkpoint");
         inputs.send(Input::CheckpointStored(part.epoch));
         let interval = std::mem::replace(&mut last_stored_at, Instant::now()).elapsed();
         stored.send_replace(Stored { bytes, interval });
         background::spawn("free", move || {
-            drop(sorted);
+            drop(delta);
             std::thread::sleep(HOLD_STORED_PART);
             drop(part);
         });
@@ -339,25 +393,22 @@ async fn ingest_all(
     Ok(())
 }
 
-/// Puts a complete checkpoint's rows into the state store. `left` names the tables that are still
-/// to do, so that retries on a full disk don't fill it further.
-fn ingest(
-    writer: &Writer,
-    part: &SortedPart,
-    stamp: Stamp,
-    time: LedgerTime,
-    left: &Mutex<Vec<TableId>>,
-) -> Result<(), StateStoreError> {
-    let (state_store, delta) = (writer.store(), &part.delta);
-    writer.check_follows(part.previous)?;
-    writer.begin(stamp)?;
-    let tables = left.lock().clone();
-    let threads = tables.len().min(state_store.resources().cores / 4);
-    background::share(threads, tables, |table| {
-        writer.change(table, || delta.rows_of(table))?;
-        left.lock().retain(|&other| other != table);
-        Ok(())
-    })?;
-    writer.expire(time)?;
-    writer.commit(part.epoch)
+/// Puts rows into the state store, which are from the checkpoint that `stamp` names.
+async fn store(writer: &Writer, delta: &Arc<Delta>, stamp: Stamp) -> Result<(), Failure> {
+    // Only the tables that are still to do are tried again, so that a full disk gets no fuller.
+    let left = Arc::new(Mutex::new(delta.tables().collect::<Vec<_>>()));
+    let attempt = || {
+        let (writer, delta, left) = (writer.clone(), delta.clone(), left.clone());
+        background::run("ingest", move || {
+            writer.begin(stamp)?;
+            let tables = left.lock().clone();
+            let threads = tables.len().min(writer.store().resources().cores / 4);
+            background::share(threads, tables, |table| {
+                writer.change(table, || delta.rows_of(table))?;
+                left.lock().retain(|&other| other != table);
+                Ok::<(), StateStoreError>(())
+            })
+        })
+    };
+    persist(STORING, attempt).await
 }

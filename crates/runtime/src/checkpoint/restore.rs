@@ -122,8 +122,8 @@ async fn reach(
     if state_store.epoch().is_some_and(|stored| stored > epoch || !is_ancestor) {
         tracing::warn!(
             %epoch,
-            "this disk is ahead of the checkpoint store, from an abandoned history or many hours old, and \
-             is restored from nothing"
+            "this disk has rows that no checkpoint holds, from an unfinished burst or an abandoned \
+             history, or it is many hours old. It is restored from nothing"
         );
         persist(STEP, || write(writer, Writer::disown)).await?;
     }

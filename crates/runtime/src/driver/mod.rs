@@ -199,6 +199,7 @@ impl Shell {
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),
             Output::Save(part) => self.checkpointer.save(part),
+            Output::Flush(rows) => self.checkpointer.flush(rows),
             Output::Complete(epoch) => {
                 self.checkpointer.completed(epoch);
                 self.log.completed(epoch);

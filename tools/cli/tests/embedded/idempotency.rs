@@ -162,11 +162,11 @@ fn a_node_that_wakes_from_a_long_pause_drops_the_requests_in_its_sockets() {
 #[test]
 fn at_the_bound_on_keys_new_requests_are_turned_away_and_known_ones_answered_until_keys_expire() {
     let mut site = site();
-    site.memory_mib = 64;
     drop(site.serve());
+    site.memory_mib = 64;
     let config = fs::read_to_string(site.config()).unwrap();
-    fs::write(site.config(), config.replace("[tuning]", "[tuning]\nidempotency_window_s = 20"))
-        .unwrap();
+    let tuning = "[tuning]\nidempotency_window_s = 20\nallow_exceeding_memory = true";
+    fs::write(site.config(), config.replace("[tuning]", tuning)).unwrap();
     let server = site.serve();
     let send =
         |key: &str| server.client.post_with(TRANSFER, &[(KEY, key)], &transfer(key, 1, 2, 1));

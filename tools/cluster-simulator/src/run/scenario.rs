@@ -196,6 +196,7 @@ fn draw_shapes(dice: &mut Dice, is_embedded: bool) -> Vec<Shape> {
 fn draw_tuning(dice: &mut Dice, shared: &Tuning) -> Tuning {
     Tuning {
         memory_mib: Some(dice.pick(&[64, 256, 1_024])),
+        allow_exceeding_memory: true,
         cores: Some(dice.pick(&[1, 2, 4, 8])),
         epoch_interval_ms: Some(dice.pick(&[2, 10, 10, 25])),
         epoch_events: dice.pick(&[None, None, Some(12), Some(60)]),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, table_of};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, KeyRecords, LaneState, Layout, Part, Partition, Results,
+    Changes, Checkpoint, Epoch, Input, KeyRecords, LaneState, Layout, Part, Partition, Results,
 };
 use ledgerline_engine::{RestoredKeys, ShardId};
 use ledgerline_publisher as publisher;
@@ -58,12 +58,24 @@ pub struct Checkpointer {
     pending: VecDeque<Epoch>,
     pub complete: Epoch,
     is_storing: bool,
+    /// The rows on its disk that are ahead of the stored checkpoint.
+    pub flushed: BTreeMap<Bytes, Option<Bytes>>,
 }
 
 impl Checkpointer {
     pub fn new(complete: Epoch) -> Checkpointer {
-        Checkpointer { pending: VecDeque::new(), complete, is_storing: false }
+        Checkpointer {
+            pending: VecDeque::new(),
+            complete,
+            is_storing: false,
+            flushed: BTreeMap::new(),
+        }
     }
+}
+
+fn copy_of(rows: &Changes) -> BTreeMap<Bytes, Option<Bytes>> {
+    let copy = Bytes::copy_from_slice;
+    rows.iter().map(|(key, row)| (copy(key), row.map(copy))).collect()
 }
 
 impl CheckpointStore {
@@ -132,9 +144,26 @@ impl World<'_> {
         });
     }
 
+    /// The disk changes some time before the replica hears of it.
+    pub(super) fn flush(&mut self, id: ProcessId, rows: &Changes) -> Verdict {
+        self.coverage.note("rows flushed");
+        let Checkpointer { pending, is_storing, .. } = &self.process(id).checkpointer;
+        check!(pending.is_empty() && !is_storing, Conduct, "a flush overtakes a checkpoint");
+        let (rows, delay) = (copy_of(rows), self.delay(self.scenario.latencies.fetch));
+        self.later(id, delay, move |world| {
+            world.process(id).residence.follow(&rows);
+            world.process(id).checkpointer.flushed.extend(rows);
+            world.give_later(id, delay, Input::Flushed);
+            Ok(())
+        });
+        Ok(())
+    }
+
     pub(super) fn save(&mut self, id: ProcessId, part: &Part) -> Verdict {
         let (node, epoch) = (self.process(id).node, part.epoch);
-        let copy = Bytes::copy_from_slice;
+        let (own, checkpointer) = (copy_of(&part.rows), &self.process(id).checkpointer);
+        let is_first = checkpointer.pending.is_empty() && !checkpointer.is_storing;
+        let flushed = checkpointer.flushed.clone().into_iter().filter(|_| is_first);
         let content = Content {
             previous: part.previous,
             time: part.time,
@@ -142,12 +171,12 @@ impl World<'_> {
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             keys: part.keys.clone(),
-            changes: part.changes().map(|(key, row)| (copy(key), row.map(copy))).collect(),
+            changes: flushed.chain(own.clone()).collect(),
         };
         let ever_resident = &self.process(id).residence.ever_resident;
         let is_stored = |key: &[u8]| !ever_resident.contains(&table_of(key).0);
-        let distinct = content.changes.keys().filter(|key| is_stored(key)).count()
-            == part.changes().filter(|(key, _)| is_stored(key)).count();
+        let distinct = own.keys().filter(|key| is_stored(key)).count()
+            == part.rows.iter().filter(|(key, _)| is_stored(key)).count();
         let owned =
             content.changes.keys().all(|key| self.layout_of(id).owner_of(key) == node.shard);
         check!(distinct && owned, Conduct, "{node} saved a row twice, or another shard's");
@@ -276,7 +305,7 @@ impl World<'_> {
     /// A part is compared with the checkpoint store's before it is stored. The disk changes some
     /// time before the replica hears of it.
     fn store_next(&mut self, id: ProcessId) {
-        let Checkpointer { pending, complete, is_storing } = &mut self.process(id).checkpointer;
+        let Checkpointer { pending, complete, is_storing, .. } = &mut self.process(id).checkpointer;
         let Some(epoch) = pending.pop_front_if(|epoch| !*is_storing && epoch <= complete) else {
             return;
         };
@@ -288,6 +317,7 @@ impl World<'_> {
             let process = world.processes[id].as_mut().expect("only a live process has tasks");
             let saved = &world.checkpoint_store.parts[&(epoch, process.node.shard)];
             process.residence.follow(&saved.content.changes);
+            process.checkpointer.flushed.clear();
             world.later(id, telling, move |world| {
                 world.process(id).checkpointer.is_storing = false;
                 world.store_next(id);

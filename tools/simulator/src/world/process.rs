@@ -272,11 +272,12 @@ impl World<'_> {
             Output::Replies(replies) => return self.replied(node, replies),
             Output::Posted(replies) => return self.posts_replied(id, replies),
             Output::Save(part) => {
-                if part.spill().is_some() {
+                if part.rows.have_spilled() {
                     self.coverage.note("rows spilled");
                 }
                 return self.save(id, &part);
             }
+            Output::Flush(rows) => return self.flush(id, &rows),
             Output::Evicted(table) => return self.take_back_table(id, table),
             Output::Complete(epoch) => return self.learn_complete(id, epoch),
             Output::Job(job) => {
@@ -359,6 +360,7 @@ impl World<'_> {
             let owns = self.layout_of(id).owner_of(key) == node.shard;
             check!(owns, Conduct, "{node} fetched another shard's row");
             let cached = self.process(id).residence.cached_row(key);
+            let cached = cached.or(self.process(id).checkpointer.flushed.get(key).cloned());
             fetched.push(cached.unwrap_or_else(|| self.row_on_disk(disk, key)).as_deref());
             if fetched.bytes() >= fetch.most_bytes() {
                 self.coverage.note("fetches cut short");

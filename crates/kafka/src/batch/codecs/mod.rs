@@ -123,6 +123,12 @@ impl Codecs {
 }
 
 impl Decoder {
+    /// The memory of the window and the block whose sizes a batch can choose.
+    pub fn memory_bytes(&self) -> usize {
+        let window_bytes = self.codecs.zstd.as_ref().map_or(0, zstd::Zstd::memory_bytes);
+        window_bytes + self.codecs.snappy.block.bytes.len()
+    }
+
     /// Begins a batch. Every call until the next `begin` must be given the same `bytes`.
     pub fn begin(&mut self, codec: Codec, bytes: &[u8]) -> Result<(), Flaw> {
         self.ahead.room(0);

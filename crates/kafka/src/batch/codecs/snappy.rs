@@ -8,19 +8,14 @@ const MAGIC: &[u8] = b"\x82SNAPPY\0";
 const HEADER_BYTES: usize = 16;
 /// Snappy's best is to copy 64 bytes with three, so a block that claims more is invalid.
 const MOST_EXPANSION: usize = 22;
-/// A larger buffer is freed after its batch.
-const KEPT_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Snappy {
-    block: Buffer,
+    pub block: Buffer,
 }
 
 impl Snappy {
     pub fn begin(&mut self, input: &mut Input) -> Result<(), Flaw> {
-        if self.block.bytes.len() > KEPT_BYTES {
-            self.block = Buffer::default();
-        }
         self.block.room(0);
         if input.bytes.len() >= HEADER_BYTES && input.bytes.starts_with(MAGIC) {
             input.take(HEADER_BYTES).map(drop)

@@ -31,6 +31,10 @@ impl Zstd {
         self.context.reset(ResetDirective::SessionOnly).map(drop).map_err(flaw)
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.context.sizeof()
+    }
+
     /// Reads until `out` is full, or a frame with some content ends.
     pub fn read(&mut self, input: &mut Input, out: &mut [u8]) -> Result<Option<usize>, Flaw> {
         let mut out = OutBuffer::around(out);

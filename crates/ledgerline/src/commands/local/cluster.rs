@@ -12,8 +12,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use ledgerline_config::security::SecurityConfig;
 use ledgerline_config::{
-    CheckpointsConfig, Config, KafkaConfig, Mechanism, OrderLogConfig, SaslConfig, Tuning,
-    machine_memory_bytes,
+    CheckpointsConfig, Config, KafkaConfig, LEAST_MEMORY_MIB, Mechanism, OrderLogConfig,
+    SaslConfig, Tuning, machine_memory_bytes,
 };
 use ledgerline_local::{
     BUCKET, KAFKA_USER, Lifetime, MANY_CORES, Servers, Service, Size, bring_up, cores, find,
@@ -35,7 +35,6 @@ const SECRETS_FOLDER: &str = "secrets";
 
 /// What a broker takes, with its share of the controllers and the S3 server.
 const MEMORY_PER_BROKER_MIB: u64 = 2048;
-const LEAST_NODE_MEMORY_MIB: u64 = 256;
 const LEAST_IO_THREADS: usize = 4;
 /// Over loopback, and with cores to spare for the brokers, epochs can be more frequent.
 const SHORT_EPOCH_INTERVAL_MS: u64 = 7;
@@ -175,7 +174,7 @@ impl Cluster {
         let servers_mib = u64::from(self.shape.brokers) * MEMORY_PER_BROKER_MIB;
         let nodes_mib = (machine_memory_bytes() >> 20).saturating_sub(servers_mib) / 2;
         let memory_mib = nodes_mib / self.nodes.len() as u64;
-        tuning.memory_mib.get_or_insert(memory_mib.max(LEAST_NODE_MEMORY_MIB));
+        tuning.memory_mib.get_or_insert(memory_mib.max(LEAST_MEMORY_MIB));
         let cores = cores();
         tuning.cores.get_or_insert((cores / self.nodes.len()).max(2));
         let has_spare_cores = cores >= MANY_CORES.max(4 * self.nodes.len());
@@ -213,6 +212,7 @@ impl Cluster {
             tuning,
             nodes: self.nodes.iter().map(Node::config).collect(),
         };
+        config.check_memory()?;
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 
@@ -221,6 +221,7 @@ impl Cluster {
         let mut config: Config = toml::from_str(&fs::read_to_string(self.config_file())?)?;
         config.nodes = self.nodes.iter().map(Node::config).collect();
         config.log_servers = self.log_servers.iter().map(LogServer::config).collect();
+        config.check_memory()?;
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }
 

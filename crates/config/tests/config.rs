@@ -40,6 +40,13 @@ fn a_memory_that_is_set_is_each_nodes_own() {
 }
 
 #[test]
+fn a_memory_too_small_for_the_largest_event_is_refused_with_the_least_that_works() {
+    let error = config("memory_mib = 511", &["host"]).check_memory().unwrap_err().to_string();
+    assert!(error.contains("at least 512"), "{error}");
+    config("memory_mib = 512", &["host"]).check_memory().unwrap();
+}
+
+#[test]
 fn tuning_that_no_ledger_could_run_with_is_refused_by_its_line_and_field() {
     let mistakes =
         [("events_per_executor", 0), ("cores", 0), ("cores", 100_000), ("memory_mib", 63)];

@@ -53,8 +53,8 @@ impl InFlight {
     /// Whether to declare a batch of this epoch now. One that is being declared may be of any size.
     pub fn has_room(&self, epoch: Epoch, context: &Context) -> bool {
         let most = context.layout().declared_bytes();
-        let bytes =
-            |declared: Option<&Declared>| declared.map_or(most, |it| it.event_bytes.min(most));
+        let size = |it: &Declared| it.event_bytes.min(most) + it.batch_bytes;
+        let bytes = |declared: Option<&Declared>| declared.map_or(most, size);
         let ordered = self.batches.values().map(|stay| match &stay.stage {
             Stage::Declaring => bytes(None),
             Stage::Running(declared) => bytes(Some(declared)),

@@ -48,6 +48,8 @@ pub struct Batch {
     pub header: Header,
     /// Its checksum, which the next batch must name.
     pub digest: u64,
+    /// The size of its record.
+    pub bytes: usize,
     /// Its events, partition by partition.
     pub runs: Vec<Run>,
     /// The reads that it orders.
@@ -152,7 +154,7 @@ impl Batch {
         let reads = reader.list(Read::decode)?;
         let proposals = reader.list(Proposal::read)?;
         let posted = if reader.is_empty() { Pieces::default() } else { Pieces::read(reader)? };
-        let batch = Batch { header, digest, runs, reads, proposals, posted };
+        let batch = Batch { header, digest, bytes: bytes.len(), runs, reads, proposals, posted };
         if !batch.pieces_match_runs() {
             return Err(Malformed("its posted events and their requests do not match"));
         }

@@ -25,6 +25,7 @@ pub struct Settings {
     /// A source partition is paused once this many of its bytes wait to be ordered.
     pub source_buffer_bytes: usize,
     /// All of a lane's partitions are paused once they have this many, as each may overshoot.
+    /// Its order log is not read on while this much of it waits to run.
     pub lane_buffer_bytes: usize,
     /// A lane drops its oldest reads once those that wait take this much. Their clients ask again.
     pub read_buffer_bytes: usize,

@@ -43,7 +43,10 @@ proptest! {
         let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let last: BTreeMap<_, _> = rows.clone().collect();
         let digest = Delta::new(last.clone()).digest();
-        for delta in [Delta::new(rows.clone()), Delta::spilled(rows, &Default::default())] {
+        let (all, spill) = (Vec::from_iter(rows.clone()), Default::default());
+        let runs: Vec<_> = all.chunks(40).map(|run| Delta::new(run.iter().copied())).collect();
+        let merged = Delta::merged(&runs, &spill);
+        for delta in [Delta::new(rows.clone()), Delta::spilled(rows, &spill), merged] {
             prop_assert!(delta.rows().eq(last.clone()));
             prop_assert_eq!((delta.len(), delta.digest()), (last.len(), digest));
         }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{LedgerTime, slot_of, table_of};
 
 use crate::address::Addresses;
 use crate::codec::{Malformed, Put, Reader};
@@ -81,12 +81,23 @@ impl Loan {
 
     /// Finds the cells of one step's keys.
     pub fn reserve_some(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Malformed> {
-        let named = self.asked.as_mut().or(Arc::get_mut(&mut self.planned));
-        named
-            .expect("it is not shared yet")
-            .place_more(KEYS_PER_STEP * shard.context.setup.threads.count(), |keys| {
-                shard.rows.reserve(keys, (epoch, self.row_bytes), &mut shard.context)
-            })
+        if let Some(asked) = &mut self.asked {
+            // The state store finds very many rows several times faster in the order of their keys.
+            return asked.place_more(usize::MAX, |keys| {
+                let mut order: Vec<_> = (0..keys.len()).collect();
+                order.sort_unstable_by_key(|&place| (table_of(keys[place]), slot_of(keys[place])));
+                let sorted: Vec<_> = order.iter().map(|&place| keys[place]).collect();
+                let found =
+                    shard.rows.reserve(&sorted, (epoch, KEY_OVERHEAD_BYTES), &mut shard.context);
+                let mut cells = vec![None; keys.len()];
+                order.into_iter().zip(found).for_each(|(place, cell)| cells[place] = cell);
+                cells
+            });
+        }
+        let planned = Arc::get_mut(&mut self.planned).expect("it is not shared yet");
+        planned.place_more(KEYS_PER_STEP * shard.context.setup.threads.count(), |keys| {
+            shard.rows.reserve(keys, (epoch, self.row_bytes), &mut shard.context)
+        })
     }
 
     /// Goes on writing the current slice's body. Returns it, unless rows must be fetched first.
@@ -170,7 +181,6 @@ impl Loan {
             true => read_asked(&addresses, &self.planned)?,
             false => Addresses::new(addresses),
         });
-        self.row_bytes = KEY_OVERHEAD_BYTES;
         (self.redirected, self.writing) = (Redirected::default(), Writing::new(ask));
         Ok(true)
     }

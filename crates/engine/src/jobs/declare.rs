@@ -29,6 +29,8 @@ pub(crate) struct Declared {
     pub event_keys: usize,
     /// What those keys take in memory, with what the events grew by in being packed.
     pub event_bytes: usize,
+    /// The size of the batch's record.
+    pub batch_bytes: usize,
     pub(super) runs: Vec<(Partition, u32)>,
     /// An [`Envelope`] for each event.
     pub(super) envelopes: Vec<u8>,
@@ -120,6 +122,7 @@ pub(crate) fn declare(
         for_executor: out.transactions.into(),
         event_keys: out.event_keys,
         event_bytes: out.event_bytes,
+        batch_bytes: batch.bytes,
         runs: batch.runs.iter().map(|run| (run.partition, run.count)).collect(),
         envelopes: out.envelopes,
         reads: batch.reads.iter().map(|read| read.ticket).collect(),

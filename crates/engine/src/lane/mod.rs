@@ -199,7 +199,9 @@ impl Lane {
     /// Reads on if there is room, and appends if it is time.
     pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
         // Without room the log goes on unread, and this replica is in no position to append.
-        let has_room = self.head.epoch < context.window_end();
+        let waiting_bytes: usize = self.waiting.iter().map(|it| it.batch.bytes).sum();
+        let has_room = self.head.epoch < context.window_end()
+            && waiting_bytes < context.settings().lane_buffer_bytes;
         self.head.at_end = self.read_to_end && has_room;
         if has_room && !self.reading {
             self.reading = true;

@@ -49,7 +49,7 @@ pub struct Options {
     /// Sets `allow_insecure_network`: lets anyone who reaches that address use the ledger.
     #[arg(long)]
     pub allow_insecure_network: bool,
-    /// The memory to use. It is remembered, and is half of the machine's at first.
+    /// The memory to use, at least 512. It is remembered, and is half of the machine's at first.
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..1 << 30))]
     pub memory_mib: Option<u64>,
 }

@@ -9,6 +9,8 @@ const LEVEL: i32 = 1;
 const PACK_FROM_BYTES: usize = 1024;
 /// No batch is this large.
 const MOST_UNPACKED_BYTES: u64 = 16 << 20;
+/// A few MiB of records can unpack to gigabytes, so a replica gets about this much at a time.
+const PIECE_BYTES: usize = 1 << 20;
 
 /// Makes records of batches.
 pub struct Packer(Compressor<'static>);
@@ -34,6 +36,22 @@ impl Packer {
 pub struct Unpacker(Decompressor<'static>);
 
 impl Unpacker {
+    /// Unpacks the next few records, which come with their offsets.
+    pub(super) fn unpack_some(
+        &mut self,
+        records: &mut impl Iterator<Item = (i64, Bytes)>,
+    ) -> Vec<(i64, Bytes)> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while bytes < PIECE_BYTES
+            && let Some((offset, record)) = records.next()
+        {
+            let batch = self.unpack(record);
+            bytes += batch.len();
+            batches.push((offset, batch));
+        }
+        batches
+    }
+
     /// What is not a sound zstd frame is left as it is, for the engine to use or skip.
     pub fn unpack(&mut self, record: Bytes) -> Bytes {
         let size = get_frame_content_size(&record).ok().flatten();

@@ -43,11 +43,16 @@ impl Reader {
             self.caught_up.set(lane, false);
             let last = records.last().map(|&(offset, _)| LogPosition { lane, timeline, offset });
             self.witnesses.admit(last).await;
-            let records: Vec<_> = (records.into_iter())
-                .map(|(offset, record)| (offset, unpacker.unpack(record)))
-                .collect();
             open = Some((stream, last.map_or(offset, |last| last.offset + 1), at_end));
-            self.inputs.send(Input::Log { lane, records, at_end });
+            let mut left = records.into_iter();
+            loop {
+                let records = unpacker.unpack_some(&mut left);
+                self.inputs.send(Input::Log { lane, records, at_end: at_end && left.len() == 0 });
+                // A replica always asks next for the offset after the last that it was given.
+                if left.len() == 0 || requests.recv().await.is_none() {
+                    break;
+                }
+            }
         }
         Ok(())
     }

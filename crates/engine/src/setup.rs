@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ledgerline_api::Application;
 
 use crate::{Layout, NodeId, Settings, Spill, Threads};
@@ -26,4 +27,13 @@ pub struct Setup {
     pub spill: Spill,
     /// The threads that share the work on the shard's rows. Results never depend on them.
     pub threads: Threads,
+}
+
+impl Setup {
+    /// Spills a body that one huge transaction has made far larger than a slice. A node may have to
+    /// hold one for each executor at once.
+    pub(crate) fn spill_if_huge(&self, body: impl Into<Bytes>) -> Bytes {
+        let body = body.into();
+        if body.len() > 2 * self.layout.limits.slice_bytes { self.spill.keep(body) } else { body }
+    }
 }

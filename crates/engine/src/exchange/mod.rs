@@ -145,6 +145,7 @@ impl Exchange {
         // Faster peers must not fill a slow replica with the later slices and epochs.
         let is_full = self.unused_bytes >= context.settings().ahead_bytes;
         if body.is_none() || !is_full || self.wanted.contains_key(&name) || sender == receiver {
+            let body = body.map(|body| context.setup.spill_if_huge(body));
             return self.record(from, name, digest, body);
         }
         self.record(from, name, digest, None)?;

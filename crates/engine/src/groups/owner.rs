@@ -218,7 +218,7 @@ impl Lending {
         for loan in &mut self.loans[self.written.len()..] {
             let Some(body) = loan.write(epoch, self.time, shard) else { return Ok(()) };
             let name = Name { epoch, slice, step: Step::Lend, from, to: loan.executor.0 };
-            self.written.push(Payload::new(name, body));
+            self.written.push(Payload::new(name, shard.context.setup.spill_if_huge(body)));
         }
         let loans = std::mem::take(&mut self.written);
         self.stage = Stage::Lent;

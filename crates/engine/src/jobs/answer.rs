@@ -116,7 +116,7 @@ pub(crate) fn answer(
             body.put_count(position);
             body.extend_from_slice(outcome);
         }
-        answers.reply(ticket, body.into());
+        answers.reply(ticket, setup.spill_if_huge(body));
     }
     Ok(answers)
 }

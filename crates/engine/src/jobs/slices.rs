@@ -160,6 +160,7 @@ impl Slices {
             let mut body = Vec::new();
             Request::write(requests.get(index), &mut body);
             worked.put_changes(index, &mut body);
+            let body = setup.spill_if_huge(body);
             payloads.push(Payload::new(self.name(setup, Step::Return, owner.0, self.number), body));
         }
         payloads.extend(outcomes);

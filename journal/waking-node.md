@@ -42,7 +42,7 @@ With one machine's nodes asleep and the other's dead, the ledger stood still alt
 **Options.** The order log's reader could ask the checkpoint store when it meets the trim. That misses the relatives: a shard that is the
 sequencer of no lane reads no log, and is stuck on payloads that its peers have dropped, or on an epoch that it never hears of.
 
-**Choice.** A node that has heard of no checkpoint for 5 s lists the checkpoint store's manifests, and tells its replica of a newer one.
+**Choice** (`fee2f8d`). A node that has heard of no checkpoint for 5 s lists the checkpoint store's manifests, and tells its replica of a newer one.
 We then went through every message between nodes, for other facts that only a peer can supply:
 
 | message | without the peer that sent it |

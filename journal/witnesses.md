@@ -16,7 +16,7 @@ whose subscription named the last record that it had seen. The comparison with K
 | Every Raft leader's first offset, like Kafka's leader epochs. | It is exact, but grows with every election, and is copied with every snapshot. |
 | **The offset and a random id of each resumption.** | Only founding a group again can fork a lane. It takes 16 bytes for each, in the Raft snapshot, so it outlives trimming. |
 
-**Choice.** Each founding begins a *timeline*, named by the founder's Raft id, which is random and never used again. A timeline and an offset name a record
+**Choice** (`e90b87f`). Each founding begins a *timeline*, named by the founder's Raft id, which is random and never used again. A timeline and an offset name a record
 and all before it. A witness keeps that pair: a node in the file `last-read`, and a batch of results in a header. The log holds the record exactly if
 its own list puts that offset in that timeline. The engine knows nothing of this. A checkpoint names its last batch by digest, which is read and compared.
 
@@ -29,6 +29,8 @@ its own list puts that offset in that timeline. The engine knows nothing of this
 - *`order-log recover` uses the same judge.* Without a flag it only lifts the halt, once the newer disks are back. The record that halted the ledger is kept
   in the checkpoint store, so wiping that node does not settle the matter. `--accept-data-loss` raises a count there that is part of each note's checksum,
   which silences the disks of nodes that are down too.
+- *An export that replays the order log is a relative.* Its replicas run in empty folders, so it would have called a short log complete. They now begin with
+  the notes of every node whose folder is on that machine.
 
 **What no witness can show.** Records are missed if every node that read them has lost its disk, and no result or checkpoint came of them. A result also depends
 on the other lanes' batches of its epoch, but names only its own lane's record. The others are checked by epoch, which a late Kafka can no longer disprove

@@ -4,7 +4,7 @@
 //! they have no HTTP API and read no source. In all else they are nodes: they check the order log
 //! as any node does, and publish the results that Kafka lacks, if it can be reached.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use ledgerline_config::{Config, machine_memory_bytes};
 use ledgerline_engine::Epoch;
 use ledgerline_runtime::Node;
 use ledgerline_runtime::gateway::Gateway;
+use ledgerline_runtime::log::order::LAST_READ_FILE;
 use ledgerline_runtime::status::{Phase, Status};
 use ledgerline_support::folders::lock_patiently;
 use tokio::time::sleep;
@@ -77,11 +78,15 @@ pub(crate) async fn replay(
 fn move_here(config: &mut Config, identity: &Identity, folder: &Path) -> Result<()> {
     let share_bytes = machine_memory_bytes() / 2 / u64::from(identity.layout.shards);
     config.tuning.memory_mib = Some(config.memory_bytes().min(share_bytes) >> 20);
-    let mut reserved = Vec::new();
+    // The nodes' own folders are witnesses of the order log, as far as they are on this machine.
+    let notes = config.nodes.iter().flat_map(|node| fs::read(node.dir.join(LAST_READ_FILE)));
+    let (notes, mut reserved) = (notes.collect::<Vec<_>>().concat(), Vec::new());
     for node in &mut config.nodes {
         let port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         (node.dir, node.mesh) = (folder.join(&node.name), Some(port.local_addr()?.to_string()));
         reserved.push(port);
+        fs::create_dir_all(&node.dir)?;
+        fs::write(node.dir.join(LAST_READ_FILE), &notes)?;
     }
     Ok(())
 }

@@ -290,6 +290,17 @@ fn a_node_that_returns_after_the_restored_log_has_grown_and_been_trimmed_still_h
 }
 
 #[test]
+fn an_export_does_not_pass_a_restored_log_off_as_every_acknowledged_event() {
+    let cluster = Cluster::start(0);
+    cluster.run_past_a_backup();
+    cluster.restore("old");
+    cluster.wipe(&[NODES[0]]);
+    let export = format!("snapshot export {CONFIG} --out export");
+    assert_says(&cluster.run(&export).unwrap_err(), "the ledger is halted");
+    cluster.succeeds(&format!("{export} --accept-missing-events"));
+}
+
+#[test]
 fn a_checkpoint_halts_a_restored_log_though_no_node_remembers_it() {
     let cluster = Cluster::start(0);
     cluster.run_past_a_backup();

@@ -26,6 +26,7 @@ use super::link::READ_LIMITS;
 use super::seal::POSITION_HEADER;
 use super::topics::ResultsTopics;
 use crate::TopicNames;
+use crate::topics::is_lost;
 
 const RETRY: Duration = Duration::from_millis(100);
 /// Each pass of the search for the ledger's last batch covers this many times more offsets.
@@ -104,8 +105,11 @@ impl Published {
 
     /// Reads ever longer stretches before the end, to get past the batches of other writers.
     async fn search(&self, partition: Partition) -> Result<Option<LastResult>> {
-        let place = self.topics.partition(partition);
-        let leader = self.client.metadata().leader(&place).context("it has no leader")?;
+        let (place, metadata) = (self.topics.partition(partition), self.client.metadata());
+        if is_lost(&metadata, &place.topic, self.topics.topic_id(partition)) {
+            return Ok(None);
+        }
+        let leader = metadata.leader(&place).context("it has no leader")?;
         let connection = self.connection(leader.broker)?;
         let asked = [(place.clone(), leader.epoch)];
         let ends = async || connection.ends(&asked).await?.swap_remove(0);

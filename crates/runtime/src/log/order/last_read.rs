@@ -4,7 +4,6 @@
 //! Nothing waits for it. An entry that is old is still true, and one that is torn, missing, of
 //! another ledger or from before a loss that an operator accepted fails its checksum, and says nothing.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -18,8 +17,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The file's name in the node's folder.
-pub(super) const FILE: &str = "last-read";
+/// The file in a node's folder that notes how far it has read each lane. Several such files can be
+/// joined into one.
+pub const LAST_READ_FILE: &str = "last-read";
 const VERSION: u64 = 1;
 /// A write outlives the process at once, and a power cut after the next sync.
 const WRITE_INTERVAL: Duration = Duration::from_millis(10);
@@ -42,14 +42,14 @@ impl LastRead {
         [lane, timeline, offset, checksum].map(u64::to_le_bytes)
     }
 
-    pub async fn load(&self) -> Result<BTreeMap<LaneId, LogPosition>> {
+    pub async fn load(&self) -> Result<Vec<LogPosition>> {
         let path = self.path.clone();
         let bytes = spawn_blocking(|| fs::read(path)).await?.unwrap_or_default();
         let entries = bytes.as_chunks::<8>().0.as_chunks::<4>().0.iter().filter_map(|entry| {
             let [lane, timeline, offset, _] = entry.map(u64::from_le_bytes);
             let position =
                 LogPosition { lane: LaneId(lane as u16), timeline, offset: offset as i64 };
-            (self.encode(position) == *entry).then_some((position.lane, position))
+            (self.encode(position) == *entry).then_some(position)
         });
         Ok(entries.collect())
     }

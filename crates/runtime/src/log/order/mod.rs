@@ -31,6 +31,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
+pub use self::last_read::LAST_READ_FILE;
 use self::last_read::LastRead;
 use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
@@ -83,11 +84,12 @@ impl OrderLog {
             match follow_servers(&listed, &store, configure).await {}
         });
         let last_read = LastRead {
-            path: own.dir.join(last_read::FILE),
+            path: own.dir.join(LAST_READ_FILE),
             ledger: identity.ledger,
             accepted_losses: patiently(|| checkpoint_store.log_losses()).await?.accepted,
         };
-        let read = last_read.load().await?;
+        let on_disk = last_read.load().await?;
+        let read = on_disk.iter().map(|&position| (position.lane, position)).collect();
         let (noted, provenance) =
             watch::channel(Provenance { read, is_listing: true, ..Provenance::default() });
         let (wanted, resumptions) = mpsc::unbounded_channel();
@@ -104,7 +106,7 @@ impl OrderLog {
             wanted,
         });
         tasks.spawn(last_read.keep(provenance.clone()));
-        tasks.spawn(witnesses.clone().run(resumptions));
+        tasks.spawn(witnesses.clone().run(on_disk, resumptions));
         tasks.spawn(watch_for_halt(checkpoint_store.clone()));
 
         let caught_up = CaughtUp::new(identity.layout.lanes);

@@ -70,12 +70,12 @@ impl Witnesses {
         });
     }
 
-    /// Makes the checks, and ends only with an error.
+    /// Makes the checks, beginning with the records in `unjudged`. It ends only with an error.
     pub async fn run(
         self: Arc<Self>,
+        mut unjudged: Vec<LogPosition>,
         mut wanted: mpsc::UnboundedReceiver<LogPosition>,
     ) -> Result<()> {
-        let mut newest = None;
         loop {
             let resumption = async {
                 loop {
@@ -87,23 +87,23 @@ impl Witnesses {
                     }
                 }
             };
-            newest = tokio::select! {
-                Err(error) = self.check(newest) => {
+            unjudged = tokio::select! {
+                Err(error) = self.check(unjudged) => {
                     let loss: Loss = error.downcast()?;
                     return self.halt(&loss.to_string(), loss.position).await;
                 }
-                position = resumption => Some(position),
+                position = resumption => vec![position],
             };
             self.checked.send_replace(BTreeSet::new());
         }
     }
 
-    async fn check(&self, newest: Option<LogPosition>) -> Result<()> {
+    async fn check(&self, unjudged: Vec<LogPosition>) -> Result<()> {
         let (name, lanes) = &self.own;
         self.provenance.send_modify(|provenance| provenance.is_listing = true);
         let judge = Judge::new(&self.client, self.identity.ledger, lanes, &self.checkpoint).await?;
         let read = self.provenance.borrow().read.clone();
-        for position in read.into_values().chain(newest) {
+        for position in read.into_values().chain(unjudged) {
             judge.read(position, &format!("node {name}")).await?;
         }
         if lanes.is_empty() {

@@ -10,7 +10,7 @@ they were listed:** a check from the documents alone does not test what the docu
 | What you give up by name | Stays. It takes a setting or a flag that names the loss. |
 | A resent event without a key runs twice | Cannot be fixed. Two equal events can both be meant, and only their sender knows. Keys and ids say so. |
 | A body that collides with a key's fingerprint | [Fixed](posted-events.md): `a_key_is_refused_with_a_body_that_was_made_to_collide`. |
-| A shortened order log goes unnoticed | [Fixed](witnesses.md). |
+| A shortened order log goes unnoticed | [Fixed](witnesses.md) wherever a witness is left, which that entry spells out: `a_checkpoint_halts_a_restored_log_though_no_node_remembers_it` and its neighbours. |
 | No order between partitions or concurrent requests | No loss. There is no such order to keep. |
 | An impure application is not always caught | Cannot be fixed in general, as code may differ only on the thousandth run. `Harness` now compares several runs, and replicas compare theirs. |
 | No bound on time | Cannot be fixed while a fault lasts. No loss. |

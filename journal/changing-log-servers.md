@@ -49,7 +49,9 @@ A list of banned disks would be a new concept in every snapshot. Instead the fou
 A leader takes in only assigned servers, and a server that finds its lane gone already lets go of it. It now keeps the files if it was down meanwhile. All lanes
 are tried before any is changed, so that a refusal leaves the return of the missing server enough.
 
-**A wrong guess.** "Was down meanwhile" was first judged by whether the copy had woken in this process. A server that was only cut off has, and would have
+**Wrong guesses.** The new group first took the next term, as after a power cut. But if the remaining disks were old, the server that was given up had later
+terms, and at the next restart of all it founded the group again, with itself in it. The term now jumps, as it does when data loss is accepted.
+"Was down meanwhile" was first judged by whether the copy had woken in this process. A server that was only cut off has, and would have
 deleted its copy. It now goes by whether the copy's own log has the new assignment.
 
 **What catches their kind.** Those tests, the two scenarios of going on without servers in `crates/order-log/tests/log/restarts.rs`, the planted bugs

@@ -26,8 +26,8 @@ pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 /// No copy has this id.
 pub(crate) const NOBODY: RaftId = 0;
 
-/// A recovery that accepts data loss moves the term to the next multiple of this, so that what
-/// is left of the old group can be told from the new one.
+/// A recovery that leaves servers out moves the term to the next multiple of this, so that what
+/// is left of the old group can be told from the new one, and never outranks it.
 pub(crate) const TERMS_PER_HISTORY: u64 = 1_000_000_000;
 
 /// What the log holds, apart from Raft's own entries.

@@ -202,7 +202,9 @@ async fn found_again(
     reports.retain(|name, _| names.contains(name) || name == me);
     let term = quiesce(shared, copy, &reports).await?;
     let term = match terms {
-        Terms::AcceptDataLoss => (term + 1).next_multiple_of(TERMS_PER_HISTORY),
+        Terms::AcceptDataLoss | Terms::Without { .. } => {
+            (term + 1).next_multiple_of(TERMS_PER_HISTORY)
+        }
         _ => term + 1,
     };
     let last = reports[me].last;

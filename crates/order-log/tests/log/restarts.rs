@@ -250,3 +250,28 @@ async fn a_group_of_five_goes_on_without_two_servers_but_not_without_three() {
     cluster.client.go_on_without(&names[..2], PATIENCE).await.unwrap();
     load.check(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_was_given_up_stays_out_though_its_terms_are_later_than_the_others() {
+    let mut cluster = Cluster::of_three(1).await;
+    cluster.back_up(0).await;
+    cluster.back_up(1).await;
+    for _ in 0..3 {
+        (0..3).for_each(|server| cluster.kill(server));
+        cluster.start_all();
+        cluster.whole().await;
+    }
+    cluster.kill(2);
+    for server in [0, 1] {
+        cluster.restore(server);
+    }
+    cluster.start(0);
+    cluster.start(1);
+    cluster.client.go_on_without(&["log-2".into()], PATIENCE).await.unwrap();
+
+    (0..2).for_each(|server| cluster.kill(server));
+    cluster.start(2);
+    cluster.until("it has read its disk", |it| it.lanes.len() == 1).await;
+    cluster.start_all();
+    assert_eq!(cluster.whole().await.lanes[0].members, ["log-0", "log-1"]);
+}

@@ -20,7 +20,7 @@ Figures are CPU ns an event in the `stages` example, the best tenth of its epoch
 | ship the keys with the event, and declare only once | | | Not built. It more than doubles what goes to executors, and an event of 1 MiB could grow to 11 MiB. |
 | sort the keys, and keep telling fields by their address | | | Not built. Stable Rust cannot ask whether a type can change behind a shared reference. |
 | sort by a hash, and encode and hash the key of each `get` and `put` | 486 | 835 | Not committed. Copying and hashing a few bytes at a time cost more than all the rest. |
-| **sort by bytes, and compare a key with the stored ones while it is serialised** | **476** | **682** | |
+| **sort by bytes, and compare a key with the stored ones while it is serialised (5bc9fb6)** | **476** | **682** | |
 
 **The price** is about 200 ns an event. That is 8% of the engine's 2,550 ns in `stages`, which leaves out disks and sockets, but it is 31% more for the execute stage,
 which bounds the largest conflict group. A packed event grows by 4 bytes.

@@ -52,7 +52,7 @@ that time is refused to everybody, or the request must not run in the first plac
 | A mark for each gateway | A copy may come through any gateway, and would run again. |
 | Have the sequencer check the time too | It may be the same machine. And a sequencer that is behind would refuse everybody. |
 | Let the mark rise no faster than the lane's time | That time stands still in an outage, after which every true time looks as if it were ahead. |
-| **Judge times by the median of the log servers' clocks** | There are three or more, on separate machines, and a majority must be up anyway. Each already answers every node once a second, so its clock rides along. |
+| **Judge times by the median of the log servers' clocks (2d4cc7f)** | There are three or more, on separate machines, and a majority must be up anyway. Each already answers every node once a second, so its clock rides along. |
 | **Remember spans of forgotten times, and not only the latest** | Alone, it only postpones the harm until those times come. It is kept for ledgers that have one clock, which then serve again as soon as it is put right. |
 
 No decision that keeps a request from running twice reads a clock. The same comparison raises `wrong_clock`, and a suspect time raises `client_clock`.
@@ -61,7 +61,8 @@ No decision that keeps a request from running twice reads a clock. The same comp
 which takes a faulty hypervisor or kernel, still adds up to a minute. Results topics are stamped by the brokers. Trimming and garbage collection go by the checkpoint store's times.
 
 **What catches its kind.** `simulate --wrong-clock` fails if a request from a right clock is refused within its window, and a planted bug undoes each half of the fix.
-`one_machines_wrong_clock_hurts_only_its_own_clients_and_raises_alerts` gives real processes a wrong clock. The simulation's first failure, seed 383, was its own: it gave an
+`one_machines_wrong_clock_hurts_only_its_own_clients_and_raises_alerts` gives real processes a wrong clock. The simulation of real nodes sets one machine's a year ahead, and
+checks answers and expiry as usual. The simulation's first failure, seed 383, was its own: it gave an
 embedded ledger's twin a second clock.
 
 **Not solved.** With one clock, times that got in while it was ahead are refused when they really come. Avoiding that means keeping their keys without bound. The same follows
@@ -71,7 +72,8 @@ if a node starts while only two log servers run, and shares its wrong clock with
 
 Bodies were compared by a seeded XXH3 of 64 bits. In a short body, a first word that equals XXH3's public secret plus the seed hides the second word. So another body got
 the first one's 200, and never ran. No test tried, as the documents admitted it. The fingerprint is now the first 128 bits of a SHA-256, as the hash of the key always was. 64 bits
-would have left collisions at 2^32 tries. An index entry grows from 40 to 48 bytes, and requests without a key are not hashed.
+would have left collisions at 2^32 tries. An index entry grows from 40 to 48 bytes, and requests without a key are not hashed (5dd0a9f).
+OpenSSL hashes 1.4 GB/s on our VM, so a keyed event of 154 bytes should cost its gateway about 110 ns.
 `a_key_is_refused_with_a_body_that_was_made_to_collide` sends that pair.
 
 **Relatives.** Row keys are hashed to find slots and cells, but are then compared whole. Files and frames use XXH3 against damage only. Batches and payloads are named by

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub idempotency_window: Duration,
     /// About how long rows live, if two of the three tables expire. Clocks then leap.
     pub lifetime: Option<Duration>,
+    /// Picks a node or log server whose wall clock is a year ahead.
+    pub wrong_clock: Option<usize>,
     /// How the last replica of each shard differs from the others. The run must then halt.
     pub flaw: Option<Flaw>,
     pub workload: Workload,
@@ -112,6 +114,7 @@ impl Scenario {
             tunings: (0..dice.pick(&[1, 3])).map(|_| draw_tuning(dice, &shared)).collect(),
             idempotency_window,
             lifetime: lifetime.filter(|_| flaw.is_none()),
+            wrong_clock: (log_servers >= 3 && seed.is_multiple_of(3)).then_some(seed as usize / 3),
             flaw,
             workload: Workload::draw(dice),
             faults,

@@ -30,6 +30,7 @@ const PATIENCE: Duration = millis(30_000);
 /// The object that says that the order log has been created.
 const CREATED: &str = "order-log.json";
 const REST: Duration = millis(1_500);
+const WRONG_CLOCK_LEAD: Duration = Duration::from_secs(365 * 24 * 3600);
 const IDLE: Duration = millis(40_000);
 
 pub async fn tell() {
@@ -41,6 +42,12 @@ pub async fn tell() {
     world(|world| {
         for machine in &world.machines {
             os::with_machine(machine.id, |it| it.wall_clock_lead = world.dice.up_to(MOST_SKEW));
+        }
+        // It must show in no answer, and expire no row.
+        if let Some(number) = scenario.wrong_clock {
+            let machine = world.machines[number % world.machines.len()].id;
+            os::with_machine(machine, |it| it.wall_clock_lead += WRONG_CLOCK_LEAD);
+            world.note("wrong clocks");
         }
     });
     tokio::spawn(machines::supervise());

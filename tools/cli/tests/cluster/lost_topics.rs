@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use futures::executor::block_on;
+use ledgerline_kafka::{BatchWriter, Client, Compression, ProducerSequence, TopicPartition};
 use ledgerline_local::{TestLedger, find};
 use rdkafka::Message;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
@@ -40,6 +41,20 @@ fn send(ledger: &TestLedger, partition: u32, name: &str, numbers: Range<usize>) 
     numbers
         .for_each(|it| producer.send(SOURCE, partition, Some(&transfer(&format!("{name}-{it}")))));
     producer.flush();
+}
+
+/// Plays a write of the ledger's that was under way when its topic was recreated.
+async fn write_stray(ledger: &TestLedger) {
+    let identity = std::fs::read_to_string(ledger.kafka.dir().join("store/ledger.json")).unwrap();
+    let (_, rest) = identity.split_once("\"producer_id\":").unwrap();
+    let producer_id = rest.split(',').next().unwrap().trim().parse().unwrap();
+    let mut writer = BatchWriter::default();
+    writer.push(Some(b"stray"), Some(b"{}"), &[]);
+    let sequence = ProducerSequence { producer_id, producer_epoch: 0, base_sequence: 20 };
+    let (client, partition) =
+        (Client::new([ledger.kafka.bootstrap()]), TopicPartition::new(RESULTS, 0));
+    let leader = client.connect_to_leader(&partition).await.unwrap();
+    leader.produce_one(&partition, writer.finish(Some(sequence), Compression::None)).await.unwrap();
 }
 
 #[track_caller]
@@ -94,6 +109,7 @@ fn lost_results_topics_hold_nothing_else_and_their_replacements_get_every_result
     eventually("its events run", || ledger.export()("entries").len() == 350);
     let cure_of_results = cure(&ledger, RESULTS);
     assert_holds_once(&ledger, RESULTS, 0);
+    tokio::runtime::Runtime::new().unwrap().block_on(write_stray(&ledger));
 
     find(&ledger.nodes[3]).unwrap().kill();
     let said = run(&ledger, &cure_of_posted);

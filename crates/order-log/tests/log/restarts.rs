@@ -275,3 +275,16 @@ async fn a_server_that_was_given_up_stays_out_though_its_terms_are_later_than_th
     cluster.start_all();
     assert_eq!(cluster.whole().await.lanes[0].members, ["log-0", "log-1"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_that_its_idle_leader_cannot_reach_stops_counting() {
+    let cluster = Cluster::of_three(1).await;
+    let [first, second, third] = cluster.roles(0).await;
+    cluster.cut(first, third);
+    cluster.cut(second, third);
+    cluster
+        .until("two count", |it| it.lanes[0].leader.is_some() && it.lanes[0].counting == 2)
+        .await;
+    cluster.heal();
+    cluster.whole().await;
+}

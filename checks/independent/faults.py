@@ -59,6 +59,13 @@ def add_partitions(cluster, _clients):
     cluster.admin.create_partitions([NewPartitions(topic, count + 3)])[topic].result()
 
 
+def stop_everything(cluster, _clients):
+    """Brokers need their controller in order to stop."""
+    cluster.do("stop", [process for process in cluster.processes if process["role"] != "controller"])
+    if cluster.brokers:
+        cluster.do("stop", cluster.every("controller"))
+
+
 def step(act, choose, seconds=0):
     """Does one thing to the processes that `choose` picks from a cluster, and then waits."""
     return lambda cluster, _clients: (cluster.do(act, choose(cluster)), time.sleep(seconds))
@@ -104,7 +111,7 @@ UNMASKED = {
     "kill-everything": staged("strike", "kill-everything"),
     "crash-loop": crash_loop,
     "lose-result-tails": staged("lose-result-tails"),
-    "down": step("stop", lambda c: c.processes),
+    "down": stop_everything,
 }
 # The stage's faults of links and full disks, and then its operations that give nothing up.
 STAGED_MASKED = {

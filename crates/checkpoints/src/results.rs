@@ -25,6 +25,8 @@ use super::{CheckpointStore, CheckpointStoreError, PARTS, RELEASED, Result, docu
 
 const SEGMENT_BYTES: usize = 4 << 20;
 const FILE_BYTES: usize = 16 << 20;
+/// How many later parts a publisher that catches up looks into for more results.
+const PARTS_AHEAD: usize = 32;
 
 /// Consecutive results of one partition.
 #[derive(Serialize, Deserialize)]
@@ -47,8 +49,8 @@ impl CheckpointStore {
     }
 
     /// Like [`CheckpointStore::results_from`], but it looks first in the checkpoints from `epoch`
-    /// on, oldest first. A publisher that has days to catch up on thus reads few parts for each
-    /// piece.
+    /// on, oldest first, and joins the small pieces of several. A publisher that has days to catch
+    /// up on thus reads each part about once.
     pub async fn results_after(
         &self,
         partition: Partition,
@@ -70,9 +72,9 @@ impl CheckpointStore {
     ) -> Result<Vec<Results>> {
         let newest = self.newest_manifest().await?;
         let mut counts = newest.checkpoint.lanes.iter().flat_map(LaneState::result_counts);
-        if !counts.any(|(it, results)| it == partition && results > count) {
+        let Some((_, end)) = counts.find(|&(it, end)| it == partition && end > count) else {
             return Ok(Vec::new());
-        }
+        };
         let sequencer =
             newest.layout.slots_of(newest.layout.sequencer_of(newest.layout.lane_of(partition)));
         let listed = self.objects.list(PARTS).await?;
@@ -85,13 +87,25 @@ impl CheckpointStore {
         let mut parts = stream::iter(names)
             .map(|name| async move { self.objects.find::<PartRecord>(&name.index_path()).await })
             .buffered(REQUESTS_AT_ONCE);
+        let (mut found, mut next, mut bytes) = (Vec::new(), count, 0);
+        let mut parts_left = if epoch.is_some() { PARTS_AHEAD } else { 1 };
         while let Some(part) = parts.next().await {
-            let mut segments = part?.into_iter().flat_map(|part| part.results);
-            let wanted =
-                |it: &ResultsSegment| it.partition == partition && it.counts.contains(&count);
-            if let Some(segment) = segments.find(wanted) {
-                return self.read_segment(segment).await;
+            for segment in part?.into_iter().flat_map(|part| part.results) {
+                let fits = found.is_empty()
+                    || (segment.counts.start == next && bytes + segment.raw_bytes <= SEGMENT_BYTES);
+                if segment.partition == partition && segment.counts.contains(&next) && fits {
+                    (next, bytes) = (segment.counts.end, bytes + segment.raw_bytes);
+                    found.push(segment);
+                }
             }
+            parts_left -= usize::from(!found.is_empty());
+            if parts_left == 0 || next >= end || bytes > SEGMENT_BYTES / 2 {
+                break;
+            }
+        }
+        if !found.is_empty() {
+            let reads = stream::iter(found).map(|segment| self.read_segment(segment));
+            return reads.buffered(REQUESTS_AT_ONCE).try_concat().await;
         }
         let (url, stream, index) = (self.url(), partition.stream.0, partition.number());
         let kind = if partition.is_posted() { "posted result" } else { "result" };

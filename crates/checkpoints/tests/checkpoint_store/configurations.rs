@@ -107,6 +107,19 @@ fn a_late_part_of_the_configuration_before_is_still_compared() {
 }
 
 #[test]
+fn a_publisher_that_catches_up_gets_the_results_of_many_small_checkpoints_at_once() {
+    let mut ledger = Ledger::in_folder(1, 7);
+    ledger.run(12);
+    let first = wait(ledger.checkpoint_store.results_from(PARTITION, 0)).unwrap().pop().unwrap();
+    let rest = ledger.checkpoint_store.results_after(PARTITION, first.end(), Some(first.epoch));
+    let end = wait(rest).unwrap().iter().fold(first.end(), |next, results| {
+        assert_eq!(results.first, next);
+        results.end()
+    });
+    assert_eq!(end, ledger.result_count());
+}
+
+#[test]
 fn results_of_an_earlier_layout_stay_until_their_new_sequencer_releases_them() {
     let mut ledger = Ledger::in_folder(1, 6);
     reconfigure(&mut ledger, proposal(2, TABLES));

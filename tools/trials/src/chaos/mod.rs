@@ -161,7 +161,7 @@ impl Trial {
         let mut record = clients.finish()?;
         // A consumer that resumes in mid-batch after a lost tail also meets records without a seal.
         record.disturbed.retain(|_| has_stranger);
-        let partitions = topics::read(ledger, self, has_stranger, !record.deleted.is_empty())?;
+        let partitions = topics::read(ledger, self, &record, has_stranger)?;
         check(&record, &partitions, sources, Model::load(&self.tables)?)
     }
 }

@@ -36,6 +36,14 @@ pub struct Record {
     pub skipped: Vec<((Stream, u32), Input)>,
 }
 
+impl Record {
+    /// How many of a partition's first results were deleted, and not published again.
+    pub(super) fn results_deleted(&self, name: (Stream, u32)) -> u64 {
+        let deleted = self.deleted.iter().filter(|partition| partition.name == name);
+        deleted.map(|partition| partition.results.len() as u64).sum()
+    }
+}
+
 /// A source record's offset and event; `None` if it is malformed.
 pub type Input = (u64, Option<Event>);
 

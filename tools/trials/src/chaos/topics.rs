@@ -27,11 +27,15 @@ struct PostedCount {
 pub(super) fn read(
     ledger: &Ledger,
     trial: &Trial,
+    record: &super::Record,
     has_stranger: bool,
-    has_deleted: bool,
 ) -> Result<Vec<Partition>> {
-    let mut readings = 0;
-    let posted = posted_counts(ledger, trial).context("cannot list the checkpoints")?;
+    let mut posted = posted_counts(ledger, trial).context("cannot list the checkpoints")?;
+    for (stream, index, count) in &mut posted {
+        *count =
+            count.saturating_sub(record.results_deleted((*stream, Partition::POSTED + *index)));
+    }
+    let (mut readings, has_deleted) = (0, !record.deleted.is_empty());
     loop {
         let mut topics = open(ledger, trial, has_stranger, has_deleted)?;
         topics.await_posted(&posted)?;

@@ -95,9 +95,12 @@ impl Operator<'_> {
             let index = partition.name.1 % Partition::POSTED;
             let lost = range_after(&said, &format!("{topic}-{index}")).unwrap_or(0..0);
             ensure!(lost.start == 0, "`topics replace` gave up more than a first part: {said}");
-            partition.results.truncate(lost.end as usize);
-            partition.inputs.truncate(lost.end as usize);
-            given_up += lost.end;
+            // An earlier replacement may have given up some of them already.
+            let earlier = self.clients()?.record().results_deleted(partition.name);
+            let count = lost.end.saturating_sub(earlier);
+            partition.results.truncate(count as usize);
+            partition.inputs.truncate(count as usize);
+            given_up += count;
         }
         let clients = self.clients()?;
         clients.record().deleted.extend(copy);

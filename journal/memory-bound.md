@@ -61,3 +61,65 @@ checkpoint, which paged in 400 MiB of rows only to read the keys that lay among 
 That test then peaked at 810 to 867 MiB in four runs, on a shared machine at a load average of 80 to 170. It took 48 to 71 s,
 against 37 to 79 before. Two more runs failed, both in the same seconds, when the whole machine
 stood still and their last reads timed out. The bound is still kept by measuring, and not by the kernel.
+
+## One legal request killed a node at every replay
+
+**Problem.** At `9f36eb2`, a request of 255 KB took a node with `memory_mib = 512` past 2,844 MiB. Its 8,000 events each credited 10,000 new
+accounts, and came after small ones, so they filled two epochs. [Slices](oversized-epochs.md) bounded what ran at once, and keys and rows went to
+disk. But each row kept a cell and an index entry until the checkpoint, which can only follow a whole epoch, and sorting them took as much again.
+
+**How it got past the tests.** It was known, and listed as not promised. The heavy test *read* millions of keys and wrote few, and only with 1,024 MiB.
+
+Only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| Declare events before they are ordered, and cut batches by their keys | It puts the application before the fsync on every event's path, and an event that crashes it would be in no log to be named by. |
+| Reject the events past a number of keys in an epoch | An event's result would depend on its neighbours. |
+| Put off those events to later epochs | Checkpoints would have to hold a backlog, and a lane's batches would no longer be its epochs. |
+| Map the cells and the index from a file | Every row would cost a page fault at a random place. |
+| Keep sorted runs of our own, and look rows up in them | That needs filters and compaction, which RocksDB has. |
+| **Flush the generation into the state store** (`a0f42de`) | Chosen. |
+
+A flush happens where tables can move too: while no loan has cells, which now includes the moment between two slices of an epoch without a plan.
+The node keeps a sorted copy on disk, and merges those copies into the checkpoint's part, which is the same bytes as a roomy replica's. The disk's
+label names no checkpoint meanwhile, so a restart restores it from nothing. That is the price, and only a burst pays it.
+
+The largest event takes about 300 MiB, so a node refuses to start with less than 512. The limits on an event are unchanged. Tests that need tiny
+buffers set `allow_exceeding_memory`.
+
+### Relatives
+
+These were found by reading, and fixed before they were measured.
+
+- A replay unpacked all that one read of the order log gave, and 4 MiB of compressed batches can be gigabytes. It now unpacks 1 MiB at a time.
+  Batches that wait to run were bounded in number only.
+- Each source partition could overshoot its buffer by a cut of 16 MiB. Now a full lane pauses all its partitions, and a cut that arrives paused is
+  dropped if it is large.
+- Eight half-read batches and any number of waiting cuts could each keep a Zstandard window of 128 MiB. Now only the one running cut has so large a
+  window. A batch of gigabytes from Zstandard's levels above 19 therefore takes quadratic time. Messages of the old formats may expand to 64 MiB, and not 1 GiB.
+- An owner could hold a loan and a return of 64 MiB for every executor at once. Such payloads, and such answers to reads, are now spilled.
+
+### Numbers
+
+The highest `VmHWM` of any node in MiB, with `memory_mib = 512`, which allows 640. Each is a single run on 4 cores of a busy machine.
+
+| burst | embedded | cluster |
+| --- | --- | --- |
+| the reported request: 80 million new rows | 546, in 342 s | |
+| 16 requests at once, of 16 million new rows in all | 446 | MANY |
+| 10 million new rows through Kafka | | ACCRUE |
+| a resident table of 3 million rows, rewritten five times | 491 | |
+| events that each read and write 63 MiB | 470 | 557 on 2 shards |
+| the same, with all rows in one slot | 538 | 459 on 2 shards |
+| eight of those in one epoch, among small events | | 537 on 8 shards |
+| 40 readers of up to 62 MiB each | 509 | 578 on 8 shards |
+| 100 clients that post bodies of 7 MiB | 302 | |
+| Kafka batches of 10 to 20 KB that expand to 300 MB, on 8 partitions; their replay | | 409; 366 on 1 shard |
+
+**The wrong guess** was that flushing would cost little time. Once the table's filters outgrew RocksDB's cache, each new row read a dozen filter
+blocks, one key at a time, and half of the rows took over four minutes. An epoch without a plan now reserves each slice's rows in the order of their keys,
+and several threads fetch them.
+
+**What catches its kind now.** The engine's simulation flushes in the seeds that have tiny bounds. The `heavy` test has two cases at 512 MiB: ten million
+new rows with a kill of every node in their midst, and the largest events.

@@ -42,7 +42,7 @@ Four things did not fit that scheme.
   otherwise it gets a slice to itself. A mark in the batch says that this limit applies, so that old batches keep their results.
 - **Written rows and results** must stay until a checkpoint, which can only follow a whole epoch. They go to mapped files, the
   project's only `unsafe` code. Reading them back explicitly would have changed every reader of a row or a result. The index of written rows
-  stays in memory, so a burst of many millions of distinct tiny rows is still not bounded.
+  stays in memory, so a burst of many millions of distinct tiny rows was not bounded until [flushes](memory-bound.md#one-legal-request-killed-a-node-at-every-replay).
 
 ## Numbers
 

@@ -180,6 +180,18 @@ fn a_partition_with_a_backlog_gets_its_turn_beside_one_whose_every_event_fills_a
     assert!(bench.published.iter().filter(|results| results.partition.index == 0).count() >= 2);
 }
 
+/// A compressed fetch can overshoot a partition's share by far, and there may be many partitions.
+#[test]
+fn a_lane_that_holds_too_many_records_pauses_even_its_empty_partitions() {
+    let mut bench = Bench::new(Settings { lane_buffer_bytes: 1000, ..Settings::default() });
+    let empty = Partition { stream: StreamId(0), index: 1 };
+    bench.give(Input::Partition(empty));
+    bench.replica.handle(Input::Backlog(true), bench.now);
+    bench.replica.handle(Bench::event(0, 0, 2000), bench.now);
+    let mut outputs = std::iter::from_fn(|| bench.replica.poll(bench.now));
+    assert!(outputs.any(|it| matches!(it, Output::Log(LogCommand::Pause(it)) if it == empty)));
+}
+
 #[test]
 fn reads_cannot_fill_memory_while_the_checkpoint_store_is_out_and_are_answered_once_it_is_back() {
     let mut bench = Bench::new(Settings::default());

@@ -33,7 +33,7 @@ use tokio::time::timeout;
 
 pub use self::last_read::LAST_READ_FILE;
 use self::last_read::LastRead;
-use self::packing::{Packer, Unpacker};
+pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
 pub use self::servers::{apply, connect, follow_servers, go_on_without};

@@ -37,7 +37,7 @@ pub struct Unpacker(Decompressor<'static>);
 
 impl Unpacker {
     /// Unpacks the next few records, which come with their offsets.
-    pub(super) fn unpack_some(
+    pub fn unpack_some(
         &mut self,
         records: &mut impl Iterator<Item = (i64, Bytes)>,
     ) -> Vec<(i64, Bytes)> {

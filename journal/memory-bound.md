@@ -107,8 +107,8 @@ The highest `VmHWM` of any node in MiB, with `memory_mib = 512`, which allows 64
 | burst | embedded | cluster |
 | --- | --- | --- |
 | the reported request: 80 million new rows | 546, in 342 s | |
-| 16 requests at once, of 16 million new rows in all | 446 | MANY |
-| 10 million new rows through Kafka | | ACCRUE |
+| 16 requests at once, of 16 million new rows in all | 446 | |
+| 16 million new rows through Kafka | | 536 on 2 shards |
 | a resident table of 3 million rows, rewritten five times | 491 | |
 | events that each read and write 63 MiB | 470 | 557 on 2 shards |
 | the same, with all rows in one slot | 538 | 459 on 2 shards |

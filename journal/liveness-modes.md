@@ -31,3 +31,15 @@ With the fix, all of those seeds pass. The bug is kept as `a-sleeper-waits-for-a
 
 **Wrong guess.** We expected uniform chance to find it. But one peer that is awake or only half dead tells the rest of the newest checkpoint, and a sleeper
 that the storm restarts restores that checkpoint anyway. Every shard must be unlucky at once, so that has to be drawn once for the run, and not for each machine.
+
+## What it found
+
+**A majority of log servers that came back was thrown away** (seed 742 of real nodes, at 64fe37c plus the checks of a resumed lane). One server slept, and a second restarted, so the lane
+had no leader for a minute. The second was then lost, and the sleeper woke half a second later. Two servers that count were left, and the ledger stalled for good.
+
+A group that could elect a leader is given five seconds for that, and is then founded again if all its members run. But those seconds had been counted from the loss of the
+leader, so they were over when the majority returned. The lost server had answered just before its end, so all seemed to run. Founding again gives every copy a new Raft id,
+and from then on the lane needed the lost server. Tests that heal everything saw only a needless resumption.
+
+The time now counts from when an election becomes possible. `a_majority_that_comes_back_after_a_long_pause_needs_no_third_server` shows it on real processes,
+and the bug is kept as `a-returning-majority-is-founded-again`. The first form of that test passed with the bug, as it left to chance which server had the best copy.

@@ -67,7 +67,9 @@ fn passing<T>(why: impl ToString) -> Result<T, Obstacle> {
 /// While no leader is in touch with this copy, finds out whether the lane has moved away or the
 /// group must be founded again.
 pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
-    let mut leaderless_since = Instant::now();
+    // Time without a majority must not count. Else a majority that has just come back is founded
+    // again, which makes it depend on all the other servers.
+    let mut electing_since = None;
     loop {
         let contact = copy.inspect(|metrics| metrics.last_leader_contact).flatten();
         // A leader that has lost its majority still sends entries, but no longer claims to lead.
@@ -75,13 +77,13 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
             && copy.lag(shared).is_some();
         let mut stuck = None;
         if is_followed || copy.leads().is_some() || copy.store.last().is_none() {
-            leaderless_since = Instant::now();
+            electing_since = None;
         } else {
             shared.heartbeats.lull.disturb();
             let reports = survey(shared, copy).await;
-            if reports.values().any(|report| report.leads) {
-                leaderless_since = Instant::now();
-            }
+            let is_electing = !reports.values().any(|report| report.leads)
+                && reports.values().any(|report| could_be_elected(report, &reports));
+            electing_since = is_electing.then(|| electing_since.unwrap_or_else(Instant::now));
             if let Some(leader) = reports.values().find(|leader| has_moved(shared, copy, leader)) {
                 leader.assigned.iter().for_each(|server| shared.peers.learn(server));
                 // A copy that never heard of the move may hold records that no other does.
@@ -89,9 +91,9 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
                     copy.latest().assigned.iter().all(|it| it.name != shared.config.name);
                 return copy.retire(if was_told { Fate::Delete } else { Fate::SetAside });
             }
-            let is_overdue = leaderless_since.elapsed() > ELECTION_PATIENCE;
+            let is_overdue = electing_since.is_some_and(|at| at.elapsed() > ELECTION_PATIENCE);
             match found_again(shared, copy, reports, Terms::LoseNothing, is_overdue).await {
-                Ok(_) => leaderless_since = Instant::now(),
+                Ok(_) => electing_since = None,
                 Err(Obstacle::Passing(_)) => {}
                 Err(obstacle) => stuck = Some(obstacle),
             }

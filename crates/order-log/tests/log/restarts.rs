@@ -100,6 +100,27 @@ async fn a_leader_that_outlives_both_followers_does_not_keep_them_from_resuming(
     load.check(&cluster).await;
 }
 
+/// The third's last answer makes it seem that all run. Founding the group again would then throw
+/// away the majority that has just come back, and need the third for good.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_majority_that_comes_back_after_a_long_pause_needs_no_third_server() {
+    let mut cluster = Cluster::of_three(4).await;
+    let load = Load::start(&cluster).await;
+    // Of two equal copies, that of the later name would found the group, and that one stays.
+    let (second, third) = (1, 0);
+    cluster.pause(second);
+    load.progresses().await;
+    cluster.kill(third);
+    cluster.start(third);
+    // The outage outlasts the time that a group is given for an election.
+    tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+    cluster.kill(third);
+    cluster.resume(second);
+    load.progresses().await;
+    cluster.start(third);
+    load.check(&cluster).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn after_all_restart_the_one_complete_log_wins_over_an_old_or_empty_one() {
     for (is_wiped, roles) in [(false, [0, 1, 2]), (true, [2, 0, 1]), (false, [1, 2, 0])] {

@@ -13,7 +13,7 @@ use crate::erased::{
     Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, Slots, StreamId, TableSchema,
     table_of,
 };
-use crate::{Application, Record, Table, stored};
+use crate::{Application, Record, Table, columns, panics, stored};
 
 /// How often each event runs. A `HashMap` of two entries has one order in all of them once in 32,768
 /// events.
@@ -89,7 +89,7 @@ impl Harness {
         let Some(id) = self.application.stream_named(stream) else {
             panic!("the application has no stream {stream}");
         };
-        let run = self.run(id, event);
+        let run = panics::reporting(true, || self.run(id, event));
         if let Some(difference) = (1..RUNS).find_map(|_| run.difference(&self.run(id, event))) {
             panic!(
                 "two runs of one event of {stream} {difference}, so replicas would disagree. Look for \
@@ -131,7 +131,9 @@ impl Harness {
     #[track_caller]
     pub fn put<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K, row: &R) {
         let mut bytes = Vec::new();
-        stored::append(row, &mut bytes).expect("the row can be stored");
+        if let Err(error) = columns::append_row(row, &mut bytes) {
+            panic!("a row of {} can't be stored: {error}", table.name);
+        }
         self.write(self.stored_key(table, key), Some(bytes));
     }
 

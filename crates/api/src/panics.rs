@@ -12,6 +12,8 @@ pub(crate) const UNQUOTED: &str = "send this event to a test harness to see the 
 
 thread_local! {
     static CONTAINING: Cell<bool> = const { Cell::new(false) };
+    /// Overrides whether this thread's next contained panic is reported.
+    static REPORT_NEXT: Cell<Option<bool>> = const { Cell::new(None) };
 }
 
 /// Reports only the 1st, 2nd, 4th, 8th... contained panic, so that a stream of bad events can be
@@ -22,13 +24,20 @@ pub(crate) fn thin_reports() {
     INSTALL.call_once(|| {
         let report = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
-            if !CONTAINING.get()
-                || (CONTAINED.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two()
-            {
+            let is_due = || (CONTAINED.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two();
+            if !CONTAINING.get() || REPORT_NEXT.take().unwrap_or_else(is_due) {
                 report(panic);
             }
         }));
     });
+}
+
+/// Runs `code`, and reports its first contained panic, or doesn't, however many came before.
+pub(crate) fn reporting<T>(report: bool, code: impl FnOnce() -> T) -> T {
+    REPORT_NEXT.set(Some(report));
+    let result = code();
+    REPORT_NEXT.set(None);
+    result
 }
 
 /// Runs application code. The caller must discard whatever that code wrote if it panics.

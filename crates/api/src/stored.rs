@@ -5,6 +5,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Record;
 use crate::erased::MAX_KEY_BYTES;
 
 /// Appends the stored form of `value`. After an error, `out` may hold a part of it.
@@ -27,6 +28,16 @@ pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
         Ok((value, [])) => Some(value),
         _ => None,
     }
+}
+
+/// Checks that `bytes`, the stored form of a `T`, can be read as the same value. Serde lets a
+/// type write one thing and read another, and the stored form has no names that would show it.
+#[inline]
+pub(crate) fn check_readable<T: Record>(bytes: &[u8]) -> Result<(), &'static str> {
+    read::<T>(bytes).filter(|value| equals(value, bytes)).map(drop).ok_or(
+        "its Deserialize refuses or changes what its Serialize writes. Look for a value that \
+         fails its type's validation, a skipped variant, or a serde attribute for one direction",
+    )
 }
 
 /// Hashes the stored form of a key.

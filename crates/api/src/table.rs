@@ -19,7 +19,8 @@ use crate::stored;
 /// without data, a newtype of one of these or, in a row, an `Option` of one.
 ///
 /// Table files and HTTP use a type's human-readable serde form, and storage uses its compact form.
-/// Checks made in `Deserialize` therefore cover starting tables too.
+/// Checks made in `Deserialize` therefore cover starting tables too. Each key and row is read back
+/// before it is stored, and one that is refused or changed then rejects its event.
 pub trait Record: Serialize + DeserializeOwned + 'static {}
 
 impl<T: Serialize + DeserializeOwned + 'static> Record for T {}
@@ -42,6 +43,9 @@ impl<K, R> Table<K, R> {
     }
 
     /// Keeps rows on the same shard as related rows. This affects speed, never results.
+    ///
+    /// A row is looked for where its placement says, so a table of an existing ledger can't gain,
+    /// lose or change one.
     ///
     /// Rows with equal keys are together already, whatever their tables.
     ///

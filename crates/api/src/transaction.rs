@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use crate::erased::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES, TableSchema};
 use crate::key_set::KeySet;
-use crate::{Record, Rejection, Table, stored};
+use crate::{Record, Rejection, Table, columns};
 
 /// Reads and writes the rows that an event declared. Reads see the transaction's own writes.
 ///
@@ -86,7 +86,7 @@ impl<'a> Transaction<'a> {
                 "a stored row of {name} does not fit the row's type"
             ))
         };
-        bytes.map(|bytes| crate::columns::read_row(bytes).ok_or_else(unreadable)).transpose()
+        bytes.map(|bytes| columns::read_row(bytes).ok_or_else(unreadable)).transpose()
     }
 
     #[inline]
@@ -99,10 +99,8 @@ impl<'a> Transaction<'a> {
         let index = self.find_writable(table, key)?;
         let start = self.writes.bytes.len();
         let name = table.name;
-        crate::columns::check_complete(row).map_err(|error| {
-            Rejection::encoding_failed(format!("a row of {name} can't be stored: {error}"))
-        })?;
-        stored::append(row, &mut self.writes.bytes).map_err(|error| {
+        columns::append_row(row, &mut self.writes.bytes).map_err(|error| {
+            self.writes.bytes.truncate(start);
             Rejection::encoding_failed(format!("a row of {name} can't be stored: {error}"))
         })?;
         let range = start..self.writes.bytes.len();

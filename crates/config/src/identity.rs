@@ -182,7 +182,9 @@ impl Identity {
             let (name, needed) = (&self.application, self.configuration.version);
             let held: Vec<_> = application.versions().map(|it| it.version()).collect();
             let problem = match held.contains(&needed) {
-                true => "this binary's version of that number has other tables or streams".into(),
+                true => "this binary's version of that number has other tables or streams \
+                         (compare their columns, enum variants, lifetimes and placements)"
+                    .into(),
                 false => format!("this binary holds only the versions {held:?}"),
             };
             format!(

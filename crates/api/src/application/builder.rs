@@ -32,6 +32,7 @@ impl Application {
     /// Starts a definition. Raise `version` whenever any event would now have another effect or
     /// result, so that old and new code never run the same events.
     pub fn builder(name: &str, version: u32) -> ApplicationBuilder {
+        panics::thin_reports();
         let (tables, streams) = Default::default();
         let application = Self { name: name.to_owned(), version, tables, streams, earlier: None };
         ApplicationBuilder { application, problem: None }
@@ -81,7 +82,7 @@ impl ApplicationBuilder {
     ///
     /// This version may change any logic, and add tables, streams and columns after the existing
     /// ones. An added column needs `#[serde(default)]`. Existing keys and columns must keep their
-    /// types and their placement, which can be checked only in part.
+    /// types and their placement, though an enum may gain variants at its end.
     pub fn upgrades(mut self, earlier: Application) -> Self {
         self.application.earlier = Some(Arc::new(earlier));
         self
@@ -93,7 +94,6 @@ impl ApplicationBuilder {
         if let Some(problem) = problem.or_else(|| check(&application).err()) {
             return Err(BuildError { application: application.name, problem });
         }
-        panics::thin_reports();
         Ok(application)
     }
 }

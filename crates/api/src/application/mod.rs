@@ -37,24 +37,15 @@ impl Application {
         std::iter::successors(Some(self), |version| version.earlier.as_ref())
     }
 
-    /// A hash of the name, the version, the tables with their columns and lifetimes, and the streams.
+    /// A hash of the name, the version, the streams, and the tables with their columns, lifetimes
+    /// and placements.
     pub fn fingerprint(&self) -> u64 {
-        let tables = self
-            .tables
-            .iter()
-            .map(|table| (table.name(), table.key_columns().len(), table.columns()));
-        let streams = self.streams.iter().map(|stream| (&stream.name, stream.partitions));
-        let definition =
-            (&self.name, self.version, Vec::from_iter(tables), Vec::from_iter(streams));
-        let mut bytes =
-            postcard::to_stdvec(&definition).expect("names and numbers can be serialized");
-        for table in &self.tables {
-            if let Some(lifetime) = table.lifetime() {
-                bytes.push(table.id().0);
-                bytes.extend(lifetime.as_millis().to_le_bytes());
-            }
-        }
-        xxh3_64(&bytes)
+        let tables = Vec::from_iter(self.tables.iter().map(|it| {
+            (it.name(), it.key_columns().len(), it.columns(), it.lifetime(), &it.placement)
+        }));
+        let streams = Vec::from_iter(self.streams.iter().map(|it| (&it.name, it.partitions)));
+        let definition = postcard::to_stdvec(&(&self.name, self.version, tables, streams));
+        xxh3_64(&definition.expect("names and numbers can be serialized"))
     }
 
     /// The tables whose rows [expire](Table::expires_after).

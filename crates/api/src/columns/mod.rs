@@ -16,7 +16,7 @@ use serde_json::Value;
 pub(crate) use self::added::{lacks_defaults, read_row};
 pub(crate) use self::read::read;
 pub(crate) use self::trace::trace;
-pub(crate) use self::write::{check_complete, write};
+pub(crate) use self::write::{append_row, write};
 
 /// One column of a table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -27,6 +27,28 @@ pub struct Column {
     pub kind: ColumnKind,
     /// Whether a cell may be null. Never so in a key.
     pub nullable: bool,
+    /// The width of an integer or a `char`.
+    bits: u8,
+    /// An enum's variants, which are stored by their positions.
+    variants: &'static [&'static str],
+}
+
+impl Column {
+    /// Whether this column reads what `earlier` stored as the same values.
+    pub(crate) fn follows(&self, earlier: &Column) -> bool {
+        Self { variants: earlier.variants, ..*self } == *earlier
+            && self.variants.starts_with(earlier.variants)
+            && self.variants.is_empty() == earlier.variants.is_empty()
+    }
+
+    /// The text of a made-up value. Numbers are of every magnitude, so some fit any type.
+    pub(crate) fn sample(&self, random: u64) -> String {
+        match (self.kind, self.variants) {
+            (ColumnKind::Bool, _) => random.is_multiple_of(2).to_string(),
+            (_, []) => (random >> (random % 64)).to_string(),
+            (_, variants) => variants[random as usize % variants.len()].to_owned(),
+        }
+    }
 }
 
 /// What a column holds. The application's type may accept fewer values.

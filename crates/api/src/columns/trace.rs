@@ -19,7 +19,8 @@ const COLUMN_TYPES: &str = "a column is a bool, an integer of up to 64 bits, a s
 pub(crate) fn trace<K: DeserializeOwned, R: DeserializeOwned>(
     key_names: &[&'static str],
 ) -> Result<Vec<Column>, String> {
-    let key_column_count = match probe::<K>(None, 0).shape {
+    let key_shape = probe::<K>(None, 0).shape;
+    let key_column_count = match key_shape {
         Shape::Struct(fields) => fields.len(),
         Shape::Tuple(length) => length,
         Shape::Single => 1,
@@ -27,6 +28,11 @@ pub(crate) fn trace<K: DeserializeOwned, R: DeserializeOwned>(
     if key_names.is_empty() || key_names.len() != key_column_count {
         let named = key_names.len();
         return Err(format!("its key has {key_column_count} columns, but {named} are named"));
+    }
+    if let Shape::Struct(fields) = key_shape
+        && fields.iter().zip(key_names).any(|(field, name)| field != name && fields.contains(name))
+    {
+        return Err(format!("name its key's columns in the order of its fields, {fields:?}"));
     }
     let Shape::Struct(row_names @ [_, ..]) = probe::<R>(None, 0).shape else {
         return Err("a row must be a struct with named fields, none of them flattened".to_owned());
@@ -39,11 +45,11 @@ pub(crate) fn trace<K: DeserializeOwned, R: DeserializeOwned>(
 }
 
 fn column<T: DeserializeOwned>(index: usize, name: &'static str) -> Result<Column, String> {
-    let Findings { kind, nullable, problem, variant_count, .. } = probe::<T>(Some(index), 0);
+    let Findings { kind, nullable, problem, bits, variants, .. } = probe::<T>(Some(index), 0);
     let dataless =
-        (1..variant_count).all(|variant| probe::<T>(Some(index), variant).kind.is_some());
+        (1..variants.len()).all(|variant| probe::<T>(Some(index), variant).kind.is_some());
     match (kind, problem) {
-        (Some(kind), None) if dataless => Ok(Column { name, kind, nullable }),
+        (Some(kind), None) if dataless => Ok(Column { name, kind, nullable, bits, variants }),
         _ => Err(format!("column {name} is unsupported: {}", problem.unwrap_or(COLUMN_TYPES))),
     }
 }
@@ -61,10 +67,11 @@ struct Findings {
     shape: Shape,
     kind: Option<ColumnKind>,
     nullable: bool,
+    bits: u8,
     problem: Option<&'static str>,
-    /// If the column is an enum: the one variant that this run tries, and how many there are.
+    /// If the column is an enum: the one variant that this run tries, and all of them.
     variant: usize,
-    variant_count: usize,
+    variants: &'static [&'static str],
 }
 
 #[derive(Default)]
@@ -87,9 +94,10 @@ fn stop<T>() -> Result<T, RowError> {
 }
 
 macro_rules! report_kind {
-    ($($kind:ident: $($method:ident)*;)*) => {$($(
+    ($($kind:ident: $($method:ident($bits:literal))*;)*) => {$($(
         fn $method<V: Visitor<'de>>(self, _: V) -> Result<V::Value, RowError> {
             self.findings.kind = Some(ColumnKind::$kind);
+            self.findings.bits = $bits;
             stop()
         }
     )*)*};
@@ -99,10 +107,10 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     type Error = RowError;
 
     report_kind! {
-        Bool: deserialize_bool;
-        I64: deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64;
-        U64: deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64;
-        Text: deserialize_char deserialize_str deserialize_string;
+        Bool: deserialize_bool(0);
+        I64: deserialize_i8(8) deserialize_i16(16) deserialize_i32(32) deserialize_i64(64);
+        U64: deserialize_u8(8) deserialize_u16(16) deserialize_u32(32) deserialize_u64(64);
+        Text: deserialize_char(32) deserialize_str(0) deserialize_string(0);
     }
 
     forward_to_deserialize_any! {
@@ -137,12 +145,12 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         _: &str,
-        variants: &[&str],
+        variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, RowError> {
         self.findings.kind = Some(ColumnKind::Text);
         let Some(variant) = variants.get(self.findings.variant) else { return stop() };
-        self.findings.variant_count = variants.len();
+        self.findings.variants = variants;
         // A bare name is accepted only by a variant without data.
         if visitor.visit_enum(StrDeserializer::<RowError>::new(variant)).is_err() {
             self.findings.kind = None;

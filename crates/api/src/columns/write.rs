@@ -5,6 +5,7 @@ use serde::ser::{
 };
 
 use super::{Cell, Column, ColumnKind, RowError};
+use crate::{Record, stored};
 
 /// Visits one cell for each of `columns`, which were traced from the type of `value`.
 pub(crate) fn write(
@@ -17,11 +18,15 @@ pub(crate) fn write(
     writer.columns.first().map_or(Ok(()), |missing| Err(mismatch().in_column(missing)))
 }
 
-/// Refuses a row that leaves out a field, as `skip_serializing_if` does: the stored form has no
-/// field names, so it could not be read back. For other rows this compiles to nothing.
+/// Appends the stored form of a row, unless it could not be read back as it is. After an error,
+/// `out` may hold a part of it.
 #[inline]
-pub(crate) fn check_complete(row: &impl Serialize) -> Result<(), RowError> {
-    row.serialize(&mut Writer::<false> { columns: &[], visit: &mut |_| {} })
+pub(crate) fn append_row<R: Record>(row: &R, out: &mut Vec<u8>) -> Result<(), RowError> {
+    // This notices a field that `skip_serializing_if` leaves out, and else compiles to nothing.
+    row.serialize(&mut Writer::<false> { columns: &[], visit: &mut |_| {} })?;
+    let start = out.len();
+    stored::append(row, out).map_err(RowError::new)?;
+    stored::check_readable::<R>(&out[start..]).map_err(RowError::new)
 }
 
 /// Looks at the values of fields only if `CELLS` is set.

@@ -4,13 +4,15 @@
 //! never reaches storage.
 
 use std::any::{Any, TypeId};
+use std::fmt::Display;
 use std::time::Duration;
 
 use serde_json::Value;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Generator, KEY_PREFIX_BYTES, MAX_KEY_BYTES, MAX_ROW_BYTES, TableId};
 use crate::columns::{self, Cell, Column, RowError};
-use crate::{Placement, Record, Rejection, Table, stored};
+use crate::{Placement, Record, Rejection, Table, panics, stored};
 
 type Cells<'i, 'c> = &'i mut dyn Iterator<Item = Cell<'c>>;
 type Visit<'v> = &'v mut dyn FnMut(Cell);
@@ -27,6 +29,9 @@ pub struct TableSchema {
     lifetime: Option<Duration>,
     typed: Box<dyn TypedTable>,
     pub(crate) generator: Option<Generator>,
+    /// Whether it has a placement of its own, and its [sample keys](Self::sample_keys). A function
+    /// can't be compared, and a row that a changed one looks for in another slot seems absent.
+    pub(crate) placement: (bool, Vec<Option<Vec<u8>>>),
 }
 
 impl TableSchema {
@@ -37,7 +42,7 @@ impl TableSchema {
         if table.lifetime.is_some_and(|lifetime| lifetime < Duration::from_millis(1)) {
             return Err("rows must live for at least a millisecond".into());
         }
-        Ok(Self {
+        let mut schema = Self {
             id,
             name: table.name,
             name_hash: table.name_hash,
@@ -47,7 +52,24 @@ impl TableSchema {
             lifetime: table.lifetime,
             typed: Box::new(table),
             generator: None,
-        })
+            placement: Default::default(),
+        };
+        schema.placement = (table.placement.is_some(), schema.sample_keys(&schema));
+        if schema.placement.1 != schema.sample_keys(&schema) {
+            return Err("its key's stored form and placement must depend on the key alone".into());
+        }
+        Ok(schema)
+    }
+
+    /// How this table stores and places some keys that are made up for the columns of `other`.
+    fn sample_keys(&self, other: &TableSchema) -> Vec<Option<Vec<u8>>> {
+        let key = |seed: u8| {
+            let columns = other.key_columns().iter().zip(0u8..);
+            let cells = columns.map(|(column, index)| column.sample(xxh3_64(&[seed, index])));
+            let text = Vec::from_iter(cells).join(",");
+            panics::reporting(false, || self.key_from_text(&text)).ok()
+        };
+        (0..=u8::MAX).map(key).collect()
     }
 
     /// The first byte of this table's stored keys.
@@ -171,8 +193,25 @@ impl TableSchema {
     /// Checks that this table can read whatever `earlier` stored.
     pub(crate) fn check_follows(&self, earlier: &TableSchema) -> Result<(), String> {
         let (name, kept) = (self.name, earlier.row_columns());
-        if self.key_columns() != earlier.key_columns() || !self.row_columns().starts_with(kept) {
-            return Err(format!("table {name} must keep its columns; add columns only at the end"));
+        if self.key_column_count != earlier.key_column_count {
+            return Err(format!("table {name} must keep the columns of its key"));
+        }
+        for (index, column) in earlier.columns.iter().enumerate() {
+            if !self.columns.get(index).is_some_and(|it| it.follows(column)) {
+                return Err(format!(
+                    "column {} of table {name} must keep its place and its type; add columns \
+                     only at the end, and likewise an enum's variants",
+                    column.name
+                ));
+            }
+        }
+        let (was_placed, old_keys) = &earlier.placement;
+        let mut keys = old_keys.iter().zip(self.sample_keys(earlier));
+        if self.placement.0 != *was_placed || keys.any(|(old, new)| old.is_some() && *old != new) {
+            return Err(format!(
+                "table {name} must keep its placement and the stored form of its keys, or its \
+                 rows could not be found; add a new table"
+            ));
         }
         if self.lifetime.is_some() != earlier.lifetime.is_some() {
             return Err(format!("table {name} can't begin or cease to expire; add a new table"));
@@ -188,7 +227,8 @@ impl TableSchema {
         mut cells: impl Iterator<Item = Cell<'c>>,
     ) -> Result<Vec<u8>, RowError> {
         let mut key = Vec::new();
-        self.typed.encode_key(self, &mut cells, &mut key)?;
+        panics::contain(|| self.typed.encode_key(self, &mut cells, &mut key))
+            .map_err(|_| RowError::new("the application panicked on this key"))??;
         expect_end(cells, self.key_columns())?;
         Ok(key)
     }
@@ -219,15 +259,18 @@ impl TableSchema {
     ) -> Result<(), Rejection> {
         let (start, name) = (out.len(), self.name);
         out.extend_from_slice(&[self.id.0, 0, 0]);
-        stored::append(key, out).map_err(|error| {
+        let unstorable = |error: &dyn Display| {
             Rejection::encoding_failed(format!("a key of {name} can't be stored: {error}"))
-        })?;
+        };
+        stored::append(key, out).map_err(|error| unstorable(&error))?;
         let stored = &mut out[start..];
         if stored.len() > MAX_KEY_BYTES {
             let what = format!("a key of {name}");
             return Err(Rejection::too_large(&what, stored.len() as u64, MAX_KEY_BYTES));
         }
         if slots == Slots::Placed {
+            stored::check_readable::<K>(&stored[KEY_PREFIX_BYTES..])
+                .map_err(|it| unstorable(&it))?;
             let typed: &dyn Any = &*self.typed;
             let table: &Table<K, R> = typed.downcast_ref().expect("these are the table's types");
             let placement = match table.placement {
@@ -306,8 +349,7 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
     ) -> Result<(), RowError> {
         let row: R = columns::read(schema.row_columns(), cells)?;
         out.clear();
-        columns::check_complete(&row)?;
-        stored::append(&row, out).map_err(RowError::new)?;
+        columns::append_row(&row, out)?;
         match out.len() {
             ..=MAX_ROW_BYTES => Ok(()),
             bytes => Err(RowError::new(format!(

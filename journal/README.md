@@ -105,6 +105,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [liveness-modes](liveness-modes.md): both simulators heal only what guarantee 7 asks for, and require progress.
 - [syncing-s3](syncing-s3.md): an S3 server for trials that keeps what it acknowledged through a power cut.
 - [chaos](chaos.md): real processes under faults, checked from outside.
+- [chaos-as-operator](chaos-as-operator.md): following the probes and the runbooks under load, and one stage for two judges.
 - [whose-repeat](whose-repeat.md): how the independent check tells a producer's repeat from the ledger's.
 - [reviewing-changed-tests](reviewing-changed-tests.md): which fault tests lost strictness when the order log left Kafka, and how it was restored.
 - [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.

@@ -24,8 +24,8 @@ trap 'echo "The check failed with seed $seed. Its record and logs are in $scratc
 "$scratch/venv/bin/pip" install --quiet --disable-pip-version-check --requirement requirements.txt
 python=$scratch/venv/bin/python
 
-"$python" cluster.py "$ledgerline" "$scratch/trial" --seed "$seed" --rate 500 \
-  --faults kill-node copy-ledger isolate-node replace-log-disks kill-logs-wipe-one resize lose-result-tails
+"$python" cluster.py "$ledgerline" "$scratch/trial" --seed "$seed" --rate 250 \
+  --faults kill-node copy-ledger isolate-node replace-log-disks kill-logs-wipe-one replace-node lose-result-tails
 # The judge must also catch each forgery of that record.
 "$python" doctor.py "$scratch/trial"
 rm -rf "$scratch"

@@ -189,6 +189,17 @@ impl Partition {
     /// No source has so many partitions.
     pub const POSTED: u32 = 1 << 31;
 
+    /// Puts records in front of its own, whose results move to higher offsets to make room.
+    pub(super) fn prepend(&mut self, earlier: Partition) {
+        let room = earlier.results.last().map_or(0, |(offset, _)| offset + 1);
+        self.results.iter_mut().for_each(|result| result.0 += room);
+        if self.is_posted() {
+            self.inputs.iter_mut().for_each(|input| input.0 += room);
+        }
+        self.inputs.splice(..0, earlier.inputs);
+        self.results.splice(..0, earlier.results);
+    }
+
     /// Whether it holds posted events, each in one record with its result.
     pub fn is_posted(&self) -> bool {
         self.name.1 >= Self::POSTED

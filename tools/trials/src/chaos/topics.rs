@@ -55,9 +55,29 @@ pub(super) fn read_inputs(
     trial: &Trial,
     name: (Stream, u32),
 ) -> Result<Vec<Input>> {
+    inputs_of(&mut history(ledger, trial, name)?)
+}
+
+/// What a results partition holds now.
+pub(super) fn read_results(
+    ledger: &Ledger,
+    trial: &Trial,
+    name: (Stream, u32),
+) -> Result<Vec<(u64, Answer)>> {
+    let (mut history, mut record, mut results) =
+        (history(ledger, trial, name)?, Record::default(), Vec::new());
+    while history.results.read(&mut record, false)? {
+        results.push((offset(&record), parse_result(&record)?));
+    }
+    Ok(results)
+}
+
+fn history(ledger: &Ledger, trial: &Trial, (stream, index): (Stream, u32)) -> Result<History> {
     let histories = open(ledger, trial, true, true)?.source_histories().into_iter();
-    let history = histories.filter(|history| history.stream == name.0).nth(name.1 as usize);
-    inputs_of(&mut history.context("there is no such partition")?)
+    histories
+        .filter(|it| it.stream == stream)
+        .nth(index as usize)
+        .context("there is no such partition")
 }
 
 /// What one of a stream's three topics holds now. A source's records all get their results first.
@@ -79,13 +99,13 @@ pub(super) fn read_topic(
     Ok(partitions)
 }
 
-/// A source that lacks its first records is an error, unless an operator `has_deleted` some.
+/// A partition that lacks its first records is an error, unless an operator `has_deleted` some.
 fn open(ledger: &Ledger, trial: &Trial, has_stranger: bool, has_deleted: bool) -> Result<Topics> {
     let Ledger { brokers, security, topic_prefix, .. } = ledger;
     let mut topics = Topics::open(brokers, security, topic_prefix, trial.patience)?;
     topics.skip_foreign_records(has_stranger);
     if has_deleted {
-        topics.begin_sources_at_first_kept();
+        topics.begin_at_first_kept();
     }
     Ok(topics)
 }

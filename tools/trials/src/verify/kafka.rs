@@ -42,7 +42,7 @@ pub struct Topics {
     input_ends: Ends,
     posted_ends: Ends,
     sieve: Option<Sieve>,
-    sources_begin_at_zero: bool,
+    begins_at_zero: bool,
 }
 
 impl Topics {
@@ -82,7 +82,7 @@ impl Topics {
             input_ends: vec![],
             posted_ends: vec![],
             sieve: None,
-            sources_begin_at_zero: true,
+            begins_at_zero: true,
         };
         (topics.input_ends, topics.posted_ends) =
             topics.find_all_ends().with_context(|| format!("cannot read Kafka at {brokers}"))?;
@@ -95,9 +95,9 @@ impl Topics {
         self.sieve = skips.then(Sieve::default);
     }
 
-    /// Reads what is left of a source whose first records were deleted, instead of failing.
-    pub fn begin_sources_at_first_kept(&mut self) {
-        self.sources_begin_at_zero = false;
+    /// Reads what is left of a partition whose first records were deleted, instead of failing.
+    pub fn begin_at_first_kept(&mut self) {
+        self.begins_at_zero = false;
     }
 
     /// Posted events reach Kafka after their answers. This waits until each of these partitions
@@ -189,21 +189,17 @@ impl Topics {
             security: self.security.clone(),
             partition: TopicPartition::new(format!("{}{}", self.prefix, stream.name()), index),
             patience: self.patience,
-            begins_at_zero: self.sources_begin_at_zero,
+            begins_at_zero: self.begins_at_zero,
         };
-        let mut stock = self.feed(stream.name(), index, None);
-        if !self.sources_begin_at_zero {
-            stock.start = Offset::Beginning;
-        }
-        Box::new(SourceFeed::new(source, stock))
+        Box::new(SourceFeed::new(source, self.feed(stream.name(), index, None)))
     }
 
-    fn feed(&self, topic: &str, partition: i32, sieve: Option<Sieve>) -> Box<PartitionFeed> {
+    fn feed(&self, topic: &str, partition: i32, sieve: Option<Sieve>) -> Box<dyn Feed> {
         Box::new(PartitionFeed {
             config: self.config.clone(),
             topic: format!("{}{topic}", self.prefix),
             partition,
-            start: Offset::Offset(0),
+            start: if self.begins_at_zero { Offset::Offset(0) } else { Offset::Beginning },
             patience: self.patience,
             sieve,
             consumer: None,

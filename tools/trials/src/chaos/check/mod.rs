@@ -122,16 +122,11 @@ fn with_deleted<'a>(record: &mut Record, partitions: &'a [Partition]) -> Cow<'a,
     for deleted in record.deleted.drain(..).rev() {
         let mut all = partitions.to_mut().iter_mut();
         let partition = all.find(|it| it.name == deleted.name).expect("no partition is removed");
-        // The results that were published again have moved to the front of the new topic.
-        if let Some(&(last_offset, _)) = deleted.results.last() {
+        // The results that were published again may have moved to other offsets.
+        if !deleted.results.is_empty() {
             record.disturbed.insert(deleted.name);
-            partition.results.iter_mut().for_each(|result| result.0 += last_offset + 1);
-            if partition.is_posted() {
-                partition.inputs.iter_mut().for_each(|input| input.0 += last_offset + 1);
-            }
         }
-        partition.inputs.splice(..0, deleted.inputs);
-        partition.results.splice(..0, deleted.results);
+        partition.prepend(deleted);
     }
     partitions
 }

@@ -222,12 +222,11 @@ impl ResultsConsumer {
                 [(stream.results_topic(), 0), (stream.posted_topic(), Partition::POSTED)]
             {
                 let topic = format!("{}{topic}", ledger.topic_prefix);
+                let firsts = client.offsets(&topic, OffsetOf::Start).await?;
                 for (index, end) in (0..).zip(client.offsets(&topic, OffsetOf::End).await?) {
+                    let offset = start(&topic, (stream, base + index)).unwrap_or(end);
                     let partition = TopicPartition::new(&*topic, index as i32);
-                    consumer.assign(
-                        &partition,
-                        Position::at(start(&topic, (stream, base + index)).unwrap_or(end)),
-                    );
+                    consumer.assign(&partition, Position::at(offset.max(firsts[index as usize])));
                     names.insert(partition, (stream, base + index));
                 }
             }

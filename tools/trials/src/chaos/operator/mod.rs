@@ -61,6 +61,8 @@ pub enum Operation {
     FixTopics,
     /// Unread events are deleted from a source, and given up with `skip-input`.
     SkipInput,
+    /// Results are deleted before the ledger has counted them, and `results release` gives the count.
+    ReleaseResults,
     /// A source topic is deleted, and replaced.
     DeleteSource,
     /// A `.results` topic is deleted, and replaced.
@@ -108,6 +110,7 @@ impl Operator<'_> {
             ExportWithoutNodes => self.export_without_nodes(),
             FixTopics => self.fix_topics(),
             SkipInput => self.skip_input(),
+            ReleaseResults => self.release_results(),
             DeleteSource => self.delete_topic(Stream::name),
             DeleteResults => self.delete_topic(Stream::results_topic),
             DeletePosted => self.delete_topic(Stream::posted_topic),

@@ -6,12 +6,13 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_kafka::{Client, OffsetOf, TopicPartition};
+use ledgerline_kafka::{BatchWriter, Client, Compression, OffsetOf, TopicPartition};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rdkafka::ClientConfig;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, TopicReplication};
 use rdkafka::client::DefaultClientContext;
+use serde_json::Value;
 
 use super::{Act, Operator, alerts, names};
 use crate::Stream;
@@ -76,6 +77,56 @@ impl Operator<'_> {
         Ok(format!("gave up {range} of {partition}"))
     }
 
+    /// The count is that of a consumer who had read everything, so no result may be lost or doubled.
+    pub(super) fn release_results(&mut self) -> Result<String> {
+        let stream = self.any_stream();
+        let name = (stream, self.random.random_range(0..stream.partitions()));
+        let place = TopicPartition::new(stream.results_topic(), name.1 as i32);
+        self.expect_service("before")?;
+        self.stage.act(Act::Kill, &names(&self.stage.nodes))?;
+        let results = topics::read_results(&self.stage.ledger()?, &self.stage.trial, name)?;
+        // Behind a foreign record, not even the broker can say how many results there were.
+        self.with_kafka(async |kafka| {
+            let mut batch = BatchWriter::default();
+            batch.push(Some(b"stranger"), Some(b"no result"), &[]);
+            kafka.topic(&place.topic).await?;
+            let leader = kafka.connect_to_leader(&place).await?;
+            leader.produce_one(&place, batch.finish(None, Compression::None)).await?;
+            kafka.delete_records(&place, kafka.offset(&place, OffsetOf::End).await?).await
+        })?;
+        let clients = self.clients()?;
+        clients.record().deleted.push(Partition { name, inputs: Vec::new(), results });
+        clients.record().disturbed.insert(name);
+        let count = clients.record().results_deleted(name).to_string();
+        clients.read_again("")?;
+        self.stage.repair()?;
+        self.expect_service_where("beside a results partition in doubt", |other| other != name)?;
+
+        // If the nodes had just saved their count, they have their proof, and hold nothing.
+        let partition = format!("{}-{}", place.topic, place.index);
+        let (runtime, kafka, mut is_held) = (self.stage.runtime.clone(), self.kafka(), false);
+        self.clients()?.send_probes(|other| other == name);
+        self.stage.wait_while(|stage| {
+            let is_it = |it: &Value| it["kind"] == "results_held" && it["subject"] == *partition;
+            is_held = alerts(stage)?.iter().any(is_it);
+            let offset = |which| runtime.block_on(kafka.offset(&place, which));
+            let is_silent = !is_held && offset(OffsetOf::Start)? == offset(OffsetOf::End)?;
+            Ok(is_silent.then(|| format!("{partition} has neither results nor an alert")))
+        })?;
+        if !is_held {
+            return Ok(format!("{partition} was not held"));
+        }
+        self.stage.command(&[
+            "results",
+            "release",
+            "--partition",
+            &partition,
+            "--count",
+            &count,
+        ])?;
+        Ok(format!("{partition} at {count}"))
+    }
+
     /// Deletes a topic, perhaps creates it again as a helpful colleague would, and replaces it.
     pub(super) fn delete_topic(&mut self, topic_of: fn(Stream) -> &'static str) -> Result<String> {
         let stream = self.any_stream();
@@ -95,12 +146,18 @@ impl Operator<'_> {
             let index = partition.name.1 % Partition::POSTED;
             let lost = range_after(&said, &format!("{topic}-{index}")).unwrap_or(0..0);
             ensure!(lost.start == 0, "`topics replace` gave up more than a first part: {said}");
-            // An earlier replacement may have given up some of them already.
-            let earlier = self.clients()?.record().results_deleted(partition.name);
-            let count = lost.end.saturating_sub(earlier);
-            partition.results.truncate(count as usize);
-            partition.inputs.truncate(count as usize);
-            given_up += count;
+            // What the command names is counted from the partition's very first result.
+            let mut record = self.clients()?.record();
+            let is_earlier =
+                |it: &mut Partition| it.name == partition.name && !it.results.is_empty();
+            let earlier: Vec<_> = record.deleted.extract_if(.., is_earlier).collect();
+            for earlier in earlier.into_iter().rev() {
+                record.disturbed.insert(partition.name);
+                partition.prepend(earlier);
+            }
+            partition.results.truncate(lost.end as usize);
+            partition.inputs.truncate(lost.end as usize);
+            given_up += lost.end;
         }
         let clients = self.clients()?;
         clients.record().deleted.extend(copy);

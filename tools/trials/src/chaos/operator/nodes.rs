@@ -11,6 +11,8 @@ use super::{Act, Operator, names};
 
 const MOST_SHARDS: u16 = 5;
 const MOST_REPLICAS: u16 = 3;
+/// They all share one machine.
+const MOST_NODES: u16 = 10;
 /// About how long an undisturbed resize of small tables takes.
 const LATEST_INTERRUPTION_MS: u64 = 4_000;
 
@@ -45,7 +47,9 @@ impl Operator<'_> {
     pub(super) fn resize(&mut self, is_interrupted: bool) -> Result<String> {
         let other = self.random.random_range(1..MOST_SHARDS);
         let shards = other + u16::from(other >= self.stage.shards());
-        let replicas = self.random.random_range(self.stage.shape.replicas..=MOST_REPLICAS);
+        let fewest = self.stage.shape.replicas;
+        let replicas =
+            self.random.random_range(fewest..=(MOST_NODES / shards).clamp(fewest, MOST_REPLICAS));
         self.stage.prepare_resize(shards, replicas)?;
         if is_interrupted {
             self.stage.apply_layout()?;

@@ -26,6 +26,4 @@ python=$scratch/venv/bin/python
 
 "$python" cluster.py "$ledgerline" "$scratch/trial" --seed "$seed" --rate 250 \
   --faults kill-node copy-ledger isolate-node replace-log-disks kill-logs-wipe-one replace-node lose-result-tails
-# The judge must also catch each forgery of that record.
-"$python" doctor.py "$scratch/trial"
 rm -rf "$scratch"

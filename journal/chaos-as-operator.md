@@ -27,6 +27,10 @@ just beside those excuses.
 listed the checkpoint store and read some twenty objects for each checkpoint of each partition, and got about twenty results for that. It caught up at
 three times the speed at which they had been made. It now joins the pieces of up to 32 checkpoints (40fb2fd).
 
+**A false alarm.** Seed 4 failed `Durable`: a result that had been at offset 0 of a deleted `.posted` topic was not at offset 0 of the new one. A batch
+that was under way had [reached the recreated topic](lost-topics.md), the command had deleted it, and all results had followed from offset 6. Only their numbers
+are promised to stay. The judge now finds results by epoch and position in a new partition that does not begin at 0, and by offset in all others.
+
 ## Sharing the faults
 
 | option | for | against |

@@ -46,7 +46,7 @@ fn every_promise_holds_while_an_operator_replaces_machines_by_the_probes() {
 #[test]
 fn every_promise_holds_while_an_operator_follows_the_runbooks_for_topics_and_clocks() {
     operate(
-        "skip-input,delete-source,delete-results,delete-posted,clock-ahead,export-without-nodes",
+        "skip-input,release-results,delete-source,delete-results,delete-posted,clock-ahead,export-without-nodes",
     );
 }
 

@@ -133,8 +133,7 @@ impl Trial {
         let loses_power = faults.clone().any(|fault| fault.cuts_power());
         let may_lose = loses_power && shape.unsynced_sources;
         let sources = if may_lose { Sources::MayLoseTails } else { Sources::Whole };
-        let has_stranger = faults.any(|fault| *fault == Fault::ForeignWriter)
-            || steps.iter().any(|it| matches!(it, Step::Operation(Operation::ReleaseResults, _)));
+        let has_stranger = faults.any(|fault| *fault == Fault::ForeignWriter);
         let verdict = self.judge(clients, &ledger, sources, has_stranger, news);
         stage.supervise().and(verdict)
     }

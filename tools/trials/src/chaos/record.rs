@@ -32,6 +32,8 @@ pub struct Record {
     pub exports: Vec<Export>,
     /// What was deleted from the topics, and did not come back, as it was read just before.
     pub deleted: Vec<Partition>,
+    /// The results partitions in which a mishap has made results come back at other offsets.
+    pub moved: BTreeSet<(Stream, u32)>,
     /// The source records that `skip-input` was told to give up. None of them may have a result.
     pub skipped: Vec<((Stream, u32), Input)>,
 }

@@ -124,7 +124,7 @@ fn with_deleted<'a>(record: &mut Record, partitions: &'a [Partition]) -> Cow<'a,
         let partition = all.find(|it| it.name == deleted.name).expect("no partition is removed");
         // The results that were published again may have moved to other offsets.
         if !deleted.results.is_empty() {
-            record.disturbed.insert(deleted.name);
+            record.moved.insert(deleted.name);
         }
         partition.prepend(deleted);
     }

@@ -48,7 +48,9 @@ pub(super) fn serial_order(
     let by_name = partitions.iter().map(|partition| (partition.name, partition)).collect();
     let mut attempts = gather(&record.sent);
     for seen in &record.seen {
-        check_seen(seen, record.disturbed.contains(&seen.partition), &by_name)?;
+        let may_move =
+            [&record.disturbed, &record.moved].iter().any(|it| it.contains(&seen.partition));
+        check_seen(seen, may_move, &by_name)?;
         let sent_at = seen.answer.id.and_then(|id| attempts.get_mut(&id)?.acknowledged_at.take());
         let wait = sent_at.map(|sent_at| seen.at.saturating_sub(sent_at));
         verdict.longest_wait = verdict.longest_wait.max(wait.unwrap_or_default());

@@ -96,7 +96,7 @@ impl Operator<'_> {
         })?;
         let clients = self.clients()?;
         clients.record().deleted.push(Partition { name, inputs: Vec::new(), results });
-        clients.record().disturbed.insert(name);
+        clients.record().moved.insert(name);
         let count = clients.record().results_deleted(name).to_string();
         clients.read_again("")?;
         self.stage.repair()?;
@@ -141,6 +141,7 @@ impl Operator<'_> {
         self.expect_service_where(&format!("without {topic}"), |partition| !needs_it(partition))?;
         let said = self.stage.command(&["topics", "replace", "--topic", topic])?;
 
+        let firsts = self.with_kafka(async |kafka| kafka.offsets(topic, OffsetOf::Start).await)?;
         let mut given_up = 0;
         for partition in copy.iter_mut().filter(|_| !is_source) {
             let index = partition.name.1 % Partition::POSTED;
@@ -148,11 +149,15 @@ impl Operator<'_> {
             ensure!(lost.start == 0, "`topics replace` gave up more than a first part: {said}");
             // What the command names is counted from the partition's very first result.
             let mut record = self.clients()?.record();
+            // The command deletes a batch that was under way, and so reached the new topic too soon.
+            if firsts.get(index as usize).is_some_and(|first| *first > 0) {
+                record.moved.insert(partition.name);
+            }
             let is_earlier =
                 |it: &mut Partition| it.name == partition.name && !it.results.is_empty();
             let earlier: Vec<_> = record.deleted.extract_if(.., is_earlier).collect();
             for earlier in earlier.into_iter().rev() {
-                record.disturbed.insert(partition.name);
+                record.moved.insert(partition.name);
                 partition.prepend(earlier);
             }
             partition.results.truncate(lost.end as usize);

@@ -31,6 +31,8 @@ It does get more replicas: the first version refused a topic that had one, which
 
 `snapshot export` and `init --from-store` now ask the nodes for a checkpoint, and if none runs, they run one replica of each shard themselves, with no input. The
 alternative was a last configuration that takes no events. That would suit tables of any size, but it cannot be undone, and it needs nodes that can start.
+Each replica gets a share of half the machine's memory, but at least the 512 MiB below which a node refuses to start. Reading the two changes side by side showed that without
+that floor, a 16 GiB machine could not have replayed more than 16 shards.
 A copy without the replay needs `--accept-missing-events`. The embedded ledger takes the same path.
 
 **A wrong guess.** We thought that a missing topic would hold nothing once nodes stayed up. But its results counted toward two bounds that all streams share: the

@@ -39,5 +39,10 @@ once they have grown. And a backup with an uncommitted tail hides a witness whos
 **Wrong guess.** We first took every verdict on a poison event for proof of its epoch, as `order-log recover` did. A verdict on *declaring* an event can name a
 batch that never won its place in the log, and would have halted a sound ledger.
 
+**Found by reading the code afterwards.** A result's epoch was parsed by one struct for both kinds of record, with an optional member `result` for a posted event's. An
+application's output is merged into its result, so one with a field named `result` made every record unreadable. Its `.results` topics were then no witness, for
+the order log or for `poison reject`, and each replica's start searched every partition to its beginning before it published. No application in the tests has such
+a field. `crates/kafka-connector/tests/kafka_log/witness.rs` now has.
+
 **What catches its kind.** `tools/cli/tests/witnesses.rs` has each witness halt a restored log by itself, early and late, follows the runbook, and
 requires that old, torn and empty notes halt nothing. Both the cluster simulator and `chaos` restart majorities, and fail on any halt.

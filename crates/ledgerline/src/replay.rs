@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use futures::future::{join_all, try_join_all};
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, machine_memory_bytes};
+use ledgerline_config::{Config, LEAST_MEMORY_MIB, machine_memory_bytes};
 use ledgerline_engine::Epoch;
 use ledgerline_runtime::Node;
 use ledgerline_runtime::gateway::Gateway;
@@ -77,7 +77,9 @@ pub(crate) async fn replay(
 /// Gives a cluster's nodes folders, addresses and shares of the memory on this machine.
 fn move_here(config: &mut Config, identity: &Identity, folder: &Path) -> Result<()> {
     let share_bytes = machine_memory_bytes() / 2 / u64::from(identity.layout.shards);
-    config.tuning.memory_mib = Some(config.memory_bytes().min(share_bytes) >> 20);
+    // A node refuses to start with less, and seldom needs all that it may have.
+    let share_mib = (share_bytes >> 20).max(LEAST_MEMORY_MIB);
+    config.tuning.memory_mib = Some(share_mib.min(config.memory_bytes() >> 20));
     // The nodes' own folders are witnesses of the order log, as far as they are on this machine.
     let notes = config.nodes.iter().flat_map(|node| fs::read(node.dir.join(LAST_READ_FILE)));
     let (notes, mut reserved) = (notes.collect::<Vec<_>>().concat(), Vec::new());

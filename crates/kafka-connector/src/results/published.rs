@@ -167,7 +167,7 @@ impl Published {
         let _ = batch.read(&mut Scratch::default(), 0, |record| {
             read = read.or_else(|| signer.position_in(lane, record.header(POSITION_HEADER)?));
             if record.offset + 1 == batch.end_offset() {
-                epoch = record.value.and_then(epoch_of);
+                epoch = record.value.and_then(|json| epoch_of(partition, json));
             }
             ControlFlow::Continue(())
         });
@@ -175,15 +175,21 @@ impl Published {
     }
 }
 
-/// Reads a result, or a posted event with its result.
-fn epoch_of(json: &[u8]) -> Option<Epoch> {
+/// An application's output is merged into its result, and may have a member named `result` too.
+fn epoch_of(partition: Partition, record: &[u8]) -> Option<Epoch> {
     #[derive(Deserialize)]
-    struct Record {
-        epoch: Option<Epoch>,
-        result: Option<Box<Record>>,
+    struct Dated {
+        epoch: Epoch,
     }
-    let record: Record = serde_json::from_slice(json).ok()?;
-    record.epoch.or_else(|| record.result?.epoch)
+    #[derive(Deserialize)]
+    struct Posted {
+        result: Dated,
+    }
+    let result = match partition.is_posted() {
+        true => serde_json::from_slice::<Posted>(record).map(|posted| posted.result),
+        false => serde_json::from_slice::<Dated>(record),
+    };
+    Some(result.ok()?.epoch)
 }
 
 async fn persist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {

@@ -5,6 +5,7 @@ mod retention;
 mod sources;
 mod stock;
 mod topics;
+mod witness;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,7 +16,8 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, CheckpointsConfig, KafkaConfig};
 use ledgerline_engine::{
-    Checkpoint, Decision, Input, LaneId, Layout, LogCommand, Partition, Position, ShardId,
+    Checkpoint, Decision, Input, LaneId, Layout, LogCommand, LogPosition, Partition, Position,
+    ShardId,
 };
 use ledgerline_kafka::Client;
 use ledgerline_kafka_connector::{self as kafka, KafkaLog, TopicNames};
@@ -29,6 +31,8 @@ const STREAM: StreamId = StreamId(0);
 /// Stands for the value of a record that could not be decoded.
 const UNREADABLE: &str = "unreadable";
 const LANE: LaneId = LaneId(0);
+/// How far the replica says that it has read its lane.
+const READ: LogPosition = LogPosition { lane: LANE, timeline: 7, offset: 70 };
 
 fn partition(index: u32) -> Partition {
     Partition { stream: STREAM, index }
@@ -144,8 +148,8 @@ impl Ledger {
         let Self { config, application, .. } = self;
         let config = (config, Budget::new(8 << 30, application, &identity.layout));
         let caught_up = CaughtUp::new(1);
-        let shard =
-            (ShardId(0), caught_up.clone(), tokio::sync::watch::channel(Default::default()).1);
+        let provenance = kafka::Provenance { read: [(LANE, READ)].into(), ..Default::default() };
+        let shard = (ShardId(0), caught_up.clone(), tokio::sync::watch::channel(provenance).1);
         let log = KafkaLog::start(
             config,
             application,

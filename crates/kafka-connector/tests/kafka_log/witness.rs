@@ -1,0 +1,33 @@
+//! A results partition as a witness of the order log.
+
+use ledgerline_engine::{Epoch, Results};
+use ledgerline_kafka_connector::Published;
+
+use super::*;
+
+/// An application's output is merged into its result, and may well have a field named `result`.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_result_is_a_witness_whatever_the_application_puts_in_it() {
+    let ledger = Ledger::new().await;
+    let result = r#""epoch":5,"position":0,"status":"applied","result":"paid"}"#;
+    let records = [
+        (partition(0), format!(r#"{{"offset":0,{result}"#)),
+        (Partition::posted(STREAM, LANE), format!(r#"{{"event":"{{}}","result":{{{result}}}"#)),
+    ];
+    let node = ledger.start().await;
+    let identity = &ledger.created.as_ref().unwrap().0;
+    let published = Published::new(&ledger.config, &ledger.application, identity).unwrap();
+    published.partitions().await;
+    for (partition, record) in records {
+        let results = vec![Results::new(partition, Epoch(5), 0, [(None, record.as_bytes())])];
+        node.log.handle(LogCommand::Publish { results, leading: true });
+        node.wait_for(|input| match input {
+            Input::Published(all) => {
+                all.into_iter().find(|it| (it.partition, it.count) == (partition, 1))
+            }
+            _ => None,
+        });
+        let last = published.last_result(partition).await;
+        assert_eq!(last.map(|it| (it.epoch, it.read)), Some((Epoch(5), READ)), "{record}");
+    }
+}

@@ -49,13 +49,8 @@ pub struct SortedPart {
 }
 
 impl SortedPart {
-    /// Sorts a part's rows, which keeps a core busy for a while.
-    pub fn new(part: &Part) -> Self {
-        Self::paced(part, &Pace::default(), 1)
-    }
-
-    /// As [`SortedPart::new`], at a pace, and on some threads.
-    pub fn paced(part: &Part, pace: &Pace, threads: usize) -> Self {
+    /// Sorts a part's rows at a pace, on some threads. That keeps them busy for a while.
+    pub fn new(part: &Part, pace: &Pace, threads: usize) -> Self {
         Self {
             epoch: part.epoch,
             previous: part.previous,

@@ -26,7 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::lag::{Lag, Monitor};
 use self::results::{Destinations, Publishing};
-pub use self::results::{LastResult, Provenance, Published, published_epochs};
+pub use self::results::{LastResult, Provenance, Published};
 pub use self::sources::skip_arguments;
 use self::sources::{Sources, Wishes};
 pub use self::start::Start;

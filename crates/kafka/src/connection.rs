@@ -39,30 +39,9 @@ impl Connection {
         self.broker
     }
 
-    /// Waits until the broker has taken the connection. A caller that sends only afterwards knows
-    /// that an error from here had no effect.
-    pub async fn established(&self) -> Result<()> {
-        let established = tokio::select! {
-            biased;
-            established = self.transport.established() => established,
-            reason = self.lose_patience(Duration::ZERO) => Err(self.transport.close(reason)),
-        };
-        established.inspect_err(|_| self.client.refresh_soon())
-    }
-
     /// Whether the connection has failed or been closed.
     pub fn is_broken(&self) -> bool {
         self.transport.broken().is_cancelled()
-    }
-
-    /// Returns once the connection is broken.
-    pub async fn broken(&self) {
-        self.transport.broken().cancelled().await;
-    }
-
-    /// Breaks the connection, and fails its unanswered requests.
-    pub fn close(&self) {
-        self.transport.close("the connection was closed");
     }
 
     /// Sends a request that the broker may rightly hold for `wait`.

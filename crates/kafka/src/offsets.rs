@@ -110,16 +110,6 @@ impl Client {
         try_join_all(offsets).await
     }
 
-    /// Deletes the batches that end at or before `offset`, for good.
-    pub async fn delete_batches(&self, partition: &TopicPartition, offset: i64) -> Result<()> {
-        let delete = || async {
-            let connection = self.connect_to_leader(partition).await?;
-            let topic_id = self.metadata().topic(&partition.topic)?.id;
-            connection.delete_read(partition, topic_id, Position::at(offset)).await
-        };
-        self.retry(delete).await
-    }
-
     /// Deletes a partition's records before `offset`, for good. On a replicated partition, prefer
     /// [`Connection::delete_read`].
     pub async fn delete_records(&self, partition: &TopicPartition, offset: i64) -> Result<()> {

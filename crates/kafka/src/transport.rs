@@ -72,8 +72,6 @@ pub struct Transport {
 
 struct State {
     address: String,
-    /// Set before the first request leaves.
-    established: CancellationToken,
     broken: CancellationToken,
     reason: OnceLock<String>,
 }
@@ -89,8 +87,8 @@ impl State {
 impl Transport {
     pub fn open(address: String, handshake: Arc<Handshake>) -> Self {
         let (requests, queue) = mpsc::channel(MAX_QUEUED_REQUESTS);
-        let (established, broken, reason) = Default::default();
-        let state = Arc::new(State { address, established, broken, reason });
+        let (broken, reason) = Default::default();
+        let state = Arc::new(State { address, broken, reason });
         tokio::spawn(drive(state.clone(), handshake, queue));
         Self { requests, next_correlation_id: AtomicI32::new(0), state }
     }
@@ -114,12 +112,6 @@ impl Transport {
             };
             decode::<R>(frame, correlation_id).map_err(|error| state.close(error))
         }
-    }
-
-    /// Waits for the socket to connect and log in, or to fail at that.
-    pub async fn established(&self) -> Result<()> {
-        let established = self.state.broken.run_until_cancelled(self.state.established.cancelled());
-        established.await.ok_or_else(|| self.state.close("the connection was closed"))
     }
 
     /// Breaks the socket, and returns the error that its requests end with.
@@ -190,7 +182,6 @@ async fn drive(
 ) {
     let exchange = async {
         let (reader, writer) = ledgerline_security::split(dial(&state.address, &handshake).await?);
-        state.established.cancel();
         let (sent, unanswered) = mpsc::channel(MAX_QUEUED_REQUESTS);
         tokio::select! {
             ended = write_requests(writer, &mut queue, sent) => ended,

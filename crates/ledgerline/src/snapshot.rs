@@ -10,17 +10,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::Epoch;
+use ledgerline_runtime::status::listening;
 use ledgerline_tables as tables;
 pub use ledgerline_tables::{CsvStream, Format, Snapshot};
 use serde::Deserialize;
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::Application;
@@ -70,7 +69,7 @@ pub(crate) async fn open_up_to_date(
     config: &Config,
 ) -> Result<CheckpointStore> {
     let (checkpoint_store, identity) = open(application, config).await?;
-    if is_any_listening(identity.configure(config).nodes.iter().map(|node| &node.http)).await {
+    if !listening(identity.configure(config).nodes.iter().map(|it| &it.http)).await.is_empty() {
         return open_after_checkpoint(application, config).await;
     }
     if has_run(&checkpoint_store).await? {
@@ -78,7 +77,7 @@ pub(crate) async fn open_up_to_date(
         let log_servers = recorded.update(&config.log_servers);
         let log_servers = log_servers.iter().map(|server| &server.address);
         ensure!(
-            !config.is_cluster() || is_any_listening(log_servers).await,
+            !config.is_cluster() || !listening(log_servers).await.is_empty(),
             "no node or log server runs. Start the log servers, so that the order log can be \
              replayed. {MAY_LACK_EVENTS}"
         );
@@ -93,12 +92,6 @@ pub(crate) async fn open_up_to_date(
 pub(crate) async fn has_run(checkpoint_store: &CheckpointStore) -> Result<bool> {
     let is_embedded = !checkpoint_store.identity_in(0).await?.is_cluster();
     Ok(is_embedded || checkpoint_store.log_servers().await?.is_some())
-}
-
-/// A paused process counts too.
-async fn is_any_listening(addresses: impl Iterator<Item = &String>) -> bool {
-    let probes = addresses.map(|address| timeout(CONNECT_TIMEOUT, TcpStream::connect(address)));
-    join_all(probes).await.iter().any(|connected| matches!(connected, Ok(Ok(_))))
 }
 
 async fn open_after_checkpoint(

@@ -174,11 +174,6 @@ impl Batch {
             && runs.map(|run| (run.partition, run.count.into())).eq(by_stream)
     }
 
-    /// A record of this ledger in a version that no release has.
-    pub fn of_no_version(ledger: u64) -> Bytes {
-        [MAGIC, &[u8::MAX], &ledger.to_le_bytes(), &[0; 8]].concat().into()
-    }
-
     /// Whether it is next in this lane, after the batch of this epoch and digest.
     pub fn follows(&self, lane: LaneId, epoch: Epoch, digest: u64) -> bool {
         self.header.lane == lane

@@ -34,11 +34,6 @@ impl Chain {
         Chain { ledger, lane, epoch: checkpoint.epoch, digest }
     }
 
-    /// A record that stops any replica that reads it, so that nothing after it is ever run.
-    pub fn fence(ledger: u64) -> Bytes {
-        Batch::of_no_version(ledger)
-    }
-
     /// The epoch of the last batch that counted.
     pub fn epoch(&self) -> Epoch {
         self.epoch

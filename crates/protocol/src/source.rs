@@ -126,11 +126,6 @@ impl ChunkBuilder {
 }
 
 impl Chunk {
-    /// The partition that the records come from.
-    pub fn partition(&self) -> Partition {
-        self.partition
-    }
-
     /// The two positions.
     pub fn span(&self) -> Range<Position> {
         self.from..self.to

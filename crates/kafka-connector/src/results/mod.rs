@@ -30,7 +30,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::alerts::Troubles;
 use self::link::Link;
-pub use self::published::{LastResult, Provenance, Published, published_epochs};
+pub use self::published::{LastResult, Provenance, Published};
 pub use self::seal::SEAL_HEADER;
 pub use self::topics::Destinations;
 use self::topics::ResultsTopics;

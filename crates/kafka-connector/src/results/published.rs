@@ -60,19 +60,6 @@ pub struct Published {
     connections: Mutex<BTreeMap<BrokerId, Arc<Connection>>>,
 }
 
-/// For each lane, the epoch of its newest result in Kafka. It waits out any outage.
-pub async fn published_epochs(
-    config: &KafkaConfig,
-    application: &Application,
-    identity: &Identity,
-) -> Result<BTreeMap<LaneId, Epoch>> {
-    let published = Published::new(config, application, identity)?;
-    let lasts = published.partitions().await.into_iter().map(|it| published.last_result(it));
-    let mut lasts: Vec<_> = join_all(lasts).await.into_iter().flatten().collect();
-    lasts.sort_by_key(|last| last.epoch);
-    Ok(lasts.into_iter().map(|last| (last.read.lane, last.epoch)).collect())
-}
-
 impl Published {
     /// Begins to look for the brokers.
     pub fn new(
@@ -101,6 +88,12 @@ impl Published {
     /// `None` if the partition holds none of the ledger's results.
     pub async fn last_result(&self, partition: Partition) -> Option<LastResult> {
         persist(|| self.search(partition)).await
+    }
+
+    /// The last result of every partition that holds one.
+    pub async fn last_results(&self) -> Vec<(Partition, LastResult)> {
+        let ask = async |partition| Some((partition, self.last_result(partition).await?));
+        join_all(self.partitions().await.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Reads ever longer stretches before the end, to get past the batches of other writers.

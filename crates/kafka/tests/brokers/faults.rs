@@ -60,7 +60,9 @@ async fn a_deposed_leader_gets_back_in_sync_though_the_log_was_trimmed_at_its_st
     await_state(&|state| state.in_sync.len() == 2 && !state.in_sync.contains(&deposed)).await;
 
     append(&client, &partition, &["first", "second"]).await;
-    client.delete_batches(&partition, 2).await.unwrap();
+    let topic_id = client.topic(&partition.topic).await.unwrap().id;
+    let leader = client.connect_to_leader(&partition).await.unwrap();
+    leader.delete_read(&partition, topic_id, Position::at(2)).await.unwrap();
     kafka.resume_broker(deposed as usize);
     await_state(&|state| state.in_sync.len() == 3).await;
     assert_eq!(client.offset(&partition, OffsetOf::Start).await.unwrap(), 1);

@@ -10,7 +10,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::{Epoch, NodeId};
-use ledgerline_kafka_connector::published_epochs;
+use ledgerline_kafka_connector::Published;
 use ledgerline_runtime::poison::{self, Exhibit, Reach, Testimony};
 
 use crate::Application;
@@ -130,10 +130,11 @@ impl Heard<'_> {
 
         let mut answered: Vec<_> = self.all().flat_map(|it| it.before.released.clone()).collect();
         if let Some(kafka) = &config.kafka {
-            let published =
-                published_epochs(kafka, self.identity.version_in(application)?, &self.identity);
-            let published = tokio::time::timeout(3 * PATIENCE, published).await;
-            answered.extend(published.context("Kafka does not say which results are published")??);
+            let version = self.identity.version_in(application)?;
+            let published = Published::new(kafka, version, &self.identity)?;
+            let lasts = tokio::time::timeout(3 * PATIENCE, published.last_results()).await;
+            let lasts = lasts.context("Kafka does not say which results are published")?;
+            answered.extend(lasts.into_iter().map(|(_, last)| (last.read.lane, last.epoch)));
         }
         for (lane, epoch) in answered.into_iter().filter(|(_, epoch)| *epoch > checkpoint) {
             ensure!(

@@ -316,7 +316,7 @@ impl Uploader {
         let threads = SORTING.threads(gap, rows, self.cores);
         let flushed = std::mem::take(&mut self.flushed);
         let sort = move || {
-            let mut sorted = SortedPart::paced(&unsorted, &pace, threads);
+            let mut sorted = SortedPart::new(&unsorted, &pace, threads);
             let unstored = sorted.delta.clone();
             if !flushed.is_empty() {
                 let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);

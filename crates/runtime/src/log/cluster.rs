@@ -24,6 +24,21 @@ use super::order::OrderLog;
 const WAITING_FOR_KAFKA: &str =
     "it has not reached Kafka yet; start the brokers, or correct `brokers` under [kafka]";
 
+/// The replica that a cluster's log works for.
+pub(crate) struct Setup {
+    pub config: Config,
+    pub budget: Budget,
+    /// The configuration's version.
+    pub application: Arc<Application>,
+    pub identity: Identity,
+    pub own: NodeConfig,
+    pub shard: ShardId,
+    /// The checkpoint that it resumes from.
+    pub checkpoint: Checkpoint,
+    pub checkpoint_store: CheckpointStore,
+    pub inputs: Inputs,
+}
+
 /// One replica's use of the log servers, and of Kafka if the cluster has it.
 pub struct ClusterLog {
     order: OrderLog,
@@ -48,47 +63,27 @@ struct Early {
 }
 
 impl ClusterLog {
-    /// Starts the work for a replica of `shard` that resumes from `checkpoint`.
-    pub async fn start(
-        (config, budget): (&Config, Budget),
-        application: &Arc<Application>,
-        identity: &Identity,
-        (own, shard): (&NodeConfig, ShardId),
-        checkpoint: &Checkpoint,
-        checkpoint_store: &CheckpointStore,
-        inputs: &Inputs,
-    ) -> Result<ClusterLog> {
-        let mut tasks = Tasks::new();
-        let order = OrderLog::start(
-            config,
-            (application, identity),
-            (own, shard),
-            checkpoint,
-            checkpoint_store,
-            inputs,
-            &mut tasks,
-        )
-        .await?;
-        let kafka = config.kafka.clone().map(|config| {
+    pub(crate) async fn start(setup: Setup) -> Result<ClusterLog> {
+        let (setup, mut tasks) = (Arc::new(setup), Tasks::new());
+        let order = OrderLog::start(&setup, &mut tasks).await?;
+        let kafka = setup.config.kafka.clone().map(|config| {
             let kafka = Arc::new(Kafka {
                 started: OnceLock::new(),
                 early: Mutex::default(),
-                backlog_bytes: budget.publisher().backlog_bytes,
-                inputs: inputs.clone(),
+                backlog_bytes: setup.budget.publisher().backlog_bytes,
+                inputs: setup.inputs.clone(),
             });
-            let (application, identity) = (application.clone(), identity.clone());
-            let (checkpoint, checkpoint_store) = (checkpoint.clone(), checkpoint_store.clone());
-            let shard = (shard, order.caught_up(), order.provenance());
-            let (waiting, inputs) = (Arc::downgrade(&kafka), inputs.clone());
+            let shard = (setup.shard, order.caught_up(), order.provenance());
+            let (waiting, setup) = (Arc::downgrade(&kafka), setup.clone());
             tasks.spawn(async move {
                 let log = KafkaLog::start(
-                    (&config, budget),
-                    &application,
-                    &identity,
+                    (&config, setup.budget),
+                    &setup.application,
+                    &setup.identity,
                     shard,
-                    &checkpoint,
-                    &checkpoint_store,
-                    &inputs,
+                    &setup.checkpoint,
+                    &setup.checkpoint_store,
+                    &setup.inputs,
                 )
                 .await?;
                 if let Some(kafka) = waiting.upgrade() {
@@ -98,7 +93,7 @@ impl ClusterLog {
             });
             kafka
         });
-        Ok(ClusterLog { order, kafka, _tasks: supervise(tasks, inputs) })
+        Ok(ClusterLog { order, kafka, _tasks: supervise(tasks, &setup.inputs) })
     }
 
     fn started_kafka(&self) -> Option<&KafkaLog> {

@@ -21,7 +21,7 @@ use crate::checkpoint::{self, Checkpointer};
 use crate::driver::{Driver, Shell, Workers, start_threads};
 use crate::gateway::Running;
 use crate::log::Log;
-use crate::log::cluster::ClusterLog;
+use crate::log::cluster::{self, ClusterLog};
 use crate::log::embedded::EmbeddedLog;
 use crate::poison::{Sentry, Tenure};
 use crate::spill::spill_into;
@@ -141,18 +141,18 @@ impl Node {
         checkpoint: &Checkpoint,
         inputs: &Inputs,
     ) -> Result<Arc<dyn Log>> {
-        let application = Arc::clone(application);
         if self.config.is_cluster() {
-            let (config, shard) = ((&self.config, self.budget(role)), (&self.own, id.shard));
-            let log = ClusterLog::start(
-                config,
-                &application,
-                identity,
-                shard,
-                checkpoint,
-                checkpoint_store,
-                inputs,
-            );
+            let log = ClusterLog::start(cluster::Setup {
+                config: self.config.clone(),
+                budget: self.budget(role),
+                application: Arc::clone(application),
+                identity: Identity::clone(identity),
+                own: self.own.clone(),
+                shard: id.shard,
+                checkpoint: checkpoint.clone(),
+                checkpoint_store: checkpoint_store.clone(),
+                inputs: inputs.clone(),
+            });
             return Ok(Arc::new(log.await?));
         }
         let (folder, ledger, inputs) =

@@ -21,7 +21,7 @@ pub(crate) use self::diagnosis::cut_off;
 pub use self::diagnosis::stall;
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview};
-pub use self::overview::{NodeOverview, Overview, Surveyor};
+pub use self::overview::{NodeOverview, Overview, Surveyor, listening};
 
 /// One node's state at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

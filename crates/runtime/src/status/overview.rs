@@ -10,6 +10,7 @@ use ledgerline_config::{Config, LogServerConfig, NodeConfig};
 use ledgerline_order_log::ServerStatus;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
@@ -127,6 +128,14 @@ impl Surveyor {
         let url = format!("{}/v1/status", self.security.url(address));
         self.client.get(url).send().await?.error_for_status()?.json().await
     }
+}
+
+/// Those of these addresses at which anything listens, as even a paused process does.
+pub async fn listening(addresses: impl Iterator<Item = &String>) -> Vec<String> {
+    let probes = addresses.map(async |address| {
+        timeout(PATIENCE, TcpStream::connect(address)).await.ok()?.ok().map(|_| address.clone())
+    });
+    join_all(probes).await.into_iter().flatten().collect()
 }
 
 impl Overview {

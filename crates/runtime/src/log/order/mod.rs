@@ -16,20 +16,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_config::identity::Identity;
-use ledgerline_config::{Config, LogServers, NodeConfig};
-use ledgerline_engine::{Checkpoint, LaneId, ShardId};
+use ledgerline_config::{Config, LogServers};
+use ledgerline_engine::{Checkpoint, LaneId};
 use ledgerline_kafka_connector::Provenance;
 use ledgerline_order_log::{Client, Plan};
-use ledgerline_support::{Alert, CaughtUp, Inputs, Tasks};
-use tokio::net::TcpStream;
+use ledgerline_support::{Alert, CaughtUp, Tasks};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
 
 pub use self::last_read::LAST_READ_FILE;
 use self::last_read::LastRead;
@@ -38,6 +35,7 @@ use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
 pub use self::servers::{apply, connect, follow_servers, go_on_without};
 use self::witnesses::{Witnesses, watch_for_halt};
+use super::cluster::Setup;
 
 /// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
 /// the replica.
@@ -45,7 +43,6 @@ const MAX_QUEUED_BATCHES: usize = 32;
 /// How long to wait for every log server of a new ledger before saying which are missing.
 const CREATE_PATIENCE: Duration = Duration::from_secs(5);
 const CREATE_RETRY: Duration = Duration::from_millis(200);
-const PROBE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The lanes of one shard.
 pub struct OrderLog {
@@ -63,17 +60,9 @@ struct Lane {
 }
 
 impl OrderLog {
-    /// Starts the work for a replica of `shard`. For a new ledger, this first waits for every log
-    /// server, and creates the lanes.
-    pub(super) async fn start(
-        config: &Config,
-        (application, identity): (&Arc<Application>, &Identity),
-        (own, shard): (&NodeConfig, ShardId),
-        checkpoint: &Checkpoint,
-        checkpoint_store: &CheckpointStore,
-        inputs: &Inputs,
-        tasks: &mut Tasks,
-    ) -> Result<OrderLog> {
+    /// For a new ledger, this first waits for every log server, and creates the lanes.
+    pub(super) async fn start(setup: &Arc<Setup>, tasks: &mut Tasks) -> Result<OrderLog> {
+        let Setup { config, identity, own, shard, checkpoint_store, .. } = &**setup;
         let client = config.log_client(identity.ledger)?;
         find_or_create(&client, config, identity, checkpoint_store).await?;
         let (follower, listed, store) =
@@ -95,12 +84,7 @@ impl OrderLog {
         let (wanted, resumptions) = mpsc::unbounded_channel();
         let witnesses = Arc::new(Witnesses {
             client: client.clone(),
-            checkpoint_store: checkpoint_store.clone(),
-            kafka: config.kafka.clone(),
-            application: application.clone(),
-            identity: identity.clone(),
-            own: (own.name.clone(), identity.layout.lanes_of(shard).collect()),
-            checkpoint: checkpoint.clone(),
+            setup: setup.clone(),
             provenance: noted,
             checked: watch::Sender::default(),
             wanted,
@@ -110,13 +94,13 @@ impl OrderLog {
         tasks.spawn(watch_for_halt(checkpoint_store.clone()));
 
         let caught_up = CaughtUp::new(identity.layout.lanes);
-        let lanes = identity.layout.lanes_of(shard).map(|id| {
+        let lanes = identity.layout.lanes_of(*shard).map(|id| {
             let (appends, batches) = mpsc::channel(MAX_QUEUED_BATCHES);
             // A replica asks again only once it has its answer, which bounds this queue.
             let (reads, requests) = mpsc::unbounded_channel();
-            let (inputs, caught_up) = (inputs.clone(), caught_up.clone());
             tasks.spawn(append_packed(client.clone(), id, batches));
-            let reader = Reader { witnesses: witnesses.clone(), lane: id, inputs, caught_up };
+            let reader =
+                Reader { witnesses: witnesses.clone(), lane: id, caught_up: caught_up.clone() };
             tasks.spawn(reader.run(requests));
             (id, Lane { appends, reads })
         });
@@ -186,17 +170,6 @@ async fn find_or_create(
         }
         tokio::time::sleep(CREATE_RETRY).await;
     }
-    Ok(())
-}
-
-/// Fails if anything listens at a node's HTTP address, as even a paused node does.
-async fn require_stopped_nodes(config: &Config) -> Result<()> {
-    let probes = config.nodes.iter().map(async |node| {
-        let connected = timeout(PROBE_PATIENCE, TcpStream::connect(&node.http)).await;
-        matches!(connected, Ok(Ok(_))).then_some(node.name.as_str())
-    });
-    let running: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
-    ensure!(running.is_empty(), "stop every node first; these still run: {}", running.join(", "));
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use ledgerline_engine::{Input, LaneId, LogPosition};
 use ledgerline_order_log::{ReadError, Records};
-use ledgerline_support::{CaughtUp, Inputs};
+use ledgerline_support::CaughtUp;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Unpacker;
@@ -18,7 +18,6 @@ const TRIMMED_RETRY: Duration = Duration::from_secs(5);
 pub(super) struct Reader {
     pub witnesses: Arc<Witnesses>,
     pub lane: LaneId,
-    pub inputs: Inputs,
     pub caught_up: CaughtUp,
 }
 
@@ -27,6 +26,7 @@ impl Reader {
     /// ledger and ends with an error.
     pub async fn run(self, mut requests: UnboundedReceiver<i64>) -> Result<()> {
         let (lane, mut unpacker) = (self.lane, Unpacker::default());
+        let inputs = &self.witnesses.setup.inputs;
         // The open stream, the offset that it goes on from, and whether that is the lane's end.
         let mut open = None;
         while let Some(offset) = requests.recv().await {
@@ -47,7 +47,7 @@ impl Reader {
             let mut left = records.into_iter();
             loop {
                 let records = unpacker.unpack_some(&mut left);
-                self.inputs.send(Input::Log { lane, records, at_end: at_end && left.len() == 0 });
+                inputs.send(Input::Log { lane, records, at_end: at_end && left.len() == 0 });
                 // A replica always asks next for the offset after the last that it was given.
                 if left.len() == 0 || requests.recv().await.is_none() {
                     break;

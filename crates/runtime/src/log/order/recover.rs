@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::future::join_all;
 use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::Config;
@@ -15,8 +14,9 @@ use ledgerline_kafka_connector::Published;
 use ledgerline_order_log::Recovered;
 use tokio::time::timeout;
 
+use super::connect;
 use super::judge::{Judge, Loss, Saved};
-use super::{connect, require_stopped_nodes};
+use crate::status::listening;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -42,7 +42,8 @@ pub async fn recover(
     let client = connect(config, identity.ledger, checkpoint_store).await?;
     let (mut saved, mut lanes) = (Saved::ask(checkpoint_store).await?, Vec::new());
     if accepts_data_loss {
-        require_stopped_nodes(&identity.configure(config)).await?;
+        let running = listening(identity.configure(config).nodes.iter().map(|it| &it.http)).await;
+        ensure!(running.is_empty(), "stop every node first; some run at {}", running.join(", "));
         checkpoint_store.halt_for_order_log("`order-log recover` has not succeeded", None).await?;
         lanes = client.recover_accepting_data_loss(PATIENCE).await?;
         saved = Saved { read: Vec::new(), ..Saved::ask(checkpoint_store).await? };
@@ -59,10 +60,7 @@ pub async fn recover(
         let mut judge = Judge::new(&client, identity.ledger, &all, &saved.checkpoint).await?;
         if let Some(kafka) = &config.kafka {
             let published = Published::new(kafka, application, &identity)?;
-            let partitions = published.partitions().await;
-            let lasts = join_all(partitions.iter().map(|&it| published.last_result(it))).await;
-            for (partition, last) in partitions.into_iter().zip(lasts) {
-                let Some(last) = last else { continue };
+            for (partition, last) in published.last_results().await {
                 judge.published(last, &published.name(partition)).await?;
             }
         }

@@ -12,17 +12,15 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use ledgerline_api::Application;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
-use ledgerline_config::KafkaConfig;
-use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, LaneId, LogPosition};
+use ledgerline_engine::LogPosition;
 use ledgerline_kafka_connector::{Provenance, Published};
 use ledgerline_order_log::Client;
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
 use super::judge::{Judge, Loss, Saved};
+use crate::log::cluster::Setup;
 
 /// How long a lane that has resumed waits for the witnesses that are up, other nodes among them.
 const HEARING: Duration = Duration::from_secs(1);
@@ -31,14 +29,7 @@ const HALT_POLL: Duration = Duration::from_secs(1);
 /// One replica's checks.
 pub(super) struct Witnesses {
     pub client: Client,
-    pub checkpoint_store: CheckpointStore,
-    pub kafka: Option<KafkaConfig>,
-    pub application: Arc<Application>,
-    pub identity: Identity,
-    /// This node's name, and the lanes that it reads.
-    pub own: (String, Vec<LaneId>),
-    /// The checkpoint that the replica started from.
-    pub checkpoint: Checkpoint,
+    pub setup: Arc<Setup>,
     /// It begins with what this node's disk says that it has read.
     pub provenance: watch::Sender<Provenance>,
     /// The timelines whose records the replica may have. Until the first check, it is empty.
@@ -99,12 +90,13 @@ impl Witnesses {
     }
 
     async fn check(&self, unjudged: Vec<LogPosition>) -> Result<()> {
-        let (name, lanes) = &self.own;
+        let Setup { identity, own, shard, checkpoint, checkpoint_store, .. } = &*self.setup;
+        let lanes = Vec::from_iter(identity.layout.lanes_of(*shard));
         self.provenance.send_modify(|provenance| provenance.is_listing = true);
-        let judge = Judge::new(&self.client, self.identity.ledger, lanes, &self.checkpoint).await?;
+        let judge = Judge::new(&self.client, identity.ledger, &lanes, checkpoint).await?;
         let read = self.provenance.borrow().read.clone();
         for position in read.into_values().chain(unjudged) {
-            judge.read(position, &format!("node {name}")).await?;
+            judge.read(position, &format!("node {}", own.name)).await?;
         }
         if lanes.is_empty() {
             return Ok(());
@@ -112,7 +104,7 @@ impl Witnesses {
         let (mut timelines, mut has_resumed) = (BTreeSet::new(), false);
         for (&lane, known) in &judge.lanes {
             // Results that are published from the checkpoint go this far.
-            let offset = self.checkpoint.lanes[usize::from(lane.0)].log_offset - 1;
+            let offset = checkpoint.lanes[usize::from(lane.0)].log_offset - 1;
             if let Some(timeline) = known.history.timeline_at(offset) {
                 self.note(LogPosition { lane, timeline, offset });
             }
@@ -123,14 +115,14 @@ impl Witnesses {
 
         let judge = Mutex::new(judge);
         let store = async {
-            let saved = Saved::ask(&self.checkpoint_store).await?;
+            let saved = Saved::ask(checkpoint_store).await?;
             judge.lock().await.saved(saved).await
         };
         let go_on = async {
             if has_resumed {
                 tracing::info!("the order log has resumed; checking it against its witnesses");
                 sleep(HEARING).await;
-                fail_if_halted(&self.checkpoint_store, HEARING / 4).await?;
+                fail_if_halted(checkpoint_store, HEARING / 4).await?;
             }
             self.checked.send_replace(timelines);
             Ok(())
@@ -141,11 +133,11 @@ impl Witnesses {
     /// Other lanes' results say which epochs this shard's lanes have had, which matters only just
     /// after one of those has resumed.
     async fn check_kafka(&self, judge: &Mutex<Judge>, has_resumed: bool) -> Result<()> {
-        let Some(config) = &self.kafka else { return Ok(()) };
-        let published = &Published::new(config, &self.application, &self.identity)?;
+        let Setup { config, application, identity, shard, .. } = &*self.setup;
+        let (Some(config), layout) = (&config.kafka, &identity.layout) else { return Ok(()) };
+        let published = &Published::new(config, application, identity)?;
         let mut partitions = published.partitions().await;
-        partitions
-            .retain(|&it| has_resumed || self.own.1.contains(&self.identity.layout.lane_of(it)));
+        partitions.retain(|&it| has_resumed || layout.sequencer_of(layout.lane_of(it)) == *shard);
         self.provenance.send_modify(|provenance| {
             (provenance.is_listing, provenance.unchecked) =
                 (false, partitions.iter().copied().collect());
@@ -166,8 +158,8 @@ impl Witnesses {
         self.checked.send_replace(BTreeSet::new());
         self.provenance.send_modify(|provenance| provenance.is_listing = true);
         tracing::error!("halting the ledger, as its order log has lost records: {why}");
-        patiently(|| self.checkpoint_store.halt_for_order_log(why, lost)).await?;
-        patiently(|| self.checkpoint_store.check_not_halted()).await?;
+        patiently(|| self.setup.checkpoint_store.halt_for_order_log(why, lost)).await?;
+        patiently(|| self.setup.checkpoint_store.check_not_halted()).await?;
         bail!("the order log has lost records: {why}")
     }
 }

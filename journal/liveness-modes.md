@@ -34,7 +34,7 @@ that the storm restarts restores that checkpoint anyway. Every shard must be unl
 
 ## What it found
 
-**A majority of log servers that came back was thrown away** (seed 742 of real nodes, at 64fe37c plus the checks of a resumed lane). One server slept, and a second restarted, so the lane
+**A majority of log servers that came back was thrown away** (seed 742 of real nodes at 2084b69, fixed in 83a0c86). One server slept, and a second restarted, so the lane
 had no leader for a minute. The second was then lost, and the sleeper woke half a second later. Two servers that count were left, and the ledger stalled for good.
 
 A group that could elect a leader is given five seconds for that, and is then founded again if all its members run. But those seconds had been counted from the loss of the
@@ -43,3 +43,6 @@ and from then on the lane needed the lost server. Tests that heal everything saw
 
 The time now counts from when an election becomes possible. `a_majority_that_comes_back_after_a_long_pause_needs_no_third_server` shows it on real processes,
 and the bug is kept as `a-returning-majority-is-founded-again`. The first form of that test passed with the bug, as it left to chance which server had the best copy.
+
+**One failure was the simulator's** (seed 47 at 83a0c86). It took a log server that had never restarted for one that counts. But a copy whose write fails on a full disk is
+opened again under a new Raft id, as at a restart, and its server rightly said that it did not count. The simulator now asks such a server's probe too, and guarantee 7 names the case.

@@ -218,6 +218,7 @@ impl World {
             Fault::FullDisk => {
                 self.witness.say(format_args!("=== the disk of {} is full", self.name_of(any)));
                 self.machines[any].fillings += 1;
+                self.machines[any].starts += 1;
                 let limits_files = self.dice.one_in(2);
                 os::with_machine(any_id, |it| (it.is_full, it.limits_files) = (true, limits_files));
                 remedies.push(Remedy::MakeRoom(any));

@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use ledgerline_simulated_os::ProcessId;
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::millis;
 use reqwest::Method;
@@ -127,13 +126,13 @@ fn later<T: Send + 'static>(
 
 /// What became of the log servers when the doomed ones were lost.
 struct Loss {
-    /// The survivors' processes, if each of them counted toward its lanes' majorities then.
-    counting: Option<Vec<ProcessId>>,
+    /// How often the survivors had started, if each of them counted toward its lanes' majorities then.
+    counting: Option<Vec<u32>>,
     remedies: Vec<Remedy>,
 }
 
 async fn lose_log_servers(Fates { survivors, doomed }: &Fates) -> Loss {
-    let mut counting = world(|world| world.processes_of(survivors));
+    let mut counting = world(|world| world.starts_of(survivors));
     for &index in survivors {
         let (starts, role) = world(|it| (it.machines[index].starts, it.machines[index].role));
         let probe = world(|world| world.request(Method::GET, role, "/readyz"));
@@ -153,7 +152,7 @@ async fn lose_log_servers(Fates { survivors, doomed }: &Fates) -> Loss {
 /// are therefore no majority, this does what guarantee 7 then asks for. Otherwise they get no help.
 async fn regain_majority(fates: &Fates, Loss { counting, remedies }: Loss) {
     let is_majority =
-        counting.is_some() && counting == world(|world| world.processes_of(&fates.survivors));
+        counting.is_some() && counting == world(|world| world.starts_of(&fates.survivors));
     if fates.doomed.is_empty() {
         return;
     } else if is_majority {
@@ -250,12 +249,14 @@ impl World {
         }
     }
 
-    /// The machines' processes, if each has one that has not been asked to end.
-    fn processes_of(&mut self, machines: &[usize]) -> Option<Vec<ProcessId>> {
-        let process_of = |&index: &usize| {
+    /// How often each machine has started, if each has a process that is not about to start over.
+    fn starts_of(&mut self, machines: &[usize]) -> Option<Vec<u32>> {
+        let starts_of = |&index: &usize| {
             self.check_ending(index);
-            self.machines[index].process.as_ref().filter(|it| !it.is_asked_to_end).map(|it| it.id)
+            let machine = &self.machines[index];
+            let runs = machine.process.as_ref().is_some_and(|it| !it.is_asked_to_end);
+            (runs && machine.fillings == 0).then_some(machine.starts)
         };
-        machines.iter().map(process_of).collect()
+        machines.iter().map(starts_of).collect()
     }
 }

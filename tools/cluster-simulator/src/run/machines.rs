@@ -51,7 +51,8 @@ pub struct Machine {
     pub has_lost_disk: bool,
     /// Whether it is lost for good, so that nothing is expected of it.
     pub is_doomed: bool,
-    /// How many processes it has started.
+    /// How often a process has started, or its disk has filled. A log server opens a copy whose write
+    /// has failed as it does at a start, so that the copy must be taken in again.
     pub starts: u32,
 }
 

@@ -72,6 +72,8 @@ They have since been brought back, and each patch now names what catches it.
 | A jammed state store is not opened again | A full disk fails the file that a checkpoint stages, so RocksDB never got to write its manifest. | In one run of five, only the manifest of one node cannot grow. That comes on top of the seed's other faults. Seeds 10, 30 and 36 then failed. |
 | A restore gives up on a collected file | We did not find out. Our guess of a lapsed pin was needless: a pin keeps a checkpoint, but not its layers. | `a_restore_plans_again_when_a_merge_replaces_its_layers`, which existed. The bug had been tried only against the simulator. |
 
+A stale copy that is called expired, which seed 73 once caught, has since passed over 300 seeds, so it has a test of its own too.
+
 Patches had also gone stale unnoticed, as nothing ran them. `scripts/check.sh` now checks that each applies, and that the test which it names exists.
 
 ## What failed, and wrong guesses

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use futures::FutureExt;
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{
-    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, NodeId, Output, Post, Replica, Request,
-    RequestKey, Settings, Setup, ShardId, Ticket,
+    Checkpoint, Epoch, Input, LaneId, Layout, LogCommand, NodeId, Output, Post, PostOutcome,
+    PostReply, Replica, Request, RequestKey, Settings, Setup, ShardId, Ticket,
 };
-use ledgerline_runtime::gateway::{Allowance, Posts};
+use ledgerline_runtime::gateway::{Allowance, Failure, Posts};
 use ledgerline_support::Inputs;
 use tokio::sync::Semaphore;
 
@@ -119,4 +119,17 @@ fn a_request_that_an_earlier_replica_ordered_is_not_refused_by_a_busy_lane() {
         let answer = claim.answer().now_or_never().map(|answer| answer.map(drop));
         assert!(matches!(answer, Some(Ok(()))), "request {number} ran, and got {answer:?}");
     }
+}
+
+/// A client that is told that its request has expired gives up on it, though it may be new.
+#[test]
+fn a_request_whose_gateway_was_far_behind_has_an_unknown_outcome_and_has_not_expired() {
+    let (posts, (inputs, queued)) = (Posts::default(), Inputs::new());
+    posts.hand_over(NODE, &inputs);
+    let claim = posts.send(post(0), Allowance::new(0, &Arc::new(Semaphore::new(0))));
+    let Ok(Ok(Input::Post { post, .. })) = queued.try_recv() else { panic!("it was not sent") };
+    let number = post.request.ticket.number;
+    posts.deliver(vec![PostReply { number, outcome: PostOutcome::Stale }]);
+    let answer = claim.answer().now_or_never().map(|answer| answer.map(drop));
+    assert!(matches!(answer, Some(Err(Failure::OutcomeUnknown(_)))), "it got {answer:?}");
 }

@@ -16,9 +16,14 @@ use tokio_util::sync::CancellationToken;
 use super::pauses::{Connection, HEARTBEAT, Pauses};
 
 /// Further clients wait in the kernel's backlog.
-const MAX_CONNECTIONS: usize = 8192;
+const MAX_CONNECTIONS: u64 = 8192;
+/// Only tests have less memory than this takes.
+const MIN_CONNECTIONS: u64 = 1024;
 /// Also the limit on a request's headers.
-const BUFFER_BYTES: usize = 64 << 10;
+const BUFFER_BYTES: usize = 16 << 10;
+/// A node takes one connection for this much of its memory. Each holds up to three buffers' worth
+/// even while it is idle, so all of them take about a tenth.
+const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 /// A connection that sends no request for this long gives up its place.
 const IDLE_PATIENCE: Duration = Duration::from_secs(120);
 /// A client that stops reading its answer for this long gives up the answer's room.
@@ -32,8 +37,10 @@ pub(super) async fn serve(
     listener: TcpListener,
     acceptor: Acceptor,
     router: Router,
+    memory_bytes: u64,
     closing: CancellationToken,
 ) {
+    let most = (memory_bytes / MEMORY_BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
     let (mut connections, pauses, mut made_after) = (JoinSet::new(), Pauses::new(), 0);
     let mut heartbeat = interval(HEARTBEAT);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -56,7 +63,7 @@ pub(super) async fn serve(
             () = closing.cancelled() => break,
             _ = heartbeat.tick() => {}
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+            accepted = listener.accept(), if connections.len() < most as usize => match accepted {
                 Ok((socket, _)) => _ = connections.spawn(start(socket, made_after)),
                 Err(error) => {
                     tracing::warn!(%error, "could not accept an HTTP connection");

@@ -83,13 +83,14 @@ pub(crate) fn serve_routes(
 fn accept(
     listener: TcpListener,
     router: Router,
-    Config { security, .. }: &Config,
+    config: &Config,
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let security = &config.security;
     security.check_http(listener.local_addr()?)?;
     let acceptor = security.http.as_ref().map(TlsFiles::acceptor).transpose();
     let acceptor = acceptor.context("in [security.http]")?.unwrap_or_default();
-    Ok(connections::serve(listener, acceptor, router, closing))
+    Ok(connections::serve(listener, acceptor, router, config.memory_bytes(), closing))
 }
 
 /// Lets only those with a token use the routes. Without tokens, it keeps out web pages.

@@ -2,10 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
 use crate::support::{PATIENCE, Site, TRANSFER, TRANSFERS, transfer};
@@ -139,4 +141,33 @@ fn no_decision_stops_the_ledger_or_releases_a_partition_that_is_not_held() {
     let client = &site.serve().client;
     client.post(TRANSFER, transfer("a", 1, 2, 10));
     client.post("/v1/checkpoints", "");
+}
+
+/// A connection keeps its buffers for as long as it is open, and a large body grows them.
+#[test]
+fn idle_connections_take_the_ledger_no_more_than_a_quarter_past_its_memory() {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let head = "POST /v1/reads HTTP/1.1\r\ncontent-length: 200000\r\n\r\n";
+    let posted = [head.as_bytes(), &[b' '; 200_000]].concat();
+    let mut open = Vec::new();
+    let mut last = loop {
+        let socket = send(&server.client.address, &posted);
+        socket.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+        if socket.peek(&mut [0]).is_err() || open.len() == 8000 {
+            break socket;
+        }
+        open.push(socket);
+    };
+    let status = std::fs::read_to_string(format!("/proc/{}/status", server.process.0.id()));
+    let peak = status.unwrap().split_once("VmHWM:").unwrap().1.to_owned();
+    let peak_mib = peak.split_whitespace().next().unwrap().parse::<u32>().unwrap() >> 10;
+    assert!(peak_mib <= site.memory_mib / 4 * 5, "{peak_mib} MiB for {} connections", open.len());
+
+    // The connection that had to wait is served once there is room.
+    drop(open);
+    last.set_read_timeout(Some(PATIENCE)).unwrap();
+    last.read_exact(&mut [0; 12]).unwrap();
 }

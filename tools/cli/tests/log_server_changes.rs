@@ -362,3 +362,30 @@ fn going_on_without_a_server_is_refused_if_another_has_lost_even_one_lane() {
     cluster.becomes_healthy();
     cluster.takes_events();
 }
+
+#[test]
+fn status_with_an_old_file_goes_by_the_ledgers_own_layout() {
+    let mut cluster = Cluster::serving();
+    cluster.write(&LOG_SERVERS, &[0, 1]);
+    cluster.run("layout apply").unwrap();
+    cluster.becomes_healthy();
+    cluster.write(&LOG_SERVERS, &[0, 0]);
+    assert_eq!(cluster.safe_to_restart(), LOG_SERVERS);
+
+    cluster.write(&LOG_SERVERS, &[0]);
+    cluster.kill(&["node1"]);
+    assert!(cluster.status()["findings"].to_string().contains("start node1"));
+}
+
+#[test]
+fn going_on_without_a_server_removes_no_other_though_the_file_is_old() {
+    let mut cluster = Cluster::serving();
+    cluster.write(&["log0", "log1", "log2", "log3", "log4"], &[0, 0]);
+    cluster.start(&["log3", "log4"]);
+    cluster.run("order-log apply").unwrap();
+    cluster.kill(&["log4"]);
+    cluster.write(&LOG_SERVERS, &[0, 0]);
+    cluster.run("order-log recover --without log4").unwrap();
+    cluster.takes_events();
+    assert!(cluster.status()["lanes"].to_string().contains("log3"));
+}

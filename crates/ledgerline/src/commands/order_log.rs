@@ -83,8 +83,8 @@ async fn go_on_without(file: &Path, names: &[String]) -> Result<()> {
     match has_successors {
         true => print_servers(&config),
         false => println!(
-            "Its lanes have fewer copies now. List a successor in the file under any name and \
-             address, start it on an empty folder, and run `order-log apply`."
+            "Its lanes have fewer copies now. List every server that is to stay in the file, with \
+             a successor under any name and address, start that on an empty folder, and run `order-log apply`."
         ),
     }
     Ok(())

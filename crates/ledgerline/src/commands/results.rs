@@ -33,7 +33,7 @@ impl Results {
     pub(super) async fn run(self) -> Result<()> {
         let Self::Release { config, partition: name, count } = self;
         let config = Config::load(&config)?;
-        let overview = Surveyor::new(&config)?.survey(&config.nodes).await;
+        let overview = Surveyor::survey_ledger(&config).await?;
         let statuses: Vec<&Status> = overview.nodes.iter().flat_map(|it| &it.status).collect();
         ensure!(!statuses.is_empty(), "no node answers; start the ledger, and try again");
         let holds = statuses.iter().flat_map(|status| &status.held_results);

@@ -84,7 +84,7 @@ impl SkipInput {
     /// Checks with the nodes that the ledger is waiting at exactly these offsets. The broker cannot
     /// confirm that, since deleted offsets may have been read before they were deleted.
     async fn ensure_held(&self, config: &Config) -> Result<()> {
-        let overview = Surveyor::new(config)?.survey(&config.nodes).await;
+        let overview = Surveyor::survey_ledger(config).await?;
         let statuses = overview.nodes.iter().filter_map(|node| node.status.as_ref());
         let arguments = skip_arguments(&self.partition, &self.offsets);
         ensure!(

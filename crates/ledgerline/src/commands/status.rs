@@ -25,7 +25,7 @@ impl Status {
     /// Fails only if no node answers, so that a script can read about a ledger that is in trouble.
     pub(super) async fn run(self) -> anyhow::Result<()> {
         let config = Config::load(&self.config)?;
-        let overview = Surveyor::new(&config)?.survey(&config.nodes).await;
+        let overview = Surveyor::survey_ledger(&config).await?;
         if self.json {
             println!("{}", serde_json::to_string_pretty(&overview)?);
         } else {

@@ -135,7 +135,21 @@ impl Client {
     async fn move_lane(&self, lane: Lane, members: Vec<Member>) -> Result<(), String> {
         let report = self.shared.ask_leader(lane, Request::Report { lane, open: false }).await?;
         let Response::Report(Some(report)) = report else { return Err(no_leader(lane)) };
-        if report.settled && report.assigned == members {
+        // The vote under a server's name may still be its predecessor's.
+        let is_filling = async |member: &Member| match self
+            .shared
+            .ask(&member.name, Request::Report { lane, open: false })
+            .await
+        {
+            Ok(Response::Report(own)) => {
+                own.is_none_or(|own| !report.voters.concat().contains(&own.id))
+            }
+            _ => false,
+        };
+        if report.settled
+            && report.assigned == members
+            && !join_all(members.iter().map(is_filling)).await.contains(&true)
+        {
             return Ok(());
         }
         let names: Vec<_> = members.iter().map(|member| member.name.clone()).collect();

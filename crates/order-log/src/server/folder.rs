@@ -12,7 +12,7 @@ use crate::store::files::{set_aside, sync_dir};
 use crate::{Error, Lane};
 
 /// Covers every file in the folder.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const OWNER: &str = "owner";
 const LOCK: &str = "lock";
 /// A file that reserves disk space. It is deleted when something else has filled the disk, because

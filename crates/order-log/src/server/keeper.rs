@@ -25,6 +25,7 @@ const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 /// The election timeout doubles with each new leader in this time, from the third.
 const BACK_OFF_WINDOW: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: usize = 4;
+const NOTE_COMMITTED_EVERY: Duration = Duration::from_secs(1);
 
 /// Opens the lane's copy, and opens it again under a new id whenever it is retired.
 pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
@@ -38,7 +39,13 @@ pub(super) async fn keep(shared: Arc<Shared>, lane: Lane) {
         let path = dir.clone();
         let outcome = match ended {
             Ok(Fate::Reopen) => Ok(()),
-            Ok(Fate::SetAside) => blocking(move || files::set_aside(&path)).await,
+            Ok(Fate::SetAside) => {
+                tracing::warn!(
+                    lane,
+                    "this copy may hold records that the lane lacks; setting it aside"
+                );
+                blocking(move || files::set_aside(&path)).await
+            }
             Ok(Fate::Delete) => {
                 tracing::info!(lane, "the lane has moved to other log servers");
                 if let Err(error) = blocking(move || files::delete(&path)).await {
@@ -123,6 +130,7 @@ struct Keeper {
     recent_terms: VecDeque<Instant>,
     /// What the leader had committed at some moment, which this copy has yet to reach.
     goal: Option<(Instant, u64)>,
+    noted_at: Option<Instant>,
 }
 
 impl Keeper {
@@ -147,6 +155,11 @@ impl Keeper {
             }
         }
         let patience = self.patience(shared, vote.leader_id.term);
+        if self.noted_at.is_none_or(|at| at.elapsed() > NOTE_COMMITTED_EVERY)
+            && copy.store.note_committed(metrics.last_applied)
+        {
+            self.noted_at = Some(Instant::now());
+        }
 
         let is_leader = metrics.state == ServerState::Leader && vote.committed;
         self.leader.take_if(|leader| !is_leader || leader.id != vote.leader_id);

@@ -9,15 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use openraft::raft::Precondition;
-use openraft::{ChangeMembers, RaftMetrics};
+use openraft::{ChangeMembers, RaftMetrics, ReadPolicy};
 
 use super::copy::LaneCopy;
 use super::keeper::CALM_TICK;
 use super::{CALL_TIMEOUT, Shared};
 use crate::Member;
-use crate::raft::{
-    LogId, Node, RaftId, Snapshot, TERMS_PER_HISTORY, Types, end_of, is_majority, voters,
-};
+use crate::raft::{Node, RaftId, Snapshot, TERMS_PER_HISTORY, Types, end_of, is_majority, voters};
 use crate::wire::{Report, Request, Response};
 
 /// A learner has caught up when it holds all that was committed at most this long ago.
@@ -139,13 +137,11 @@ async fn admit(
     if theirs > ours && !is_foreign {
         return None;
     }
-    let is_in_log = |id: LogId| match id.index < snapshot.end() {
-        true => Some(id) <= snapshot.meta.last_log_id,
-        false => copy.store.id_at(id.index) == Some(id) || id.index < copy.store.snapshot_end(),
-    };
-    // A later term than this leader's may only mean that it has been deposed.
-    let has_diverged =
-        is_foreign || report.committed.is_some_and(|id| id.leader_id.term < term && !is_in_log(id));
+    let has_diverged = is_foreign || report.committed.is_some_and(|id| !copy.store.covers(id));
+    if has_diverged {
+        // A leader that has been deposed also lacks committed entries.
+        copy.raft()?.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
+    }
     if has_diverged || (theirs < ours && report.awake && report.last.is_some()) {
         let retire = Request::Retire { lane, id: report.id, set_aside: has_diverged };
         _ = shared.peers.call(&server.name, retire, CALL_TIMEOUT).await;

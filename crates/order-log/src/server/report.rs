@@ -1,5 +1,6 @@
 //! What a server says about itself: to peers, to a founder, and to an operator.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,12 +43,15 @@ impl Shared {
                  space, and check that checkpoints complete, since they let the log be trimmed"
             ));
         }
-        let (mut lanes, mut disk_bytes) = (Vec::new(), 0);
+        let (mut lanes, mut disk_bytes, mut reasons) = (Vec::new(), 0, BTreeSet::new());
         let slots: Vec<_> = self.lanes.read().values().map(|slot| slot.copy.clone()).collect();
         let opening = slots.iter().any(Option::is_none);
         for copy in slots.into_iter().flatten() {
             disk_bytes += copy.store.disk_bytes();
-            problems.extend(copy.standing.lock().stuck.as_ref().map(Obstacle::why));
+            // Lanes that wait for the same reason are told of once.
+            let why = copy.standing.lock().stuck.as_ref().map(Obstacle::why);
+            let lane = format!("lane {} ", copy.lane);
+            problems.extend(why.filter(|why| reasons.insert(why.replace(&lane, ""))));
             if let Some(damage) = copy.store.damage.as_ref().filter(|_| !copy.counts()) {
                 problems.push(format!(
                     "log server {name} found its copy of lane {} damaged ({damage}), and waits \
@@ -107,7 +111,7 @@ impl LaneCopy {
             leads,
             term: self.store.vote().0.map_or(0, |vote| vote.leader_id.term),
             last: latest.meta.last_log_id,
-            committed: committed.meta.last_log_id,
+            committed: committed.meta.last_log_id.max(self.store.noted_committed()),
             voters: halves.iter().map(|half| half.iter().copied().collect()).collect(),
             settled: leads && is_settled(&committed),
             assigned: committed.assigned,

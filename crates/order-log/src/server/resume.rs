@@ -203,6 +203,14 @@ async fn found_again(
 
     reports.retain(|name, _| names.contains(name) || name == me);
     let term = quiesce(shared, copy, &reports).await?;
+    // Only after a restore from backups, or a recovery, can the most up-to-date copy lack a committed entry.
+    let has_diverged = |report: &Report| report.committed.is_some_and(|id| !copy.store.covers(id));
+    if let Some((name, report)) = reports.iter().find(|(name, it)| *name != me && has_diverged(it))
+    {
+        let retire = Request::Retire { lane, id: report.id, set_aside: true };
+        _ = shared.peers.call(name, retire, CALL_TIMEOUT).await;
+        return passing(format!("{name} is setting its copy of lane {lane} aside"));
+    }
     let term = match terms {
         Terms::AcceptDataLoss | Terms::Without { .. } => {
             (term + 1).next_multiple_of(TERMS_PER_HISTORY)

@@ -30,7 +30,8 @@ impl raft_log::Types for WalTypes {
     type LogId = Stored<LogId>;
     type LogPayload = Stored<Payload>;
     type Vote = Stored<Vote>;
-    type UserData = Stored<Snapshot>;
+    /// The snapshot, and the last entry that is known to be committed.
+    type UserData = Stored<(Snapshot, Option<LogId>)>;
     type Callback = mpsc::SyncSender<io::Result<()>>;
 
     fn log_index(id: &Self::LogId) -> u64 {

@@ -13,6 +13,8 @@ const CACHE_BYTES: u64 = 8 << 20;
 #[derive(Default)]
 pub(super) struct Memory {
     pub snapshot: Snapshot,
+    /// See [`Store::note_committed`](super::Store::note_committed).
+    pub committed: Option<LogId>,
     pub purged: Option<LogId>,
     slots: VecDeque<Slot>,
     /// How many slots at the front have given up their bytes.

@@ -40,7 +40,7 @@ enum Change {
     Vote(Vote),
     Truncate(u64),
     Purge(LogId),
-    Snapshot(Snapshot),
+    Snapshot(Snapshot, Option<LogId>),
     Then(Then),
 }
 
@@ -78,6 +78,10 @@ impl State {
         if let Some(queue) = &self.queue {
             _ = queue.send(change);
         }
+    }
+
+    fn queue_snapshot(&mut self) {
+        self.queue(Change::Snapshot(self.memory.snapshot.clone(), self.memory.committed));
     }
 }
 
@@ -219,8 +223,35 @@ impl Store {
     pub fn save_snapshot(&self, snapshot: Snapshot) {
         let mut state = self.state.lock();
         if snapshot.end() > state.memory.snapshot.end() {
-            state.memory.snapshot = snapshot.clone();
-            state.queue(Change::Snapshot(snapshot));
+            state.memory.snapshot = snapshot;
+            state.queue_snapshot();
+        }
+    }
+
+    /// Notes how far the log is committed, and says whether that is news. Raft never reads the note.
+    /// It shows after a restart that this copy must not be overwritten by a log that lacks the entry.
+    pub fn note_committed(&self, committed: Option<LogId>) -> bool {
+        let mut state = self.state.lock();
+        let is_news = committed > state.memory.committed;
+        if is_news {
+            state.memory.committed = committed;
+            state.queue_snapshot();
+        }
+        is_news
+    }
+
+    pub fn noted_committed(&self) -> Option<LogId> {
+        self.state.lock().memory.committed
+    }
+
+    /// Whether this entry is held, or may have been trimmed.
+    pub fn covers(&self, id: LogId) -> bool {
+        let memory = &self.state.lock().memory;
+        match id.index < memory.snapshot.end() {
+            true => Some(id) <= memory.snapshot.meta.last_log_id,
+            false => {
+                memory.entries(id.index..id.index.saturating_add(1)).any(|entry| entry.log_id == id)
+            }
         }
     }
 
@@ -348,7 +379,9 @@ fn apply(wal: &mut Wal, change: Change) -> io::Result<Option<Then>> {
         Change::Vote(vote) => wal.save_vote(Stored(vote))?,
         Change::Truncate(end) => wal.truncate(end)?,
         Change::Purge(last) => wal.purge(Stored(last))?,
-        Change::Snapshot(snapshot) => wal.save_user_data(Some(Stored(snapshot)))?,
+        Change::Snapshot(snapshot, committed) => {
+            wal.save_user_data(Some(Stored((snapshot, committed))))?
+        }
     };
     Ok(None)
 }
@@ -361,7 +394,8 @@ fn cause_of(wal: &Wal, error: io::Error) -> io::Error {
 fn load(dir: &Path, segment_bytes: usize) -> io::Result<(Wal, Memory)> {
     let mut wal = files::open_wal(dir, segment_bytes)?;
     let mut memory = Memory::default();
-    memory.snapshot = wal.log_state().user_data.clone().map(|stored| stored.0).unwrap_or_default();
+    (memory.snapshot, memory.committed) =
+        wal.log_state().user_data.clone().map(|stored| stored.0).unwrap_or_default();
     if let Some(last) = memory.snapshot.meta.last_log_id {
         wal.purge(Stored(last))?;
         memory.purge(last);
@@ -374,6 +408,8 @@ fn load(dir: &Path, segment_bytes: usize) -> io::Result<(Wal, Memory)> {
         memory.push(Entry { log_id, payload }, 0);
         memory.evict(0);
     }
+    // Damage may have cut the log off before that.
+    memory.committed = memory.committed.min(memory.last());
     let state = wal.log_state();
     let ends = [state.purged(), state.last()].map(|id| id.map(|stored| stored.0));
     if ends != [memory.purged, memory.last()] {

@@ -1,8 +1,9 @@
 //! Servers come back, with their own disks, old ones or none.
 
+use std::fs;
 use std::time::Duration;
 
-use ledgerline_order_log::ReadError;
+use ledgerline_order_log::{LogStatus, ReadError};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Load, Order, PATIENCE, Settings, read_to_end};
@@ -308,4 +309,58 @@ async fn a_follower_that_its_idle_leader_cannot_reach_stops_counting() {
         .await;
     cluster.heal();
     cluster.whole().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newer_disk_that_is_put_back_beside_restored_ones_is_set_aside_and_not_overwritten() {
+    for do_others_restart in [false, true] {
+        let mut cluster = Cluster::of_three(1).await;
+        cluster.back_up(0).await;
+        cluster.back_up(1).await;
+        cluster.client.append(0, "only on the newer disk".into());
+        while read_to_end(&cluster.client, 0, 0).await.unwrap().is_empty() {}
+        // A copy notes once a second how far it is committed.
+        sleep(Duration::from_secs(3)).await;
+        (0..3).for_each(|server| cluster.kill(server));
+        let (folder, newer) = (cluster.folder(2), cluster.folder(2).with_extension("newer"));
+        fs::rename(&folder, &newer).unwrap();
+        (0..2).for_each(|server| cluster.restore(server));
+        // Each resumption raises the restored log's term, until it outranks the newer disk's.
+        for _ in 0..3 {
+            (0..3).for_each(|server| cluster.kill(server));
+            cluster.start_all();
+            cluster.whole().await;
+        }
+
+        cluster.wipe(2);
+        fs::rename(&newer, &folder).unwrap();
+        (0..2).filter(|_| do_others_restart).for_each(|server| cluster.kill(server));
+        cluster.start_all();
+        cluster.whole().await;
+        let (lane, set_aside) = (folder.join("lane-0"), folder.join("lane-0.set-aside"));
+        assert!(set_aside.exists(), "the only copy of a committed record is gone");
+
+        (0..2).for_each(|server| cluster.wipe(server));
+        cluster.kill(2);
+        fs::remove_dir_all(&lane).unwrap();
+        fs::rename(set_aside, lane).unwrap();
+        cluster.start_all();
+        let client = cluster.new_client();
+        client.recover_accepting_data_loss(PATIENCE).await.unwrap();
+        assert_eq!(read_to_end(&client, 0, 0).await.unwrap()[0].1, "only on the newer disk");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_of_servers_is_not_done_while_a_successor_of_the_same_name_is_empty() {
+    let mut cluster = Cluster::of_three(1).await;
+    cluster.wipe(2);
+    (0..2).for_each(|server| cluster.cut(server, 2));
+    cluster.start(2);
+    let answers = |it: &LogStatus| it.servers.iter().all(|server| server.status.is_ok());
+    cluster.until("it answers", |it| answers(it) && it.lanes[0].leader.is_some()).await;
+    let early = cluster.client.set_servers(&cluster.members, 3, Duration::from_secs(3)).await;
+    assert!(early.is_err(), "the operator would now wipe the next server");
+    cluster.heal();
+    cluster.client.set_servers(&cluster.members, 3, PATIENCE).await.unwrap();
 }

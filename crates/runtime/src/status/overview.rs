@@ -31,9 +31,9 @@ pub struct Overview {
     pub epoch: Option<u64>,
     /// What needs attention and what to do, with causes before their symptoms.
     pub findings: Vec<String>,
-    /// The nodes, in the order of the configuration file.
+    /// The nodes that the ledger has.
     pub nodes: Vec<NodeOverview>,
-    /// The log servers, likewise.
+    /// Its log servers.
     pub log_servers: Vec<LogServerOverview>,
     /// The lanes of a cluster's order log.
     pub lanes: Vec<LaneOverview>,
@@ -44,7 +44,7 @@ pub struct Overview {
 pub struct NodeOverview {
     /// Its name in the configuration file.
     pub name: String,
-    /// Its shard there.
+    /// Its shard.
     pub shard: u16,
     /// Where it was asked.
     pub http: String,
@@ -81,6 +81,16 @@ impl Surveyor {
         let (checkpoint_store, replication) =
             (checkpoint_store.and_then(Result::ok), config.log_replication());
         Ok(Surveyor { security, client, log_servers, checkpoint_store, lanes, replication })
+    }
+
+    /// Asks the nodes that the ledger has now, since `config` may be older or newer than that.
+    pub async fn survey_ledger(config: &Config) -> anyhow::Result<Overview> {
+        let surveyor = Surveyor::new(config)?;
+        let current = async {
+            let identity = surveyor.checkpoint_store.as_ref()?.current_identity();
+            Some(timeout(STORE_PATIENCE, identity).await.ok()?.ok()?.configure(config))
+        };
+        Ok(surveyor.survey(&current.await.as_ref().unwrap_or(config).nodes).await)
     }
 
     /// Takes a few seconds at most, whichever nodes are down.
@@ -191,7 +201,12 @@ impl NodeOverview {
         };
         NodeOverview {
             name: node.name.clone(),
-            shard: node.shard,
+            // The checkpoint store may be down, and the file old.
+            shard: answer
+                .as_ref()
+                .ok()
+                .filter(|it| it.is_ready())
+                .map_or(node.shard, |it| it.shard),
             http: node.http.clone(),
             ready: answer.as_ref().is_ok_and(Status::is_ready),
             safe_to_restart: false,

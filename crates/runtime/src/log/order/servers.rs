@@ -59,9 +59,9 @@ pub async fn apply(config: &Config, store: &CheckpointStore) -> Result<()> {
     Ok(store.replace_log_servers(&servers).await?)
 }
 
-/// Makes every lane go on without the named servers, whose disks count as lost. If every server in
-/// `config` then runs, it also [applies](apply) that list, and says so. Nodes may keep running:
-/// they check a lane that resumes this way as they check any other.
+/// Makes every lane go on without the named servers, whose disks count as lost. If `config` lists
+/// all the others, and every server in it runs, it also [applies](apply) that list, and says so.
+/// Nodes may keep running: they check a lane that resumes this way as they check any other.
 pub async fn go_on_without(
     config: &Config,
     store: &CheckpointStore,
@@ -76,11 +76,14 @@ pub async fn go_on_without(
         );
     }
     client.go_on_without(names, RECOVER_PATIENCE).await?;
-    let do_all_run = client.await_servers(&config.log_members(), SUCCESSOR_PATIENCE).await.is_ok();
-    if do_all_run {
+    // An old file must not remove a server that the operator has not named.
+    let mut staying = servers.current.iter().filter(|server| !names.contains(&server.name));
+    let is_complete = staying.all(|server| config.log_server(&server.name).is_ok())
+        && client.await_servers(&config.log_members(), SUCCESSOR_PATIENCE).await.is_ok();
+    if is_complete {
         apply(config, store).await?;
     }
-    Ok(do_all_run)
+    Ok(is_complete)
 }
 
 /// For changing the servers, where the file says what the operator wants, and so has the last word.

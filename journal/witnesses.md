@@ -34,7 +34,12 @@ its own list puts that offset in that timeline. The engine knows nothing of this
 
 **What no witness can show.** Records are missed if every node that read them has lost its disk, and no result or checkpoint came of them. A result also depends
 on the other lanes' batches of its epoch, but names only its own lane's record. The others are checked by epoch, which a late Kafka can no longer disprove
-once they have grown. And a backup with an uncommitted tail hides a witness whose record lies within that tail's offsets.
+once they have grown.
+
+**A backup's uncommitted tail.** A timeline and an offset turned out not to be enough. A backup can hold records that were never committed, a later leader of the same timeline
+can commit others at their offsets, and a founding from that backup then commits the first ones. A witness whose last record lay among those offsets was believed. So a witness
+now also names the leader that appended its record, and each timeline keeps the first offsets of its last eight leaders. That is Raft's own proof of equal logs, kept only for the
+tail, which is all that can be uncommitted. `a_backups_uncommitted_tail_does_not_pass_for_the_records_that_replaced_it` builds such a backup.
 
 **Wrong guess.** We first took every verdict on a poison event for proof of its epoch, as `order-log recover` did. A verdict on *declaring* an event can name a
 batch that never won its place in the log, and would have halted a sound ledger.

@@ -3,35 +3,73 @@
 //! Raft keeps one history for as long as a majority of a group's ids lives. Only a founding can
 //! fork it, by going on from disks that lack committed records. So each founding begins a new
 //! *timeline* under a random id, as a new leader epoch does in Kafka, and the lane keeps the list
-//! for ever. A timeline's id and an offset then name one record, and all before it, among all the
-//! histories that the lane has ever had.
+//! for ever.
+//!
+//! Those disks may also hold records that were never committed, at offsets where a later leader of
+//! the same timeline committed others. So a record is named by its offset, its timeline and the
+//! leader that appended it. That names all records before it too, among all the histories that the
+//! lane has ever had.
 
 use serde::{Deserialize, Serialize};
 
-/// Which timeline each of a lane's records belongs to, trimmed records included.
+use crate::raft::LogId;
+
+/// How many of a timeline's last leaders are kept. Only its tail can have been uncommitted, and a
+/// leader that commits anything commits all before it.
+const KEPT_LEADERS: usize = 8;
+
+/// Where each of a lane's records came from, trimmed records included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// Drawn when the lane is created, and the id of its first timeline. A ledger that lost its
     /// log may create another.
     pub(crate) creation: u64,
-    /// The later timelines, oldest first: the lowest offset that each can have, and its id.
-    resumptions: Vec<(i64, u64)>,
+    /// Oldest first.
+    timelines: Vec<Timeline>,
     end: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Timeline {
+    id: u64,
+    /// The lowest offset that it can have.
+    start: i64,
+    /// The last leaders that appended records, oldest first, each after the offset of its first.
+    leaders: Vec<(i64, u64)>,
+}
+
+/// Where a record came from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The id of its timeline.
+    pub timeline: u64,
+    /// Names the leader that appended it, and that leader's term. It is 0 if that is forgotten.
+    pub leader: u64,
 }
 
 impl History {
     pub(crate) fn new(creation: u64) -> History {
-        History { creation, ..History::default() }
+        let mut history = History { creation, ..History::default() };
+        history.resume(creation);
+        history
     }
 
-    pub(crate) fn append(&mut self, offset: u64) {
-        self.end = offset as i64 + 1;
+    pub(crate) fn append(&mut self, LogId { leader_id, index }: LogId) {
+        // Raft ids are random, so the sum is as good as the pair.
+        let leader = leader_id.node_id.wrapping_add(leader_id.term);
+        if let Some(Timeline { leaders, .. }) = self.timelines.last_mut()
+            && leaders.last().is_none_or(|last| last.1 != leader)
+        {
+            leaders.push((index as i64, leader));
+            leaders.drain(..leaders.len().saturating_sub(KEPT_LEADERS));
+        }
+        self.end = index as i64 + 1;
     }
 
     /// A timeline that ends without a record is dropped, so that a crash loop adds nothing.
-    pub(crate) fn resume(&mut self, timeline: u64) {
-        self.resumptions.pop_if(|(start, _)| *start == self.end);
-        self.resumptions.push((self.end, timeline));
+    pub(crate) fn resume(&mut self, id: u64) {
+        self.timelines.pop_if(|last| last.start == self.end);
+        self.timelines.push(Timeline { id, start: self.end, leaders: Vec::new() });
     }
 
     /// One past the last record's offset.
@@ -41,17 +79,25 @@ impl History {
 
     /// Where the records ended when the lane last resumed, if it ever has.
     pub fn resumed_at(&self) -> Option<i64> {
-        self.resumptions.last().map(|(start, _)| *start)
+        self.timelines.last().filter(|last| last.id != self.creation).map(|last| last.start)
     }
 
     /// The ids of all its timelines.
     pub fn timelines(&self) -> impl Iterator<Item = u64> {
-        self.resumptions.iter().map(|(_, id)| *id).chain([self.creation])
+        self.timelines.iter().map(|timeline| timeline.id)
     }
 
-    /// The timeline of the record at this offset, if the lane reaches that far.
-    pub fn timeline_at(&self, offset: i64) -> Option<u64> {
-        let resumed = self.resumptions.iter().rfind(|(start, _)| *start <= offset);
-        (0..self.end).contains(&offset).then(|| resumed.map_or(self.creation, |(_, id)| *id))
+    /// The origin of the record at this offset, if the lane reaches that far.
+    pub fn origin_of(&self, offset: i64) -> Option<Origin> {
+        let timeline = self.timelines.iter().rfind(|it| (it.start..self.end).contains(&offset))?;
+        let leader = timeline.leaders.iter().rfind(|(first, _)| *first <= offset);
+        Some(Origin { timeline: timeline.id, leader: leader.map_or(0, |(_, leader)| *leader) })
+    }
+
+    /// Whether the lane holds the record that was once read at this offset.
+    pub fn holds(&self, offset: i64, read: Origin) -> bool {
+        self.origin_of(offset).is_some_and(|Origin { timeline, leader }| {
+            timeline == read.timeline && (leader == read.leader || leader == 0 || read.leader == 0)
+        })
     }
 }

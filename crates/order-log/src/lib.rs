@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientConfig, Plan, Reader, Records, Recovered};
 pub use error::{Error, ReadError};
-pub use history::History;
+pub use history::{History, Origin};
 pub use server::{Server, ServerConfig, Tls, Tuning};
 pub use status::{LaneStatus, LaneSummary, LogStatus, Role, ServerReport, ServerStatus};
 

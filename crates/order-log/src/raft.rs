@@ -85,7 +85,7 @@ impl Snapshot {
                     StoredMembership::new(Some(entry.log_id), membership.clone());
             }
             EntryPayload::Normal(Command::Assign(members)) => self.assigned.clone_from(members),
-            EntryPayload::Normal(_) => self.history.append(entry.log_id.index),
+            EntryPayload::Normal(_) => self.history.append(entry.log_id),
             EntryPayload::Blank => {}
         }
     }

@@ -14,6 +14,8 @@ pub struct LogPosition {
     /// A lane begins a new timeline, under a random id, whenever it resumes after a majority of its
     /// log servers has restarted.
     pub timeline: u64,
+    /// Names the Raft leader that appended the record, or is 0 if that is forgotten.
+    pub leader: u64,
     /// The record's offset.
     pub offset: i64,
 }

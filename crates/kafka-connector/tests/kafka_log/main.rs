@@ -25,6 +25,7 @@ use ledgerline_local::TestCluster;
 use ledgerline_support::CaughtUp;
 use ledgerline_support::Inputs;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const STREAM: StreamId = StreamId(0);
@@ -32,7 +33,7 @@ const STREAM: StreamId = StreamId(0);
 const UNREADABLE: &str = "unreadable";
 const LANE: LaneId = LaneId(0);
 /// How far the replica says that it has read its lane.
-const READ: LogPosition = LogPosition { lane: LANE, timeline: 7, offset: 70 };
+const READ: LogPosition = LogPosition { lane: LANE, timeline: 7, leader: 8, offset: 70 };
 
 fn partition(index: u32) -> Partition {
     Partition { stream: STREAM, index }
@@ -149,7 +150,8 @@ impl Ledger {
         let config = (config, Budget::new(8 << 30, application, &identity.layout));
         let caught_up = CaughtUp::new(1);
         let provenance = kafka::Provenance { read: [(LANE, READ)].into(), ..Default::default() };
-        let shard = (ShardId(0), caught_up.clone(), tokio::sync::watch::channel(provenance).1);
+        let provenance = watch::Sender::new(provenance);
+        let shard = (ShardId(0), caught_up.clone(), provenance.subscribe());
         let log = KafkaLog::start(
             config,
             application,
@@ -159,7 +161,7 @@ impl Ledger {
             &checkpoint_store,
             &sender,
         );
-        Ok(Node { log: log.await?, caught_up, inputs })
+        Ok(Node { log: log.await?, caught_up, provenance, inputs })
     }
 
     async fn start(&self) -> Node {
@@ -170,6 +172,7 @@ impl Ledger {
 struct Node {
     log: KafkaLog,
     caught_up: CaughtUp,
+    provenance: watch::Sender<kafka::Provenance>,
     inputs: Receiver<anyhow::Result<Input>>,
 }
 

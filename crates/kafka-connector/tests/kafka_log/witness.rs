@@ -1,9 +1,34 @@
 //! A results partition as a witness of the order log.
 
 use ledgerline_engine::{Epoch, Results};
+use ledgerline_kafka::OffsetOf;
 use ledgerline_kafka_connector::Published;
 
 use super::*;
+
+fn await_first_result(node: &Node, partition: Partition) {
+    node.wait_for(|input| match input {
+        Input::Published(all) => {
+            all.into_iter().find(|it| (it.partition, it.count) == (partition, 1))
+        }
+        _ => None,
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_published_to_a_partition_until_its_last_result_has_been_checked() {
+    let ledger = Ledger::new().await;
+    let node = ledger.start().await;
+    node.provenance.send_modify(|it| _ = it.unchecked.insert(partition(0)));
+    let result = |index| Results::new(partition(index), Epoch(1), 0, [(None, &b"{}"[..])]);
+    node.log.handle(LogCommand::Publish { results: vec![result(0), result(1)], leading: true });
+    // One broker leads both, so both results would have gone in one request.
+    await_first_result(&node, partition(1));
+    let ends = ledger.client.offsets(ledger.names.results(STREAM), OffsetOf::End).await;
+    assert_eq!(ends.unwrap(), [0, 1]);
+    node.provenance.send_modify(|it| it.unchecked.clear());
+    await_first_result(&node, partition(0));
+}
 
 /// An application's output is merged into its result, and may well have a field named `result`.
 #[tokio::test(flavor = "multi_thread")]
@@ -21,12 +46,7 @@ async fn the_last_result_is_a_witness_whatever_the_application_puts_in_it() {
     for (partition, record) in records {
         let results = vec![Results::new(partition, Epoch(5), 0, [(None, record.as_bytes())])];
         node.log.handle(LogCommand::Publish { results, leading: true });
-        node.wait_for(|input| match input {
-            Input::Published(all) => {
-                all.into_iter().find(|it| (it.partition, it.count) == (partition, 1))
-            }
-            _ => None,
-        });
+        await_first_result(&node, partition);
         let last = published.last_result(partition).await;
         assert_eq!(last.map(|it| (it.epoch, it.read)), Some((Epoch(5), READ)), "{record}");
     }

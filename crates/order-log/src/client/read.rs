@@ -38,8 +38,8 @@ const BUFFER_BATCHES: usize = 1024;
 pub struct Records {
     /// Committed records with their offsets, in order, and with none left out.
     pub records: Vec<(i64, Bytes)>,
-    /// The [timeline](crate::History) of the last of them.
-    pub timeline: u64,
+    /// The origin of the last of them.
+    pub origin: crate::Origin,
     /// Whether the server knew of no later committed record when it sent these.
     pub at_end: bool,
 }
@@ -88,7 +88,7 @@ impl Reader {
                 match delivery {
                     Ok((part, _room)) => {
                         if !part.records.is_empty() {
-                            all.timeline = part.timeline;
+                            all.origin = part.origin;
                         }
                         all.records.extend(part.records);
                         all.at_end = part.at_end;
@@ -178,7 +178,7 @@ impl Merger {
 
     /// Gives what is new in a server's batch.
     fn take(&mut self, name: String, event: Event) -> Result<Option<Records>, ReadError> {
-        let (start, Batch { mut records, timeline, end, at_end }) = match event {
+        let (start, Batch { mut records, origin, end, at_end }) = match event {
             Event::Batch(start, batch) => (start, batch),
             Event::Unreadable(ReadError::Trimmed { first, .. }) if first as u64 <= self.reached => {
                 self.from = self.from.max(first as u64);
@@ -204,11 +204,7 @@ impl Merger {
         }
         self.reached = self.reached.max(end);
         let records = records.into_iter().map(|record| (record.id.index as i64, record.bytes));
-        Ok(Some(Records {
-            records: records.collect(),
-            timeline,
-            at_end: at_end && end >= self.from,
-        }))
+        Ok(Some(Records { records: records.collect(), origin, at_end: at_end && end >= self.from }))
     }
 
     fn subscribe(&mut self, name: String, events: mpsc::Sender<(String, Event)>) {

@@ -40,11 +40,11 @@ pub(super) async fn push(
             Some(Record { id: entry.log_id, bytes: record_of(&entry.payload)?.clone() })
         });
         let records: Vec<_> = records.collect();
-        let of = |last: &Record| commits.borrow().history.timeline_at(last.id.index as i64);
-        let timeline = records.last().and_then(of).unwrap_or_default();
+        let of = |last: &Record| commits.borrow().history.origin_of(last.id.index as i64);
+        let origin = records.last().and_then(of).unwrap_or_default();
         let at_end = is_current(shared, copy) && next.max(start) == copy.committed();
         if !entries.is_empty() || (at_end && !was_at_end) || sent_at.elapsed() >= KEEP_ALIVE {
-            let batch = Batch { records, timeline, end: next, at_end };
+            let batch = Batch { records, origin, end: next, at_end };
             frame::write(writer, &Response::Batch(batch)).await?;
             (was_at_end, sent_at) = (at_end, Instant::now());
         }

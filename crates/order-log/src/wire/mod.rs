@@ -187,8 +187,8 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Batch {
     pub records: Vec<Record>,
-    /// The last record's timeline.
-    pub timeline: u64,
+    /// Where the last record came from.
+    pub origin: crate::Origin,
     pub end: u64,
     pub at_end: bool,
 }

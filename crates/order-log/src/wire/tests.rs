@@ -57,7 +57,12 @@ fn samples() -> Vec<Vec<u8>> {
     let responses = [
         Response::Pulse(Pulse::from([(0, beat)])),
         Response::Conflict(id(1, 2), Some(vec![id(1, 1)])),
-        Response::Batch(Batch { records, timeline: 7, end: 3, at_end: true }),
+        Response::Batch(Batch {
+            records,
+            origin: crate::Origin { timeline: 7, leader: 8 },
+            end: 3,
+            at_end: true,
+        }),
         Response::View(View {
             version: 1,
             lanes: BTreeMap::from([(0, None)]),

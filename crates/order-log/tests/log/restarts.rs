@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use ledgerline_order_log::{LogStatus, ReadError};
+use ledgerline_order_log::{Client, LogStatus, ReadError};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Load, Order, PATIENCE, Settings, read_to_end};
@@ -363,4 +363,48 @@ async fn a_change_of_servers_is_not_done_while_a_successor_of_the_same_name_is_e
     assert!(early.is_err(), "the operator would now wipe the next server");
     cluster.heal();
     cluster.client.set_servers(&cluster.members, 3, PATIENCE).await.unwrap();
+}
+
+/// The offset and the timeline are the same in both histories, and only the leader tells them apart.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backups_uncommitted_tail_does_not_pass_for_the_records_that_replaced_it() {
+    const TAIL: usize = 50;
+    let mut cluster = Cluster::of_three(1).await;
+    let append_and_read = async |client: &Client, record: &'static str| {
+        client.append(0, record.into());
+        let mut reader = client.read(0, 0);
+        loop {
+            let read = timeout(PATIENCE, reader.next()).await.unwrap().unwrap();
+            if let Some((offset, _)) = read.records.last().filter(|(_, it)| it == record) {
+                return (*offset, read.origin);
+            }
+        }
+    };
+    // A leader that was deposed before it took the tail leaves none, and then the next is tried.
+    let mut tries = 0..10;
+    let (kept, replaced) = loop {
+        tries.next().expect("no leader took the tail");
+        let (client, [first, second, third]) = (cluster.new_client(), cluster.roles(0).await);
+        let kept = append_and_read(&client, "kept").await;
+        cluster.back_up(second).await;
+        cluster.back_up(third).await;
+        append_and_read(&client, "under this leader").await;
+        [second, third].into_iter().for_each(|other| cluster.cut(first, other));
+        (0..TAIL).for_each(|_| client.append(0, "never committed".into()));
+        sleep(Duration::from_millis(50)).await;
+        drop(client);
+        cluster.isolate(first);
+        cluster.back_up(first).await;
+        let replaced = append_and_read(&cluster.client, "committed").await;
+        (0..3).for_each(|server| cluster.restore(server));
+        cluster.heal();
+        cluster.start_all();
+        cluster.whole().await;
+        if cluster.client.history(0).await.resumed_at() > Some(replaced.0) {
+            break (kept, replaced);
+        }
+    };
+    let history = cluster.client.history(0).await;
+    assert_eq!(history.origin_of(replaced.0).unwrap().timeline, replaced.1.timeline);
+    assert!(history.holds(kept.0, kept.1) && !history.holds(replaced.0, replaced.1));
 }

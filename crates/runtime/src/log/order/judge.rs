@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use ledgerline_checkpoints::{CheckpointStore, Finding, patiently};
 use ledgerline_engine::{CallKind, Chain, Checkpoint, Epoch, LaneId, LaneState, LogPosition};
 use ledgerline_kafka_connector::LastResult;
-use ledgerline_order_log::{Client, History, ReadError};
+use ledgerline_order_log::{Client, History, Origin, ReadError};
 
 use super::Unpacker;
 
@@ -96,8 +96,8 @@ impl Judge {
 
     /// Judges the claim that a record was read. It may be of any lane.
     pub async fn read(&self, position: LogPosition, witness: &str) -> Result<()> {
-        let LogPosition { lane, timeline, offset } = position;
-        let holds = |history: &History| history.timeline_at(offset) == Some(timeline);
+        let LogPosition { lane, timeline, leader, offset } = position;
+        let holds = |history: &History| history.holds(offset, Origin { timeline, leader });
         if self.lanes.get(&lane).is_some_and(|known| holds(&known.history))
             || holds(&self.client.history(lane.0).await)
         {

@@ -34,21 +34,21 @@ pub(super) struct LastRead {
 }
 
 impl LastRead {
-    /// The lane, the timeline, the offset and a checksum.
-    fn encode(&self, LogPosition { lane, timeline, offset }: LogPosition) -> [[u8; 8]; 4] {
+    /// The lane, the timeline, the leader, the offset and a checksum.
+    fn encode(&self, LogPosition { lane, timeline, leader, offset }: LogPosition) -> [[u8; 8]; 5] {
         let (lane, offset) = (lane.0.into(), offset as u64);
-        let facts = [VERSION, self.ledger, self.accepted_losses, lane, timeline, offset];
+        let facts = [VERSION, self.ledger, self.accepted_losses, lane, timeline, leader, offset];
         let checksum = xxh3_64(facts.map(u64::to_le_bytes).as_flattened());
-        [lane, timeline, offset, checksum].map(u64::to_le_bytes)
+        [lane, timeline, leader, offset, checksum].map(u64::to_le_bytes)
     }
 
     pub async fn load(&self) -> Result<Vec<LogPosition>> {
         let path = self.path.clone();
         let bytes = spawn_blocking(|| fs::read(path)).await?.unwrap_or_default();
-        let entries = bytes.as_chunks::<8>().0.as_chunks::<4>().0.iter().filter_map(|entry| {
-            let [lane, timeline, offset, _] = entry.map(u64::from_le_bytes);
+        let entries = bytes.as_chunks::<8>().0.as_chunks::<5>().0.iter().filter_map(|entry| {
+            let [lane, timeline, leader, offset, _] = entry.map(u64::from_le_bytes);
             let position =
-                LogPosition { lane: LaneId(lane as u16), timeline, offset: offset as i64 };
+                LogPosition { lane: LaneId(lane as u16), timeline, leader, offset: offset as i64 };
             (self.encode(position) == *entry).then_some(position)
         });
         Ok(entries.collect())

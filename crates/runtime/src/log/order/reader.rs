@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_engine::{Input, LaneId, LogPosition};
-use ledgerline_order_log::{ReadError, Records};
+use ledgerline_order_log::{Origin, ReadError, Records};
 use ledgerline_support::CaughtUp;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -33,7 +33,7 @@ impl Reader {
             let (mut stream, _, at_end) = (open.take().filter(|(_, next, _)| *next == offset))
                 .unwrap_or_else(|| (self.witnesses.client.read(lane.0, offset), offset, false));
             self.caught_up.set(lane, at_end);
-            let Records { records, timeline, at_end } = match self.next(&mut stream, offset).await {
+            let Records { records, origin, at_end } = match self.next(&mut stream, offset).await {
                 Ok(records) => records,
                 Err(lost) => {
                     let read = self.witnesses.provenance.borrow().read.get(&lane).copied();
@@ -41,7 +41,9 @@ impl Reader {
                 }
             };
             self.caught_up.set(lane, false);
-            let last = records.last().map(|&(offset, _)| LogPosition { lane, timeline, offset });
+            let Origin { timeline, leader } = origin;
+            let last =
+                records.last().map(|&(offset, _)| LogPosition { lane, timeline, leader, offset });
             self.witnesses.admit(last).await;
             open = Some((stream, last.map_or(offset, |last| last.offset + 1), at_end));
             let mut left = records.into_iter();

@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use ledgerline_checkpoints::{CheckpointStore, patiently};
 use ledgerline_engine::LogPosition;
 use ledgerline_kafka_connector::{Provenance, Published};
-use ledgerline_order_log::Client;
+use ledgerline_order_log::{Client, Origin};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -105,8 +105,8 @@ impl Witnesses {
         for (&lane, known) in &judge.lanes {
             // Results that are published from the checkpoint go this far.
             let offset = checkpoint.lanes[usize::from(lane.0)].log_offset - 1;
-            if let Some(timeline) = known.history.timeline_at(offset) {
-                self.note(LogPosition { lane, timeline, offset });
+            if let Some(Origin { timeline, leader }) = known.history.origin_of(offset) {
+                self.note(LogPosition { lane, timeline, leader, offset });
             }
             let end = self.provenance.borrow().read.get(&lane).map_or(0, |it| it.offset + 1);
             has_resumed |= known.history.resumed_at() >= Some(end);

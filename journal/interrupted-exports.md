@@ -34,6 +34,7 @@ the same as a hand-written folder. Its rows are in slot order, but so are those 
 | `serve --from` | A restart without `--from` made an empty ledger. | A marker file makes that an error. |
 | `bench --record` | The recording lacked its last events, and did not say so. | A marker file makes `verify` refuse it. |
 | `local up` | Ctrl-C left up to three servers in our runs, as they have process groups of their own. | It kills its own children, and a first start then removes its files. |
+| An export that replays the order log | Each kill left a copy of all tables in `TMPDIR`, which every user could read. No test looked there. | The folder is private and locked, and the next replay deletes those that nobody has locked. |
 | `init`, `certificates`, `cluster.json` | Nothing: they write their identity last, never overwrite, or rename. | `certificates` also syncs its folder. |
 
 **What catches its kind.** `tools/cli/tests/interrupted.rs` has strace kill a command at each write, sync, rename and deletion in turn, and loads what is left.

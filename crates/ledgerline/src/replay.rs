@@ -4,8 +4,9 @@
 //! they have no HTTP API and read no source. In all else they are nodes: they check the order log
 //! as any node does, and publish the results that Kafka lacks, if it can be reached.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -21,11 +22,13 @@ use ledgerline_runtime::gateway::Gateway;
 use ledgerline_runtime::log::order::LAST_READ_FILE;
 use ledgerline_runtime::status::{Phase, Status};
 use ledgerline_support::folders::lock_patiently;
+use tempfile::TempDir;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::Application;
 
+const FOLDER_PREFIX: &str = "ledgerline-replay-";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long the replicas may wait without finishing an epoch.
 const STALL_PATIENCE: Duration = Duration::from_secs(60);
@@ -41,11 +44,11 @@ pub(crate) async fn replay(
     // The order log may end in a later configuration, which has other nodes.
     loop {
         let identity = checkpoint_store.current_identity().await?;
-        let (mut config, folder) = (identity.configure(config), tempfile::tempdir()?);
-        let _lock = match config.is_cluster() {
-            true => move_here(&mut config, &identity, folder.path()).map(|()| None)?,
-            false => Some(lock(&config.nodes[0].dir)?),
-        };
+        let (mut config, folder) = (identity.configure(config), temporary_folder()?);
+        let _lock = lock(if config.is_cluster() { folder.path() } else { &config.nodes[0].dir })?;
+        if config.is_cluster() {
+            move_here(&mut config, &identity, folder.path())?;
+        }
         let first_replicas = identity.configuration.members.iter().filter(|it| it.id.replica == 0);
         let nodes = first_replicas.map(|member| {
             Ok(Node::new(application.clone(), config.clone(), &member.name)?.only_replaying())
@@ -72,6 +75,21 @@ pub(crate) async fn replay(
             return Ok(());
         }
     }
+}
+
+/// A folder that only this user can read. It first deletes the tables that killed replays have left.
+fn temporary_folder() -> Result<TempDir> {
+    let entries = fs::read_dir(std::env::temp_dir()).into_iter().flatten().flatten();
+    for entry in entries.filter(|it| it.file_name().to_string_lossy().starts_with(FOLDER_PREFIX)) {
+        // A replay locks its folder before it puts anything there.
+        if fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_some())
+            && File::open(entry.path()).is_ok_and(|folder| folder.try_lock().is_ok())
+        {
+            let _ = fs::remove_dir_all(entry.path());
+        }
+    }
+    let private = Permissions::from_mode(0o700);
+    Ok(tempfile::Builder::new().prefix(FOLDER_PREFIX).permissions(private).tempdir()?)
 }
 
 /// Gives a cluster's nodes folders, addresses and shares of the memory on this machine.

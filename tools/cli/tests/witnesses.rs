@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -298,6 +299,28 @@ fn an_export_does_not_pass_a_restored_log_off_as_every_acknowledged_event() {
     let export = format!("snapshot export {CONFIG} --out export");
     assert_says(&cluster.run(&export).unwrap_err(), "the ledger is halted");
     cluster.succeeds(&format!("{export} --accept-missing-events"));
+}
+
+#[test]
+fn the_tables_of_a_replay_that_was_killed_are_private_and_the_next_replay_deletes_them() {
+    let (cluster, temporary) = (Cluster::start(0), TempDir::new().unwrap());
+    cluster.transfer(NODES[0], "first");
+    cluster.kill(&NODES);
+    let mut export = cluster.command();
+    export.args(format!("snapshot export {CONFIG} --out export").split(' '));
+    export.env("TMPDIR", temporary.path()).stdout(Stdio::null()).stderr(Stdio::null());
+    let left = || fs::read_dir(temporary.path()).unwrap().map(|entry| entry.unwrap().path());
+
+    let log_servers = LOGS.map(|name| cluster.process(name).unwrap());
+    log_servers.iter().for_each(Process::pause);
+    let mut stuck = export.spawn().unwrap();
+    eventually("it has tables", || left().any(|it| it.join(NODES[0]).join("store").exists()));
+    stuck.kill().and_then(|()| stuck.wait()).unwrap();
+    assert!(left().all(|folder| folder.metadata().unwrap().permissions().mode() & 0o077 == 0));
+
+    log_servers.iter().for_each(Process::resume);
+    assert!(export.status().unwrap().success());
+    assert_eq!(left().count(), 0);
 }
 
 #[test]

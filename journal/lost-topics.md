@@ -40,3 +40,8 @@ publisher's backlog, which stops the sources, and `posted_backlog_events`, which
 
 **What catches its kind.** `tools/cli/tests/cluster/lost_topics.rs` runs the command that `status` prints, and the commands that it finds in the text of "Starting over", with
 posted events, and with Kafka dead. `crates/engine/tests/replaced_topics.rs` has the late batch.
+
+**The replay beside other features.** A script that is not in the tree posted with keys to four real nodes and three log servers, without Kafka, for about nine minutes in all. In random
+order it exported with every node killed, killed an export and repeated it, ran two at once, started the nodes during one, restarted every log server first, resized, and ran
+`order-log recover --without`. Every export held at least as many events as were acknowledged before it, and nothing halted. In two of its three runs, each answer was compared with a serial model. One of those had
+epochs large enough to be flushed, so that eight times a node discarded its state store. Its only find was [what a killed replay leaves behind](interrupted-exports.md).

@@ -47,7 +47,8 @@ impl Bench {
             threads: Default::default(),
         };
         let (now, unread, appended, is_reading, answered, published, saved) = Default::default();
-        let replica = Replica::new(setup, &genesis, now);
+        let keys = ledgerline_engine::RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);
+        let replica = Replica::resume(setup, &genesis, keys, now);
         let mut bench =
             Bench { replica, now, unread, appended, is_reading, answered, published, saved };
         bench.give(log_end(Vec::new()));

@@ -35,36 +35,6 @@ pub struct Part {
     pub rows: Changes,
 }
 
-impl Part {
-    /// A part with no results that belongs to no replica, for testing a checkpointer. The keys of
-    /// `changes` must be distinct.
-    pub fn of<'a>(
-        previous: Epoch,
-        epoch: Epoch,
-        lanes: Vec<LaneState>,
-        changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>,
-    ) -> Part {
-        let mut rows = Generation::new(NextIndex::default().take(0), Overflow::default());
-        for (key, row) in changes {
-            let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
-            rows.set(cell, row);
-        }
-        let rows = Changes { generations: vec![Arc::new(rows)], spill: Spill::default() };
-        let (results, keys, silent_replicas) = Default::default();
-        Part {
-            epoch,
-            previous,
-            time: LedgerTime::START,
-            ends_configuration: false,
-            lanes,
-            results,
-            keys,
-            silent_replicas,
-            rows,
-        }
-    }
-}
-
 /// The rows that a shard has written over some stretch of time. Cloning is cheap.
 #[derive(Clone)]
 pub struct Changes {
@@ -75,6 +45,16 @@ pub struct Changes {
 }
 
 impl Changes {
+    /// Changes that belong to no replica, for testing a checkpointer. Their keys must be distinct.
+    pub fn of<'a>(changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Changes {
+        let mut rows = Generation::new(NextIndex::default().take(0), Overflow::default());
+        for (key, row) in changes {
+            let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
+            rows.set(cell, row);
+        }
+        Changes { generations: vec![Arc::new(rows)], spill: Spill::default() }
+    }
+
     /// Whether they are too large for memory.
     pub fn have_spilled(&self) -> bool {
         self.generations.iter().any(|rows| rows.has_spilled())

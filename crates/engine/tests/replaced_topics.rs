@@ -63,7 +63,8 @@ fn after_a_batch_cut_in(configuration: u32) -> (Option<Position>, bool) {
     let proposals = [Proposal { ticket: Ticket::FIRST, decision }];
     let (batch, _) = Batch::encode(1, header, &runs, &[], &proposals, &Default::default());
 
-    let mut replica = Replica::new(setup, &checkpoint, Duration::ZERO);
+    let keys = ledgerline_engine::RestoredKeys::new(&checkpoint, &setup.layout, setup.node.shard);
+    let mut replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO);
     let log = Input::Log { lane: LaneId(0), records: vec![(0, batch)], at_end: true };
     replica.handle(log, Duration::ZERO);
     let (mut follows, mut has_decided) = (None, false);

@@ -43,7 +43,8 @@ impl Bench<'_> {
             spill: Default::default(),
             threads: Default::default(),
         };
-        let replica = Replica::new(setup, &genesis, Duration::ZERO);
+        let keys = ledgerline_engine::RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);
+        let replica = Replica::resume(setup, &genesis, keys, Duration::ZERO);
         Bench { replica, posts, now: Duration::ZERO, appended: Vec::new() }
     }
 

@@ -117,9 +117,11 @@ impl Rig {
             spill: Default::default(),
             threads: Default::default(),
         };
+        let keys =
+            ledgerline_engine::RestoredKeys::new(&checkpoint, &setup.layout, setup.node.shard);
         Rig {
             application,
-            replica: Replica::new(setup, &checkpoint, Duration::ZERO),
+            replica: Replica::resume(setup, &checkpoint, keys, Duration::ZERO),
             inputs: [Input::Log { lane: LaneId(0), records: Vec::new(), at_end: true }].into(),
             log: Default::default(),
             appended: 0,

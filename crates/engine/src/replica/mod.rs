@@ -48,12 +48,6 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// As [`Replica::resume`], from a checkpoint that remembers no keys of posted requests.
-    pub fn new(setup: Setup, checkpoint: &Checkpoint, now: Duration) -> Replica {
-        let keys = RestoredKeys::new(checkpoint, &setup.layout, setup.node.shard);
-        Replica::resume(setup, checkpoint, keys, now)
-    }
-
     /// Resumes after `checkpoint`, which the state store must hold, with all of its keys.
     pub fn resume(
         setup: Setup,

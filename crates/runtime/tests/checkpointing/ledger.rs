@@ -18,6 +18,21 @@ use crate::fixture::*;
 
 const NUMBERS: u64 = 4000;
 
+/// A part of the checkpoint at `epoch` that has no lanes and no rows.
+pub fn empty_part(epoch: u64) -> Part {
+    Part {
+        epoch: Epoch(epoch),
+        previous: Epoch(epoch - 1),
+        time: ledgerline_api::erased::LedgerTime::START,
+        ends_configuration: false,
+        lanes: Vec::new(),
+        results: Vec::new(),
+        keys: Vec::new(),
+        silent_replicas: Vec::new(),
+        rows: ledgerline_engine::Changes::of([]),
+    }
+}
+
 /// What shard 0 changes in the checkpoint at `epoch`. Every epoch is a checkpoint.
 pub fn changes_at(epoch: u64) -> Changes {
     random_changes(epoch, NUMBERS, 1500)
@@ -63,7 +78,7 @@ impl Ledger {
 
     pub fn part(&self, epoch: u64, changes: &Changes) -> Part {
         let lanes = Checkpoint::genesis(&self.identity.layout, []).lanes;
-        Part::of(Epoch(epoch - 1), Epoch(epoch), lanes, rows(changes))
+        Part { lanes, rows: ledgerline_engine::Changes::of(rows(changes)), ..empty_part(epoch) }
     }
 
     /// Uploads shard 0's parts, as a replica elsewhere would.

@@ -1,4 +1,4 @@
-# Benchmarks with the quorum order log, up to 28a144e
+# Benchmarks with the quorum order log
 
 [docs/benchmarks.md](../../docs/benchmarks.md) describes the load, defines the terms and sums these runs up. Times are in ms.
 
@@ -212,3 +212,22 @@ The p99 is less than half of what it was. **An event is hardly cheaper:** the me
 - At 700,000/s, no second's p99 was over 94 in the first 30 s. Then the ledger fell behind, with the cores 40% idle over the run, and 327 MB/s going to the disk.
 - Through Kafka, no second's p99 was over 108, except between seconds 35 and 45. We have not found the cause of either slowdown.
 - The killed nodes were started again at once. No result came for 5.6 s, and latency was back to normal about 8 s after the kill.
+
+## What the fixes after 9f36eb2 cost
+
+Those fixes [sort each event's keys](../application-api.md), [name each record to its witnesses](../witnesses.md) and [bound memory](../memory-bound.md).
+Both commits ran in turn on one AMD EPYC VM with 32 cores, as release builds with RocksDB compiled from source. Each run sent 250,000 events/s through three
+brokers, with **unsynced** sources, to 2 shards of two nodes, for 45 s after 15 s of warm-up. All passed `verify`. "CPU" is the nodes' µs an event over both
+replicas, and "stolen" is in core-seconds, over about two minutes that include the set-up.
+
+| commit | p50 | p99 | worst second | longest wait | CPU | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9f36eb2` | 42 | 73 | 134 | 85 | 26.6 | 51 |
+| `85be82b` | 58 | 111 | 142 | 112 | 27.8 | 227 |
+| `9f36eb2` | 40 | 65 | 86 | 71 | 26.0 | 27 |
+| `85be82b` | 44 | 75 | 101 | 86 | 28.3 | 41 |
+| `9f36eb2` | 44 | **533** | 782 | 671 | 26.3 | 33 |
+| `85be82b` | 41 | 86 | 123 | 108 | 27.4 | 7 |
+
+**An event takes about 6% more CPU,** with ranges that do not overlap. Sorting and matching keys explains about a quarter of that, and we did not profile the rest.
+The p99 was higher in two pairs of three. The old commit's stall of 671 ms had no fault behind it, and we did not find its cause.

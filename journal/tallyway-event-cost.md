@@ -67,3 +67,6 @@ the one way in which an application for 0.1 can fail to compile. A key behind a 
 caught: the access goes to the row that was declared through that field. The tutorial forbids it. Keys in a `Vec`, and computed keys, gain nothing.
 
 **Wrong guess.** Encoding more cheaply was expected to come close to not encoding. It gave half the gain.
+
+**Reading each key and row back before it is stored** (`85be82b`) has a price. With the same example, in three alternating runs, `apply` took 667 to 697 ns with that check and 483 to 511 ns
+with it switched off, and `declare` took about 20 ns more. It stays because it stops a row from being stored that cannot be read again. It is the first thing to look at if one hot group limits a ledger.

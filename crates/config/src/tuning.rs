@@ -29,6 +29,10 @@ const WINDOW_SLACK: Duration = LONGEST_PAUSE.saturating_add(LONGEST_RECEIPT);
 
 /// A node with this much memory stays within a quarter more while it runs the largest legal event.
 pub const LEAST_MEMORY_MIB: u64 = 512;
+/// That is enough for this many tables.
+const INCLUDED_TABLES: usize = 16;
+/// What each further table takes for its slots and its open files, however few rows it has.
+const TABLE_MIB: u64 = 2;
 
 /// Numbers that most users leave alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -88,14 +92,15 @@ impl Config {
     }
 
     /// Refuses a memory that is too small for the largest legal event, whose result may not depend
-    /// on it.
-    pub fn check_memory(&self) -> anyhow::Result<()> {
+    /// on it, in an application with this many tables.
+    pub fn check_memory(&self, tables: usize) -> anyhow::Result<()> {
+        let least = LEAST_MEMORY_MIB + tables.saturating_sub(INCLUDED_TABLES) as u64 * TABLE_MIB;
         let mib = self.memory_bytes() >> 20;
         anyhow::ensure!(
-            mib >= LEAST_MEMORY_MIB || self.tuning.allow_exceeding_memory,
-            "{mib} MiB of memory is too little for the largest legal event. Set `memory_mib` under \
-             [tuning], or --memory-mib, to at least {LEAST_MEMORY_MIB}, on a machine or container \
-             that has a quarter more"
+            mib >= least || self.tuning.allow_exceeding_memory,
+            "{mib} MiB of memory is too little for this application's tables and the largest \
+             legal event. Set `memory_mib` under [tuning], or --memory-mib, to at least {least}, \
+             on a machine or container that has a quarter more"
         );
         Ok(())
     }

@@ -41,9 +41,11 @@ fn a_memory_that_is_set_is_each_nodes_own() {
 
 #[test]
 fn a_memory_too_small_for_the_largest_event_is_refused_with_the_least_that_works() {
-    let error = config("memory_mib = 511", &["host"]).check_memory().unwrap_err().to_string();
+    let error = config("memory_mib = 511", &["host"]).check_memory(16).unwrap_err().to_string();
     assert!(error.contains("at least 512"), "{error}");
-    config("memory_mib = 512", &["host"]).check_memory().unwrap();
+    config("memory_mib = 512", &["host"]).check_memory(16).unwrap();
+    let error = config("memory_mib = 512", &["host"]).check_memory(250).unwrap_err().to_string();
+    assert!(error.contains("at least 980"), "{error}");
 }
 
 #[test]

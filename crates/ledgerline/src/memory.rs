@@ -64,6 +64,10 @@ fn keep() {
             // Otherwise only whole huge pages go back, and few of those are wholly free.
             mimalloc::option_set(mi_option_arena_purge_min_size, LEAST_PURGE_KIB);
             mimalloc::collect(true);
+            // RocksDB uses the C library's allocator, which also keeps what is freed.
+            #[cfg(all(target_os = "linux", target_env = "gnu"))]
+            #[expect(unsafe_code, reason = "it takes no pointer, and locks what it trims")]
+            let _ = unsafe { libc::malloc_trim(0) };
             touched.clear();
             resident_bytes().unwrap_or(bytes)
         };

@@ -68,7 +68,7 @@ impl Node {
     pub fn new(application: Arc<Application>, mut config: Config, name: &str) -> Result<Node> {
         let (id, own) = config.member(name).map(|(id, own)| (id, own.clone()))?;
         config.tuning.memory_mib = Some(config.memory_bytes_of(&own) >> 20);
-        config.check_memory()?;
+        config.check_memory(application.tables().len())?;
         let memory = MemoryGauge::new(config.memory_bytes());
         // Check the mesh's security settings now. The mesh itself starts only after a restore,
         // which may take long.

@@ -113,7 +113,7 @@ impl EmbeddedLedger {
         let host = named.rsplit_once(':').map_or(named.as_str(), |(host, _)| host);
         wanted.nodes[0].http = format!("{host}:{}", address.port());
         wanted.tuning.memory_mib = options.memory_mib.or(wanted.tuning.memory_mib);
-        wanted.check_memory()?;
+        wanted.check_memory(application.tables().len())?;
         // An unchanged file keeps its comments, and needs no room on a full disk.
         if found.as_ref().map(toml::to_string).transpose()? != Some(toml::to_string(&wanted)?) {
             folder.write_config(&wanted)?;

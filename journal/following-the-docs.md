@@ -25,3 +25,32 @@ snapshot, where only reports read it. It costs at most one fsync a second for ea
 
 **Left as it is.** A machine with a wrong clock, a node and one of only two remaining log servers makes that one node refuse right times, since two clocks cannot outvote one.
 `recover --without` takes 10 to 20 s if the lost server hangs instead of refusing connections.
+
+## Writing applications
+
+**How it was checked.** From the tutorial and the API's comments alone, with small applications that make about ninety honest mistakes in keys, rows, purity,
+limits and versions. They ran in `Harness`, and those that concern the engine also embedded and on two shards of two replicas. `docs/poison.md` was followed for
+hangs and crashes in `declare` and `apply`, while clients retried with keys: all 215 acknowledged requests had run once. Keys from a `HashMap`, a `HashSet`, a `Cell`,
+a `Mutex` or a lazy static reached the right row or were rejected. These did not:
+
+| what was found | how it got past the tests | the fix |
+| --- | --- | --- |
+| Adding `placed_by` to a table hid 39 of 40 balances, with or without a new version. The tutorial said that it affects only speed. | Another page listed it as something that `build` cannot see. | The fingerprint and `upgrades` compare where 256 made-up keys go (`85be82b`). |
+| A variant that was inserted into an enum, or another width of integer, was accepted, though old rows would mean something else. | The same. | A column knows its width and its variants. |
+| With a `#[serde(skip)]` variant, a row that was put as `Frozen` read back as `Closed`. Other attributes, and a value that failed its own validation, stored rows that could not be read. | Only `skip_serializing_if` had been thought of. | Each key and row is read back before it is stored. |
+| A struct key whose columns were named in another order than its fields had them swapped in reads and exports. | No test named them so. | `build` refuses it. |
+| A read of a key whose placement panics broke the connection. | Only events were tested with one. | It is an error like any bad key. |
+
+`crates/api/tests/mistakes.rs` catches these. Reading back costs Tallyway 0.22 µs an event, of a node's 11 to 21. A check of made-up rows in `build` would cost nothing,
+but it sees nothing behind a type that validates. The wrong guess was that comparing bytes was the cost: a quicker comparison gained nothing.
+
+**Memory.** Some twenty-five kinds of burst ran with `memory_mib = 512`, also while Kafka, the checkpoint store or a replica was paused. The same 20,660 events, with rows on
+both sides of the 64 MiB limit, gave the same results with 512 and 6,000, and on replicas with 512 and 3,000, of which the small ones were killed midway. Two bursts broke the bound:
+
+| what was found | how it got past the tests | the fix |
+| --- | --- | --- |
+| 8,000 idle connections, each after a body of 200 KB, took a node to 1,103 MiB. | Requests had a share of the memory, and connections' buffers had none. | Smaller buffers, and connections in proportion to the memory (`adb6088`). `idle_connections_take_the_ledger_no_more_than_a_quarter_past_its_memory` catches it. |
+| Events that wrote to 250 tables took it to 900. | No test has more than a few tables. | RocksDB frees to the C library's allocator, which is now trimmed too: that gave 678, and took a mixed burst from 632 to 558. The rest is each table's slots and files, so the least memory grows with the tables. Only that refusal has a test. |
+
+**What remains.** `Harness` misses a clock that is read in seconds or milliseconds. An embedded ledger replays an impure event, or changed logic under the same version, to
+another result without a word. A placement can be edited unnoticed if no made-up key shows it. The documents now say all three.

@@ -15,8 +15,8 @@ use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
 use ledgerline_engine::{Epoch, Layout, StreamTopic};
 use ledgerline_kafka_connector as kafka;
-use ledgerline_kafka_connector::NewTopics;
 pub use ledgerline_kafka_connector::Start;
+use ledgerline_kafka_connector::{NewTopics, TopicNames};
 use ledgerline_runtime::status::{Phase, Stage, Status};
 use tokio::time::sleep;
 
@@ -26,6 +26,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
 const SWITCH_PATIENCE: Duration = Duration::from_secs(120);
+/// The nodes notice a lost topic within a few seconds.
+const LOSS_PATIENCE: Duration = Duration::from_secs(20);
+const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Events wait while the last delta is saved and loaded. It holds what happened during the last
 /// *round*, in which a checkpoint is taken and every node loads it. Each round has only the events
 /// of the one before to deal with, so they shrink, and are repeated until one is this short.
@@ -118,6 +121,7 @@ pub async fn replace_topics(
     topics: &[StreamTopic],
 ) -> Result<()> {
     let brokers = config.kafka.as_ref().context("this ledger has no topics in Kafka")?;
+    let mut waiting_since = None;
     loop {
         let reconfiguration = Reconfiguration::open(application, config).await?;
         let Reconfiguration { checkpoint_store, running, .. } = &reconfiguration;
@@ -140,6 +144,18 @@ pub async fn replace_topics(
         let new = NewTopics::prepare(brokers, version, running, checkpoint_store, topics).await?;
         if new.replacements.is_empty() {
             return Ok(());
+        }
+        let names = TopicNames::new(brokers, version);
+        let replaced = new.replacements.iter().map(|it| names.of(it.topic));
+        if let Some(name) = reconfiguration.find_not_reported_lost(replaced.collect()).await {
+            ensure!(
+                waiting_since.get_or_insert_with(Instant::now).elapsed() < LOSS_PATIENCE,
+                "no node says that topic `{name}` is lost, so it is not replaced. Check that \
+                 `brokers` under [kafka] is what the nodes have, and that they reach Kafka. To move \
+                 to another Kafka cluster, first restart them with its brokers"
+            );
+            sleep(LOSS_POLL_INTERVAL).await;
+            continue;
         }
         let replacements = new.replacements.clone();
         let wanted = Proposal { replacements, ..proposal(new.identity.clone(), version) };
@@ -251,6 +267,15 @@ impl<'a> Reconfiguration<'a> {
             tokio::join!(self.survey(&self.running), sleep(POLL_INTERVAL));
         }
         Ok(())
+    }
+
+    /// This command may be looking at another Kafka cluster than the nodes are.
+    async fn find_not_reported_lost<'n>(&self, mut topics: Vec<&'n str>) -> Option<&'n str> {
+        let statuses = self.survey(&self.running).await.into_iter().flat_map(|(_, it)| it);
+        for alert in statuses.flat_map(|status| status.alerts) {
+            topics.retain(|&name| alert.kind != "topic_lost" || alert.subject != name);
+        }
+        topics.pop()
     }
 
     async fn check_nodes_hold(&self, version: u32) -> Result<()> {

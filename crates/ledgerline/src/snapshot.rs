@@ -70,6 +70,10 @@ pub(crate) async fn open_up_to_date(
 ) -> Result<CheckpointStore> {
     let (checkpoint_store, identity) = open(application, config).await?;
     if !listening(identity.configure(config).nodes.iter().map(|it| &it.http)).await.is_empty() {
+        eprintln!(
+            "A node runs, so this copy may lack events that are acknowledged from now on. To start \
+             over, stop every node first."
+        );
         return open_after_checkpoint(application, config).await;
     }
     if has_run(&checkpoint_store).await? {
@@ -83,7 +87,10 @@ pub(crate) async fn open_up_to_date(
         );
         eprintln!("No node runs, so this process replays the order log to its end.");
         let replayed = replay(application, config, &checkpoint_store).await;
-        replayed.with_context(|| format!("cannot replay the order log. {MAY_LACK_EVENTS}"))?;
+        replayed.context(format!(
+            "cannot replay the order log. Cure the cause below, with the help of `status`, and try \
+             again. Failing that, only a checkpoint is left. {MAY_LACK_EVENTS}"
+        ))?;
     }
     Ok(checkpoint_store)
 }
@@ -99,10 +106,13 @@ async fn open_after_checkpoint(
     config: &Config,
 ) -> Result<CheckpointStore> {
     let (checkpoint_store, identity) = open(application, config).await?;
+    let before = checkpoint_store.newest_manifest().await?.epoch();
     let epoch = take_checkpoint(&identity.configure(config)).await?;
+    // The request goes through the order log, so even an idle ledger makes a new checkpoint.
     ensure!(
-        checkpoint_store.newest_manifest().await?.epoch() >= epoch,
-        "a node completed checkpoint {epoch}, but {} lacks it; use the nodes' own configuration",
+        before < epoch && epoch <= checkpoint_store.newest_manifest().await?.epoch(),
+        "a node completed checkpoint {epoch}, but not in {}, so it runs another ledger. Use that \
+         node's own configuration, or stop it",
         checkpoint_store.url(),
     );
     Ok(checkpoint_store)

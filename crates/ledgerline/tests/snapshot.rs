@@ -62,13 +62,6 @@ fn export_with_one_live_node(epoch: u64) -> (TempDir, anyhow::Result<snapshot::S
 }
 
 #[test]
-fn dead_and_paused_nodes_do_not_hold_up_a_snapshot() {
-    let (folder, outcome) = export_with_one_live_node(0);
-    assert_eq!(outcome.unwrap().epoch.0, 0);
-    assert!(folder.path().join("out/snapshot.json").exists());
-}
-
-#[test]
 fn a_store_that_lacks_the_promised_checkpoint_gives_no_snapshot() {
     let (folder, outcome) = export_with_one_live_node(5);
     assert!(outcome.unwrap_err().to_string().contains("checkpoint 5"));

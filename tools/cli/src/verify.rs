@@ -125,6 +125,13 @@ impl Verify {
 async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
     let lanes =
         CheckpointStore::open(&config.checkpoints)?.newest_manifest().await?.checkpoint.lanes;
+    let mut replacements = lanes.iter().flat_map(|state| &state.replacements);
+    anyhow::ensure!(
+        replacements.all(|it| it.read_to.iter().all(|(_, offset)| *offset == 0)
+            && it.origins.iter().all(|(_, origin)| origin.count == 0)),
+        "this ledger cannot be verified, as some of its events or results were in a topic that has \
+         been replaced"
+    );
     let counts = lanes.iter().flat_map(|state| {
         let streams = state.posted.iter();
         streams.filter_map(|(stream, &count)| {

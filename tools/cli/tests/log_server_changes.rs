@@ -199,6 +199,12 @@ impl Cluster {
         }
     }
 
+    /// How many events an export holds.
+    fn exported(&self) -> usize {
+        self.run("snapshot export --out export").unwrap();
+        ledgerline_local::sorted_rows(&self.root.path().join("export"), "entries").len()
+    }
+
     /// With log2 gone, log1 restarts, and the lanes wait.
     fn stall_without_log2(&mut self) {
         self.kill(&["log2"]);
@@ -388,4 +394,23 @@ fn going_on_without_a_server_removes_no_other_though_the_file_is_old() {
     cluster.run("order-log recover --without log4").unwrap();
     cluster.takes_events();
     assert!(cluster.status()["lanes"].to_string().contains("log3"));
+}
+
+#[test]
+fn dead_and_paused_nodes_do_not_hold_up_a_snapshot() {
+    let mut cluster = Cluster::new();
+    cluster.kill(&LOG_SERVERS);
+    fs::remove_dir_all(cluster.root.path().join("store")).unwrap();
+    let log_servers = ["log3", "log4", "log5"];
+    cluster.write(&log_servers, &[0, 0, 0]);
+    cluster.run("init --from tables").unwrap();
+    cluster.start(&log_servers);
+    cluster.start(&["node2"]);
+    let mut cluster = cluster.with_nodes();
+    cluster.kill(&["node1"]);
+    cluster.signal("-STOP", &["node2"]);
+    cluster.takes_events();
+    let exported = cluster.exported();
+    assert!(exported >= cluster.acknowledged.len());
+    assert_eq!(cluster.exported(), exported, "an idle ledger can be exported again");
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_api::Application;
-use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_checkpoints::{CheckpointStore, Verdict};
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{LaneId, Mark, Partition, Place, Replacement, Sequence, StreamTopic};
@@ -41,6 +41,7 @@ impl NewTopics {
         let (mark, layout) = (checkpoint_store.creator_mark().await?, &running.layout);
         let mut kafka = running.kafka.clone().context("the ledger has no topics")?;
         let oldest = checkpoint_store.oldest_results().await?;
+        let former_ids = former_topic_ids(checkpoint_store, running).await?;
         let (mut replacements, mut strays) = (Vec::new(), Vec::new());
         for &topic in wanted {
             let (name, role, stream) = (names.of(topic), Role::of(topic), topic.stream());
@@ -61,6 +62,13 @@ impl NewTopics {
             if id == recorded {
                 continue;
             }
+            ensure!(
+                !former_ids.contains(&id.to_string()),
+                "the ledger has used this very topic `{name}` before, and went on with another. \
+                 Taking it back would run its events again, or delete its results. Check `brokers` \
+                 under [kafka]. To come back to this cluster, save what you need of the topic, \
+                 delete it, and run this command again"
+            );
             add_replicas(&client, name, config.replication.into()).await?;
             let mut origins = Vec::new();
             // More partitions in a source would part each key's next events from its earlier ones.
@@ -102,6 +110,17 @@ impl NewTopics {
         }
         Ok(())
     }
+}
+
+async fn former_topic_ids(store: &CheckpointStore, running: &Identity) -> Result<Vec<String>> {
+    let mut ids = Vec::new();
+    for number in 0..running.configuration.number {
+        if number == 0 || store.verdict(number).await? == Some(Verdict::Approved) {
+            let kafka = store.identity_in(number).await?.kafka;
+            ids.extend(kafka.into_iter().flat_map(|it| it.topic_ids.into_values()));
+        }
+    }
+    Ok(ids)
 }
 
 /// Kafka's auto-creation makes one copy by default. Returns once every partition has enough.

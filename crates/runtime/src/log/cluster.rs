@@ -33,6 +33,8 @@ pub(crate) struct Setup {
     pub identity: Identity,
     pub own: NodeConfig,
     pub shard: ShardId,
+    /// A replay for an export needs no Kafka, so nothing that is wrong there stops it.
+    pub only_replays: bool,
     /// The checkpoint that it resumes from.
     pub checkpoint: Checkpoint,
     pub checkpoint_store: CheckpointStore,
@@ -85,9 +87,13 @@ impl ClusterLog {
                     &setup.checkpoint_store,
                     &setup.inputs,
                 )
-                .await?;
-                if let Some(kafka) = waiting.upgrade() {
-                    kafka.hand_over_to(log);
+                .await;
+                match (log, waiting.upgrade()) {
+                    (Err(error), _) if setup.only_replays => {
+                        tracing::warn!("the replay goes on without Kafka: {error:#}");
+                    }
+                    (log, Some(kafka)) => kafka.hand_over_to(log?),
+                    (_, None) => {}
                 }
                 Ok(())
             });

@@ -149,6 +149,7 @@ impl Node {
                 identity: Identity::clone(identity),
                 own: self.own.clone(),
                 shard: id.shard,
+                only_replays: self.only_replays,
                 checkpoint: checkpoint.clone(),
                 checkpoint_store: checkpoint_store.clone(),
                 inputs: inputs.clone(),

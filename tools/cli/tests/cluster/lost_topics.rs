@@ -186,6 +186,34 @@ fn topics_that_were_recreated_with_one_replica_get_three() {
     assert!(!ledger.succeeds(&["init"]).contains("Warning"), "`init` checks the replicas");
 }
 
+#[test]
+fn no_detour_through_another_kafka_cluster_runs_a_source_twice() {
+    let ledger = start(1, 1, "");
+    send(&ledger, 0, "sent", 0..10);
+    assert_holds_once(&ledger, RESULTS, 10);
+    let file = ledger.kafka.dir().join("ledgerline.toml");
+    let own = std::fs::read_to_string(&file).unwrap();
+    let replace = || ledger.run(&["topics", "replace", "--topic", SOURCE]);
+
+    ledger.kafka.pause_broker(0);
+    let other = ledgerline_local::TestCluster::steady_broker();
+    std::fs::write(&file, own.replace(&ledger.kafka.bootstrap(), &other.bootstrap())).unwrap();
+    assert!(replace().unwrap_err().contains("no node says"));
+    restart(&ledger);
+    replace().unwrap();
+
+    drop(other);
+    ledger.kafka.resume_broker(0);
+    std::fs::write(&file, own).unwrap();
+    restart(&ledger);
+    assert!(replace().unwrap_err().contains("before, and went on with another"));
+    delete(&ledger, SOURCE);
+    replace().unwrap();
+    send(&ledger, 0, "sent", 10..15);
+    assert_holds_once(&ledger, RESULTS, 15);
+    assert!(ledger.run(&["verify", "--from", "."]).unwrap_err().contains("has been replaced"));
+}
+
 /// The commands of "Starting over", without their `--config`.
 fn runbook() -> Vec<Vec<String>> {
     let (_, text) =
@@ -235,6 +263,16 @@ fn starting_over_as_the_runbook_says_keeps_and_publishes_every_acknowledged_even
     ledger.start();
     assert_holds_once(&ledger, RESULTS, 5);
     assert_eq!(ledger.export()("entries").len(), 105);
+}
+
+#[test]
+fn topics_on_which_no_node_would_start_keep_no_event_out_of_an_export() {
+    let ledger = after_a_crash(|_| ());
+    let file = ledger.kafka.dir().join("ledgerline.toml");
+    let text = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(file, text.replace("replication = 1", "replication = 3")).unwrap();
+    assert!(ledger.run(&["init"]).unwrap_err().contains("Kafka is not safe to use"));
+    assert_eq!(ledger.export()("entries").len(), 100);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::Stdio;
 
 use reqwest::StatusCode;
 
-use crate::support::{Site, TRANSFERS, eventually, json, ledgerline, succeeds, transfer};
+use crate::support::{Site, TRANSFERS, eventually, fails, json, ledgerline, succeeds, transfer};
 
 #[test]
 fn metrics_count_rejections_by_reason_and_name_the_hot_key() {
@@ -96,4 +96,23 @@ fn an_error_that_a_full_disk_cannot_take_still_ends_the_process_as_an_error() {
         let full_disk = fs::File::options().write(true).open("/dev/full").unwrap();
         assert_eq!(status.stderr(full_disk).status().unwrap().code(), Some(1), "as {format}");
     }
+}
+
+#[test]
+fn another_ledger_at_a_stopped_ledgers_address_cannot_vouch_for_its_export() {
+    let (stopped, other) = (Site::with_vectors(), Site::new());
+    let server = stopped.serve();
+    for index in 0..20 {
+        server.client.post(TRANSFERS, transfer(&format!("t{index}"), 1, 2, 1));
+    }
+    server.client.post("/v1/checkpoints", "");
+    server.client.post(TRANSFERS, transfer("last", 1, 2, 1));
+    drop(server);
+
+    let _running = other.serve();
+    fs::copy(other.config(), stopped.config()).unwrap();
+    let mut export = ledgerline();
+    export.args(["snapshot", "export", "--config"]).arg(stopped.config());
+    let refusal = fails(export.arg("--out").arg(stopped.tables()));
+    assert!(refusal.contains("another ledger"), "{refusal}");
 }

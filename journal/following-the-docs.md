@@ -54,3 +54,28 @@ both sides of the 64 MiB limit, gave the same results with 512 and 6,000, and on
 
 **What remains.** `Harness` misses a clock that is read in seconds or milliseconds. An embedded ledger replays an impure event, or changed logic under the same version, to
 another result without a word. A placement can be edited unnoticed if no made-up key shows it. The documents now say all three.
+
+## Kafka and data
+
+**Tried,** from the documents alone, with posted and produced events running and a record of each that was acknowledged:
+
+- Each kind of topic was deleted or recreated while the nodes ran, were down, or were being resized; twice; with fewer or more partitions; and all at once.
+  `topics replace` was killed, raced and repeated, also with old records read but not yet ordered.
+- "Starting over" ran with Kafka alive, paused and gone for good, without Kafka, and with a transaction open.
+- Sources had aborted and fenced transactions, deleted records, and compaction before and after the ledger's start.
+- `init`s raced, and exports were damaged in eighteen ways.
+
+Nothing was lost where the steps were followed. Mistakes found these:
+
+| found | how it got past the tests | the fix, and its test |
+| --- | --- | --- |
+| **An export lacked 50 of 100 acknowledged events, without the flag.** Its ledger was stopped, and another answered at the same address, as two embedded ledgers do by default. | The command checked only that its store had reached the epoch which the node named. The test's stranger named a later epoch, and never an earlier one. | The checkpoint must also be newer than any from before the request. `another_ledger_at_a_stopped_ledgers_address_cannot_vouch_for_its_export` |
+| **All 441 events of a source ran twice.** `topics replace` was given a file with another cluster's `brokers`, and switched the ledger to a topic there. The nodes then called their own topic recreated, and the command that they advised read it from offset 0. | No test had a second Kafka cluster. | A node must report the topic as lost, and a topic that the ledger has had before is refused. `no_detour_through_another_kafka_cluster_runs_a_source_twice` |
+| An unsafe topic setting stopped an export's replay, whose error then advised `--accept-missing-events`. | Kafka was either in order or down. | The replay goes on without Kafka. `topics_on_which_no_node_would_start_keep_no_event_out_of_an_export` |
+| That advice also came first when a log server merely had not been started. | Tests look for the flag, and not for its place. | The error and the runbook name the cure first. |
+| `verify` reported a broken contract on a ledger whose source had been replaced. | It was never run on one. | It says that it cannot check such a ledger. |
+| Starting over drops the events that are posted after step 2, if a node was missed in step 1 or is restarted. | The test follows the runbook. | Only in part: the export says that a node runs, and the runbook says what to look for. |
+
+The last cannot be refused by `init`, which knows only the export. To prevent it, the export would have to end the old ledger for good, and a backup must not do that.
+
+Going back to a former topic could have resumed it where the ledger left it (reasoned). That needs every former topic's positions in every checkpoint, for a mistake that the first check now prevents.

@@ -73,7 +73,7 @@ Nothing was lost where the steps were followed. Mistakes found these:
 | **All 441 events of a source ran twice.** `topics replace` was given a file with another cluster's `brokers`, and switched the ledger to a topic there. The nodes then called their own topic recreated, and the command that they advised read it from offset 0. | No test had a second Kafka cluster. | A node must report the topic as lost, and a topic that the ledger has had before is refused. `no_detour_through_another_kafka_cluster_runs_a_source_twice` |
 | An unsafe topic setting stopped an export's replay, whose error then advised `--accept-missing-events`. | Kafka was either in order or down. | The replay goes on without Kafka. `topics_on_which_no_node_would_start_keep_no_event_out_of_an_export` |
 | That advice also came first when a log server merely had not been started. | Tests look for the flag, and not for its place. | The error and the runbook name the cure first. |
-| `verify` reported a broken contract on a ledger whose source had been replaced. | It was never run on one. | It says that it cannot check such a ledger. |
+| `verify` reported a broken contract on a ledger whose source had been replaced. | It was never run on one. | It first warns that it cannot judge such a ledger. |
 | Starting over drops the events that are posted after step 2, if a node was missed in step 1 or is restarted. | The test follows the runbook. | Only in part: the export says that a node runs, and the runbook says what to look for. |
 
 The last cannot be refused by `init`, which knows only the export. To prevent it, the export would have to end the old ledger for good, and a backup must not do that.

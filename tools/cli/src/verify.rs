@@ -125,13 +125,12 @@ impl Verify {
 async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
     let lanes =
         CheckpointStore::open(&config.checkpoints)?.newest_manifest().await?.checkpoint.lanes;
-    let mut replacements = lanes.iter().flat_map(|state| &state.replacements);
-    anyhow::ensure!(
-        replacements.all(|it| it.read_to.iter().all(|(_, offset)| *offset == 0)
-            && it.origins.iter().all(|(_, origin)| origin.count == 0)),
-        "this ledger cannot be verified, as some of its events or results were in a topic that has \
-         been replaced"
-    );
+    if lanes.iter().any(|state| !state.replacements.is_empty()) {
+        eprintln!(
+            "Warning: a topic has been replaced. If events or results went with the old one, this \
+             check fails even though the ledger is right."
+        );
+    }
     let counts = lanes.iter().flat_map(|state| {
         let streams = state.posted.iter();
         streams.filter_map(|(stream, &count)| {

@@ -50,6 +50,24 @@ fn every_promise_holds_while_an_operator_follows_the_runbooks_for_topics_and_clo
     );
 }
 
+/// A fault of links fails if it finds a connection that it cannot break.
+#[test]
+fn links_can_still_be_cut_after_an_operator_has_added_nodes_and_log_servers() {
+    let dir = TempDir::new().unwrap();
+    let orders = dir.path().join("orders");
+    let steps =
+        "operate five-log-servers\nstrike cut-log\nmend\noperate replace-node\nstrike split\n";
+    fs::write(&orders, steps).unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --driven --shards 1 --brokers 0 --wallets 2000 --patience 300".split(' '));
+    chaos.arg("--dir").arg(dir.path().join("trial")).stdin(fs::File::open(orders).unwrap());
+    let output = chaos.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let reports = String::from_utf8(output.stdout).unwrap();
+    let errors: Vec<_> = reports.lines().map(|line| crate::json(line)["error"].take()).collect();
+    assert_eq!(errors, vec![serde_json::Value::Null; 6]);
+}
+
 fn operate(operations: &str) {
     let dir = TempDir::new().unwrap();
     let mut chaos = Command::new(BINARY);

@@ -69,7 +69,12 @@ impl Trial {
 fn obey(stage: &mut Stage, line: &str, random: &mut Xoshiro256PlusPlus) -> Result<String> {
     stage.supervise()?;
     match Order::try_parse_from(line.split_whitespace())? {
-        Order::Strike { fault } => return stage.strike(fault, random),
+        Order::Strike { fault } => {
+            if fault.needs_relays() {
+                stage.return_to_relays()?;
+            }
+            return stage.strike(fault, random);
+        }
         Order::Operate { operation } => {
             return Operator { stage, random, clients: None }.operate(operation);
         }

@@ -35,6 +35,14 @@ impl Play<'_> {
                     if number % ROUNDS_PER_DISK_COPY == 0 {
                         self.stage.copy_disks()?;
                     }
+                    if self.stage.may_bypass_relays
+                        && round.faults.iter().any(|it| it.needs_relays())
+                    {
+                        self.recover()?;
+                        self.tell("restarting every process with new relays".into());
+                        self.stage.return_to_relays()?;
+                        recovered = true;
+                    }
                     number += 1;
                     self.round(round, recovered).with_context(|| format!("in round {number}"))?;
                     recovered = round.respite.is_none();

@@ -148,6 +148,13 @@ impl Fault {
         )
     }
 
+    /// Whether it works on the links between nodes and log servers.
+    pub(super) fn needs_relays(self) -> bool {
+        use Fault::*;
+        matches!(self, Twin | SlowNode | IsolateNode | MuteNode | DeafenNode | Split | CutLinks)
+            || matches!(self, CutLog | SlowLog | IsolateLog | MuteLog | DeafenLog)
+    }
+
     pub(super) fn cuts_power(self) -> bool {
         matches!(self, Fault::PowerLoss | Fault::KafkaPowerLoss)
     }

@@ -23,6 +23,7 @@ impl Stage {
 
     /// Gives every process the links that it lacks, and each new one its file.
     pub fn connect_new_processes(&mut self) -> Result<()> {
+        self.may_bypass_relays = true;
         let mut targets: Vec<_> = self.processes().map(|process| process.mesh_port).collect();
         targets.push(self.servers.s3.port);
         let brokers: Vec<_> = self.servers.brokers.iter().map(|broker| broker.port).collect();

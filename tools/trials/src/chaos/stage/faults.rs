@@ -21,6 +21,9 @@ impl Stage {
     pub fn strike(&mut self, fault: Fault, random: &mut impl Rng) -> Result<String> {
         use Fault::*;
         self.supervise()?;
+        if fault.needs_relays() {
+            self.check_relays()?;
+        }
         let index = random.random_range(0..self.nodes.len());
         match fault {
             KillNode | PauseNode | WipeNode | CorruptDisk | OldDisk | FullDisk => {

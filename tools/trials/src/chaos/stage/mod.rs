@@ -13,6 +13,7 @@ mod orders;
 mod process;
 mod reads;
 mod reconfiguration;
+mod relays;
 mod stranger;
 
 use std::fs;
@@ -73,6 +74,8 @@ pub(super) struct Stage {
     stranger: Option<AbortOnDropHandle<()>>,
     /// The `layout apply` of an unfinished reconfiguration.
     applying: Option<Running>,
+    /// Whether nodes or log servers have been added since the others started.
+    pub may_bypass_relays: bool,
     _ports: Ports,
     pub launcher: Launcher,
 }
@@ -97,6 +100,7 @@ impl Stage {
             twin: None,
             stranger: None,
             applying: None,
+            may_bypass_relays: false,
             _ports: ports,
             launcher: Launcher {
                 binary: trial.binary.clone(),
@@ -110,6 +114,7 @@ impl Stage {
         (0..LOG_SERVERS).try_for_each(|_| stage.add_log_server())?;
         stage.connect_new_processes()?;
         stage.hand_out_configs()?;
+        stage.may_bypass_relays = false;
         stage.repair_servers()?;
         stage.init()?;
         stage.repair()?;

@@ -4,6 +4,7 @@
 //! excuses only the offsets that a command has named.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_kafka::{BatchWriter, Client, Compression, OffsetOf, TopicPartition};
@@ -19,6 +20,8 @@ use crate::Stream;
 use crate::chaos::{Partition, topics};
 use crate::verify::Promise;
 
+/// A replaced topic must get at least the results that are younger than this.
+const RESULTS_KEPT_FOR: Duration = Duration::from_secs(12 * 60);
 const UNSAFE_SETTING: (&str, &str) = ("unclean.leader.election.enable", "true");
 
 impl Operator<'_> {
@@ -147,6 +150,10 @@ impl Operator<'_> {
             let index = partition.name.1 % Partition::POSTED;
             let lost = range_after(&said, &format!("{topic}-{index}")).unwrap_or(0..0);
             ensure!(lost.start == 0, "`topics replace` gave up more than a first part: {said}");
+            if !lost.is_empty() && self.clients()?.elapsed() < RESULTS_KEPT_FOR {
+                let problem = format!("no result is {RESULTS_KEPT_FOR:?} old yet, and: {said}");
+                return Promise::Durable.broken(problem);
+            }
             // What the command names is counted from the partition's very first result.
             let mut record = self.clients()?.record();
             // The command deletes a batch that was under way, and so reached the new topic too soon.

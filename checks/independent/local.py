@@ -79,4 +79,8 @@ LOCAL = {
     "interrupted-resize": lambda c, _: resize(c, True),
     "down": lambda c, _: c.close(),
     "down-twice": down_twice,
+    # `local up` must mend these.
+    "kill-node": lambda c, _: c.do("kill", [c.any("node")]),
+    "pause-shard": lambda c, _: c.do("pause", c.any_shard()),
+    "kill-everything": lambda c, _: c.do("kill", c.processes),
 }

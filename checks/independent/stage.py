@@ -9,6 +9,8 @@ from contextlib import contextmanager, suppress
 from confluent_kafka import KafkaException
 from confluent_kafka.admin import AdminClient
 
+STOP_PATIENCE_S = 60
+
 
 def wait_until(condition, patience_s):
     deadline = time.monotonic() + patience_s
@@ -94,7 +96,10 @@ class Stage(Cluster):
             print(time.strftime("    %T"), *words, done and f"({done})", flush=True)
 
     def do(self, act, processes, quietly=False):
+        began = time.monotonic()
         self.order("do", act, *sorted({process["name"] for process in processes}), quietly=quietly)
+        if act == "stop" and len(processes) == 1 and time.monotonic() - began > STOP_PATIENCE_S:
+            raise RuntimeError(f"{processes[0]['name']} ignored SIGTERM for {STOP_PATIENCE_S} s")
 
     @contextmanager
     def running(self, processes):

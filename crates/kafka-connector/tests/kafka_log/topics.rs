@@ -165,8 +165,10 @@ async fn a_recreated_topic_is_never_read() {
     ledger.delete_topic(ledger.source()).await;
     ledger.create_topic(ledger.source(), 2, &[]).await;
     ledger.send(0, &["impostor"]);
-    for node in [ledger.start().await, node] {
-        node.follow(0, Position::START);
+    // The running node takes seconds to be sure, in which the other could have read the record.
+    let starting = ledger.start().await;
+    starting.follow(0, Position::START);
+    for node in [node, starting] {
         assert_says(node.wait_for_alert("topic_lost"), &[ledger.source(), "topics replace"]);
         assert!(node.inputs.try_iter().all(|input| !matches!(input.unwrap(), Input::Source(_))));
     }

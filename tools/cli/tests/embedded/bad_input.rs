@@ -93,6 +93,21 @@ fn parts_of_another_ledger_are_refused() {
 }
 
 #[test]
+fn a_ledger_in_an_older_format_is_refused_and_left_as_it_is() {
+    let site = used_site();
+    let identity = site.dir().join("checkpoints/ledger.json");
+    let new = fs::read_to_string(&identity).unwrap();
+    let old = format!(r#"{{"version":1,{}"#, new.split_once(',').unwrap().1);
+    fs::write(&identity, &old).unwrap();
+    let error = fails(&mut site.serve_command());
+    assert!(error.contains("in format 1") && error.contains("the binary that wrote it"), "{error}");
+    assert_eq!(fs::read_to_string(&identity).unwrap(), old);
+
+    fs::write(&identity, new).unwrap();
+    assert_eq!(site.serve().client.balance(1), 9_980);
+}
+
+#[test]
 fn a_ledger_that_lost_its_log_or_checkpoints_is_not_started_afresh() {
     for parts in [&["order-log"][..], &["checkpoints"], &["checkpoints", "store"]] {
         let site = used_site();

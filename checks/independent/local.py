@@ -39,6 +39,8 @@ class Local(Cluster):
                 os.kill(process["pid"], {"kill": SIGKILL, "pause": SIGSTOP}[act])
         if act == "kill" and not wait_until(lambda: not any(alive(process["pid"]) for process in processes), 60):
             raise RuntimeError("a process outlived SIGKILL")
+        for process in processes if act == "kill" else ():
+            process["pid"] = None
 
     def expect_no_stop(self):
         if stopped := [process["name"] for process in self.processes if process["pid"] and not alive(process["pid"])]:

@@ -107,7 +107,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [chaos](chaos.md): real processes under faults, checked from outside.
 - [chaos-as-operator](chaos-as-operator.md): following the probes and the runbooks under load, and one stage for two judges.
 - [whose-repeat](whose-repeat.md): how the independent check tells a producer's repeat from the ledger's.
-- [reviewing-changed-tests](reviewing-changed-tests.md): which fault tests lost strictness when the order log left Kafka, and how it was restored.
+- [reviewing-changed-tests](reviewing-changed-tests.md): which fault tests lost strictness as the system changed, mostly in their harnesses, and how it was restored.
 - [following-the-docs](following-the-docs.md): what following every runbook word for word found.
 - [serial-model-speed](serial-model-speed.md): a serial model that keeps up with the ledger.
 - [hedging-clients](hedging-clients.md): when and where clients send a second copy, and how its effect is checked.

@@ -78,3 +78,50 @@ in the end do not, so that crash can still cost a record, as it did in seed 8111
 
 The second review's own additions to the independent check (`--crowd`, restarts with less memory, and damaged exports) were reviewed in turn.
 Without `--crowd` the checks are as they were. With it, a read of the crowd is not summed for money, as it is only a sample, and snapshots still are.
+
+## A third review, from 9f36eb2 to 6ca04bf
+
+This one covered the work on readiness, lost topics, witnesses and memory, and the deletion of version 0.1. It was made from the diffs of every existing test,
+harness, judge and planted bug, apart from the writing of any of them. Where a diff left a doubt, a bug was planted and the test was run.
+
+**The largest loss was again in a harness: after an operator's work, `chaos` cut links that carried nothing.** A process calls directly any node or log server
+that the ledger tells it of. The node that created the lanes also gives up its relays' addresses at the first `order-log apply`, and a restart does not bring them back.
+A plain `chaos` puts operations among its rounds, so its later splits and cuts spared those connections, and passed. It could have restarted the processes after
+each operation, but then no fault would meet a process whose file is old. So it restarts them, with new relays, only before the next fault of links (564dcdd).
+Each such fault now looks at the processes' sockets, and fails the trial if it finds one that it cannot break. Without the restart it said `node-0-0 calls log-4 directly`.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `chaos`: schedules | Operations fall among the rounds. | A seed draws the same rounds, and with `--faults` the same trial. Without it, the same faults meet a cluster that operations have changed. |
+| `chaos`: what `topics replace` gave up | The check excuses the results that the command names. | **Too trusting:** a command that gave up everything would have passed. Since 654a919 it may give up nothing in a trial's first 12 minutes, for which results are kept. Later the check still takes its word. |
+| `chaos`: other excuses | Skipped records, moved results, and requests from a wrong clock. | Accepted. Each needs its operation, and covers only the named offsets, partition or requests. A skipped record must have no result, and a misdated request still runs at most once. |
+| independent check: the judge | None. | Still independent. The stage tells it only of processes and errors, and it takes no operation that gives anything up. |
+| independent check: faults | The stage of `chaos` brings them about. | No step was lost, a seed keeps their order, and each still strikes the same kind of victim in the same way. A stop by SIGTERM must now be clean, and an unasked stop is noticed at every order. |
+| independent check: `stop-node`, `stop-log` | They waited for the stage's 120 s, and not 60 s. | **Weaker.** Restored in 6ca04bf. |
+| independent check: mending | The stage mends, and no longer `local up`. | **Weaker for `local up`,** which no longer met killed or paused processes under load. `--local` now has three such steps. The stage also waits for brokers' replicas after each step, so no step meets a broker that is catching up; rounds of `chaos` do. |
+| independent check: `resize` | It draws ten nodes at most. | Accepted. `--local` still draws up to fifteen. |
+| `allow_exceeding_memory` | Tests with 64 or 256 MiB set it. | As strict. It only skips the refusal at the start, so their budgets and limits are what they were. The embedded poison tests went from 256 to 512 MiB, and assert nothing about memory. |
+| `--accept-missing-events` | It replaces `--last-checkpoint` where a ledger has run. | As strict: it is the same export. Other exports of `chaos` may now replay the order log while all nodes are down, and are judged like any. |
+| checks/upgrade, `older_files.rs`, and four tests of old batches, topics and settings | Deleted with version 0.1. | Their code is gone. But only the state store's refusal of an old format had a test. `a_ledger_in_an_older_format_is_refused_and_left_as_it_is` adds the ledger's. |
+| `a_recreated_topic_is_never_read` | A node starts with an alert, where it was refused. | **Weaker:** it looked at that node's input as soon as it had asked for it. It now waits as long as the running node takes to notice. |
+| the tests of a deleted topic, of compacted offsets, and of an export without `snapshot.json` | A hold replaces a stop or a skip, and a refusal is told by another file. | As strict or stricter. |
+| `a_key_that_is_a_field_is_encoded_once`, and three tests of the order of keys | Deleted with that shortcut, or sorted. | Accepted. `key_order.rs` holds the new order. |
+| `dead_and_paused_nodes_do_not_hold_up_a_snapshot` | It moved from stand-ins to real nodes. | Stricter: it also counts the rows. |
+| both simulators | Flushes, wrong clocks, a jammed state store and liveness modes. | No patience changed. The new excuses hold only for a misdated request, or a machine that the liveness mode loses for good. |
+
+**Planted bugs.** The patches that followed the code plant the same bugs, and name as many seeds as before. Seeds now run differently, so 19 were run again: the eight
+of real nodes that had not been seen to fail since, and the eleven of the engine that had changed or were caught last. All were caught, but some much later than before.
+Another writer's batch that counts as published takes seed 379 (243 before), an unsealed label seed 177 (29), and a stale resident table seed 936 of 2,000 (83).
+**The 200 seeds of real nodes that the tests run would miss the first, as they did before.** The order log's planted bugs were only read.
+
+**New tests that had never failed.** Each was run with a bug of its own kind, and failed.
+
+| tests | planted bugs |
+| --- | --- |
+| seven of `witnesses.rs` | A node ignores its own notes, or their checksums. The checkpoint store is not believed. A result is judged only by its epoch, or only by its own lane. A running node does not check a new timeline. An export ignores the nodes' notes. |
+| six of `lost_topics.rs` | A lost topic counts toward the backlog. A replaced source is not recorded as such. A new topic begins one result late, ignores a stray batch, or gets no replicas. An export does not replay. |
+| a gap on a real cluster | Every gap is passed, or every gap after one skip. |
+| a batch too large to fetch | Its error is not recognised, or its partition is not fetched apart. |
+
+One try passed: `a_topic_that_is_recreated_under_load_gets_every_result_once`, with stray batches ignored. Whether a write is under way there is left to chance.
+The test that writes such a batch by hand did catch it.

@@ -102,7 +102,7 @@ Each such fault now looks at the processes' sockets, and fails the trial if it f
 | independent check: `resize` | It draws ten nodes at most. | Accepted. `--local` still draws up to fifteen. |
 | `allow_exceeding_memory` | Tests with 64 or 256 MiB set it. | As strict. It only skips the refusal at the start, so their budgets and limits are what they were. The embedded poison tests went from 256 to 512 MiB, and assert nothing about memory. |
 | `--accept-missing-events` | It replaces `--last-checkpoint` where a ledger has run. | As strict: it is the same export. Other exports of `chaos` may now replay the order log while all nodes are down, and are judged like any. |
-| checks/upgrade, `older_files.rs`, and four tests of old batches, topics and settings | Deleted with version 0.1. | Their code is gone. But only the state store's refusal of an old format had a test. `a_ledger_in_an_older_format_is_refused_and_left_as_it_is` adds the ledger's. |
+| checks/upgrade, `older_files.rs`, and three tests of old batches, topics and settings | Deleted with version 0.1. | Their code is gone. But only the state store's refusal of an old format had a test. `a_ledger_in_an_older_format_is_refused_and_left_as_it_is` adds the ledger's. |
 | `a_recreated_topic_is_never_read` | A node starts with an alert, where it was refused. | **Weaker:** it looked at that node's input as soon as it had asked for it. It now waits as long as the running node takes to notice. |
 | the tests of a deleted topic, of compacted offsets, and of an export without `snapshot.json` | A hold replaces a stop or a skip, and a refusal is told by another file. | As strict or stricter. |
 | `a_key_that_is_a_field_is_encoded_once`, and three tests of the order of keys | Deleted with that shortcut, or sorted. | Accepted. `key_order.rs` holds the new order. |

@@ -26,7 +26,8 @@ also stops any old node that was overlooked.
 **What catches its kind.** `examples/bank/tests/starting_over.rs` follows the documented steps with an application that has no ids, and
 checks the balances: after an export, a copy of a store, added partitions, deleted records and a recreated topic.
 
-**Still not cured.** A new ledger does not publish the results that the old one had checkpointed and not yet published.
+**Cured later.** An export now [replays the order log](lost-topics.md), and publishes what the old ledger had not. And `--start earliest` had only warned
+before it applied records that the export included. No test passed it with an export. It is now refused, and that test tries it.
 
 **A false alarm.** That test once lacked all seven events of an added partition. Its producer had written before the broker knew of the
 partition, and had not checked the delivery: with a check, 4 of 12 runs failed there, and none on the balances. It now waits for the partition.

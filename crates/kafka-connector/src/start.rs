@@ -144,8 +144,10 @@ impl Held<'_> {
         match (start, exported, applied) {
             (Start::Latest, ..) => Ok(Position { offset: self.stable_end, ..Position::START }),
             (Start::Earliest, _, Some(Position { offset, .. })) if offset > first.offset => {
-                tracing::warn!("{name} will be applied a second time up to offset {offset}");
-                Ok(*first)
+                bail!(
+                    "the starting tables include {name} up to offset {offset}, and `--start \
+                     earliest` would apply those records a second time. Pass `--start export`"
+                )
             }
             // A stream that is newer than the export has had no effect on its tables.
             (Start::Earliest, ..) | (_, None, _) => Ok(*first),

@@ -125,6 +125,7 @@ fn a_ledger_started_over_from_an_export_or_a_store_applies_every_event_once() {
     assert_eq!(bank.settled_balances(&[0, 4]), ["0,987", "1,6", "5,7"]);
 
     bank.abandon();
+    bank.refuses("--from export --start earliest", "a second time");
     bank.starts("--from export --start latest");
     bank.pay(1, 1);
     assert_eq!(bank.settled_balances(&[0, 1, 4]), ["0,996", "1,3", "2,1"]);

@@ -18,4 +18,5 @@ reached further than the `order-log migrate` command. Each of these had to be ke
 is therefore refused at its first document, with the advice to export it with the binary that wrote it.
 
 **Wrong guess.** A search for "0.1" found about half of it. The rest said "the first version" or "an earlier release", or was a silent
-`#[serde(default)]`, which would also have taken a field that went missing by mistake for a zero.
+`#[serde(default)]`, which would also have taken a field that went missing by mistake for a zero. A review then found a reader of LZ4 row files
+that we had missed. And one "old" path was still in use: `verify` lets `.posted` topics be absent, which the tests of `bench` need.

@@ -12,7 +12,7 @@
 //! [`RowFile`] that refers to the file vouches for the index, so a damaged, truncated or swapped
 //! file is always noticed.
 //!
-//! Version 2 compresses [by columns](super::columns). Version 1, which is only read, used LZ4.
+//! Blocks are compressed [by columns](super::columns).
 
 use std::ops::Range;
 
@@ -24,7 +24,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::columns::{Packer, unpack};
 
 const MAGIC: &[u8; 8] = b"LLROWS\x02\x00";
-const LZ4_MAGIC: &[u8; 8] = b"LLROWS\x01\x00";
 const ENTRY_BYTES: usize = 20;
 const BLOCK_BYTES: usize = 128 << 10;
 /// A block ends with the row that fills it, and no row comes near this size.
@@ -129,9 +128,7 @@ impl RowFile {
         if xxh3_64(index) != self.index_checksum {
             return Err("its index fails its checksum");
         }
-        let is_lz4 = index.ends_with(LZ4_MAGIC);
-        let entries = index.strip_suffix(if is_lz4 { LZ4_MAGIC } else { MAGIC });
-        let entries = entries.ok_or("it has an unknown format version")?;
+        let entries = index.strip_suffix(MAGIC).ok_or("it has an unknown format version")?;
         let mut offset = 0;
         let mut blocks = Vec::with_capacity(entries.len() / ENTRY_BYTES);
         for mut entry in entries.chunks_exact(ENTRY_BYTES) {
@@ -143,7 +140,7 @@ impl RowFile {
             }
             let range = offset..offset + u64::from(stored_bytes);
             offset = range.end;
-            blocks.push(Block { slots, range, raw_bytes, checksum: entry.get_u64_le(), is_lz4 });
+            blocks.push(Block { slots, range, raw_bytes, checksum: entry.get_u64_le() });
         }
         if offset != self.index_range().start {
             return Err("its blocks do not add up to its length");
@@ -159,7 +156,6 @@ pub(super) struct Block {
     pub range: Range<u64>,
     raw_bytes: u32,
     checksum: u64,
-    is_lz4: bool,
 }
 
 impl Block {
@@ -172,8 +168,6 @@ impl Block {
         let is_whole = if stored.len() == raw.len() {
             raw.copy_from_slice(stored);
             true
-        } else if self.is_lz4 {
-            lz4_flex::block::decompress_into(stored, raw).ok() == Some(raw.len())
         } else {
             unpack(stored, raw).is_some()
         };

@@ -7,7 +7,6 @@ use ledgerline_checkpoints::{Delta, Merged};
 use ledgerline_engine::ShardId;
 use ledgerline_support::Pace;
 use rand::RngExt;
-use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ledger::*;
@@ -65,28 +64,6 @@ fn large_deltas_are_merged_after_32_checkpoints_and_not_before() {
     }
     assert_eq!(ledger.merge(ShardId(0)).bases, 2);
     ledger.assert_restores(0..SLOTS, None, ledger.newest());
-}
-
-#[test]
-fn a_row_file_of_version_1_is_still_read() {
-    let (mut ledger, key) = (Ledger::in_folder(1, 4), vec![0, 0, 5, b'k']);
-    ledger.checkpoint(Changes::from([(key.clone(), Some(vec![7; 100]))]));
-    let raw = [&[4, 101][..], &key, &[7; 100]].concat();
-    let block = lz4_flex::block::compress(&raw);
-    let lengths = [block.len() as u32, raw.len() as u32].map(u32::to_le_bytes).concat();
-    let checksum = xxh3_64(&block).to_le_bytes();
-    let index = [&[5, 0, 5, 0][..], &lengths, &checksum, b"LLROWS\x01\x00"].concat();
-
-    let path = files_under(&ledger.folder().join("parts")).pop().unwrap();
-    let mut part: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    let file = &mut part["content"]["files"][0][1];
-    (file["bytes"], file["index_checksum"]) =
-        (json!(block.len() + index.len()), json!(xxh3_64(&index)));
-    fs::write(ledger.folder().join(file["path"].as_str().unwrap()), [block, index].concat())
-        .unwrap();
-    part["checksum"] = json!(xxh3_64(part["content"].to_string().as_bytes()));
-    fs::write(path, part.to_string()).unwrap();
-    ledger.assert_kept_checkpoints_restore();
 }
 
 #[test]

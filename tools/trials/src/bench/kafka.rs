@@ -14,6 +14,7 @@ use ledgerline_kafka::{
     OffsetOf, Position, Scratch, Security, TopicPartition,
 };
 use parking_lot::Mutex;
+use tokio::process::Child;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
@@ -86,6 +87,8 @@ pub(super) struct KafkaLink {
     pub client: Client,
     pub producer_id: i64,
     pub legs: Vec<Leg>,
+    /// The client program, once it has been launched.
+    program: Option<Child>,
 }
 
 impl KafkaTarget {
@@ -131,12 +134,26 @@ impl KafkaTarget {
         legs.sort_by_key(|leg| metadata.leader(&leg.source).map(|leader| leader.broker));
         legs.iter_mut().enumerate().for_each(|(turn, leg)| leg.producer = turn % self.producers);
         let producer_id = client.new_producer_id().await?;
-        Ok(KafkaLink { target: self.clone(), client: client.clone(), producer_id, legs })
+        Ok(KafkaLink {
+            target: self.clone(),
+            client: client.clone(),
+            producer_id,
+            legs,
+            program: None,
+        })
     }
 }
 
 impl KafkaLink {
-    pub fn start(self, traffic: &Arc<Traffic>, tasks: &mut JoinSet<Result<()>>) -> Result<()> {
+    /// Does what must not count toward a run's time.
+    pub async fn prepare(&mut self, patience: Duration) -> Result<()> {
+        if let KafkaClient::Program(words) = &self.target.client {
+            self.program = Some(stock::launch(self, words, patience).await?);
+        }
+        Ok(())
+    }
+
+    pub fn start(mut self, traffic: &Arc<Traffic>, tasks: &mut JoinSet<Result<()>>) -> Result<()> {
         self.legs.iter().for_each(|leg| traffic.meter.lock().place(leg.route, &leg.brokers));
         let sent = (0..ROUTES).map(|_| Mutex::default()).collect();
         let books = Arc::new(Books { traffic: traffic.clone(), sent });
@@ -153,7 +170,10 @@ impl KafkaLink {
             KafkaClient::Librdkafka { settings } => {
                 stock::start_librdkafka(&self, settings, &books, tasks)
             }
-            KafkaClient::Program(words) => stock::start_program(&self, words, &books, tasks),
+            KafkaClient::Program(_) => {
+                stock::start_program(self.program.take().expect("it was prepared"), &books, tasks);
+                Ok(())
+            }
         }
     }
 

@@ -102,7 +102,8 @@ impl Bench {
         let mut tasks = JoinSet::new();
         let traffic = match &self.target {
             Target::Kafka(target) => {
-                let link = target.connect(plan.part, self.patience).await?;
+                let mut link = target.connect(plan.part, self.patience).await?;
+                link.prepare(self.patience).await?;
                 let traffic = self.traffic(&plan, kafka::route)?;
                 link.start(&traffic, &mut tasks)?;
                 traffic

@@ -4,15 +4,16 @@ use std::collections::HashMap;
 use std::io::Write;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::{BaseRecord, DeliveryResult, ProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
+use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::process::{ChildStdin, Command};
+use tokio::process::{Child, ChildStdin, Command};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -26,6 +27,7 @@ const PRODUCER_SETTINGS: &str =
     include_str!("../../../../examples/clients/kafka/librdkafka-producer.properties");
 const CONSUMER_SETTINGS: &str =
     include_str!("../../../../examples/clients/kafka/librdkafka-consumer.properties");
+const PROGRAM_IS_DEAF: &str = "the client program takes no more input";
 const CONSUMERS: usize = 2;
 const POLL_WAIT: Duration = Duration::from_millis(50);
 
@@ -132,17 +134,13 @@ fn consume(
     Ok(())
 }
 
-pub(super) fn start_program(
-    link: &KafkaLink,
-    words: &[String],
-    books: &Arc<Books>,
-    tasks: &mut JoinSet<Result<()>>,
-) -> Result<()> {
+/// Starts the program, and waits until it has read which partitions to use. A JVM can take longer
+/// over that than a short run lasts.
+pub(super) async fn launch(link: &KafkaLink, words: &[String], wait: Duration) -> Result<Child> {
     let (program, arguments) = words.split_first().context("name a client program")?;
     let mut command = Command::new(program);
     command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
     let mut child = command.spawn().with_context(|| format!("cannot run `{program}`"))?;
-    let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
     let mut opening = format!("{}\n", link.target.brokers);
     for Leg { route, source, results, results_end, producer, .. } in &link.legs {
         opening += &format!(
@@ -150,7 +148,22 @@ pub(super) fn start_program(
             source.topic, results.topic, source.index
         );
     }
-    tasks.spawn(feed_program(input, opening + "\n", books.clone()));
+    let input = child.stdin.as_mut().expect("it is piped");
+    let deadline = Instant::now() + wait;
+    input.write_all((opening + "\n").as_bytes()).await.context(PROGRAM_IS_DEAF)?;
+    while ioctl_fionread(child.stdin.as_ref().expect("it is piped"))? > 0 {
+        if let Some(status) = child.try_wait()? {
+            bail!("the client program ended at its start ({status})");
+        }
+        ensure!(Instant::now() < deadline, "the client program read nothing within {wait:?}");
+        tokio::time::sleep(POLL_WAIT).await;
+    }
+    Ok(child)
+}
+
+pub(super) fn start_program(mut child: Child, books: &Arc<Books>, tasks: &mut JoinSet<Result<()>>) {
+    let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+    tasks.spawn(feed_program(input, books.clone()));
     let books = books.clone();
     tasks.spawn(async move {
         let (mut output, mut line) = (BufReader::with_capacity(1 << 16, output), Vec::new());
@@ -167,13 +180,12 @@ pub(super) fn start_program(
         }
         bail!("the client program ended in mid-run ({})", child.wait().await?)
     });
-    Ok(())
 }
 
-async fn feed_program(mut input: ChildStdin, opening: String, books: Arc<Books>) -> Result<()> {
-    let mut lines = opening.into_bytes();
+async fn feed_program(mut input: ChildStdin, books: Arc<Books>) -> Result<()> {
+    let mut lines = Vec::new();
     loop {
-        input.write_all(&lines).await.context("the client program takes no more events")?;
+        input.write_all(&lines).await.context(PROGRAM_IS_DEAF)?;
         lines.clear();
         books.filled().notified().await;
         for route in 0..ROUTES {

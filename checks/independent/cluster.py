@@ -26,6 +26,7 @@ from mishaps import MISHAPS
 from operations import OPERATIONS, unsafe_topics
 from posted_checks import point, unpack
 from posted_faults import POSTED_FAULTS
+from runbooks import RUNBOOKS
 from stage import Stage, wait_until
 from takeovers import TAKEOVERS
 from upkeep import UPKEEP
@@ -35,7 +36,7 @@ PATIENCE_S = 120
 FAULTS = MASKED | UNMASKED | OPERATIONS
 LATER_FAULTS = LOG_FAULTS | POSTED_FAULTS
 # These run only when they are named, so a seed draws what it always drew.
-ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS | MEMORY
+ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS | MEMORY | RUNBOOKS
 NEED_KAFKA = ("broker", "partitions", "result", "huge-record", "copy-ledger", "kafka", "topics")
 STEPS = FAULTS | LATER_FAULTS | STAGED | ON_REQUEST
 # Posted events must be answered during these too.

@@ -1,10 +1,11 @@
-"""Checks a quiet cluster against web pages, oddly encoded batches, a backfill, and a crowd of readers while it is stalled."""
+"""Checks a quiet cluster against web pages, oddly encoded batches, a backfill, deleted input, and a crowd of readers while it is stalled."""
 
 import argparse
 import http.client
 import json
 import random
 import re
+import subprocess
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -12,12 +13,15 @@ from pathlib import Path
 from time import monotonic as now
 from time import sleep, time
 
+from confluent_kafka import TopicPartition
+
 import model
 import odd_batches
 from clients import ACCOUNT_KEYS, EIGHT_DAYS_MS, Tail, export, read_rows, request
 from cluster import PATIENCE_S
 from embedded import Server, expect, failures
 from local import Local
+from runbooks import alerts
 from stage import wait_until
 from workload import Workload, genesis
 
@@ -92,6 +96,31 @@ def backfill(cluster, ledger, workload):
     expect(first and first.timestamp()[1] <= time() * 1000 - EIGHT_DAYS_MS, "the source did not keep an old event's timestamp")
 
 
+def deleted_input(cluster, ledger, workload):
+    """Unread records are deleted. Their partition waits, also after a restart, until `skip-input` names exactly those."""
+    cluster.do("kill", cluster.every("node"))
+    values = [json.dumps(workload.event("refunds")).encode() for _ in range(9)]
+    for partition, some in enumerate((values[:8], values[8:])):
+        odd_batches.produce(cluster.admin, "refunds", partition, odd_batches.batch("no compression", some, None))
+    for deletion in cluster.admin.delete_records([TopicPartition("refunds", 0, 3)]).values():
+        deletion.result()
+    results = Tail(cluster.brokers, ["refunds.results"], [])
+    for _ in range(2):
+        cluster.do("kill", cluster.every("node"))
+        cluster.up()
+        held = wait_until(lambda: ("source_deleted", "refunds-0") in alerts(cluster), PATIENCE_S)
+        expect(held, f"with deleted input, the alerts are {alerts(cluster)}")
+    wait_until(lambda: results.poll() or results.messages and all(results.at_end.values()), PATIENCE_S)
+    expect([m.partition for m in results.messages] == [1], f"beside a held partition, the results are {results.messages}")
+    skip = [cluster.binary, "skip-input", "--config", cluster.config, "--partition", "refunds-0", "--offsets"]
+    expect(subprocess.run([*skip, "0..5"], capture_output=True).returncode, "skip-input gave up records that can be read")
+    cluster.command(*skip[1:], "0..3")
+    wait_until(lambda: results.poll() or len(results.messages) >= 6, PATIENCE_S)
+    found = [model.outcome(json.loads(m.value)) for m in results.messages]
+    due = [ledger.run("refunds", value) for value in values[8:] + values[3:8]]
+    expect(found == due, f"after skip-input, the results are {found}, not {due}")
+
+
 def peak_mib(node):
     return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) // 1024
 
@@ -148,6 +177,7 @@ def main():
         oddly_encoded(cluster, ledger, Workload(options.seed, "odd"))
         cluster.expect_no_stop()
         backfill(cluster, ledger, Workload(options.seed, "old"))
+        deleted_input(cluster, ledger, Workload(options.seed, "deleted"))
         stalled_reads(cluster, ledger)
         snapshot = export(binary, cluster.config, folder / "snapshot")
         expect(getattr(snapshot, "rows", None) == ledger.rows, f"the tables are not the serial run: {snapshot}")

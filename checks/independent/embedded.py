@@ -29,8 +29,8 @@ class Server:
         self.binary, self.folder, self.address = binary, folder, free_address()
         self.ledger, self.log = folder / "ledger", open(folder / "output.log", "a")
 
-    def command(self, ledger, tables, address):
-        return [self.binary, "serve", "--dir", ledger, "--from", tables, "--listen", address, "--memory-mib", "1024"]
+    def command(self, ledger, tables, address, memory_mib=1024):
+        return [self.binary, "serve", "--dir", ledger, "--from", tables, "--listen", address, "--memory-mib", str(memory_mib)]
 
     def start(self):
         command = self.command(self.ledger, self.folder / "tables", self.address)
@@ -41,9 +41,10 @@ class Server:
     def tables(self):
         return export(self.binary, self.ledger / "ledgerline.toml", self.folder / "snapshot").rows
 
-    def refuses(self, story, ledger, tables, *words):
+    def refuses(self, story, ledger, tables, *words, **settings):
         try:
-            done = subprocess.run(self.command(ledger, tables, free_address()), capture_output=True, text=True, timeout=20)
+            command = self.command(ledger, tables, free_address(), **settings)
+            done = subprocess.run(command, capture_output=True, text=True, timeout=20)
         except subprocess.TimeoutExpired:
             return expect(False, f"serve started with {story}")
         clear = done.returncode > 0 and "panicked" not in done.stderr and all(word in done.stderr for word in words)
@@ -82,8 +83,11 @@ def crash_and_compare(server, ledger, workload, round_number):
         shutil.rmtree(store)
         if round_number % 4 == 1:
             shutil.copytree(old, store)
+    # Every third export has to replay the order log itself.
+    replayed = server.tables() if round_number % 3 == 1 else None
     server.start()
     rows = server.tables()
+    expect(replayed in (None, rows), f"round {round_number}: the export of the killed ledger differs from the restarted one")
     while rows != ledger.rows and in_doubt:
         ledger.run(*in_doubt.pop(0))
     expect(rows == ledger.rows, f"round {round_number}: the tables are not the answered events and a first part of the rest")
@@ -118,6 +122,7 @@ def bad_folders(server):
     tables, fresh, bad = (server.folder / name for name in ("tables", "fresh", "bad-tables"))
     server.refuses("a folder in use", server.ledger, tables, "in use")
     server.refuses("somebody else's folder", tables, tables)
+    server.refuses("too little memory for the largest event", fresh, tables, "512", memory_mib=511)
     server.refuses("no such tables", fresh, bad, "bad-tables")
     for name, text, *words in (
         ("wallets.csv", "id,currency,balance\n1,USD,5\n1,USD,6\n", "line 3", "duplicate"),
@@ -152,7 +157,7 @@ def mended_tables(binary, folder):
 
 
 def damaged_exports(server, ledger):
-    """An export with one other digit is refused, until its table's checksum is deleted."""
+    """An export with one other digit is refused, until its table's checksum is deleted. So is a changed or missing description."""
     (server.folder / "exported").mkdir()
     copy = Server(server.binary, server.folder / "exported")
     tables, config = copy.folder / "tables", server.ledger / "ledgerline.toml"
@@ -163,7 +168,11 @@ def damaged_exports(server, ledger):
     (tables / "merchants.csv").write_text((tables / "merchants.csv").read_text().replace(f"\n{old}\n", f"\n{new}\n"))
     copy.refuses("a changed digit in an export", copy.ledger, tables, "merchants", "checksum")
     described = json.loads((tables / "snapshot.json").read_text())
+    (tables / "snapshot.json").unlink()
+    copy.refuses("an export without its snapshot.json", copy.ledger, tables, "snapshot.json")
     del described["checksums"]["merchants"]
+    (tables / "snapshot.json").write_text(json.dumps(described | {"epoch": described["epoch"] + 1}))
+    copy.refuses("a changed epoch in snapshot.json", copy.ledger, tables, "snapshot.json")
     (tables / "snapshot.json").write_text(json.dumps(described))
     try:
         copy.start()

@@ -3,6 +3,8 @@
 import time
 
 from model import TOPICS
+from stage import wait_until
+from upkeep import PATIENCE_S, lane_offsets
 from workload import Workload
 
 BATCH_EVENTS = 5000
@@ -50,6 +52,17 @@ def wake_into_backlog(cluster, clients):
     cluster.do("start", sleepers)
 
 
+def wake_after_the_trim(cluster, _clients):
+    """The order log no longer has what the sleepers would read next, and no sibling is left to say where to go on."""
+    sleepers = cluster.one_of_each_shard()
+    cluster.do("pause", sleepers)
+    ends = lane_offsets(cluster, "last")
+    if not wait_until(lambda: all(first > ends[lane] for lane, first in lane_offsets(cluster, "first").items()), PATIENCE_S):
+        raise RuntimeError("the order log was not trimmed while some replicas slept")
+    cluster.do("kill", others(cluster, sleepers))
+    cluster.do("start", sleepers)
+
+
 def trade_places(cluster, clients):
     """The replicas take turns to sleep, so that each takes over before it has caught up."""
     awake = cluster.one_of_each_shard()
@@ -66,5 +79,6 @@ def trade_places(cluster, clients):
 TAKEOVERS = {
     "wake-and-lose-siblings": wake_and_lose_siblings,
     "wake-into-backlog": wake_into_backlog,
+    "wake-after-the-trim": wake_after_the_trim,
     "trade-places": trade_places,
 }

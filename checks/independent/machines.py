@@ -39,7 +39,6 @@ class Ledger(Configured):
         if settings["kafka"].get("topic_prefix"):
             sys.exit(f"{config} has a topic_prefix, which this check does not support; start a ledger without")
         self.consumer_settings = load.documented_settings("consumer")
-        self.log_servers = [server["http"] for server in settings["log_servers"]]
         self.brokers = ",".join(settings["kafka"]["brokers"])
         self.addresses = [node["http"] for node in settings["nodes"]]
         self.sources_are_synced = not settings["kafka"].get("allow_event_loss_on_power_cut", False)
@@ -48,8 +47,10 @@ class Ledger(Configured):
         return AdminClient({"bootstrap.servers": self.brokers, "log_level": 0})
 
     def unready(self):
-        nodes = [address for address in self.addresses if request(address, "GET", "/readyz", timeout_s=5)[0] != 200]
-        return nodes + not_counting(self.log_servers)
+        """Reads the configuration again, since a log server may have got a successor."""
+        log_servers = [server["http"] for server in self.settings()["log_servers"]]
+        failing = [at for at in self.addresses + log_servers if request(at, "GET", "/readyz", timeout_s=5)[0] != 200]
+        return sorted({*failing, *not_counting(log_servers)})
 
 
 class Distinct(list):

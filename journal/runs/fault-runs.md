@@ -3,6 +3,31 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## Real power cuts with witnesses
+
+These runs were made independently of the work on the code, after the order log gained timelines and checks against witnesses. `scripts/machines.sh` ran the ledger, and
+`machines.py` loaded it through Kafka and HTTP, and judged. They had 13 AMD EPYC VMs with 4 GiB a core: three log servers, four nodes in two shards, an S3 server and a spare
+with one core each, three brokers with two, and the recorder with four. Sources were fsynced, and the release builds used the prebuilt RocksDB. A cut drops what was not fsynced.
+*Everything* is every machine but the recorder's, S3 included, and was cut 21 times. **The ledger never halted, and lost nothing.** It waited for an operator only when a log server stayed away.
+
+| seed | commit | power cuts | events through Kafka; posted | longest time without a result | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 9401 | 43af5c5 | one log server; two; all nodes; everything four times, once 9 s into a recovery | 376,342; 367,981 | 29 s | passed |
+| 9402 | 8129969 | everything, and one log machine was destroyed; `order-log recover --without`, with a successor of the same name at a new address; everything three more times, once in a recovery; one log server | 300,025; 262,109 | 36 s | passed |
+| 9403 | 8129969 | all log servers 14 times beside running nodes: six times within 15 s, twice while they were split, and twice while a node was off; all nodes; everything twice | 273,003; 141,729 | 24 s | passed |
+| 9404 | 29d1000 | everything, and one log server stayed off; everything again 1 s into `recover --without`, with a successor of a new name; everything twice more, with the lost server back on its old disk and with old files on the other machines | 221,274; 197,082 | 40 s | passed |
+| 9405 | 29d1000 | everything seven times, with two lanes and a checkpoint every second. After the fourth, `recover --without` had no successor. The fifth hit the two remaining servers, and `order-log apply` then added a third | 580,927; 286,585 | 28 s | passed |
+
+- **The times include the outages,** the start of Kafka and S3, and the operator's delay. Each source record has one result, and each answered posted event is in its `.posted` topic once.
+- **The cuts did tear writes.** From 9403 on, the log servers' disks were held to 500 operations a second, and in 9405 so were those of the nodes and S3. In 9403 the servers dropped eight torn tails,
+  and no copy was taken for damaged. The storage library logs each as an `ERROR`, `a length is damaged`, before it says that it truncates trailing zeros.
+- **In 9404** the interrupted command finished by itself once the servers were back, and repeating it did no harm. The server that had been given up set all eight of its copies aside.
+- **One start failed, before any load,** through a mistake in the trial's own script. It began 9403's ledger on one machine while the last ledger's S3 server still ran, so one log server took the old
+  ledger for its own. The nodes refused that server, and said why. Let `down` end on every machine before the next `up`.
+- **The check changed.** `machines.py` asked for the log servers that were listed at its start, so no run with a successor could have passed. It now reads the file again, and also demands each server's `/readyz`.
+- **Stock clients.** In 9402 a producer gave up before the first fault, on an out-of-order sequence number, and was replaced. In 9404 producers wrote 373 of their own sends twice. Seven exports failed, each during an outage.
+- **Not run:** five log servers, large tables, and old disks, so no witness had a loss to prove. The load was light, and few cuts can have met a log server as it began or deleted a segment.
+
 ## With resident tables and shared epochs
 
 These runs were made independently of the work on the code, on release builds with fsynced sources. They shared one VM of 32 cores with builds and other tests, at load

@@ -53,19 +53,30 @@ fn every_promise_holds_while_an_operator_follows_the_runbooks_for_topics_and_clo
 /// A fault of links fails if it finds a connection that it cannot break.
 #[test]
 fn links_can_still_be_cut_after_an_operator_has_added_nodes_and_log_servers() {
+    drive(
+        "operate five-log-servers\nstrike cut-log\nmend\noperate replace-node\nstrike split\n",
+        &[],
+    );
+}
+
+/// With this seed all three go at once, so the command has only their recorded addresses.
+#[test]
+fn all_log_servers_can_be_replaced_after_the_processes_got_new_relays() {
+    drive("operate resize\nstrike cut-log\nmend\noperate replace-log-servers\n", &["--seed", "1"]);
+}
+
+fn drive(steps: &str, flags: &[&str]) {
     let dir = TempDir::new().unwrap();
     let orders = dir.path().join("orders");
-    let steps =
-        "operate five-log-servers\nstrike cut-log\nmend\noperate replace-node\nstrike split\n";
     fs::write(&orders, steps).unwrap();
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --driven --shards 1 --brokers 0 --wallets 2000 --patience 300".split(' '));
     chaos.arg("--dir").arg(dir.path().join("trial")).stdin(fs::File::open(orders).unwrap());
-    let output = chaos.output().unwrap();
+    let output = chaos.args(flags).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let reports = String::from_utf8(output.stdout).unwrap();
     let errors: Vec<_> = reports.lines().map(|line| crate::json(line)["error"].take()).collect();
-    assert_eq!(errors, vec![serde_json::Value::Null; 6]);
+    assert_eq!(errors, vec![serde_json::Value::Null; steps.lines().count() + 1]);
 }
 
 fn operate(operations: &str) {

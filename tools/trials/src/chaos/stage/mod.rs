@@ -70,6 +70,9 @@ pub(super) struct Stage {
     pub leaving: Vec<Process>,
     /// Processes that are gone for good. Their names, ports and relays go to nobody else.
     retired: Vec<Process>,
+    /// The checkpoint store knows the first log servers by one node's relays. A command whose file
+    /// no longer lists those servers calls them there, so these stay open.
+    former_links: Vec<network::Link>,
     twin: Option<Process>,
     stranger: Option<AbortOnDropHandle<()>>,
     /// The `layout apply` of an unfinished reconfiguration.
@@ -97,6 +100,7 @@ impl Stage {
             nodes: Vec::new(),
             leaving: Vec::new(),
             retired: Vec::new(),
+            former_links: Vec::new(),
             twin: None,
             stranger: None,
             applying: None,

@@ -19,6 +19,10 @@ impl Stage {
         self.repair()?;
         self.await_recovery()?;
         self.kill_at_once(&[], |_| true);
+        for node in &mut self.nodes {
+            let to_log = self.log_servers.iter().filter_map(|it| node.links.remove(&it.mesh_port));
+            self.former_links.extend(to_log);
+        }
         self.nodes.iter_mut().chain(&mut self.log_servers).for_each(|it| it.links.clear());
         self.connect_new_processes()?;
         self.hand_out_configs()?;

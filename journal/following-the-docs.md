@@ -70,7 +70,7 @@ Nothing was lost where the steps were followed. Mistakes found these:
 | found | how it got past the tests | the fix, and its test |
 | --- | --- | --- |
 | **An export lacked 50 of 100 acknowledged events, without the flag.** Its ledger was stopped, and another answered at the same address, as two embedded ledgers do by default. | The command checked only that its store had reached the epoch which the node named. The test's stranger named a later epoch, and never an earlier one. | The checkpoint must also be newer than any from before the request. `another_ledger_at_a_stopped_ledgers_address_cannot_vouch_for_its_export` |
-| **All 441 events of a source ran twice.** `topics replace` was given a file with another cluster's `brokers`, and switched the ledger to a topic there. The nodes then called their own topic recreated, and the command that they advised read it from offset 0. | No test had a second Kafka cluster. | A node must report the topic as lost, and a topic that the ledger has had before is refused. `no_detour_through_another_kafka_cluster_runs_a_source_twice` |
+| **All 441 events of a source ran twice.** `topics replace` was given a file with another cluster's `brokers`, and switched the ledger to a topic there. The nodes then called their own topic recreated, and the command that they advised read it from offset 0. | No test had a second Kafka cluster. | A node must report the topic as lost, and a topic that the ledger has had before is refused. `a_detour_through_other_brokers_runs_no_source_twice` |
 | An unsafe topic setting stopped an export's replay, whose error then advised `--accept-missing-events`. | Kafka was either in order or down. | The replay goes on without Kafka. `topics_on_which_no_node_would_start_keep_no_event_out_of_an_export` |
 | That advice also came first when a log server merely had not been started. | Tests look for the flag, and not for its place. | The error and the runbook name the cure first. |
 | `verify` reported a broken contract on a ledger whose source had been replaced. | It was never run on one. | It first warns that it cannot judge such a ledger. |

@@ -187,7 +187,7 @@ fn topics_that_were_recreated_with_one_replica_get_three() {
 }
 
 #[test]
-fn no_detour_through_another_kafka_cluster_runs_a_source_twice() {
+fn a_detour_through_other_brokers_runs_no_source_twice() {
     let ledger = start(1, 1, "");
     send(&ledger, 0, "sent", 0..10);
     assert_holds_once(&ledger, RESULTS, 10);

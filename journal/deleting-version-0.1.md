@@ -19,4 +19,4 @@ is therefore refused at its first document, with the advice to export it with th
 
 **Wrong guess.** A search for "0.1" found about half of it. The rest said "the first version" or "an earlier release", or was a silent
 `#[serde(default)]`, which would also have taken a field that went missing by mistake for a zero. A review then found a reader of LZ4 row files
-that we had missed. And one "old" path was still in use: `verify` lets `.posted` topics be absent, which the tests of `bench` need.
+that we had missed. And one "old" path was still in use: the stand-in ledger in the tests of `bench` had no `.posted` topics.

@@ -41,6 +41,13 @@ class Server:
     def tables(self):
         return export(self.binary, self.ledger / "ledgerline.toml", self.folder / "snapshot").rows
 
+    def tables_of_a_copy(self):
+        """An export of the stopped ledger replays its order log. A copy leaves that work to the next start too."""
+        copy = shutil.copytree(self.ledger, self.folder / "stopped")
+        rows = export(self.binary, copy / "ledgerline.toml", self.folder / "snapshot").rows
+        shutil.rmtree(copy)
+        return rows
+
     def refuses(self, story, ledger, tables, *words, **settings):
         try:
             command = self.command(ledger, tables, free_address(), **settings)
@@ -83,8 +90,7 @@ def crash_and_compare(server, ledger, workload, round_number):
         shutil.rmtree(store)
         if round_number % 4 == 1:
             shutil.copytree(old, store)
-    # Every third export has to replay the order log itself.
-    replayed = server.tables() if round_number % 3 == 1 else None
+    replayed = server.tables_of_a_copy() if round_number % 3 == 1 else None
     server.start()
     rows = server.tables()
     expect(replayed in (None, rows), f"round {round_number}: the export of the killed ledger differs from the restarted one")

@@ -34,6 +34,7 @@ class Local(Cluster):
     start = up
 
     def do(self, act, processes):
+        processes = [process for process in processes if process["pid"]]
         for process in processes:
             with suppress(ProcessLookupError):
                 os.kill(process["pid"], {"kill": SIGKILL, "pause": SIGSTOP}[act])

@@ -163,9 +163,7 @@ impl Topics {
             let topic = format!("{}{}", self.prefix, topic_of(stream));
             let metadata = consumer.fetch_metadata(Some(&topic), self.patience)?;
             let count = metadata.topics().first().map_or(0, |topic| topic.partitions().len());
-            // A stand-in for the ledger, such as the tests use, has no topics for posted events.
-            let is_optional = topic_of(stream) == stream.posted_topic();
-            ensure!(count > 0 || is_optional, "there is no topic `{topic}`; run `init` first");
+            ensure!(count > 0, "there is no topic `{topic}`; run `init` first");
             for partition in 0..count as i32 {
                 ends.push((stream, partition, self.end_of(&consumer, &topic, partition)?));
             }

@@ -16,9 +16,10 @@ use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 pub async fn create_topics(brokers: &str, replicas: i16) {
     let client = Client::new([brokers]);
     for stream in Stream::ALL {
-        for name in [stream.name(), stream.results_topic()] {
+        for name in [stream.name(), stream.results_topic(), stream.posted_topic()] {
             let settings = vec![("min.insync.replicas".into(), replicas.min(2).to_string())];
-            let partitions = stream.partitions() as i32;
+            let partitions =
+                if name == stream.posted_topic() { 1 } else { stream.partitions() as i32 };
             let topic = NewTopic { name: name.into(), partitions, replicas, settings };
             client.create_topic(&topic).await.unwrap();
         }

@@ -100,6 +100,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [deleting-version-0.1](deleting-version-0.1.md): what reading an unreleased version cost, and where it hid.
 - [crates](crates.md): how the node crate was split, so that imports point one way.
 - [prebuilt-rocksdb](prebuilt-rocksdb.md): a prebuilt RocksDB for the checks, a fast check, and test binaries side by side.
+- [failures-under-load](failures-under-load.md): three tests that failed now and then, and their causes.
 - [simulating-real-nodes](simulating-real-nodes.md): the unchanged runtime under a seed, by standing in for the C library.
 - [simulation](simulation.md): the engine in a simulated world, and the bugs that this found.
 - [liveness-modes](liveness-modes.md): both simulators heal only what guarantee 7 asks for, and require progress.

@@ -3,6 +3,39 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## With an operator at work
+
+The promises were listed again from the documents alone, which added [rows 58 to 74](../../checks/independent#the-promises), six steps, and checks in `edges.py` and `embedded.py`.
+The runs had release builds, fsynced sources and their data in memory. Two at a time shared 8 cores of a VM that also ran builds and other tests, at load averages of up to 200.
+**No run showed a loss or a wrong answer. One failed, through a fault in `chaos`'s own relays.** The first four rows came after the last change to `crates/` in this round of fixes.
+
+| check | commit | seed | events | verdict |
+| --- | --- | --- | --- | --- |
+| `cluster.py --brokers 0`, 14 faults and operations | 8eaa375 | 9203 | 48,000 | passed |
+| `cluster.py`, 21 faults and operations with Kafka | 2a745a1 | 9201 | 660,000 | passed |
+| the same, before that fix | 119aee7 | 9201 | 524,000 | **failed** `progress`, `one_result_each` and `applied_once`; see below |
+| `cluster.py --brokers 0`, 22 faults and operations | 119aee7 | 9202 | 83,000 | passed |
+| `chaos` with its defaults: every fault, and all 22 operations | 43af5c5 | 9101 | 2,994,000 | passed; `skip-input` gave up 38 records, and the longest wait was 26 s |
+| `cluster.py`, the 74 usual steps with Kafka, dealt out to three runs | 43af5c5 | 9102; 9104; 9108 | 670,000; 723,000; 815,000 | passed |
+| `cluster.py --brokers 0`, 31 steps, mostly operations and faults of log servers | 43af5c5 | 9105 | 117,000 | passed |
+| `cluster.py`, the six new steps, one of them twice | 43af5c5 | 9103 | 111,000 | passed |
+| `cluster.py --brokers 0`, 14 steps, new ones among resizes and changes of log servers | 43af5c5 | 9111 | 48,000 | passed |
+| `cluster.py --replicas 3`, 15 steps, new ones among lost tails and a foreign writer | 43af5c5 | 9112 | 590,000 | passed |
+| `cluster.py`, crowd, 8 steps with Kafka | 43af5c5 | 9109 | 329,000 | passed; the nodes counted 134 large epochs, and `wallets` left the memory of two |
+| `cluster.py --local`, 4 steps | 43af5c5 | 9113 | 245,000 | passed |
+| `embedded.py`; `edges.py` | 43af5c5 | 9106; 9107 | 509,000 drawn | passed; reads were refused within 15.5 s |
+| `cluster.py`, two steps, and `doctor.py` on its record | 43af5c5 | 9110 | 31,000 | passed; all 56 forgeries were caught |
+
+- **9201 failed** because `order-log apply` could not reach the three servers that it was to replace. Its file no longer listed them, so it called the addresses in the checkpoint store.
+  Under `chaos` those are one node's relays, and since 564dcdd `chaos` had closed them when it gave every process new ones after a resize. The ledger ran on for the two minutes that the command waited.
+  The failed operation then killed the old servers, which held the only copies, so 275,000 events in the sources never ran. That is what the other two checks found. The results that were out passed all the rest.
+  2a745a1 keeps those relays open. Four orders to `chaos --driven` failed in the same way before it, and are now `all_log_servers_can_be_replaced_after_the_processes_got_new_relays`.
+  No test had played a resize, a fault of links and a replacement of all servers at once, in that order. The seed was repeated once, after the fix, with the same options.
+- **At 43af5c5 some faults of links were weaker than their names.** Until 564dcdd they spared connections to processes that an operation had added. That concerns 9101, 9104 and 9105. The first four rows have no such gap.
+- **Restored log disks halted the ledger in each of the 11 turns of `restore-log-disks`,** and the runbook then lost nothing.
+- **Seven exports failed in mid-run,** each while the nodes or the object store were down, or the order log was restored or gone.
+- **Not run:** real power cuts, slow disks, and most of the older steps that run only when named. No bug was planted to show that the six new steps can fail. The list says which promises have no independent check.
+
 ## Real power cuts with witnesses
 
 These runs were made independently of the work on the code, after the order log gained timelines and checks against witnesses. `scripts/machines.sh` ran the ledger, and

@@ -45,6 +45,17 @@ pub async fn export(
     write(application, checkpoint_store, out, format).await
 }
 
+/// As [`export`], for a ledger that is meant to run on. It fails if no node runs.
+pub async fn export_running(
+    application: Arc<Application>,
+    config: &Config,
+    out: &Path,
+    format: Format,
+) -> Result<Snapshot> {
+    let checkpoint_store = open_after_checkpoint(&application, config).await?;
+    write(application, checkpoint_store, out, format).await
+}
+
 /// As [`export`], but of the newest checkpoint that exists, which needs nothing but the checkpoint
 /// store. It may lack events that were acknowledged.
 pub async fn export_accepting_missing_events(

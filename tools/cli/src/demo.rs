@@ -141,8 +141,12 @@ impl Auditor {
     }
 
     async fn audit(&self) -> Result<()> {
-        let export =
-            snapshot::export(self.application.clone(), &self.config, &self.out, Format::Csv);
+        let export = snapshot::export_running(
+            self.application.clone(),
+            &self.config,
+            &self.out,
+            Format::Csv,
+        );
         let snapshot = export.await.context("cannot take a snapshot")?;
         let out = self.out.clone();
         let totals = spawn_blocking(move || totals_in(&out)).await??;

@@ -30,3 +30,5 @@ costs librdkafka,** which sends a request for each partition. The ledger was rig
 | ebd9988 | 4 | 56 minutes, after its build | `real_nodes`: seed 47 of the new liveness mode expected too much of a log server whose write had failed (6949e06). `bench` and `franz_go`: `verify` had begun to require `.posted` topics, which their stand-in ledger lacked. |
 | 43af5c5 | 20 | 21 minutes | `bench` and `franz_go`, for the same reason. |
 | 29d1000 | 18 | 16 minutes | None. |
+| 119aee7 | 17 | 14 minutes | None. |
+| 545756e | 32 | 12 minutes, in a fresh clone | None. |

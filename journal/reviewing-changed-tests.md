@@ -125,3 +125,11 @@ Another writer's batch that counts as published takes seed 379 (243 before), an 
 
 One try passed: `a_topic_that_is_recreated_under_load_gets_every_result_once`, with stray batches ignored. Whether a write is under way there is left to chance.
 The test that writes such a batch by hand did catch it.
+
+## The changes after 6ca04bf
+
+A last review, from the diffs alone, found three faults, which 963b9e1 mends. `verify` had again been allowed to do without `.posted` topics, for the sake of a
+stand-in ledger in the tests, which now creates them. `embedded.py` exported a killed ledger before restarting it, and so spared `serve` that recovery in four rounds; it now
+exports a copy. And `edges.py` would have crashed before its last two checks. The changes to `bench` (33006b8), `machines.py` (c80342f) and the relays of `chaos` (2a745a1) are as strict as before.
+
+One excuse is wider than it was: after the fault `full-disk`, the independent check now lets that process exit once with status 1, however much later, as `chaos` always has.

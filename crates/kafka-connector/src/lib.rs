@@ -3,6 +3,7 @@
 //! [`prepare`] creates the topics of a new ledger, and [`KafkaLog::start`] checks them before a
 //! replica may use them. Broker faults are waited out. Only what no retry can cure stops the node.
 
+pub mod brokers;
 mod lag;
 pub mod results;
 mod sources;
@@ -24,6 +25,7 @@ use ledgerline_support::{Alert, CaughtUp, HeldResults, Inputs, SourceLag, Tasks,
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::brokers::Brokers;
 use self::lag::{Lag, Monitor};
 use self::results::{Destinations, Publishing};
 pub use self::results::{LastResult, Provenance, Published};
@@ -79,6 +81,8 @@ impl KafkaLog {
         )?;
 
         let mut tasks = Tasks::new();
+        let brokers = Arc::new(Brokers::default());
+        let _verdicts = brokers.verdicts();
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
         if !config.let_kafka_place_partitions {
             tasks.spawn(topics::demote_slow_brokers(client.clone(), topics.clone()));

@@ -84,7 +84,7 @@ impl KafkaLog {
         let brokers = Arc::new(Brokers::default());
         let _verdicts = brokers.verdicts();
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
-        if !config.let_kafka_place_partitions {
+        if config.dedicated {
             tasks.spawn(topics::demote_slow_brokers(client.clone(), topics.clone()));
         }
         let sources =

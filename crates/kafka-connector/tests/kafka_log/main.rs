@@ -86,6 +86,7 @@ impl Ledger {
             fetch_interval_ms: None,
             allow_event_loss_on_power_cut: false,
             allow_event_loss_by_retention: false,
+            dedicated: false,
             let_kafka_place_partitions: false,
             trim_sources_after_seconds: None,
             tls: None,

@@ -9,8 +9,8 @@ use std::time::Duration;
 use ledgerline_security::TestFiles;
 use tempfile::TempDir;
 
+use crate::{Brakes, Slowness, bring_up, find};
 use crate::{Jars, Lifetime, Ports, Process, Reaper, Server, Servers, Service, Size};
-use crate::{bring_up, find};
 
 /// Long enough for many tests to share two cores.
 const START_PATIENCE: Duration = Duration::from_secs(300);
@@ -22,6 +22,7 @@ const STEADY_SESSION: &str = "broker.session.timeout.ms=3600000";
 pub struct TestClusterBuilder {
     brokers: u16,
     is_steady: bool,
+    is_slowable: bool,
     s3: bool,
     secured: Option<TestFiles>,
     settings: Vec<String>,
@@ -37,6 +38,11 @@ impl TestClusterBuilder {
     /// so short that a busy machine can end it. Once killed, this broker cannot come back.
     pub fn steady_broker(self) -> Self {
         Self { brokers: 1, is_steady: true, ..self }
+    }
+
+    /// Fits the brokers with [`Brakes`], which [`TestCluster::slow_broker`] needs.
+    pub fn slowable(self) -> Self {
+        Self { is_slowable: true, ..self }
     }
 
     /// Runs an S3 server.
@@ -69,8 +75,10 @@ impl TestClusterBuilder {
             controller.settings.extend(self.is_steady.then(|| STEADY_SESSION.into()));
         }
         self.secured.inspect(|files| servers.secure(files));
+        let fit = || Brakes::fit(&mut servers.brokers, dir.path()).expect("brakes");
+        let brakes = self.is_slowable.then(fit);
         let reaper = Reaper::start().expect("a reaper");
-        let cluster = TestCluster { servers, has_s3: self.s3, reaper, dir, _ports: ports };
+        let cluster = TestCluster { servers, has_s3: self.s3, brakes, reaper, dir, _ports: ports };
         cluster.restart();
         cluster
     }
@@ -88,6 +96,7 @@ impl TestClusterBuilder {
 pub struct TestCluster {
     servers: Servers,
     has_s3: bool,
+    brakes: Option<Brakes>,
     reaper: Reaper,
     dir: TempDir,
     _ports: Ports,
@@ -152,6 +161,20 @@ impl TestCluster {
     /// Lets a paused broker go on.
     pub fn resume_broker(&self, id: usize) {
         running(self.broker(id)).resume();
+    }
+
+    /// Slows a broker of a [slowable](TestClusterBuilder::slowable) cluster.
+    pub fn slow_broker(&self, id: usize, slowness: Slowness) {
+        self.brakes().apply(id, slowness).expect("the broker can be slowed");
+    }
+
+    /// Lets a slowed broker run at full speed.
+    pub fn release_broker(&self, id: usize) {
+        self.brakes().release(id).expect("the broker can be released");
+    }
+
+    fn brakes(&self) -> &Brakes {
+        self.brakes.as_ref().expect("the cluster was built with `slowable`")
     }
 
     /// A running broker's process id.

@@ -12,7 +12,10 @@
 //!
 //! - `TestCluster` wraps all of that with free ports, faults and clean-up.
 //! - `TestLedger` adds the nodes of an application.
+//! - `Brakes` slows a broker's network, host or disk.
 
+#[cfg(feature = "harness")]
+mod brakes;
 mod child;
 #[cfg(feature = "harness")]
 mod harness;
@@ -28,6 +31,8 @@ mod service;
 mod settings;
 mod write_back;
 
+#[cfg(feature = "harness")]
+pub use brakes::{Brakes, Slowness, build_preload_library};
 pub use child::Child;
 #[cfg(feature = "harness")]
 pub use harness::{TestCluster, TestClusterBuilder};

@@ -69,8 +69,12 @@ pub struct Server {
     pub role: Role,
     /// The name by which others reach it. Unless that is loopback, it listens on every interface.
     pub host: String,
-    /// The port that it listens on.
+    /// The port at which others reach it.
     pub port: u16,
+    /// The port that a broker listens on, if a relay has the other.
+    pub port_behind_relay: Option<u16>,
+    /// Further variables for its process.
+    pub environment: Vec<(&'static str, PathBuf)>,
     /// Its folder, as an absolute path.
     pub dir: PathBuf,
     /// How much of the machine it takes.
@@ -94,6 +98,10 @@ impl Server {
 
     pub(crate) fn listen_host(&self) -> &'static str {
         if [LOOPBACK, "localhost"].contains(&self.host.as_str()) { LOOPBACK } else { "0.0.0.0" }
+    }
+
+    pub(crate) fn listen_port(&self) -> u16 {
+        self.port_behind_relay.unwrap_or(self.port)
     }
 
     fn properties_file(&self) -> PathBuf {
@@ -146,7 +154,7 @@ impl Server {
     fn connect(&self) -> Result<Box<dyn Blocking>> {
         const SASL_HANDSHAKE: i16 = 17;
         const SASL_AUTHENTICATE: i16 = 36;
-        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.port));
+        let address = SocketAddr::from((Ipv4Addr::LOCALHOST, self.listen_port()));
         let socket = TcpStream::connect_timeout(&address, PROBE_TIMEOUT)?;
         socket.set_read_timeout(Some(PROBE_TIMEOUT))?;
         let (Some(files), Role::Broker { .. }) = (&self.secured, &self.role) else {
@@ -186,7 +194,7 @@ impl Service for Server {
     }
 
     fn ports(&self) -> Vec<u16> {
-        vec![self.port]
+        vec![self.listen_port()]
     }
 
     fn signature(&self) -> Vec<OsString> {
@@ -207,7 +215,7 @@ impl Service for Server {
             _ => self.format()?,
         }
         let mut command = self.java()?;
-        command.args(settings::java_options(self));
+        command.args(settings::java_options(self)).envs(self.environment.clone());
         if matches!(self.role, Role::S3) {
             fs::write(self.dir.join(S3_LAUNCHER), include_str!("SyncedS3Proxy.java"))?;
             command.arg(S3_LAUNCHER);

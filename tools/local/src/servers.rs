@@ -36,6 +36,8 @@ impl Servers {
                 size,
                 settings: Vec::new(),
                 secured: None,
+                port_behind_relay: None,
+                environment: Vec::new(),
             };
             Server { dir: dir.join(server.name()), ..server }
         };

@@ -192,7 +192,7 @@ fn kafka(server: &Server, role: &str, listener: &str, id: u32, controllers: &[St
          log.dirs={}\n\
          {EVERY_KAFKA_SERVER}\n",
         server.listen_host(),
-        server.port,
+        server.listen_port(),
         server.address(),
         voters.join(","),
         data_dir(server)

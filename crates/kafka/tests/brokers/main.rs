@@ -5,6 +5,8 @@ mod faults;
 mod forgery;
 mod odd_batches;
 mod secured;
+#[cfg(target_os = "linux")]
+mod slowed;
 mod stock_clients;
 
 use std::time::Duration;

@@ -80,6 +80,8 @@ impl Single {
             size: Size::Full,
             settings,
             secured: None,
+            port_behind_relay: None,
+            environment: Vec::new(),
         };
         let error = server.prepare()?.args(server.signature()).exec();
         Err(error).context("can't run `java`; install Java 17 or newer, or set JAVA_HOME")

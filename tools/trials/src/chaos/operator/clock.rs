@@ -1,11 +1,10 @@
 //! One machine's wrong clock. Its processes get a C library that adds an error to the time of day.
 
-use std::fs;
-use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
+use ledgerline_local::build_preload_library;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -31,8 +30,11 @@ impl Operator<'_> {
         let hours = self.random.random_range(2..48) * if is_ahead { 1 } else { -1 };
         let machine = [&self.stage.nodes, &self.stage.log_servers]
             .map(|all| names(all).choose(self.random).cloned().unwrap_or_default());
-        let environment =
-            vec![("LD_PRELOAD", self.build_shim()?), ("CLOCK_ERROR_S", (hours * 3600).to_string())];
+        let shim = build_preload_library(&self.stage.trial.dir.join("clock.c"), SHIM)?;
+        let environment = vec![
+            ("LD_PRELOAD", shim.display().to_string()),
+            ("CLOCK_ERROR_S", (hours * 3600).to_string()),
+        ];
         let node = self.stage.process(&machine[0])?.url();
         self.stage.act(Act::Stop, &machine)?;
         self.clients()?.set_wrong_clock(Some(WrongClock { node, error_ms: hours * 3_600_000 }));
@@ -59,15 +61,5 @@ impl Operator<'_> {
             self.stage.process(name)?.environment = with.clone();
         }
         self.stage.act(Act::Start, names)
-    }
-
-    fn build_shim(&self) -> Result<String> {
-        let source = self.stage.trial.dir.join("clock.c");
-        let library = source.with_extension("so");
-        fs::write(&source, SHIM)?;
-        let built =
-            Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
-        ensure!(built.context("a wrong clock needs the C compiler `cc`")?.success(), "`cc` failed");
-        Ok(library.display().to_string())
     }
 }

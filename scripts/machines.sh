@@ -28,6 +28,7 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --tune NAME=VALUE   a line for the [tuning] section; may be repeated
   --kafka NAME=VALUE  a line for the [kafka] section; may be repeated
   --set NAME=VALUE    a setting for Kafka's brokers and controllers; may be repeated
+  --untuned-kafka     brokers and controllers run with Kafka's own defaults
   --ports N           the first of the ports  [9000]
   --binary FILE       the ledgerline binary
   --jars DIR          a copy of the folder that `ledgerline local fetch` prints
@@ -74,6 +75,7 @@ while [[ ${1:-} == --* ]]; do
     --host | --replicas | --lanes | --wallets | --entries | --versions | --ports) ;&
     --binary | --jars | --dir | --logs) printf -v "${1#--}" %s "$2" ;;
     --unsynced-sources) kafka+=$'allow_event_loss_on_power_cut = true\n' && shift && continue ;;
+    --untuned-kafka) broker_settings+=(--untuned) && shift && continue ;;
     --tune) tuning+=$2$'\n' ;;
     --kafka) kafka+=$2$'\n' ;;
     --set) broker_settings+=(--set "$2") ;;

@@ -21,13 +21,13 @@ bench() {
     "${together[@]}" "$@" >"$logs/run-$runs.log" 2>&1 || tail -n 3 "$logs/run-$runs.log" >&2
   if ((${#loaders[@]} == 1)); then
     cp "$logs/run-$runs-0.json" "$logs/run-$runs.json"
-    grep -E '^(run|search|  brokers) ' "$logs/run-$runs.log"
+    grep -E '^(run|search|  brokers|  slow) ' "$logs/run-$runs.log"
   elif is_first_loader; then
     for ((index = 1; index < ${#loaders[@]}; index++)); do
       await curl -fs -o "$logs/run-$runs-$index.json" "$run-$index"
     done
     "$binary" merge-reports --json "$logs/run-$runs.json" "$logs/run-$runs"-*.json |
-      grep -E '^(run|  brokers) '
+      grep -E '^(run|  brokers|  slow) '
   else
     curl -fs -T "$logs/run-$runs-$part.json" "$run-$part"
   fi

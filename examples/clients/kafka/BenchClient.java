@@ -21,7 +21,7 @@ public class BenchClient {
         System.setOut(System.err);
         var in = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8), 1 << 16);
         String brokers = in.readLine();
-        Properties producing = settings(arguments[0], "producer", brokers);
+        Properties producing = settings(arguments, "producer", brokers);
         var producers = new HashMap<String, Producer<String, String>>();
         var sources = new HashMap<String, Source>();
         var routes = new HashMap<TopicPartition, String>();
@@ -37,7 +37,7 @@ public class BenchClient {
         }
 
         var consumer = new KafkaConsumer<>(
-                settings(arguments[0], "consumer", brokers), new StringDeserializer(), new StringDeserializer());
+                settings(arguments, "consumer", brokers), new StringDeserializer(), new StringDeserializer());
         consumer.assign(starts.keySet());
         starts.forEach(consumer::seek);
         new Thread(() -> consume(consumer, routes)).start();
@@ -69,10 +69,10 @@ public class BenchClient {
         }
     }
 
-    static Properties settings(String folder, String role, String brokers) throws IOException {
+    static Properties settings(String[] arguments, String role, String brokers) throws IOException {
         var settings = new Properties();
-        try (var file = Files.newBufferedReader(Path.of(folder, "java-" + role + ".properties"))) {
-            settings.load(file);
+        try (var file = Files.newBufferedReader(Path.of(arguments[0], "java-" + role + ".properties"))) {
+            if (!List.of(arguments).contains("--untuned")) settings.load(file);
         }
         settings.put("bootstrap.servers", brokers);
         return settings;

@@ -91,14 +91,17 @@ struct Destination {
     #[arg(long, default_value = "1")]
     producers: NonZeroUsize,
     /// Uses librdkafka as the Kafka client, with the settings in examples/clients/kafka
-    #[arg(long, conflicts_with = "url")]
+    #[arg(long, group = "stock", conflicts_with = "url")]
     librdkafka: bool,
     /// Changes a setting of librdkafka's producers; may be repeated
     #[arg(long, value_name = "NAME=VALUE", requires = "librdkafka")]
     producer_setting: Vec<String>,
     /// Uses a program as the Kafka client, such as those in examples/clients/kafka
-    #[arg(long, value_name = "'WORDS'", conflicts_with_all = ["url", "librdkafka"])]
+    #[arg(long, value_name = "'WORDS'", group = "stock", conflicts_with = "url")]
     client_program: Option<String>,
+    /// Leaves a stock client with its own defaults; a program gets the last argument `--untuned`
+    #[arg(long, requires = "stock")]
+    untuned: bool,
     /// Sends to the topics of `floor`, in place of the ledger's
     #[arg(long, conflicts_with = "url")]
     floor: bool,
@@ -168,9 +171,13 @@ impl Destination {
         let topic_prefix = topic_prefix + if self.floor { FLOOR_PREFIX } else { "" };
         let client = match (&self.client_program, self.librdkafka) {
             (Some(words), _) => {
-                KafkaClient::Program(words.split_whitespace().map(String::from).collect())
+                let words = words.split_whitespace().chain(self.untuned.then_some("--untuned"));
+                KafkaClient::Program(words.map(String::from).collect())
             }
-            (None, true) => KafkaClient::Librdkafka { settings: self.producer_setting.clone() },
+            (None, true) => KafkaClient::Librdkafka {
+                tuned: !self.untuned,
+                settings: self.producer_setting.clone(),
+            },
             (None, false) => KafkaClient::Own { compress: self.compression == "lz4" },
         };
         Ok(Target::Kafka(KafkaTarget {

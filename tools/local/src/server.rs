@@ -60,6 +60,8 @@ pub enum Size {
     Full,
     /// Few threads, a small heap and a quick start, for tests.
     Small,
+    /// Kafka's own defaults, and the Java options of its start script, for comparison.
+    Untuned,
 }
 
 /// One Java server on this machine.

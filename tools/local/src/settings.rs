@@ -13,9 +13,7 @@ const FIRST_CONTROLLER_ID: u32 = 1000;
 /// A machine with this many cores can spend some of them on latency.
 pub const MANY_CORES: usize = 16;
 
-const EVERY_KAFKA_SERVER: &str = "\
-controller.listener.names=CONTROLLER
-listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL
+const EVERY_TUNED_SERVER: &str = "\
 auto.create.topics.enable=false
 unclean.leader.election.enable=false
 leader.imbalance.check.interval.seconds=30
@@ -107,6 +105,10 @@ num.network.threads=2
 background.threads=4
 ";
 
+/// Those of `kafka-server-start.sh`.
+const KAFKAS_OWN_JAVA_OPTIONS: &str = "-Xms1G -Xmx1G -XX:+UseG1GC -XX:MaxGCPauseMillis=20 \
+-XX:InitiatingHeapOccupancyPercent=35 -XX:+ExplicitGCInvokesConcurrent -XX:MaxInlineLevel=15";
+
 /// Warnings only, and none of those that repeat for as long as a peer is down.
 pub(crate) const KAFKA_LOGGING: &str = "\
 appender.console.type=Console
@@ -136,28 +138,18 @@ pub fn cores() -> usize {
 
 /// The server's properties file. Of two lines with one name, the later wins.
 pub(crate) fn properties(server: &Server) -> Result<String> {
-    let fencing = if server.size == Size::Full { QUICK_FENCING } else { "" };
     let mut text = match &server.role {
         Role::Controller { id, controllers } => {
             let id = FIRST_CONTROLLER_ID + id;
-            kafka(server, "controller", "CONTROLLER", id, controllers) + fencing + SMALL_SERVER
+            kafka(server, "controller", "CONTROLLER", id, controllers) + &tuning(server).concat()
         }
         Role::Broker { id, controllers, brokers } => {
-            let threads = match server.size {
-                Size::Full if cores() >= MANY_CORES => [FULL_SIZE_BROKER, BROKER_WITH_MANY_CORES],
-                Size::Full => [FULL_SIZE_BROKER, ""],
-                Size::Small => [SMALL_SERVER, ""],
-            };
-            let is_remote =
-                !controllers.iter().any(|it| it.starts_with(&format!("{}:", server.host)));
             let (listener, security) = match &server.secured {
                 Some(files) => ("SASL_SSL", secured::broker_properties(files)?),
                 None => ("PLAINTEXT", String::new()),
             };
             kafka(server, "broker", listener, *id, controllers)
-                + fencing
-                + if server.size == Size::Full && is_remote { REMOTE_CONTROLLERS } else { "" }
-                + &threads.concat()
+                + &tuning(server).concat()
                 + &copies(*brokers)
                 + &security
         }
@@ -178,6 +170,23 @@ pub(crate) fn properties(server: &Server) -> Result<String> {
     Ok(text)
 }
 
+/// What a Kafka server is told beside who and where it is.
+fn tuning(server: &Server) -> Vec<&'static str> {
+    match (&server.role, server.size) {
+        (_, Size::Untuned) => vec![],
+        (_, Size::Small) => vec![EVERY_TUNED_SERVER, SMALL_SERVER],
+        (Role::Broker { controllers, .. }, Size::Full) => {
+            let is_remote =
+                !controllers.iter().any(|it| it.starts_with(&format!("{}:", server.host)));
+            let mut parts = vec![EVERY_TUNED_SERVER, QUICK_FENCING, FULL_SIZE_BROKER];
+            parts.extend(is_remote.then_some(REMOTE_CONTROLLERS));
+            parts.extend((cores() >= MANY_CORES).then_some(BROKER_WITH_MANY_CORES));
+            parts
+        }
+        (_, Size::Full) => vec![EVERY_TUNED_SERVER, QUICK_FENCING, SMALL_SERVER],
+    }
+}
+
 fn kafka(server: &Server, role: &str, listener: &str, id: u32, controllers: &[String]) -> String {
     let voters: Vec<String> = (FIRST_CONTROLLER_ID..)
         .zip(controllers)
@@ -190,7 +199,8 @@ fn kafka(server: &Server, role: &str, listener: &str, id: u32, controllers: &[St
          advertised.listeners={listener}://{}\n\
          controller.quorum.voters={}\n\
          log.dirs={}\n\
-         {EVERY_KAFKA_SERVER}\n",
+         controller.listener.names=CONTROLLER\n\
+         listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL\n",
         server.listen_host(),
         server.listen_port(),
         server.address(),
@@ -230,6 +240,7 @@ pub(crate) fn java_options(server: &Server) -> Vec<&'static str> {
     // The second compiler costs more CPU than a lightly used server ever gets back.
     let quick_start = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx512m"];
     match (&server.role, server.size) {
+        (_, Size::Untuned) => return KAFKAS_OWN_JAVA_OPTIONS.split(' ').collect(),
         // An append waits for every replica, and so for each pause of each of them.
         (Role::Broker { .. }, Size::Full) if cores() >= MANY_CORES => {
             options.extend(["-XX:+UseZGC", "-Xms1536m", "-Xmx1536m", "-XX:+AlwaysPreTouch"]);

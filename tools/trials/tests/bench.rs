@@ -109,7 +109,11 @@ async fn send_each_event_once_while_brokers_fail(client: KafkaClient) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn librdkafka_sends_each_event_once_while_brokers_fail() {
-    send_each_event_once_while_brokers_fail(KafkaClient::Librdkafka { settings: vec![] }).await;
+    send_each_event_once_while_brokers_fail(KafkaClient::Librdkafka {
+        tuned: true,
+        settings: vec![],
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -75,7 +75,10 @@ func main() {
 }
 
 func connect(options ...kgo.Opt) *kgo.Client {
-	client, err := kgo.NewClient(append(settings(), options...)...)
+	if os.Args[len(os.Args)-1] != "--untuned" {
+		options = append(settings(), options...)
+	}
+	client, err := kgo.NewClient(options...)
 	if err != nil {
 		log.Fatal(err)
 	}

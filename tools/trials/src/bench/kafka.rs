@@ -49,8 +49,10 @@ pub enum KafkaClient {
         /// Whether to compress events with LZ4.
         compress: bool,
     },
-    /// librdkafka, with the settings in `examples/clients/kafka`.
+    /// librdkafka, in this process.
     Librdkafka {
+        /// Whether it has the settings in `examples/clients/kafka`, or its own defaults.
+        tuned: bool,
         /// Settings of the producers that override those, as `NAME=VALUE`.
         settings: Vec<String>,
     },
@@ -167,8 +169,8 @@ impl KafkaLink {
                 tasks.spawn(self.consume(books));
                 Ok(())
             }
-            KafkaClient::Librdkafka { settings } => {
-                stock::start_librdkafka(&self, settings, &books, tasks)
+            KafkaClient::Librdkafka { tuned, settings } => {
+                stock::start_librdkafka(&self, *tuned, settings, &books, tasks)
             }
             KafkaClient::Program(_) => {
                 stock::start_program(self.program.take().expect("it was prepared"), &books, tasks);

@@ -70,6 +70,8 @@ pub(super) struct Second {
     pub latency: Durations,
     /// The results that arrived in it, whenever their events were due.
     pub arrived: u64,
+    /// The longest wait of a partition that ended in it.
+    pub longest_wait: Duration,
 }
 
 /// Everything that a run measured, in a form that adds up over parts.
@@ -100,6 +102,7 @@ impl Tally {
             ours.answered += theirs.answered;
             ours.late += theirs.late;
             ours.arrived += theirs.arrived;
+            ours.longest_wait = ours.longest_wait.max(theirs.longest_wait);
             ours.latency.add(&theirs.latency);
         }
         for (reason, count) in &other.rejections {
@@ -222,13 +225,15 @@ impl Meter {
         second.answered += 1;
         second.late += u64::from(latency > LATENCY_BOUND);
         second.latency.record(latency, 1);
-        self.tally.second(now.as_secs()).arrived += 1;
         self.recent.record(latency, 1);
         self.answered += 1;
 
         let route = &mut self.routes[route];
         let wait = now.saturating_sub(route.quiet_since.max(due).max(self.warmup));
         self.tally.longest_wait = self.tally.longest_wait.max(wait);
+        let second = self.tally.second(now.as_secs());
+        second.arrived += 1;
+        second.longest_wait = second.longest_wait.max(wait);
         route.quiet_since = route.quiet_since.max(now);
         route.waiting -= 1;
         if let Some((share, measured)) = route.share.zip(due.checked_sub(self.warmup)) {

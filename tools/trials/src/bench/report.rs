@@ -63,6 +63,8 @@ pub struct Summary {
     pub max_ms: f64,
     /// The highest 99th percentile of any one second's events.
     pub worst_second_p99_ms: f64,
+    /// The measured seconds, from 0, whose own events' 99th percentile missed the latency bound.
+    pub slow_seconds: Vec<u64>,
     /// The longest time that a partition with events outstanding went without a result.
     pub longest_wait_ms: f64,
     /// How many events were rejected, by reason.
@@ -86,6 +88,8 @@ struct Point {
     p50_ms: f64,
     p99_ms: f64,
     max_ms: f64,
+    /// The longest wait of a partition that ended in this second.
+    longest_wait_ms: f64,
 }
 
 impl Report {
@@ -104,6 +108,7 @@ impl Report {
             p50_ms: second.latency.quantile_ms(0.5),
             p99_ms: second.latency.quantile_ms(0.99),
             max_ms: second.latency.quantile_ms(1.0),
+            longest_wait_ms: second.longest_wait.as_micros() as f64 / 1e3,
         });
         let summary = Summary::new(&plan, stopped.is_some(), &tally);
         let by_broker = by_broker(&tally.shares);
@@ -151,13 +156,15 @@ impl Report {
         let (Plan { name, rate, seconds, .. }, summary) = (&self.plan, &self.summary);
         let mut line = format!(
             "load={name} rate={rate} seconds={seconds} held={} results_per_s={} p50_ms={:.1} \
-             p99_ms={:.1} p999_ms={:.1} worst_second_ms={:.1} longest_wait_ms={:.0}",
+             p99_ms={:.1} p999_ms={:.1} worst_second_ms={:.1} slow_seconds={} \
+             longest_wait_ms={:.0}",
             if summary.held { "yes" } else { "no" },
             summary.results_per_second,
             summary.p50_ms,
             summary.p99_ms,
             summary.p999_ms,
             summary.worst_second_p99_ms,
+            summary.slow_seconds.len(),
             summary.longest_wait_ms,
         );
         if summary.input_p99_ms > 0.0 {
@@ -211,6 +218,7 @@ impl Summary {
         let unanswered =
             tally.seconds.iter().map(|second| second.scheduled - second.answered).sum();
         let second_p99s = measured().map(|second| second.latency.quantile_ms(0.99));
+        let slow = (0..).zip(measured()).filter(|(_, it)| it.late * 100 > it.scheduled);
         let generator_lag_p99_ms = tally.generator_lag.quantile_ms(0.99);
         Summary {
             held: !stopped && unanswered == 0 && late * 100 <= events,
@@ -223,6 +231,7 @@ impl Summary {
             p999_ms: latency.quantile_ms(0.999),
             max_ms: latency.quantile_ms(1.0),
             worst_second_p99_ms: second_p99s.fold(0.0, f64::max),
+            slow_seconds: slow.map(|(second, _)| second).collect(),
             longest_wait_ms: tally.longest_wait.as_micros() as f64 / 1e3,
             rejections: tally.rejections.clone(),
             generator_lag_p99_ms,
@@ -243,6 +252,14 @@ impl Summary {
         }
         write!(out, "\n  worst      second's p99 {:.1} ms, ", self.worst_second_p99_ms)?;
         writeln!(out, "longest wait of a partition {:.1} ms", self.longest_wait_ms)?;
+        if !self.slow_seconds.is_empty() {
+            let stretches = self.slow_seconds.chunk_by(|a, b| a + 1 == *b).map(|it| match it {
+                [first, .., last] => format!("{first}-{last}"),
+                _ => it[0].to_string(),
+            });
+            let seconds = Vec::from_iter(stretches).join(", ");
+            writeln!(out, "  slow       seconds with a p99 over {LATENCY_BOUND:?}: {seconds}")?;
+        }
         write!(out, "  rejected   {:.2}%", percent(self.rejections.values().sum(), *events))?;
         for (reason, count) in &self.rejections {
             write!(out, ", {reason} {:.2}", percent(*count, *events))?;

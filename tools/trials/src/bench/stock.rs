@@ -61,11 +61,14 @@ fn configure<'a>(link: &KafkaLink, lines: impl Iterator<Item = &'a str>) -> Resu
 
 pub(super) fn start_librdkafka(
     link: &KafkaLink,
+    tuned: bool,
     settings: &[String],
     books: &Arc<Books>,
     tasks: &mut JoinSet<Result<()>>,
 ) -> Result<()> {
-    let lines = PRODUCER_SETTINGS.lines().chain(settings.iter().map(String::as_str));
+    let [producing, consuming] =
+        if tuned { [PRODUCER_SETTINGS, CONSUMER_SETTINGS] } else { [""; 2] };
+    let lines = producing.lines().chain(settings.iter().map(String::as_str));
     let mut config = configure(link, lines)?;
     // The run's own limit on waiting bounds the queue.
     config.set("queue.buffering.max.messages", "0").set("queue.buffering.max.kbytes", "2000000");
@@ -76,7 +79,7 @@ pub(super) fn start_librdkafka(
         .collect::<Result<_, _>>()?;
 
     let stopped = CancellationToken::new();
-    let config = configure(link, CONSUMER_SETTINGS.lines().chain(["group.id=bench"]))?;
+    let config = configure(link, consuming.lines().chain(["group.id=bench"]))?;
     for legs in link.legs.chunks(link.legs.len().div_ceil(CONSUMERS)) {
         let (consumer, legs) = (config.create()?, legs.to_vec());
         let (books, stopped) = (books.clone(), stopped.clone());

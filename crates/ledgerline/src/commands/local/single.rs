@@ -54,12 +54,15 @@ pub struct Place {
     /// A setting of the server's own, which overrides ours; may be repeated
     #[arg(long = "set", value_name = "NAME=VALUE")]
     settings: Vec<String>,
+    /// Leaves out our tuning, so that the server runs with its own defaults
+    #[arg(long)]
+    untuned: bool,
 }
 
 impl Single {
     /// Becomes the server, and so returns only with an error.
     pub fn run(self) -> Result<()> {
-        let (role, Place { dir, host, port, settings }) = match self {
+        let (role, Place { dir, host, port, settings, untuned }) = match self {
             Single::Broker { id, brokers, controllers, place } => {
                 (Role::Broker { id, controllers, brokers }, place)
             }
@@ -77,7 +80,7 @@ impl Single {
             host,
             port,
             dir: dir.canonicalize()?,
-            size: Size::Full,
+            size: if untuned { Size::Untuned } else { Size::Full },
             settings,
             secured: None,
             port_behind_relay: None,

@@ -7,8 +7,8 @@ use std::time::Duration;
 use crate::guard::{Guard, Unfinished};
 use crate::jobs::Product;
 use crate::{
-    Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output, PostOutcome,
-    PostReply, Reply, Settings, Setup, ShardId, Ticket, Trace,
+    Awaited, Epoch, Job, Layout, LogCommand, Malformed, MeshCommand, Message, NodeId, Output,
+    PostOutcome, PostReply, Reply, Settings, Setup, ShardId, Ticket, Trace,
 };
 
 pub(crate) struct Context {
@@ -38,6 +38,8 @@ pub(crate) struct Context {
 pub(crate) struct OpenEpoch {
     pub trace: Trace,
     pub running_jobs: usize,
+    /// When something last came for it.
+    pub moved_at: Duration,
 }
 
 impl Context {
@@ -88,6 +90,15 @@ impl Context {
 
     pub fn trace(&mut self, epoch: Epoch) -> &mut Trace {
         &mut self.open_epoch(epoch).trace
+    }
+
+    /// Notes what has come for an epoch, so that a slow one can tell what it waited for.
+    pub fn note_arrival(&mut self, epoch: Epoch, awaited: Awaited) {
+        let Some(OpenEpoch { trace, moved_at, .. }) = self.open.get_mut(&epoch) else { return };
+        let waited = self.now - std::mem::replace(moved_at, self.now);
+        if trace.longest_wait.is_none_or(|(_, longest)| waited > longest) {
+            trace.longest_wait = Some((awaited, waited));
+        }
     }
 
     pub fn open_epoch(&mut self, epoch: Epoch) -> &mut OpenEpoch {

@@ -9,7 +9,7 @@ use crate::batch::Batch;
 use crate::context::{Context, Urgency};
 use crate::jobs::{Answers, Declared, Outcomes, Passage, Product, answer, declare};
 use crate::lane::{Cut, Ordered};
-use crate::{Epoch, LaneId, LaneState, LogCommand, Results};
+use crate::{Awaited, Epoch, LaneId, LaneState, LogCommand, NodeId, Results};
 
 pub(crate) struct InFlight {
     /// Released answers to posted events, for their lanes to take.
@@ -101,6 +101,8 @@ impl InFlight {
         let digest = batch.digest;
         let stay = Stay { ours, digest, first_results, state_after, stage: Stage::Declaring };
         self.batches.insert((epoch, lane), stay);
+        let author = NodeId { replica: batch.header.leading_replica, ..context.setup.node };
+        context.note_arrival(epoch, Awaited::Batch(lane, author));
         context.trace(epoch).logged = Some(context.now);
         context.trace(epoch).events += batch.events() as u32;
         if let Some(early) = self.early.remove(&(epoch, lane, digest)) {

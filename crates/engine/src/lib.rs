@@ -78,7 +78,7 @@ pub use ledgerline_protocol::settings::Settings;
 pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};
 pub use part::{Changes, Part};
 pub use replica::Replica;
-pub use report::{Report, Trace, Wait};
+pub use report::{Awaited, Report, Trace, Wait};
 pub use request_keys::{KeyRecords, RestoredKeys};
 pub use resident::{
     EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,

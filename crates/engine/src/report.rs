@@ -7,7 +7,7 @@ use std::time::Duration;
 use ledgerline_api::erased::LedgerTime;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, LaneId, ShardId, SourceState, Step};
+use crate::{Epoch, LaneId, NodeId, ShardId, SourceState, Step};
 
 /// A replica's state at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,23 @@ impl fmt::Display for Wait {
     }
 }
 
+/// Something that moved an epoch on when it came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// This replica's own cut of a lane's batch, once it had given up on the node that led the lane.
+    Takeover(LaneId, NodeId),
+    /// A lane's batch, which this node appended.
+    Batch(LaneId, NodeId),
+    /// A payload, of which this node's copy came first.
+    Payload(Step, NodeId),
+    /// A job on this node's own threads.
+    Job,
+    /// Rows from the state store.
+    Rows,
+    /// The state store's word that it had taken in a checkpoint.
+    Ingestion,
+}
+
 /// One epoch's passage through one replica. Times are on the clock given to the replica, and
 /// `None` where it had no part in a stage.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -99,6 +116,10 @@ pub struct Trace {
     pub strands_gave_up: bool,
     /// How many times it asked for payloads.
     pub asked: u32,
+    /// The longest time in which nothing came for it, and what came then.
+    pub longest_wait: Option<(Awaited, Duration)>,
+    /// For how long new events had waited for a checkpoint, if that ended while it was the oldest.
+    pub held_back: Duration,
     /// When the replica learned that the epoch had begun.
     pub begun: Option<Duration>,
     /// When the last of its lanes' batches came back from the order log.

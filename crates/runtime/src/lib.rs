@@ -16,6 +16,7 @@ mod spill;
 mod state_stores;
 pub mod status;
 
+pub use driver::SlowEpochs;
 pub use memory::MemoryGauge;
 pub use node::{Node, ORDER_LOG_FOLDER};
 pub use state_stores::STATE_STORE_FOLDER;

@@ -26,7 +26,8 @@ pub(crate) use self::waiting::Gather;
 use self::waiting::Wanted;
 use crate::context::Context;
 use crate::{
-    Bundle, Epoch, Hop, Layout, MeshCommand, Message, Name, NodeId, Payload, Progress, Stop,
+    Awaited, Bundle, Epoch, Hop, Layout, MeshCommand, Message, Name, NodeId, Payload, Progress,
+    Stop,
 };
 
 /// For how many done epochs late copies are still compared.
@@ -146,7 +147,12 @@ impl Exchange {
         let is_full = self.unused_bytes >= context.settings().ahead_bytes;
         if body.is_none() || !is_full || self.wanted.contains_key(&name) || sender == receiver {
             let body = body.map(|body| context.setup.spill_if_huge(body));
-            return self.record(from, name, digest, body);
+            let was_wanted = self.wanted.contains_key(&name);
+            self.record(from, name, digest, body)?;
+            if was_wanted && !self.wanted.contains_key(&name) {
+                context.note_arrival(name.epoch, Awaited::Payload(name.step, from));
+            }
+            return Ok(());
         }
         self.record(from, name, digest, None)?;
         if let Some(Seen { content: content @ Content::Missing, .. }) = self.seen.get_mut(&name) {

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::{Epoch, LaneId};
+use crate::{Epoch, LaneId, NodeId};
 
 /// If an announced batch takes this many times the allowed silence, the leading replica may be cut
 /// off from the log. It may also be the log that is slow, so each wrong guess doubles this, up to a
@@ -49,6 +49,11 @@ impl Leadership {
 
     pub fn is_this_replica(&self, context: &Context) -> bool {
         self.stepped_in || self.replica == context.setup.node.replica
+    }
+
+    /// The node whose batch counted last.
+    pub fn last_author(&self, context: &Context) -> NodeId {
+        NodeId { replica: self.replica, ..context.setup.node }
     }
 
     /// Whether a sibling has a batch under way.

@@ -23,7 +23,8 @@ use crate::context::Context;
 use crate::posted::Pieces;
 use crate::request_keys::KeyTable;
 use crate::{
-    Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Proposal, Read, Stop,
+    Awaited, Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Proposal,
+    Read, Stop,
 };
 
 /// Until a batch has shown how many keys events declare, batches stay this small.
@@ -370,6 +371,10 @@ impl Sequencer {
             begin(epoch, context);
         }
         self.announce(epoch, context);
+        let last_author = self.leadership.last_author(context);
+        if last_author != context.setup.node && self.under_way.is_empty() {
+            context.note_arrival(epoch, Awaited::Takeover(self.lane, last_author));
+        }
 
         let mut room = Room { events: self.batch_events, bytes: context.settings().batch_bytes };
         let reads = if pace.backpressure_on_reads {

@@ -42,6 +42,10 @@ pub struct Replica {
     ends_configuration: bool,
     /// Whether the publisher is full.
     backlog: bool,
+    /// Since when new events have waited for a checkpoint.
+    full_since: Option<Duration>,
+    /// For how long they have, since the last epoch was done.
+    held_back: Duration,
     tell_progress_at: Duration,
     /// After a stop or a state sync, the replica does nothing more.
     ended: bool,
@@ -83,6 +87,8 @@ impl Replica {
             checkpoint_wanted: done,
             ends_configuration: false,
             backlog: false,
+            full_since: None,
+            held_back: Duration::ZERO,
             tell_progress_at: now,
             ended: false,
             shard: Shard {
@@ -156,6 +162,7 @@ impl Replica {
             return Ok(true);
         }
         let (pace, begun) = (self.pace(), self.shard.context.begun);
+        self.time_backpressure(pace.is_full);
         self.lanes.iter_mut().for_each(|lane| lane.advance(&pace, &mut self.shard.context));
         if self.shard.context.begun > begun || !self.shard.context.outputs.is_empty() {
             return Ok(true);
@@ -167,6 +174,13 @@ impl Replica {
         Ok(!self.shard.context.post_replies.is_empty())
     }
 
+    fn time_backpressure(&mut self, is_full: bool) {
+        let now = self.shard.context.now;
+        let ended = self.full_since.filter(|_| !is_full);
+        self.held_back += ended.map_or(Duration::ZERO, |since| now - since);
+        self.full_since = is_full.then(|| self.full_since.unwrap_or(now));
+    }
+
     fn open_epochs(&mut self) {
         let shard = &mut self.shard;
         loop {
@@ -176,7 +190,7 @@ impl Replica {
                 break;
             }
             let trace = Trace { epoch, begun: Some(context.now), ..Trace::default() };
-            context.open.insert(epoch, OpenEpoch { trace, running_jobs: 0 });
+            context.open.insert(epoch, OpenEpoch { trace, running_jobs: 0, moved_at: context.now });
             self.groups.open(epoch, shard);
         }
     }
@@ -209,6 +223,7 @@ impl Replica {
         }
         let mut trace = oldest.remove().trace;
         let time = trace.time;
+        trace.held_back = std::mem::take(&mut self.held_back);
         let (lanes, results) = in_flight.close(epoch);
         trace.sources = lanes.iter().flat_map(|lane| &lane.sources).copied().collect();
         self.cadence.handle_done(&trace);

@@ -11,8 +11,8 @@ use crate::jobs::{Declared, Product};
 use crate::lane::Lane;
 use crate::shard::Shard;
 use crate::{
-    Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Proposal, Read,
-    ShardId, Stop,
+    Awaited, Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Proposal,
+    Read, ShardId, Stop,
 };
 
 impl Replica {
@@ -47,6 +47,7 @@ impl Replica {
             Input::Finished(finished) => self.handle_finished(finished)?,
             Input::Fetched(fetched) => {
                 context.trace(fetched.epoch).fetched = Some(context.now);
+                context.note_arrival(fetched.epoch, Awaited::Rows);
                 self.shard.rows.fill(fetched);
             }
             Input::Resident(table) => self.shard.rows.expect_resident(table),
@@ -73,6 +74,9 @@ impl Replica {
             }
             Input::CheckpointComplete(epoch) => self.handle_complete(epoch),
             Input::CheckpointStored(epoch) => {
+                if self.shard.rows.must_await_store(context) {
+                    context.note_arrival(context.done.next(), Awaited::Ingestion);
+                }
                 self.saving.stored = self.saving.stored.max(epoch);
                 self.shard.rows.forget_stored(epoch);
             }
@@ -150,6 +154,7 @@ impl Replica {
     fn handle_finished(&mut self, Finished { epoch, product }: Finished) -> Result<(), Stop> {
         let shard = &mut self.shard;
         shard.context.open_epoch(epoch).running_jobs -= 1;
+        shard.context.note_arrival(epoch, Awaited::Job);
         match product? {
             Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
             Product::DeclaredEarly(lane, digest, declared) => {

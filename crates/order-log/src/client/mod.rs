@@ -83,6 +83,11 @@ impl Client {
         self.shared.directory.borrow().was_led_lately(lane)
     }
 
+    /// The name of the server that this client takes for the lane's leader.
+    pub fn leader_of(&self, lane: Lane) -> Option<String> {
+        self.shared.directory.borrow().leader(lane).map(|(name, _)| name)
+    }
+
     /// Offers a record to the lane's leader, after those offered before, until it is committed.
     ///
     /// It never blocks. After a change of leader the record may be committed twice, or after a

@@ -4,11 +4,12 @@
 //! into a queue, so no disk, socket or client can hold it up.
 
 mod pool;
+mod slow_epochs;
 mod threads;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, RecvError, select_biased};
@@ -19,6 +20,7 @@ use ledgerline_support::Inputs;
 use tokio::sync::oneshot;
 
 use self::pool::Pool;
+pub use self::slow_epochs::SlowEpochs;
 pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
 use crate::checkpoint::Checkpointer;
@@ -32,9 +34,6 @@ const INPUTS_PER_POLL: usize = 32;
 /// A fetch of this many bytes means that rows are large, since a fetch has about a thousand keys at
 /// most.
 const LARGE_FETCH_BYTES: usize = 2 << 20;
-/// Caps a sleep, because adding `Duration::MAX`, which means "no deadline", to an `Instant`
-/// overflows.
-const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 
 /// Where a replica's outputs go.
 pub(crate) struct Shell {
@@ -46,6 +45,7 @@ pub(crate) struct Shell {
     pub workers: Workers,
     pub memory: MemoryGauge,
     pub state_store: Arc<StateStore>,
+    pub slow_epochs: SlowEpochs,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -145,8 +145,10 @@ impl Driver {
 
     fn drive_to_end(&mut self) -> Result<Ending> {
         let (mut has_caught_up, mut may_hand_over) = (false, true);
-        let mut first = None;
+        let (mut first, mut wake_by) = (None, self.started.elapsed());
         loop {
+            let woke_at = self.started.elapsed();
+            self.shell.slow_epochs.note_standstill(wake_by, woke_at, false);
             self.shell.memory.wait_for_room();
             for input in
                 first.take().into_iter().chain(self.inputs.try_iter()).take(INPUTS_PER_POLL)
@@ -158,6 +160,15 @@ impl Driver {
             while let Some(output) = self.replica.poll(self.started.elapsed()) {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
+                if let Output::Done(trace) = &output
+                    && has_caught_up
+                {
+                    let (now, slow_epochs) = (self.started.elapsed(), &mut self.shell.slow_epochs);
+                    slow_epochs.note_standstill(woke_at, now, true);
+                    if let Some(line) = slow_epochs.judge(trace, now, &*self.shell.log) {
+                        tracing::warn!("{line}");
+                    }
+                }
                 if let ControlFlow::Break(ending) = self.shell.carry_out(output) {
                     return Ok(ending);
                 }
@@ -169,15 +180,18 @@ impl Driver {
                 has_caught_up = true;
                 self.shell.gateway.note_caught_up();
             }
+            let now = self.started.elapsed();
+            self.shell.slow_epochs.note_standstill(woke_at, now, true);
+            let longest_sleep = self.shell.slow_epochs.longest_sleep(now);
+            wake_by = self.replica.deadline().clamp(now, now + longest_sleep);
             // Unlike the channel's other ways to wait, this does not spin and yield first.
-            let timeout = self.replica.deadline().saturating_sub(self.started.elapsed());
             select_biased! {
                 recv(self.questions) -> question => match question {
                     Ok(asker) => drop(asker.send(self.replica.report())),
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
                 recv(self.inputs) -> input => first = input.ok(),
-                default(timeout.min(LONGEST_SLEEP)) => {}
+                default(wake_by - now) => {}
             }
         }
     }

@@ -12,7 +12,9 @@ use ledgerline_api::Application;
 use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, Config, NodeConfig};
-use ledgerline_engine::{Checkpoint, Epoch, Input, LogCommand, Results, ShardId, SourceState};
+use ledgerline_engine::{
+    Checkpoint, Epoch, Input, LaneId, LogCommand, Results, ShardId, SourceState,
+};
 use ledgerline_kafka_connector::KafkaLog;
 use ledgerline_support::{Alert, HeldResults, Inputs, SourceLag, Tasks, supervise};
 use parking_lot::Mutex;
@@ -190,6 +192,10 @@ impl Log for ClusterLog {
 
     fn clocks(&self) -> Option<Vec<(String, u64)>> {
         Some(self.order.clocks())
+    }
+
+    fn leader_of(&self, lane: LaneId) -> Option<String> {
+        self.order.leader_of(lane)
     }
 
     fn completed(&self, checkpoint: Epoch) {

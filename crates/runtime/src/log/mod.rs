@@ -7,7 +7,7 @@ pub mod cluster;
 pub mod embedded;
 pub mod order;
 
-use ledgerline_engine::{Checkpoint, Epoch, LogCommand, SourceState};
+use ledgerline_engine::{Checkpoint, Epoch, LaneId, LogCommand, SourceState};
 use ledgerline_support::{Alert, HeldResults, SourceLag};
 
 /// One replica's sources, order log and publisher. It answers through [`Inputs`](ledgerline_support::Inputs),
@@ -23,6 +23,11 @@ pub trait Log: Send + Sync {
 
     /// If there are log servers, those that answer, with their clocks in milliseconds since 1970.
     fn clocks(&self) -> Option<Vec<(String, u64)>> {
+        None
+    }
+
+    /// The log server that leads a lane, if there are log servers and one does.
+    fn leader_of(&self, _lane: LaneId) -> Option<String> {
         None
     }
 

@@ -18,7 +18,8 @@ use prometheus_client::registry::Registry;
 
 use self::hot_keys::HotKeys;
 use self::readings::readings;
-use self::recent::{Passage, Recent};
+pub(crate) use self::recent::Passage;
+use self::recent::Recent;
 use crate::status::{Activity, Status};
 
 const PREFIX: &str = "ledgerline";

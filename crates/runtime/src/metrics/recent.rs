@@ -13,7 +13,7 @@ const STAGES: [&str; 7] =
     ["logged", "declared", "planned", "fetched", "lent", "returned", "answered"];
 
 /// One epoch's time in each stage that it had here.
-pub(super) struct Passage {
+pub(crate) struct Passage {
     ended: Instant,
     stages: [Option<Duration>; STAGES.len()],
     events: u32,

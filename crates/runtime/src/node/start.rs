@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
 use crate::checkpoint::{self, Checkpointer};
-use crate::driver::{Driver, Shell, Workers, start_threads};
+use crate::driver::{Driver, Shell, SlowEpochs, Workers, start_threads};
 use crate::gateway::Running;
 use crate::log::Log;
 use crate::log::cluster::{self, ClusterLog};
@@ -81,6 +81,7 @@ impl Node {
             mesh: mesh.clone(),
             memory: self.memory(),
             state_store: state_store.clone(),
+            slow_epochs: SlowEpochs::new(identity.configuration.members.clone()),
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),

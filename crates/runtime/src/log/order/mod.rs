@@ -137,6 +137,10 @@ impl OrderLog {
         ))
     }
 
+    pub(super) fn leader_of(&self, lane: LaneId) -> Option<String> {
+        self.client.leader_of(lane.0)
+    }
+
     pub(super) fn clocks(&self) -> Vec<(String, u64)> {
         self.client.clocks()
     }

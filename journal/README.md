@@ -93,6 +93,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [interrupted-exports](interrupted-exports.md): a killed export destroyed the one before it, and what else a kill left behind.
 - [where-a-ledger-starts](where-a-ledger-starts.md): the documented cure applied events twice.
 - [lost-topics](lost-topics.md): a deleted topic ended the ledger, and its cure dropped acknowledged events.
+- [estimating-the-p99](estimating-the-p99.md): how `doctor` measures a deployment, and how good its estimate was.
 - [local-processes](local-processes.md): how `local up` knows its own processes.
 
 ## Testing and measuring

@@ -20,6 +20,7 @@
 //! released/      after a reconfiguration: the results that each sequencer no longer needs
 //! poison/        verdicts on events that hang or crash the application
 //! builds/        which executable each node runs
+//! doctor/        only while `doctor` runs: its scratch object
 //! ```
 //!
 //! No node is in charge. Objects never change, a small document written last makes files count,
@@ -53,6 +54,7 @@ mod plan;
 mod results;
 mod row_file;
 mod rows;
+mod scratch;
 mod sorter;
 mod sources;
 mod staging;
@@ -88,6 +90,7 @@ pub use self::plan::{Piece, Plan};
 pub use self::row_file::Row;
 pub use self::row_file::{put_row, rows_in};
 pub use self::rows::Rows;
+pub use self::scratch::Scratch;
 pub use self::sorter::SlotSorter;
 pub use self::staging::StagedTable;
 

@@ -290,7 +290,8 @@ impl Objects {
         future::try_join_all(lists).await
     }
 
-    async fn in_folder(
+    /// Does some work on the folder `prefix`, in those locations that are folders.
+    pub async fn in_folder(
         &self,
         action: &'static str,
         prefix: &str,

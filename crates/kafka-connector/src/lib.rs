@@ -34,7 +34,8 @@ use self::sources::{Sources, Wishes};
 pub use self::start::Start;
 use self::topics::{Audit, Topics, UNREACHABLE};
 pub use self::topics::{
-    NewTopics, Prepared, TopicNames, check, create_for_trial, fix, prepare, prepare_version,
+    Checkup, NewTopics, Prepared, TopicNames, check, create_for_trial, create_scratch_topic, fix,
+    prepare, prepare_version,
 };
 use self::trim::Trimmer;
 

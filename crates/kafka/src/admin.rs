@@ -18,8 +18,8 @@ use kafka_protocol::messages::incremental_alter_configs_request::{
 };
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, DescribeConfigsRequest, FindCoordinatorRequest,
-    IncrementalAlterConfigsRequest, InitProducerIdRequest, MetadataRequest,
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteTopicsRequest, DescribeConfigsRequest,
+    FindCoordinatorRequest, IncrementalAlterConfigsRequest, InitProducerIdRequest, MetadataRequest,
 };
 use kafka_protocol::protocol::StrBytes;
 
@@ -132,6 +132,30 @@ impl Client {
         }
     }
 
+    /// Deletes a topic, if there is one of that name.
+    pub async fn delete_topic(&self, topic: &str) -> Result<()> {
+        let request = DeleteTopicsRequest::default()
+            .with_topic_names(vec![topic_name(topic)])
+            .with_timeout_ms(CONTROLLER_WAIT.as_millis() as i32);
+        let subject = &format!("topic `{topic}`");
+        let delete = || async {
+            let answer = self.ask_any(&request, CONTROLLER_WAIT).await?.responses.pop();
+            let answer = answer.ok_or_else(|| Error::unanswered(subject))?;
+            match check(subject, answer.error_code, answer.error_message.as_deref()) {
+                Err(error) if error.code() == Some(ErrorCode::UnknownTopicOrPartition) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        self.retry(delete).await
+    }
+
+    /// The name of every topic that this client may describe.
+    pub async fn topic_names(&self) -> Result<Vec<String>> {
+        let request = MetadataRequest::default().with_topics(None);
+        let topics = self.retry(|| self.ask_any(&request, Duration::ZERO)).await?.topics;
+        Ok(topics.into_iter().filter_map(|it| Some(it.name?.to_string())).collect())
+    }
+
     /// Every setting of a topic, defaults included.
     pub async fn topic_settings(&self, topic: &str) -> Result<Settings> {
         let request = describe_request(TOPIC_RESOURCE, &[topic]);
@@ -210,7 +234,7 @@ impl Client {
         self.retry(ask).await
     }
 
-    async fn ask_any<R: Api>(&self, request: &R, wait: Duration) -> Result<R::Response> {
+    pub(crate) async fn ask_any<R: Api>(&self, request: &R, wait: Duration) -> Result<R::Response> {
         self.connect_to_any().await?.send(request, wait).await
     }
 

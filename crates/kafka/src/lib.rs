@@ -52,6 +52,7 @@ mod obstacle;
 mod offsets;
 mod produce;
 mod producers;
+mod rights;
 mod security;
 mod transport;
 
@@ -71,4 +72,5 @@ pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicP
 pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;
 pub use produce::{Acks, Appended};
+pub use rights::{Operation, Rights};
 pub use security::{Login, Mechanism, Security};

@@ -191,10 +191,15 @@ impl Shared {
 
 /// The TLS of the node at `address`. Fails if its files are unusable, or it needs TLS and has none.
 pub fn protections(config: &Config, address: &str) -> anyhow::Result<(Connector, Acceptor)> {
-    config.security.check_mesh(address, Listener::stays_on_loopback(address))?;
+    check_exposure(config, address)?;
     let Some(files) = &config.security.mesh else { return Ok(Default::default()) };
     let acceptor = files.mutual_acceptor().context("in [security.mesh]")?;
     Ok((files.connector().context("in [security.mesh]")?, acceptor))
+}
+
+/// Fails if a process would listen for its peers beyond loopback, unprotected.
+pub fn check_exposure(config: &Config, address: &str) -> anyhow::Result<()> {
+    config.security.check_mesh(address, Listener::stays_on_loopback(address))
 }
 
 /// Checks that a node that does not run yet will be able to listen for its peers.

@@ -8,4 +8,5 @@ mod http;
 pub mod log_server;
 mod server;
 
+pub use http::probe::Probe;
 pub use server::{Server, listen};

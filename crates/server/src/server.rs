@@ -30,7 +30,8 @@ impl Server {
     ) -> Result<Server> {
         let node = Node::new(application, config, name)?;
         let (http, http_closing) = (TaskTracker::new(), CancellationToken::new());
-        let serve = http::serve(listener, node.gateway(), node.config(), http_closing.clone())?;
+        let serve =
+            http::serve(listener, node.gateway(), (node.config(), name), http_closing.clone())?;
         let _http_task = AbortOnDropHandle::new(http.spawn(serve));
         http.close();
         Ok(Server { node, http, http_closing, _http_task })

@@ -1,7 +1,8 @@
-//! Making a data folder that survives a power cut, and locking it against other processes.
+//! Making a data folder that survives a power cut, locking it against other processes, and timing
+//! its disk.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -29,4 +30,17 @@ pub fn lock_patiently(file: &File) -> Result<(), TryLockError> {
             outcome => return outcome,
         }
     }
+}
+
+/// Times one write of a small batch's size with its fsync, in `folder` or else in the nearest
+/// folder above it that exists. The file has no name, so nothing is left behind.
+pub fn time_fsync(folder: &Path) -> io::Result<Duration> {
+    let folder = folder.ancestors().find(|it| it.exists()).unwrap_or(folder);
+    let timed = tempfile::tempfile_in(folder).and_then(|mut file| {
+        let started = Instant::now();
+        file.write_all(&[1; 32 << 10])?;
+        file.sync_data().map(|()| started.elapsed())
+    });
+    timed
+        .map_err(|error| io::Error::other(format!("cannot write in {}: {error}", folder.display())))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use ledgerline_security::TestFiles;
 use tempfile::TempDir;
 
-use crate::{Brakes, Slowness, bring_up, find};
+use crate::{Brakes, Resource, Slowness, acls, bring_up, find};
 use crate::{Jars, Lifetime, Ports, Process, Reaper, Server, Servers, Service, Size};
 
 /// Long enough for many tests to share two cores.
@@ -23,6 +23,7 @@ pub struct TestClusterBuilder {
     brokers: u16,
     is_steady: bool,
     is_slowable: bool,
+    has_acls: bool,
     s3: bool,
     secured: Option<TestFiles>,
     settings: Vec<String>,
@@ -55,6 +56,11 @@ impl TestClusterBuilder {
         Self { secured: Some(files.clone()), ..self }
     }
 
+    /// Like [`secured`](Self::secured), and with ACLs for [`LIMITED_USER`](crate::LIMITED_USER).
+    pub fn secured_with_acls(self, files: &TestFiles) -> Self {
+        Self { has_acls: true, ..self.secured(files) }
+    }
+
     /// Overrides a setting on every broker.
     pub fn setting(mut self, name: &str, value: &str) -> Self {
         self.settings.push(format!("{name}={value}"));
@@ -74,7 +80,10 @@ impl TestClusterBuilder {
         for controller in &mut servers.controllers {
             controller.settings.extend(self.is_steady.then(|| STEADY_SESSION.into()));
         }
-        self.secured.inspect(|files| servers.secure(files));
+        self.secured.as_ref().inspect(|files| servers.secure(files));
+        if let Some(files) = self.secured.as_ref().filter(|_| self.has_acls) {
+            acls::enforce(&mut servers, files).expect("the password can be read");
+        }
         let fit = || Brakes::fit(&mut servers.brokers, dir.path()).expect("brakes");
         let brakes = self.is_slowable.then(fit);
         let reaper = Reaper::start().expect("a reaper");
@@ -175,6 +184,16 @@ impl TestCluster {
 
     fn brakes(&self) -> &Brakes {
         self.brakes.as_ref().expect("the cluster was built with `slowable`")
+    }
+
+    /// Lets [`LIMITED_USER`](crate::LIMITED_USER) do an operation, such as `Read`.
+    pub fn grant(&self, on: Resource, operation: &str) {
+        acls::set(&self.servers.brokers, on, operation, true).expect("the ACL can be created");
+    }
+
+    /// Undoes [`grant`](Self::grant).
+    pub fn revoke(&self, on: Resource, operation: &str) {
+        acls::set(&self.servers.brokers, on, operation, false).expect("the ACL can be deleted");
     }
 
     /// A running broker's process id.

@@ -15,6 +15,8 @@
 //! - `Brakes` slows a broker's network, host or disk.
 
 #[cfg(feature = "harness")]
+mod acls;
+#[cfg(feature = "harness")]
 mod brakes;
 mod child;
 #[cfg(feature = "harness")]
@@ -31,6 +33,8 @@ mod service;
 mod settings;
 mod write_back;
 
+#[cfg(feature = "harness")]
+pub use acls::{LIMITED_USER, Resource};
 #[cfg(feature = "harness")]
 pub use brakes::{Brakes, Slowness, build_preload_library};
 pub use child::Child;

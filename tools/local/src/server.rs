@@ -165,14 +165,25 @@ impl Server {
         let mut socket = files.client().connector()?.secure_blocking(socket, &self.address())?;
         let keys = [SASL_HANDSHAKE, SASL_AUTHENTICATE];
         for (api_key, body) in keys.into_iter().zip(secured::login_bodies(files)?) {
-            socket.write_all(&kafka_request(api_key, 1, &body))?;
-            let mut length = [0; 4];
-            socket.read_exact(&mut length)?;
-            let mut answer = Read::take(&mut socket, u32::from_be_bytes(length).into());
-            std::io::copy(&mut answer, &mut std::io::sink())?;
+            exchange(&mut socket, &kafka_request(api_key, 1, &body))?;
         }
         Ok(socket)
     }
+
+    /// Sends a broker a request that is safe to repeat, until it answers.
+    #[cfg(feature = "harness")]
+    pub(crate) fn ask(&self, api_key: i16, version: i16, body: &[u8]) -> Result<Vec<u8>> {
+        let ask = || exchange(&mut self.connect()?, &kafka_request(api_key, version, body));
+        (0..60).find_map(|_| ask().ok()).map_or_else(ask, Ok)
+    }
+}
+
+fn exchange(socket: &mut Box<dyn Blocking>, request: &[u8]) -> Result<Vec<u8>> {
+    socket.write_all(request)?;
+    let (mut length, mut answer) = ([0; 4], Vec::new());
+    socket.read_exact(&mut length)?;
+    socket.take(u32::from_be_bytes(length).into()).read_to_end(&mut answer)?;
+    Ok(answer)
 }
 
 /// A Kafka request with correlation id 0 and no client id.

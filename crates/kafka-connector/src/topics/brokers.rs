@@ -34,7 +34,7 @@ pub async fn problems(client: &Client) -> Vec<String> {
     join_all(brokers.into_iter().map(check)).await.into_iter().flatten().collect()
 }
 
-fn problem(broker: i32, settings: &BTreeMap<String, String>) -> Option<String> {
+pub(super) fn problem(broker: i32, settings: &BTreeMap<String, String>) -> Option<String> {
     let number = |name| settings.get(name)?.parse::<i64>().ok();
     let (expiry_ms, idle_ms) = (number(EXPIRY)?, number(IDLE)?);
     let least_ms = if idle_ms > 0 { idle_ms.saturating_mul(2).min(DAY_MS) } else { DAY_MS };

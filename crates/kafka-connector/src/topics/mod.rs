@@ -6,6 +6,7 @@
 
 mod audit;
 mod brokers;
+mod checkup;
 mod claims;
 mod placement;
 mod replace;
@@ -33,6 +34,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::audit::Audit;
 pub use self::audit::fix;
+pub use self::checkup::{Checkup, create_scratch_topic};
 use self::claims::{check_unused, claim};
 use self::placement::Wanted;
 pub use self::replace::NewTopics;

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod checkpoints;
+mod doctor;
 mod init;
 mod local;
 mod log_server;
@@ -27,6 +28,9 @@ use crate::Application;
 pub enum Command {
     /// Creates or checks a cluster's topics, and loads its starting tables.
     Init(init::Init),
+    /// Checks a deployment's speed, clocks, rights and settings, and says what p99 to expect and
+    /// what to change first.
+    Doctor(doctor::Doctor),
     /// Runs Kafka, an S3 server, log servers and nodes on this machine, for development and trials.
     #[command(subcommand)]
     Local(local::Local),
@@ -74,6 +78,7 @@ impl Command {
         match self {
             Self::Certificates(command) => command.run(),
             Self::Checkpoints(command) => command.run(&application).await,
+            Self::Doctor(command) => command.run(application).await,
             Self::Init(command) => command.run(application).await,
             Self::Local(command) => command.run(application).await,
             Self::Poison(command) => command.run(application).await,

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 /// The body of every answer other than 200.
 #[derive(Debug, Serialize, ToSchema)]
-pub(super) struct Error {
+pub(crate) struct Error {
     error: Kind,
     /// What happened, for people.
     message: String,

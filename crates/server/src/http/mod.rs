@@ -12,6 +12,7 @@ mod events;
 mod idempotency;
 mod operations;
 mod pauses;
+pub(crate) mod probe;
 mod rows;
 mod web_pages;
 
@@ -39,6 +40,7 @@ use self::admission::{Admission, Room};
 use self::error::Kind;
 pub(crate) use self::operations::OPEN_METRICS;
 use self::operations::Survey;
+use self::probe::Probed;
 use self::web_pages::Hosts;
 
 const JSON: &str = "application/json";
@@ -62,12 +64,13 @@ type Shared = State<Arc<Api>>;
 pub(crate) fn serve(
     listener: TcpListener,
     gateway: Arc<Gateway>,
-    config: &Config,
+    (config, name): (&Config, &str),
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let admission = Admission::for_memory(config.memory_bytes());
     let api = Arc::new(Api { gateway, admission, survey: Survey::new(config) });
-    accept(listener, router(api, config)?, config, closing)
+    let probed = Probed::new(name, &config.member(name)?.1.dir);
+    accept(listener, router(api, config)?.layer(probed), config, closing)
 }
 
 /// Serves other routes than a node's, with the same TLS and tokens.
@@ -119,6 +122,7 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
         .routes(routes!(operations::decide))
         .routes(routes!(operations::look_for_reconfiguration))
         .routes(routes!(operations::testify))
+        .routes(routes!(probe::probe))
         .routes(routes!(operations::status))
         .routes(routes!(operations::overview))
         .routes(routes!(operations::health))

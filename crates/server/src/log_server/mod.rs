@@ -46,7 +46,7 @@ pub async fn run(
         )
     })?;
     let (started, is_log_new) = (Arc::new(OnceLock::new()), Arc::<AtomicBool>::default());
-    let router = routes::router(name, started.clone(), is_log_new.clone());
+    let router = routes::router(own, started.clone(), is_log_new.clone());
     let serve = http::serve_routes(listener, router, config, CancellationToken::new())?;
     let _http = AbortOnDropHandle::new(tokio::spawn(serve));
 

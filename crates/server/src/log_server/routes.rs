@@ -6,8 +6,9 @@ use std::sync::{Arc, OnceLock};
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
+use ledgerline_config::LogServerConfig;
 use ledgerline_order_log::{LaneStatus, Role, Server, ServerStatus};
 use ledgerline_runtime::status::log_server_trouble;
 use prometheus_client::metrics::counter::Counter;
@@ -16,6 +17,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use crate::http::OPEN_METRICS;
+use crate::http::probe::{Probed, probe};
 
 const STARTING: &str = "it is waiting to learn from the checkpoint store which ledger it serves";
 
@@ -42,7 +44,7 @@ impl Shared {
 }
 
 pub(super) fn router(
-    name: &str,
+    LogServerConfig { name, dir, .. }: &LogServerConfig,
     server: Arc<OnceLock<Server>>,
     is_log_new: Arc<AtomicBool>,
 ) -> Router {
@@ -51,7 +53,8 @@ pub(super) fn router(
         .route("/readyz", get(readiness))
         .route("/v1/status", get(async |State(shared): State<Shared>| Json(shared.status())))
         .route("/metrics", get(metrics))
-        .with_state(Shared { name: name.into(), server, is_log_new })
+        .route("/v1/probe", post(probe).layer(Probed::new(name, dir)))
+        .with_state(Shared { name: name.as_str().into(), server, is_log_new })
 }
 
 async fn readiness(State(shared): State<Shared>) -> (StatusCode, String) {

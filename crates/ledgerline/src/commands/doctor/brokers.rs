@@ -1,0 +1,218 @@
+//! Kafka: its settings and rights, and each broker's times, taken on a scratch topic.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use ledgerline_config::KafkaConfig;
+use ledgerline_config::identity::Identity;
+use ledgerline_kafka::ErrorCode::{NotEnoughReplicas, NotEnoughReplicasAfterAppend};
+use ledgerline_kafka::{
+    Acks, Appended, BatchWriter, BrokerId, Client, Compression, Operation, Settings, TopicPartition,
+};
+use ledgerline_kafka_connector::{Checkup, TopicNames, create_scratch_topic};
+use ledgerline_runtime::status::listening;
+use tokio::time::sleep;
+
+use super::report::{Kind, Server, Severity, Timing};
+use super::{Exam, PATIENCE, SAMPLING_PAUSE, Sample, patiently, sample};
+use crate::Application;
+
+/// As many as docs/kafka-clients.md advises, each with one request in flight.
+const PRODUCERS: usize = 4;
+const BATCH_BYTES: usize = 4 << 10;
+const MOST_PARTITIONS: u32 = 128;
+
+/// `identity` is `None` if the checkpoint store did not say whether there is a ledger.
+pub(super) async fn check(
+    exam: &Exam,
+    config: &KafkaConfig,
+    application: &Arc<Application>,
+    identity: Option<&Option<Identity>>,
+) -> Result<()> {
+    let ledger = identity.and_then(Option::as_ref);
+    let application = ledger.and_then(|it| it.version_in(application).ok()).unwrap_or(application);
+    let (client, names) = (config.client()?, TopicNames::new(config, application));
+    let metadata = client.describe(&[""; 0]).await;
+    let metadata =
+        metadata.context("start the brokers, or correct [kafka] in the configuration")?;
+    let brokers: Vec<_> = metadata.brokers().map(|(id, _)| id).collect();
+    check_count(exam, config, brokers.len()).await;
+
+    let checks = async {
+        let (mut checkup, ids) = (Checkup::default(), ledger.and_then(|it| it.kafka.as_ref()));
+        let outcome = async {
+            // Without knowing of the ledger, its own topics would pass for another ledger's.
+            if identity.is_some() {
+                checkup.rights(&client, config, &names, ids).await?;
+                checkup.topics(&client, config, &names, ids).await?;
+            }
+            anyhow::Ok(())
+        };
+        let outcome = outcome.await;
+        note(exam, checkup);
+        outcome
+    };
+    let times = async {
+        let pings = join_all(brokers.iter().map(|&id| check_broker(exam, config, &client, id)));
+        let live: Vec<_> = pings.await.into_iter().flatten().collect();
+        let sources: u32 = application.streams().iter().map(|it| it.partitions).sum();
+        let partitions = sources.min(MOST_PARTITIONS).max(2 * live.len() as u32);
+        let prefix = format!("{}.doctor-", names.group());
+        if let Err(error) = time_writes(exam, config, &client, (&prefix, partitions), &live).await {
+            exam.find(Severity::Warning, format!("the brokers' writes were not timed: {error:#}"));
+        }
+    };
+    tokio::join!(checks, times).0
+}
+
+fn note(exam: &Exam, Checkup { problems, warnings }: Checkup) {
+    problems.into_iter().for_each(|it| exam.find(Severity::Problem, it));
+    warnings.into_iter().for_each(|it| exam.find(Severity::Warning, it));
+}
+
+async fn check_count(exam: &Exam, config: &KafkaConfig, count: usize) {
+    let listed = config.brokers.iter().flat_map(|it| it.split(','));
+    let listed: Vec<String> = listed.map(|it| it.trim().into()).collect();
+    let open = listening(listed.iter()).await;
+    for address in listed.iter().filter(|it| !open.contains(it)) {
+        let message =
+            format!("no broker listens at {address}. Fix: start it, or correct `brokers`");
+        exam.find(Severity::Warning, message);
+    }
+    let copies = usize::from(config.replication);
+    if count < copies {
+        let message = format!("only {count} brokers are up, for {copies} copies. Fix: start more");
+        exam.find(Severity::Problem, message);
+    } else if !count.is_multiple_of(copies) && !config.let_kafka_place_partitions {
+        let message = format!(
+            "{count} brokers do not divide into groups of {copies}, so some carry more than others. \
+             Fix: use a multiple of {copies}"
+        );
+        exam.find(Severity::Warning, message);
+    }
+}
+
+/// Times a broker's round trip and checks its settings. Returns it with the median, if it answers.
+async fn check_broker(
+    exam: &Exam,
+    config: &KafkaConfig,
+    client: &Client,
+    id: BrokerId,
+) -> Option<(BrokerId, f64)> {
+    let mut checkup = Checkup::default();
+    let checked = async {
+        let connection = client.connect(id)?;
+        let pings = sample(async || Ok(connection.ping().await?)).await?;
+        let settings = patiently(checkup.broker(client, id)).await?;
+        checkup.warnings.extend(settings.iter().flat_map(|it| slow_settings(config, it)));
+        Ok(Timing::of(pings.iter().map(|it| it.ms)))
+    };
+    let checked = checked.await.inspect_err(|error| exam.fail(&format!("broker {id}"), error));
+    let round_trip = checked.ok().flatten();
+    note(exam, checkup);
+    exam.report().servers.push(Server { round_trip, ..Server::new(Kind::Broker, id) });
+    Some((id, round_trip?.median_ms))
+}
+
+/// Only the settings whose defaults cost the most. The page that is named has all the values.
+fn slow_settings(config: &KafkaConfig, settings: &Settings) -> impl Iterator<Item = String> {
+    let number = |name| settings.get(name).and_then(|it| it.parse::<u64>().ok());
+    let is_synced = !config.allow_event_loss_on_power_cut && config.replication > 1;
+    let fetchers = number("num.replica.fetchers").filter(|count| is_synced && *count < 8).map(|count| {
+        format!(
+            "brokers have num.replica.fetchers={count}, so followers fsync many partitions in turn. \
+             Fix: see \"Which brokers hold what\" in docs/kafka.md"
+        )
+    });
+    let heartbeat = number("broker.heartbeat.interval.ms").filter(|ms| *ms >= 1000).map(|ms| {
+        format!(
+            "brokers have broker.heartbeat.interval.ms={ms}, so one that fails stalls its partitions \
+             for seconds. Fix: see \"When a broker fails\" in docs/kafka.md"
+        )
+    });
+    fetchers.into_iter().chain(heartbeat)
+}
+
+/// Times each leader's own fsync, and then acknowledgements while every partition is written to.
+async fn time_writes(
+    exam: &Exam,
+    config: &KafkaConfig,
+    client: &Client,
+    (prefix, partitions): (&str, u32),
+    live: &[(BrokerId, f64)],
+) -> Result<()> {
+    ensure!(!live.is_empty(), "no broker answers");
+    let name = format!("{prefix}{:016x}", exam.id);
+    let rights = client.topic_rights(&[&name]).await?[0];
+    // Without `Delete`, the topic could be made and would have to stay.
+    ensure!(
+        rights.allow(Operation::Write) && rights.allow(Operation::Delete),
+        "that needs `Create`, `Write` and `Delete` on the topics with the prefix `{prefix}`"
+    );
+    let is_scratch = |it: &String| it.starts_with(prefix) && it.len() == name.len();
+    for topic in client.topic_names().await?.into_iter().filter(is_scratch).chain([name.clone()]) {
+        let client = client.clone();
+        exam.at_end(async move { Ok(client.delete_topic(&topic).await?) });
+    }
+    let brokers: Vec<_> = live.iter().map(|(id, _)| *id).collect();
+    create_scratch_topic(client, config, (&name, partitions), &brokers).await?;
+
+    let topic = client.topic(&name).await?;
+    let led_by = |broker| -> Vec<_> {
+        let led = topic.partitions.iter().zip(0..).filter(|(it, _)| it.leader == Some(broker));
+        led.map(|(_, index)| TopicPartition::new(name.as_str(), index)).collect()
+    };
+    let leaders = live.iter().map(|&(id, ping_ms)| (id, ping_ms, led_by(id)));
+    let leaders: Vec<_> = leaders.filter(|(_, _, led)| !led.is_empty()).collect();
+    let fsyncs = leaders.iter().map(async |(id, ping_ms, led)| {
+        let samples = append(client, *id, Acks::Leader, &led[..1]).await?;
+        let fsync = Timing::of(samples.iter().map(|it| it.ms - ping_ms));
+        let mut report = exam.report();
+        let broker = report.broker(*id);
+        broker.fsync = fsync.filter(|_| !config.allow_event_loss_on_power_cut);
+        broker.clock_ms = samples.last().map(|it| it.clock_ms(it.answer.time_ms, 1));
+        Ok(())
+    });
+    let acks = async |(id, _, led): &(BrokerId, f64, Vec<TopicPartition>)| {
+        let shares = led.chunks(led.len().div_ceil(PRODUCERS));
+        let samples = try_join_all(shares.map(|it| append(client, *id, Acks::All, it))).await?;
+        exam.report().broker(*id).ack = Timing::of(samples.iter().flatten().map(|it| it.ms));
+        Ok(())
+    };
+    // The first round only lets the followers connect, and a new broker's JVM compile its code.
+    join_all(leaders.iter().map(acks)).await;
+    let outcomes = [join_all(fsyncs).await, join_all(leaders.iter().map(acks)).await];
+    outcomes.into_iter().flatten().collect()
+}
+
+/// Samples requests that each append a batch to all of these partitions.
+async fn append(
+    client: &Client,
+    broker: BrokerId,
+    acks: Acks,
+    partitions: &[TopicPartition],
+) -> Result<Vec<Sample<Appended>>> {
+    let (connection, mut writer) = (client.connect(broker)?, BatchWriter::default());
+    writer.push(None, Some(&[1; BATCH_BYTES]), &[]);
+    let batch = writer.finish(None, Compression::None);
+    let samples = sample(async || {
+        loop {
+            let batches = partitions.iter().map(|it| (it.clone(), batch.clone())).collect();
+            let answers = connection.append_within(PATIENCE, acks, batches).await?;
+            match answers.into_iter().collect::<Result<Vec<_>, _>>() {
+                // A producer would try again, and its wait would count.
+                Err(error)
+                    if matches!(
+                        error.code(),
+                        Some(NotEnoughReplicas | NotEnoughReplicasAfterAppend)
+                    ) =>
+                {
+                    sleep(SAMPLING_PAUSE).await
+                }
+                appended => return Ok(appended?[0]),
+            }
+        }
+    });
+    samples.await.with_context(|| format!("at broker {broker}"))
+}

@@ -1,0 +1,174 @@
+//! What `doctor` has found, as JSON or as text.
+
+use std::fmt::{self, Display, Formatter};
+
+use ledgerline_kafka::BrokerId;
+use serde::Serialize;
+
+use crate::commands::status::table;
+
+const HEADINGS: [&str; 6] = ["SERVER", "ROUND TRIP", "FSYNC", "ACKS=ALL", "CLOCK", ""];
+
+#[derive(Default, Serialize)]
+pub(super) struct Report {
+    /// Whether no finding is a problem.
+    pub ready: bool,
+    /// Whether the checkpoint store was found to hold a ledger.
+    pub initialized: bool,
+    pub posted_p99: Option<Estimate>,
+    pub kafka_p99: Option<Estimate>,
+    /// What to change, the most urgent first.
+    pub findings: Vec<Finding>,
+    pub servers: Vec<Server>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub(super) struct Estimate {
+    pub low_ms: u64,
+    pub high_ms: u64,
+}
+
+#[derive(PartialEq, Serialize)]
+pub(super) struct Finding {
+    pub severity: Severity,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Severity {
+    /// The ledger cannot run, is unsafe, or has lost its slack.
+    Problem,
+    /// It raises the p99.
+    Slow,
+    Warning,
+}
+
+#[derive(Serialize)]
+pub(super) struct Server {
+    pub kind: Kind,
+    pub name: String,
+    pub round_trip: Option<Timing>,
+    /// For a store, a whole durable write.
+    pub fsync: Option<Timing>,
+    /// Until a broker acknowledges a write with `acks=all`, while all partitions are written to.
+    pub ack: Option<Timing>,
+    /// How far its clock is ahead of this machine's, at least.
+    pub clock_ms: Option<i64>,
+    /// Whether it is far slower than its peers.
+    pub outlier: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Kind {
+    Node,
+    LogServer,
+    /// A folder of this machine, which stands in for the order log's disks.
+    LocalDisk,
+    Broker,
+    Store,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+pub(super) struct Timing {
+    pub median_ms: f64,
+    pub p95_ms: f64,
+}
+
+impl Report {
+    /// Brokers that are set alike give the same finding, which is kept once.
+    pub fn find(&mut self, severity: Severity, message: String) {
+        let finding = Finding { severity, message };
+        if !self.findings.contains(&finding) {
+            self.findings.push(finding);
+        }
+    }
+
+    pub fn broker(&mut self, id: BrokerId) -> &mut Server {
+        let is_it = |it: &&mut Server| it.kind == Kind::Broker && it.name == id.to_string();
+        self.servers.iter_mut().find(is_it).expect("a broker is listed before its writes are timed")
+    }
+}
+
+impl Server {
+    pub fn new(kind: Kind, name: impl ToString) -> Server {
+        let (round_trip, fsync, ack, clock_ms, outlier) = Default::default();
+        Server { kind, name: name.to_string(), round_trip, fsync, ack, clock_ms, outlier }
+    }
+
+    fn row(&self) -> [String; HEADINGS.len()] {
+        let cell = |timing: Option<Timing>| {
+            timing.map_or("-".into(), |it| format!("{:.1} / {:.1}", it.median_ms, it.p95_ms))
+        };
+        let clock = self.clock_ms.map_or("-".into(), |ms| ms.to_string());
+        let mark = if self.outlier { "<- slow" } else { "" };
+        [
+            self.to_string(),
+            cell(self.round_trip),
+            cell(self.fsync),
+            cell(self.ack),
+            clock,
+            mark.into(),
+        ]
+    }
+}
+
+impl Timing {
+    pub fn of(samples_ms: impl Iterator<Item = f64>) -> Option<Timing> {
+        let mut sorted: Vec<_> =
+            samples_ms.map(|ms| (ms.max(0.0) * 100.0).round() / 100.0).collect();
+        sorted.sort_by(f64::total_cmp);
+        let at = |percent| sorted.get(sorted.len() * percent / 100).copied();
+        Some(Timing { median_ms: at(50)?, p95_ms: at(95)? })
+    }
+}
+
+impl Display for Kind {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Kind::Node => "node",
+            Kind::LogServer => "log server",
+            Kind::LocalDisk => "local folder",
+            Kind::Broker => "broker",
+            Kind::Store => "store",
+        })
+    }
+}
+
+impl Display for Server {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "{} {}", self.kind, self.name)
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        writeln!(f, "Times are from this machine, in ms, as median / 95th percentile.")?;
+        writeln!(f, "{}", table(HEADINGS, self.servers.iter().map(Server::row)))?;
+        let paths = [(self.posted_p99, "posted events"), (self.kafka_p99, "events through Kafka")];
+        for (estimate, path) in paths {
+            let Some(Estimate { low_ms, high_ms }) = estimate else { continue };
+            writeln!(f, "Expect a p99 of {low_ms} to {high_ms} ms for {path}.")?;
+        }
+        if self.posted_p99.is_some() {
+            writeln!(
+                f,
+                "That is a model, for about 250,000 events/s, spare CPU and the documented client \
+                 settings (docs/doctor.md).\n"
+            )?;
+        }
+        if !self.findings.is_empty() {
+            writeln!(f, "Change these, in this order:")?;
+        }
+        for (Finding { severity, message }, number) in self.findings.iter().zip(1..) {
+            let label = ["PROBLEM", "slow", "warning"][*severity as usize];
+            writeln!(f, "{number:2}. {label}: {message}.")?;
+        }
+        f.write_str(match (self.ready, self.initialized) {
+            (false, _) => "Not ready: fix each PROBLEM first.\n",
+            (true, true) => "No problem stands in the way of traffic.\n",
+            (true, false) => "No problem stands in the way of creating the ledger.\n",
+        })
+    }
+}

@@ -26,7 +26,7 @@ Usage: scripts/machines.sh OPTIONS ACTION [ARGUMENTS]
   --versions N        the nodes hold Tallyway as versions 1 to N, for `activate`  [1]
   --unsynced-sources  brokers do not fsync the sources, so a power cut can lose events
   --tune NAME=VALUE   a line for the [tuning] section; may be repeated
-  --kafka NAME=VALUE  a line for the [kafka] section; may be repeated
+  --kafka NAME=VALUE  a line for the [kafka] section; may be repeated  [dedicated=true]
   --set NAME=VALUE    a setting for Kafka's brokers and controllers; may be repeated
   --untuned-kafka     brokers and controllers run with Kafka's own defaults
   --ports N           the first of the ports  [9000]
@@ -84,6 +84,7 @@ while [[ ${1:-} == --* ]]; do
   shift 2
 done
 (($#)) || { usage && exit 2; }
+[[ $kafka == *dedicated* ]] || kafka+=$'dedicated = true\n'
 export LEDGERLINE_JARS=$jars
 [[ -v controllers ]] || controllers=("${brokers[@]:0:3}")
 [[ -v stores ]] || stores=("${loaders[0]}")

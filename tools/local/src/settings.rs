@@ -57,9 +57,11 @@ log.cleaner.dedupe.buffer.size=8388608
 ";
 
 const QUICK_FENCING: &str = "\
-# A dead or paused broker stalls its partitions for half a second. Half this session fences healthy ones.
-broker.heartbeat.interval.ms=30
-broker.session.timeout.ms=300
+# Kafka 4.4 gives up on a heartbeat's answer after one interval, so a slower broker is fenced again and again.
+broker.heartbeat.interval.ms=75
+# A dead or paused leader stalls its partitions for a little longer than this. A new controller gives the
+# brokers as long to find it, and they need up to 400 ms.
+broker.session.timeout.ms=450
 replica.lag.time.max.ms=200
 # The controller then answers fetches this often, so that brokers can tell when it falls silent.
 metadata.max.idle.interval.ms=30
@@ -69,8 +71,8 @@ metadata.max.idle.interval.ms=30
 /// can make every answer late, and a broker that has fallen behind then stays fenced.
 const REMOTE_CONTROLLERS: &str = "\
 # A new controller fences every broker that does not find it within one session. So brokers give up on a
-# silent controller quickly. On a broker, the session only limits the wait for a heartbeat's answer.
-broker.session.timeout.ms=120
+# silent controller quickly. A broker of Kafka 3.9 waits half its own session for a heartbeat's answer.
+broker.session.timeout.ms=150
 controller.quorum.request.timeout.ms=90
 controller.quorum.retry.backoff.ms=10
 reconnect.backoff.ms=10

@@ -6,6 +6,7 @@
 pub mod brokers;
 mod lag;
 pub mod results;
+pub mod sideline;
 mod sources;
 mod start;
 mod topics;
@@ -29,6 +30,7 @@ use self::brokers::Brokers;
 use self::lag::{Lag, Monitor};
 use self::results::{Destinations, Publishing};
 pub use self::results::{LastResult, Provenance, Published};
+use self::sideline::{Keeper, Sideliner};
 pub use self::sources::skip_arguments;
 use self::sources::{Sources, Wishes};
 pub use self::start::Start;
@@ -49,6 +51,7 @@ pub struct KafkaLog {
     lag: Arc<Lag>,
     audit: Arc<Audit>,
     trimmer: Arc<Trimmer>,
+    keeper: Arc<Keeper>,
     _tasks: AbortOnDropHandle<()>,
 }
 
@@ -83,11 +86,10 @@ impl KafkaLog {
 
         let mut tasks = Tasks::new();
         let brokers = Arc::new(Brokers::default());
-        let _verdicts = brokers.verdicts();
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
-        if config.dedicated {
-            tasks.spawn(topics::demote_slow_brokers(client.clone(), topics.clone()));
-        }
+        let (keeper, sideliner) = (Arc::new(Keeper::default()), Sideliner::new(&client, &names));
+        let role = (config.dedicated, identity.layout.all_nodes().count());
+        tasks.spawn(keeper.clone().run(sideliner, brokers.verdicts(), role));
         let sources =
             Sources::new(&client, topics.clone(), checkpoint_store, inputs.clone(), config, budget);
         let wishes = start_sources(sources, caught_up.clone(), identity.layout.clone(), &mut tasks);
@@ -103,7 +105,7 @@ impl KafkaLog {
 
         let _tasks = supervise(tasks, inputs);
         let config = config.clone();
-        Ok(Self { client, config, topics, wishes, publishing, lag, audit, trimmer, _tasks })
+        Ok(Self { client, config, topics, wishes, publishing, lag, audit, trimmer, keeper, _tasks })
     }
 
     /// Carries out a command about sources or results.
@@ -152,6 +154,7 @@ impl KafkaLog {
             self.audit.alerts(),
             self.lag.alerts(),
             self.trimmer.alerts(),
+            self.keeper.alerts(),
             self.wishes.alerts(),
             self.publishing.alerts(),
         ]

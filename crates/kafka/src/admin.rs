@@ -11,37 +11,24 @@ use kafka_protocol::messages::create_partitions_request::{
 use kafka_protocol::messages::create_topics_request::{
     CreatableReplicaAssignment, CreatableTopic, CreatableTopicConfig,
 };
-use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
-use kafka_protocol::messages::describe_configs_response::DescribeConfigsResult;
-use kafka_protocol::messages::incremental_alter_configs_request::{
-    AlterConfigsResource, AlterableConfig,
-};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{
-    CreatePartitionsRequest, CreateTopicsRequest, DeleteTopicsRequest, DescribeConfigsRequest,
-    FindCoordinatorRequest, IncrementalAlterConfigsRequest, InitProducerIdRequest, MetadataRequest,
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteTopicsRequest, FindCoordinatorRequest,
+    InitProducerIdRequest, MetadataRequest,
 };
-use kafka_protocol::protocol::StrBytes;
 
 use crate::error::check;
 use crate::metadata::topic_name;
 use crate::transport::Api;
-use crate::{BrokerId, Client, Error, ErrorCode, OffsetOf, Result};
+use crate::{BrokerId, Client, Edit, Edits, Error, ErrorCode, OffsetOf, Result, Settings};
 
 const CONTROLLER_WAIT: Duration = Duration::from_secs(10);
 /// A broker learns of a new topic only after it has made the logs of the one before, on its disk.
 const SPREAD_PATIENCE: Duration = Duration::from_secs(120);
-const TOPIC_RESOURCE: i8 = 2;
-const BROKER_RESOURCE: i8 = 4;
-const SET: i8 = 0;
-const APPEND: i8 = 2;
 const TRANSACTION_COORDINATOR: i8 = 1;
 
 /// The topic in which Kafka keeps the state of producers' transactions.
 pub const TRANSACTION_STATE_TOPIC: &str = "__transaction_state";
-
-/// The settings of a topic or a broker, by name.
-pub type Settings = BTreeMap<String, String>;
 
 /// A topic to create.
 #[derive(Debug, Clone)]
@@ -151,58 +138,40 @@ impl Client {
 
     /// The name of every topic that this client may describe.
     pub async fn topic_names(&self) -> Result<Vec<String>> {
-        let request = MetadataRequest::default().with_topics(None);
-        let topics = self.retry(|| self.ask_any(&request, Duration::ZERO)).await?.topics;
-        Ok(topics.into_iter().filter_map(|it| Some(it.name?.to_string())).collect())
+        let all = || async { self.connect_to_any().await?.metadata(None).await };
+        Ok(self.retry(all).await?.topic_names().map(str::to_owned).collect())
     }
 
     /// Every setting of a topic, defaults included.
     pub async fn topic_settings(&self, topic: &str) -> Result<Settings> {
-        let request = describe_request(TOPIC_RESOURCE, &[topic]);
         let describe = || async {
-            let answer = self.ask_any(&request, Duration::ZERO).await?.results.pop();
-            read_settings(&format!("topic `{topic}`"), answer)
+            let answer =
+                self.connect_to_any().await?.topic_settings(&[topic], &[]).await?.remove(topic);
+            answer.ok_or_else(|| Error::unanswered(format!("topic `{topic}`")))?
         };
         self.retry(describe).await
     }
 
     /// The settings of those of these topics that exist and may be described, in one try.
     pub async fn settings_of(&self, topics: &[&str]) -> Result<BTreeMap<String, Settings>> {
-        let request = describe_request(TOPIC_RESOURCE, topics);
-        let answers = self.ask_any(&request, Duration::ZERO).await?.results.into_iter();
-        let read = |answer: DescribeConfigsResult| {
-            Some((answer.resource_name.to_string(), read_settings("a topic", Some(answer)).ok()?))
-        };
-        Ok(answers.filter_map(read).collect())
+        let answers = self.connect_to_any().await?.topic_settings(topics, &[]).await?;
+        Ok(answers.into_iter().filter_map(|(name, it)| Some((name, it.ok()?))).collect())
     }
 
     /// Changes some of a topic's settings. Brokers learn of it a moment later.
     pub async fn alter_topic(&self, topic: &str, settings: &[(String, String)]) -> Result<()> {
-        self.alter(topic, settings, SET).await
+        let edits = settings.iter().map(|(name, value)| (name.clone(), Edit::Set(value.clone())));
+        self.alter(topic, edits.collect()).await
     }
 
     /// Adds an item to the end of a setting that is a list, unless it is there. That is atomic.
     pub async fn append_to_setting(&self, topic: &str, name: &str, item: &str) -> Result<()> {
-        self.alter(topic, &[(name.to_owned(), item.to_owned())], APPEND).await
+        self.alter(topic, [(name.to_owned(), Edit::Append(vec![item.to_owned()]))].into()).await
     }
 
-    async fn alter(&self, topic: &str, settings: &[(String, String)], operation: i8) -> Result<()> {
-        let settings = settings.iter().map(|(name, value)| {
-            let setting = AlterableConfig::default().with_name(name.clone().into());
-            setting.with_value(Some(value.clone().into())).with_config_operation(operation)
-        });
-        let resource = AlterConfigsResource::default()
-            .with_resource_type(TOPIC_RESOURCE)
-            .with_resource_name(topic.to_owned().into())
-            .with_configs(settings.collect());
-        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
-        let subject = &format!("topic `{topic}`");
-        let alter = || async {
-            let answer = self.ask_any(&request, CONTROLLER_WAIT).await?.responses.pop();
-            let answer = answer.ok_or_else(|| Error::unanswered(subject))?;
-            check(subject, answer.error_code, answer.error_message.as_deref())
-        };
-        self.retry(alter).await
+    async fn alter(&self, topic: &str, edits: Edits) -> Result<()> {
+        let edits = &[(topic.to_owned(), edits)].into();
+        self.retry(|| async { self.connect_to_any().await?.alter_topics(edits, false).await }).await
     }
 
     /// Has Kafka create [`TRANSACTION_STATE_TOPIC`] now, as it would for the first transaction.
@@ -219,9 +188,7 @@ impl Client {
 
     /// Every setting of a live broker that is not a secret.
     pub async fn broker_settings(&self, broker: BrokerId) -> Result<Settings> {
-        let request = describe_request(BROKER_RESOURCE, &[&broker.to_string()]);
-        let answer = self.connect(broker)?.send(&request, Duration::ZERO).await?.results.pop();
-        read_settings(&format!("broker {broker}"), answer)
+        Ok(self.connect(broker)?.broker_settings(&[]).await?.effective)
     }
 
     /// A producer id that nobody else has. Its epoch is 0.
@@ -272,21 +239,4 @@ impl Client {
         }
         Ok(())
     }
-}
-
-fn describe_request(kind: i8, names: &[&str]) -> DescribeConfigsRequest {
-    let resource = |name: &&str| {
-        DescribeConfigsResource::default()
-            .with_resource_type(kind)
-            .with_resource_name(StrBytes::from_string((*name).to_owned()))
-            .with_configuration_keys(None)
-    };
-    DescribeConfigsRequest::default().with_resources(names.iter().map(resource).collect())
-}
-
-fn read_settings(subject: &str, answer: Option<DescribeConfigsResult>) -> Result<Settings> {
-    let answer = answer.ok_or_else(|| Error::unanswered(subject))?;
-    check(subject, answer.error_code, answer.error_message.as_deref())?;
-    let settings = answer.configs.into_iter();
-    Ok(settings.filter_map(|it| Some((it.name.to_string(), it.value?.to_string()))).collect())
 }

@@ -161,7 +161,7 @@ impl Client {
     }
 
     /// Opens a new connection to a broker that has just answered, if there is any.
-    pub(crate) async fn connect_to_any(&self) -> Result<Connection> {
+    pub async fn connect_to_any(&self) -> Result<Connection> {
         let mut metadata = self.metadata();
         if metadata.brokers.is_empty() {
             metadata = self.describe(&[""; 0]).await?;

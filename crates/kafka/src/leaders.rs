@@ -26,21 +26,30 @@ pub type ReplicaOrders = BTreeMap<TopicPartition, Vec<BrokerId>>;
 
 const SUBJECT: &str = "a change of replicas or leaders";
 
+/// For some partitions, the leader epoch that was seen and the order that is wanted.
+pub type LeaderChanges = BTreeMap<TopicPartition, (i32, Vec<BrokerId>)>;
+
 impl Connection {
-    /// Puts each partition's replicas in this order, and has the first lead.
-    ///
-    /// Partitions that somebody is moving are left alone, as are those whose first replica is not
-    /// in sync. Any broker passes the requests on to the controller, which needs the rights
-    /// `Describe` and `Alter` on the cluster.
-    pub async fn prefer_leaders(&self, mut orders: ReplicaOrders) -> Result<()> {
+    /// The partitions that are being reassigned. It needs the right `Describe` on the cluster.
+    pub async fn moving_partitions(&self) -> Result<BTreeSet<TopicPartition>> {
         let moving = self.send(&ListPartitionReassignmentsRequest::default(), PATIENCE).await?;
         check(SUBJECT, moving.error_code, moving.error_message.as_deref())?;
-        for topic in &moving.topics {
-            for partition in &topic.partitions {
-                orders.remove(&TopicPartition::new(topic.name.as_str(), partition.partition_index));
-            }
-        }
-        self.keep_electable(&mut orders).await?;
+        let partitions = moving.topics.iter().flat_map(|topic| {
+            let indexes = topic.partitions.iter().map(|it| it.partition_index);
+            indexes.map(|index| TopicPartition::new(topic.name.as_str(), index))
+        });
+        Ok(partitions.collect())
+    }
+
+    /// Puts each partition's replicas in this order, and has the first lead.
+    ///
+    /// Partitions that somebody is moving or has moved are left alone, as are those that have had an
+    /// election since, and those whose first replica is not in sync. Any broker passes the requests on
+    /// to the controller, which needs the rights `Describe` and `Alter` on the cluster.
+    pub async fn prefer_leaders(&self, mut changes: LeaderChanges) -> Result<()> {
+        let moving = self.moving_partitions().await?;
+        changes.retain(|partition, _| !moving.contains(partition));
+        let orders = self.electable(changes).await?;
         self.reassign(&orders).await?;
         let elect = by_topic(&orders).into_iter().map(|(topic, partitions)| {
             let named = TopicPartitions::default().with_topic(topic_name(topic));
@@ -68,21 +77,27 @@ impl Connection {
 
     /// Looks at the last moment, because a reordering that no election follows does harm: the old
     /// leader cannot take followers back into sync until it has read of it, and it may be slow to.
-    async fn keep_electable(&self, orders: &mut ReplicaOrders) -> Result<()> {
-        let names: BTreeSet<&str> = orders.keys().map(|partition| &*partition.topic).collect();
-        let named = |name| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
-        let request = MetadataRequest::default()
-            .with_topics(Some(names.into_iter().map(named).collect()))
-            .with_allow_auto_topic_creation(false);
-        let now = Metadata::default().updated(self.send(&request, Duration::ZERO).await?, "");
-        orders.retain(|partition, order| {
+    async fn electable(&self, mut changes: LeaderChanges) -> Result<ReplicaOrders> {
+        let names: BTreeSet<&str> = changes.keys().map(|partition| &*partition.topic).collect();
+        let now = self.metadata(Some(&Vec::from_iter(names))).await?;
+        changes.retain(|partition, (epoch, order)| {
             let topic = now.topic(&partition.topic).ok();
             topic.and_then(|it| it.partitions.get(partition.index as usize)).is_some_and(|now| {
-                BTreeSet::from_iter(&now.replicas) == BTreeSet::from_iter(&*order)
+                now.leader_epoch == *epoch
+                    && BTreeSet::from_iter(&now.replicas) == BTreeSet::from_iter(&*order)
                     && order.first().is_some_and(|first| now.in_sync.contains(first))
             })
         });
-        Ok(())
+        Ok(changes.into_iter().map(|(partition, (_, order))| (partition, order)).collect())
+    }
+
+    /// These topics, or all that we may describe, as this one broker knows them.
+    pub async fn metadata(&self, topics: Option<&[&str]>) -> Result<Metadata> {
+        let named = |name: &&str| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
+        let request = MetadataRequest::default()
+            .with_topics(topics.map(|topics| topics.iter().map(named).collect()))
+            .with_allow_auto_topic_creation(false);
+        Ok(Metadata::default().updated(self.send(&request, Duration::ZERO).await?, ""))
     }
 }
 

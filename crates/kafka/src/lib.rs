@@ -52,11 +52,13 @@ mod obstacle;
 mod offsets;
 mod produce;
 mod producers;
+mod replicas;
 mod rights;
 mod security;
+mod settings;
 mod transport;
 
-pub use admin::{NewTopic, Settings, TRANSACTION_STATE_TOPIC};
+pub use admin::{NewTopic, TRANSACTION_STATE_TOPIC};
 pub use batch::{
     Batch, BatchWriter, Batches, Compression, Ending, ProducerSequence, Record, Scratch,
 };
@@ -67,10 +69,11 @@ pub use ends::Ends;
 pub use error::{Error, Result};
 pub use fetch::{FetchLimits, FetchOutcome, FetchPartition, Fetched, Position};
 pub use kafka_protocol::ResponseError as ErrorCode;
-pub use leaders::ReplicaOrders;
+pub use leaders::{LeaderChanges, ReplicaOrders};
 pub use metadata::{BrokerId, Leader, Metadata, Partition, Topic, TopicId, TopicPartition};
 pub use obstacle::{Cause, Obstacle};
 pub use offsets::OffsetOf;
 pub use produce::{Acks, Appended};
 pub use rights::{Operation, Rights};
 pub use security::{Login, Mechanism, Security};
+pub use settings::{BrokerSettings, Edit, Edits, Settings};

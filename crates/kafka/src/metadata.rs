@@ -109,6 +109,11 @@ impl Metadata {
         Err(Error::refused(format_args!("topic `{name}`"), code))
     }
 
+    /// The topics that this view says anything about.
+    pub fn topic_names(&self) -> impl Iterator<Item = &str> {
+        self.topics.keys().map(String::as_str)
+    }
+
     /// The leader of a partition of a tracked topic, if it has one.
     pub fn leader(&self, partition: &TopicPartition) -> Option<Leader> {
         let topic = self.topics.get(&*partition.topic)?.as_ref().ok()?;

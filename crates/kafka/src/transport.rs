@@ -47,6 +47,7 @@ versions! {
     DeleteTopicsRequest = 5,
     DescribeClusterRequest = 0,
     DescribeConfigsRequest = 4,
+    DescribeLogDirsRequest = 4,
     DescribeProducersRequest = 0,
     ElectLeadersRequest = 2,
     FetchRequest = 13,

@@ -35,6 +35,9 @@ socket.send.buffer.bytes=-1
 socket.receive.buffer.bytes=-1
 replica.socket.receive.buffer.bytes=-1
 
+# A sidelined broker gets its records once in this many seconds, and so lags by about twice that.
+replication.quota.window.num=4
+
 # Results rely on the broker remembering one producer for good.
 producer.id.expiration.ms=2147483647
 producer.id.expiration.check.interval.ms=2147483647
@@ -85,8 +88,6 @@ num.replica.fetchers=13
 num.io.threads=16
 num.network.threads=3
 num.recovery.threads.per.data.dir=8
-replica.fetch.max.bytes=8388608
-replica.fetch.response.max.bytes=33554432
 
 # Left to the kernel, gigabytes of sources and results go to the disk at once, and all
 # fsyncs wait behind them for seconds. A broker writes them out one partition at a time.

@@ -11,7 +11,6 @@ mod claims;
 mod placement;
 mod replace;
 mod settings;
-mod slow_brokers;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,7 +38,6 @@ use self::claims::{check_unused, claim};
 use self::placement::Wanted;
 pub use self::replace::NewTopics;
 use self::settings::Role;
-pub(super) use self::slow_brokers::demote_slow_brokers;
 pub(super) use self::watch::watch;
 
 /// A broker that has just woken may not know a topic yet, so absence must last to count.

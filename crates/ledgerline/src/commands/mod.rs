@@ -4,6 +4,7 @@ mod certificates;
 mod checkpoints;
 mod doctor;
 mod init;
+mod kafka;
 mod local;
 mod log_server;
 mod node;
@@ -56,6 +57,9 @@ pub enum Command {
     /// Acts on topics that were deleted or recreated.
     #[command(subcommand)]
     Topics(topics::Topics),
+    /// Sidelines a slow broker, or brings it back.
+    #[command(subcommand)]
+    Kafka(kafka::Kafka),
     /// Lists the checkpoints that a checkpoint store keeps, from which `init --from-store` can
     /// start a ledger.
     Checkpoints(checkpoints::Checkpoints),
@@ -80,6 +84,7 @@ impl Command {
             Self::Checkpoints(command) => command.run(&application).await,
             Self::Doctor(command) => command.run(application).await,
             Self::Init(command) => command.run(application).await,
+            Self::Kafka(command) => command.run(&application).await,
             Self::Local(command) => command.run(application).await,
             Self::Poison(command) => command.run(application).await,
             Self::Results(command) => command.run().await,

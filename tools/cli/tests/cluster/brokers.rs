@@ -104,6 +104,9 @@ async fn a_broker_with_a_slow_disk_loses_the_lead_and_gets_it_back_once_it_keeps
     let tables =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tallyway/vectors/genesis");
     let ledger = TestLedger::create_on(kafka, BINARY, (2, 1), &tables);
+    let config = ledger.kafka.dir().join("ledgerline.toml");
+    let text = std::fs::read_to_string(&config).unwrap();
+    std::fs::write(config, text.replace("[kafka]", "[kafka]\ndedicated = true")).unwrap();
     ledger.start();
     let led_by_broker_0 = async || {
         let partitions = client.topic("transfers").await.unwrap().partitions.into_iter();

@@ -1,0 +1,152 @@
+//! A node's part in sidelining.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use ledgerline_kafka::{BrokerId, Client, Metadata};
+use ledgerline_support::Alert;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::{Change, Claim, Fact, Goal, Sideliner};
+use crate::TopicNames;
+use crate::brokers::Verdicts;
+
+/// How often each of up to [`NODES_A_PAUSE`] nodes looks, while a broker is demoted and otherwise.
+const BUSY_PAUSE: Duration = Duration::from_millis(400);
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
+const NODES_A_PAUSE: usize = 8;
+/// A change takes about this long to reach every broker.
+pub(super) const SPREADING: Duration = Duration::from_millis(15);
+
+/// Keeps the sidelines that exist, whoever began them. On dedicated brokers it begins them too.
+#[derive(Default)]
+pub struct Keeper {
+    alerts: Mutex<Vec<Alert>>,
+}
+
+impl Keeper {
+    /// Runs for ever. Whatever fails is tried again.
+    pub async fn run(
+        self: Arc<Self>,
+        mut sideliner: Sideliner,
+        mut verdicts: watch::Receiver<Verdicts>,
+        (is_dedicated, nodes): (bool, usize),
+    ) -> Result<()> {
+        let mut metadata = sideliner.link.client.watch_metadata();
+        let (mut last, mut retry) = (Vec::new(), SPREADING);
+        loop {
+            let mut judged = verdicts.borrow_and_update().clone();
+            judged.slow.retain(|_, _| is_dedicated);
+            let mut changes = Vec::new();
+            let step = async {
+                changes = sideliner.next(Goal::Keep(&judged)).await?;
+                for change in &changes {
+                    sideliner.apply(change).await?;
+                    report(change, &judged);
+                }
+                anyhow::Ok(changes.is_empty())
+            };
+            let is_done = step
+                .await
+                .inspect_err(|error| tracing::debug!("cannot sideline for now: {error:#}"));
+            *self.alerts.lock() = alerts(&sideliner);
+            let pause = if is_done.unwrap_or(false) {
+                retry = SPREADING;
+                let pause = if sideliner.doubted_at.is_empty() { IDLE_PAUSE } else { BUSY_PAUSE };
+                pause * nodes.div_ceil(NODES_A_PAUSE) as u32
+            } else {
+                retry = if changes == last { (retry * 2).min(BUSY_PAUSE) } else { SPREADING };
+                retry
+            };
+            last = changes;
+            let news = async {
+                loop {
+                    tokio::select! {
+                        Ok(()) = verdicts.changed() => {
+                            if is_dedicated && verdicts.borrow().slow.keys().ne(judged.slow.keys()) {
+                                break;
+                            }
+                        }
+                        Ok(()) = metadata.changed() => {
+                            if needs_a_sidelined_broker(&sideliner, &metadata.borrow()) {
+                                break;
+                            }
+                        }
+                    }
+                }
+            };
+            sleep(SPREADING).await;
+            _ = timeout(pause - SPREADING, news).await;
+        }
+    }
+
+    pub fn alerts(&self) -> Vec<Alert> {
+        self.alerts.lock().clone()
+    }
+}
+
+/// Brings back a sidelined broker that is needed, and does nothing else. A [`Keeper`] runs only once its
+/// node has read a checkpoint, and this must not wait for the checkpoint store. It never ends.
+pub async fn guard(client: Client, names: TopicNames, nodes: usize) {
+    let (mut sideliner, goal) = (Sideliner::new(&client, &names), Goal::Guard);
+    loop {
+        sleep(IDLE_PAUSE * nodes.div_ceil(NODES_A_PAUSE) as u32).await;
+        for change in sideliner.next(goal).await.unwrap_or_default() {
+            _ = sideliner.apply(&change).await;
+        }
+    }
+}
+
+/// The node's other requests refresh this metadata as soon as a broker falls silent.
+fn needs_a_sidelined_broker(sideliner: &Sideliner, metadata: &Metadata) -> bool {
+    let topics = sideliner.topics.iter().filter_map(|name| metadata.topic(name).ok());
+    topics.flat_map(|topic| &topic.partitions).any(|partition| {
+        let is_held = |it: &BrokerId| sideliner.holds.contains_key(it);
+        let is_missing = |it: &BrokerId| !is_held(it) && !partition.in_sync.contains(it);
+        partition.replicas.iter().any(is_held) && partition.replicas.iter().any(is_missing)
+    })
+}
+
+fn report(change: &Change, verdicts: &Verdicts) {
+    match change {
+        Change::Add(entries) if matches!(entries[0].fact, Fact::Claim(_)) => {
+            let broker = entries[0].broker;
+            tracing::warn!(slowness = ?verdicts.slow.get(&broker), "sidelining broker {broker}");
+        }
+        Change::Lead(partitions) => {
+            tracing::info!("changed the leaders of {} partitions", partitions.len())
+        }
+        _ => tracing::debug!(?change, "changed Kafka's settings"),
+    }
+}
+
+fn alerts(sideliner: &Sideliner) -> Vec<Alert> {
+    let alert = |kind: &str, broker: &BrokerId, message| Alert {
+        kind: kind.into(),
+        subject: format!("broker {broker}"),
+        message,
+    };
+    let sidelined = sideliner.holds.iter().map(|(broker, hold)| {
+        let cause = match hold.claim {
+            Claim::Ordered => "by an operator",
+            Claim::Judged(_) => "because it is slow, and the nodes will try it again",
+        };
+        let message = format!(
+            "broker {broker} is sidelined {cause}. Its partitions have one copy fewer in sync, and it \
+             lags by {} MiB. To bring it back now, run `kafka restore {broker} --config FILE`",
+            hold.lag_bytes >> 20
+        );
+        alert("broker_sidelined", broker, message)
+    });
+    let refused = sideliner.refusals.iter().map(|(broker, reason)| {
+        alert(
+            "cannot_sideline",
+            broker,
+            format!("broker {broker} is slow, but cannot be sidelined: {reason}"),
+        )
+    });
+    sidelined.chain(refused).collect()
+}

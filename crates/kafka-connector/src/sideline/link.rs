@@ -1,0 +1,198 @@
+//! The requests that sidelining makes. None is retried here, as the next reading shows what is missing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use ledgerline_kafka::{
+    BrokerId, BrokerSettings, Client, Connection, Edit, Edits, Error, ErrorCode, LeaderChanges,
+    Result,
+};
+use tokio::time::timeout;
+
+use super::entries::{Entry, FETCHERS, FOLLOWER_LIST, FOLLOWER_RATE, LEADER_LIST, LEADER_RATE};
+use super::view::{self, View};
+
+/// A silent broker must not keep us from noticing that a sidelined one is needed.
+const READ_PATIENCE: Duration = Duration::from_millis(700);
+const WRITE_PATIENCE: Duration = Duration::from_secs(2);
+const TOPIC_KEYS: [&str; 3] = [LEADER_LIST, FOLLOWER_LIST, view::MIN_IN_SYNC];
+const BROKER_KEYS: [&str; 7] = [
+    LEADER_RATE,
+    FOLLOWER_RATE,
+    FETCHERS,
+    view::LAG_TIME,
+    view::FETCH_BYTES,
+    view::WINDOWS,
+    view::WINDOW_SECONDS,
+];
+
+/// One change to the cluster. It is harmless if it is repeated, or if it comes late.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Appends these entries to their topics' lists.
+    Add(Vec<Entry>),
+    /// Removes these entries.
+    Remove(Vec<Entry>),
+    /// Puts partitions' replicas in these orders, and has the first lead.
+    Lead(LeaderChanges),
+    /// Edits these brokers' settings.
+    Configure(BTreeMap<BrokerId, Edits>),
+}
+
+pub struct Link {
+    pub client: Client,
+    /// The broker that we read from and that passes our changes on to the controller. If it is cut
+    /// off from the controller, its view is old, but then no change that follows from it is made.
+    reader: Option<Connection>,
+    connections: BTreeMap<BrokerId, Connection>,
+    /// Decides whom we read from next.
+    turn: usize,
+    /// The command, unlike a node, can afford to wait for a very slow broker.
+    pub patience: u32,
+}
+
+impl Link {
+    pub fn new(client: Client, turn: usize) -> Link {
+        Link { client, reader: None, connections: BTreeMap::new(), turn, patience: 1 }
+    }
+
+    /// Reads these topics, from a broker that is not among `slow` if there is one.
+    pub async fn view(&mut self, topics: &[&str], slow: &BTreeSet<BrokerId>) -> Result<View> {
+        let mut metadata = self.client.metadata();
+        if metadata.brokers().len() == 0 {
+            metadata = self.client.describe(&[""; 0]).await?;
+        }
+        let mut fit: Vec<_> = metadata.brokers().map(|(broker, _)| broker).collect();
+        if fit.iter().any(|it| !slow.contains(it)) {
+            fit.retain(|it| !slow.contains(it));
+        }
+        let reader = match self.reader.take() {
+            Some(reader) if !reader.is_broken() && fit.contains(&reader.broker()) => reader,
+            _ => {
+                self.turn = self.turn.wrapping_add(1);
+                self.client.connect(fit[self.turn % fit.len()])?
+            }
+        };
+        // The in-sync replicas are read last, so that they are at least as new as the claims.
+        let read = async {
+            let settings = reader.topic_settings(topics, &TOPIC_KEYS).await?;
+            Ok((settings, reader.metadata(Some(topics)).await?))
+        };
+        let (settings, metadata) = within(READ_PATIENCE * self.patience, &reader, read).await?;
+        let mut known = BTreeMap::new();
+        for (topic, settings) in settings {
+            match settings {
+                Err(error) if error.code() == Some(ErrorCode::UnknownTopicOrPartition) => {}
+                settings => drop(known.insert(topic, settings?)),
+            }
+        }
+        self.reader = Some(reader);
+        Ok(View::new(&metadata, known))
+    }
+
+    /// Makes a call to the broker that the last view came from.
+    pub async fn ask_reader<T>(
+        &mut self,
+        call: impl AsyncFnOnce(&Connection) -> Result<T>,
+    ) -> Result<T> {
+        let reader = match self.reader.take() {
+            Some(reader) => reader,
+            None => self.client.connect_to_any().await?,
+        };
+        let answer = within(WRITE_PATIENCE * self.patience, &reader, call(&reader)).await?;
+        self.reader = Some(reader);
+        Ok(answer)
+    }
+
+    /// Makes a call to each of these brokers at once.
+    pub async fn ask_each<T, F: Future<Output = Result<T>>>(
+        &mut self,
+        brokers: impl IntoIterator<Item = BrokerId>,
+        call: impl Fn(Connection) -> F,
+    ) -> BTreeMap<BrokerId, Result<T>> {
+        let (patience, call) = (READ_PATIENCE * self.patience, &call);
+        let brokers: Vec<_> = brokers.into_iter().map(|it| (it, self.connect(it))).collect();
+        let ask = |(broker, connection): (_, Result<Connection>)| async move {
+            let answer = async {
+                let connection = connection?;
+                within(patience, &connection, call(connection.clone())).await
+            };
+            (broker, answer.await)
+        };
+        let answers: BTreeMap<_, _> =
+            join_all(brokers.into_iter().map(ask)).await.into_iter().collect();
+        self.connections.retain(|broker, _| !matches!(answers.get(broker), Some(Err(_))));
+        answers
+    }
+
+    /// The settings that matter to sidelining, of each of these brokers.
+    pub async fn settings(
+        &mut self,
+        brokers: impl IntoIterator<Item = BrokerId>,
+    ) -> BTreeMap<BrokerId, Result<BrokerSettings>> {
+        self.ask_each(brokers, |it| async move { it.broker_settings(&BROKER_KEYS).await }).await
+    }
+
+    /// Makes a change. With `dry_run`, Kafka only says whether it would.
+    pub async fn apply(&mut self, change: &Change, dry_run: bool) -> Result<()> {
+        let edits = match change {
+            Change::Add(entries) => list_edits(entries, Edit::Append),
+            Change::Remove(entries) => list_edits(entries, Edit::Subtract),
+            Change::Lead(orders) => {
+                let orders = if dry_run { LeaderChanges::new() } else { orders.clone() };
+                return self.ask_reader(async |it| it.prefer_leaders(orders).await).await;
+            }
+            Change::Configure(edits) => {
+                let patience = WRITE_PATIENCE * self.patience;
+                let alter = |(broker, edits)| {
+                    let connection = self.connect(broker);
+                    async move {
+                        let connection = connection?;
+                        within(patience, &connection, connection.alter_broker(edits, dry_run)).await
+                    }
+                };
+                let all: Vec<_> = edits.iter().map(|(it, edits)| (*it, edits)).map(alter).collect();
+                return try_join_all(all).await.map(drop);
+            }
+        };
+        self.ask_reader(async |it| it.alter_topics(&edits, dry_run).await).await
+    }
+
+    fn connect(&mut self, broker: BrokerId) -> Result<Connection> {
+        let connection = match self.connections.get(&broker) {
+            Some(connection) if !connection.is_broken() => connection.clone(),
+            _ => self.client.connect(broker)?,
+        };
+        self.connections.insert(broker, connection.clone());
+        Ok(connection)
+    }
+
+    /// Closes the connections that only a sideline needs.
+    pub fn rest(&mut self) {
+        self.connections.clear();
+    }
+}
+
+async fn within<T>(
+    patience: Duration,
+    connection: &Connection,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    timeout(patience, call).await.unwrap_or_else(|_| {
+        let address = format!("broker {}", connection.broker());
+        Err(Error::Unreachable { address, reason: "the request timed out".to_owned() })
+    })
+}
+
+fn list_edits(entries: &[Entry], edit: fn(Vec<String>) -> Edit) -> BTreeMap<String, Edits> {
+    let mut items: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for entry in entries {
+        items.entry((&entry.topic, entry.list())).or_default().push(entry.to_string());
+    }
+    let mut edits: BTreeMap<String, Edits> = BTreeMap::new();
+    for ((topic, list), items) in items {
+        edits.entry(topic.clone()).or_default().insert(list.to_owned(), edit(items));
+    }
+    edits
+}

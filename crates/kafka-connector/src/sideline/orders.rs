@@ -1,0 +1,147 @@
+//! An operator's orders. They need only Kafka, and neither a node nor the checkpoint store.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_kafka::{BrokerId, Client};
+use tokio::time::{Instant, sleep};
+
+use super::keeper::SPREADING;
+use super::{Goal, Sideliner};
+use crate::TopicNames;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(100);
+/// Longer than Kafka takes to drop a follower, under any settings that we accept.
+const DROPPING: Duration = Duration::from_millis(3500);
+
+/// Takes a broker out of sync until [`restore`], or until its triple needs it. Says what came of it.
+pub async fn sideline(client: &Client, names: &TopicNames, broker: BrokerId) -> Result<String> {
+    let mut sideliner = start(client, names).await?;
+    let was_demoted = sideliner.view.demoted().contains(&broker);
+    let is_out = |it: &Sideliner, quiet: Duration| {
+        let is_dropped = it.view.held_by(broker).all(|(_, it)| !it.in_sync.contains(&broker));
+        it.holds.get(&broker).is_some_and(|hold| !hold.needs_kick && quiet > DROPPING || is_dropped)
+    };
+    let outcome = pursue(&mut sideliner, Goal::Sideline(broker), is_out).await;
+    if let Err(error) = outcome {
+        // It was refused halfway, as when another broker of the triple fails meanwhile.
+        if !was_demoted && sideliner.view.demoted().contains(&broker) {
+            _ = pursue(&mut sideliner, Goal::Restore(Some(broker)), |it, _| is_back(it, broker))
+                .await;
+        }
+        return Err(error);
+    }
+    let held: Vec<_> = sideliner.view.held_by(broker).collect();
+    let idle = held.iter().filter(|(_, it)| it.in_sync.contains(&broker)).count();
+    let mut report = format!(
+        "Broker {broker} is sidelined, and is out of sync for {} of its {} partitions.",
+        held.len() - idle,
+        held.len()
+    );
+    if idle > 0 {
+        report +=
+            " The others take no records now; the nodes will take it out of those when they do.";
+    }
+    Ok(format!(
+        "{report}\nRunning nodes keep it a few seconds behind, and bring it back if another broker of \
+         its triple fails. To bring it back yourself, run `kafka restore {broker}`."
+    ))
+}
+
+/// Undoes the sidelining of a broker, or of all, and waits until they lead again. Says what came of it.
+pub async fn restore(
+    client: &Client,
+    names: &TopicNames,
+    broker: Option<BrokerId>,
+) -> Result<String> {
+    let mut sideliner = start(client, names).await?;
+    let mut brokers = sideliner.view.demoted();
+    if let Some(broker) = broker {
+        let is_known = brokers.contains(&broker) || sideliner.view.held_by(broker).next().is_some();
+        ensure!(
+            is_known,
+            "cannot restore broker {broker}: it holds none of the ledger's partitions"
+        );
+        brokers.retain(|it| *it == broker);
+    }
+    let is_over = |it: &Sideliner, _| brokers.iter().all(|broker| is_back(it, *broker));
+    pursue(&mut sideliner, Goal::Restore(broker), is_over).await?;
+    let report = |broker: &BrokerId| match sideliner.view.demoted().contains(broker) {
+        false => format!("Broker {broker} is in sync, and leads its partitions again."),
+        true => format!(
+            "Broker {broker} is no longer held back. It will lead again once all brokers of its triple \
+             are up, if a node is running; otherwise repeat this command then."
+        ),
+    };
+    let reports: Vec<_> = brokers.iter().map(report).collect();
+    Ok(match (reports.is_empty(), broker) {
+        (false, _) => reports.join("\n"),
+        (true, Some(broker)) => format!("Broker {broker} is not sidelined."),
+        (true, None) => "No broker is sidelined.".to_owned(),
+    })
+}
+
+/// Whether all has been undone that can be, short of starting a broker or ending another sideline.
+fn is_back(sideliner: &Sideliner, broker: BrokerId) -> bool {
+    let (view, peers) = (&sideliner.view, sideliner.view.peers(broker));
+    let must_wait = !peers.is_subset(&view.live) || !peers.is_disjoint(&view.demoted());
+    !view.demoted().contains(&broker)
+        || !view.live.contains(&broker)
+        || must_wait && view.is_in_sync(broker)
+}
+
+async fn start(client: &Client, names: &TopicNames) -> Result<Sideliner> {
+    client.describe(&[""; 0]).await.context(crate::topics::UNREACHABLE)?;
+    let mut sideliner = Sideliner::new(client, names);
+    sideliner.link.patience = 4;
+    let deadline = Instant::now() + PATIENCE;
+    while let Err(error) = sideliner.look(Goal::Restore(None)).await {
+        if !may_pass(&error) || Instant::now() > deadline {
+            return Err(error);
+        }
+        sleep(PAUSE).await;
+    }
+    ensure!(
+        !sideliner.view.partitions.is_empty(),
+        "the ledger's topics, such as `{}`, do not exist; check `brokers` and `topic_prefix` under [kafka]",
+        sideliner.topics[0]
+    );
+    Ok(sideliner)
+}
+
+/// Makes changes until none is left and `is_over` says so, given how long ago the last was made.
+async fn pursue(
+    sideliner: &mut Sideliner,
+    goal: Goal<'_>,
+    is_over: impl Fn(&Sideliner, Duration) -> bool,
+) -> Result<()> {
+    let (began, mut changed_at) = (Instant::now(), Instant::now());
+    loop {
+        let step = async {
+            let changes = sideliner.next(goal).await?;
+            for change in &changes {
+                sideliner.apply(change).await?;
+            }
+            anyhow::Ok(changes.is_empty())
+        };
+        let mut cause = "the broker is slow to catch up or to answer".to_owned();
+        match step.await {
+            Ok(true) if is_over(sideliner, changed_at.elapsed()) => return Ok(()),
+            Ok(true) => sleep(PAUSE).await,
+            Ok(false) => changed_at = Instant::now(),
+            Err(error) if may_pass(&error) => cause = format!("{error:#}"),
+            Err(error) => return Err(error),
+        }
+        if began.elapsed() > PATIENCE {
+            bail!(
+                "it is not done after {PATIENCE:?}, as {cause}. It is safe to repeat the command"
+            );
+        }
+        sleep(SPREADING).await;
+    }
+}
+
+fn may_pass(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(ledgerline_kafka::Error::is_retriable)
+}

@@ -1,0 +1,63 @@
+//! How far one broker's copies of some partitions go, whether it leads them or not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kafka_protocol::messages::describe_log_dirs_request::DescribableLogDirTopic;
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::{DescribeLogDirsRequest, ListOffsetsRequest};
+
+use crate::error::check;
+use crate::metadata::topic_name;
+use crate::{Connection, Result, TopicPartition};
+
+/// With this replica id, followers answer too, and go by their logs' very ends.
+const DEBUGGING_REPLICA: i32 = -2;
+const LATEST: i64 = -1;
+
+impl Connection {
+    /// The offset after the last record of each of these partitions that this broker can answer for.
+    /// The partitions must be sorted.
+    pub async fn log_ends(
+        &self,
+        partitions: &[TopicPartition],
+    ) -> Result<BTreeMap<TopicPartition, i64>> {
+        let topics = partitions.chunk_by(|a, b| a.topic == b.topic).map(|run| {
+            let entry = |it: &TopicPartition| {
+                ListOffsetsPartition::default()
+                    .with_partition_index(it.index)
+                    .with_timestamp(LATEST)
+            };
+            let topic = ListOffsetsTopic::default().with_name(topic_name(&run[0].topic));
+            topic.with_partitions(run.iter().map(entry).collect())
+        });
+        let request = ListOffsetsRequest::default().with_replica_id(DEBUGGING_REPLICA.into());
+        let answer = self.send(&request.with_topics(topics.collect()), Duration::ZERO).await?;
+        let ends = answer.topics.iter().flat_map(|topic| {
+            let known = topic.partitions.iter().filter(|it| it.error_code == 0);
+            known
+                .map(|it| (TopicPartition::new(topic.name.as_str(), it.partition_index), it.offset))
+        });
+        Ok(ends.collect())
+    }
+
+    /// The same for their bytes on disk. It needs the right `Describe` on the cluster.
+    pub async fn log_sizes(
+        &self,
+        partitions: &[TopicPartition],
+    ) -> Result<BTreeMap<TopicPartition, i64>> {
+        let topics = partitions.chunk_by(|a, b| a.topic == b.topic).map(|run| {
+            let topic = DescribableLogDirTopic::default().with_topic(topic_name(&run[0].topic));
+            topic.with_partitions(run.iter().map(|it| it.index).collect())
+        });
+        let request = DescribeLogDirsRequest::default().with_topics(Some(topics.collect()));
+        let answer = self.send(&request, Duration::ZERO).await?;
+        check(format!("the disks of broker {}", self.broker()), answer.error_code, None)?;
+        let sizes = answer.results.iter().flat_map(|folder| &folder.topics).flat_map(|topic| {
+            let current = topic.partitions.iter().filter(|it| !it.is_future_key);
+            let name = |index| TopicPartition::new(topic.name.as_str(), index);
+            current.map(move |it| (name(it.partition_index), it.partition_size))
+        });
+        Ok(sizes.collect())
+    }
+}

@@ -1,0 +1,47 @@
+//! `kafka sideline` and `kafka restore`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use ledgerline_config::Config;
+use ledgerline_kafka_connector::{TopicNames, sideline};
+
+use crate::Application;
+
+/// What to do about a broker.
+#[derive(Debug, clap::Subcommand)]
+pub enum Kafka {
+    /// Takes a slow broker out of the in-sync replicas of the ledger's partitions, so that writes no
+    /// longer wait for it. It keeps its data, and the nodes bring it back if another broker of its
+    /// triple fails. It is safe to interrupt and repeat.
+    Sideline {
+        /// The broker's id, as `status` names it.
+        broker: i32,
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+    /// Brings a sidelined broker back, and returns once it is in sync and leads again. It needs
+    /// neither a node nor the checkpoint store, and is safe to interrupt and repeat.
+    Restore {
+        /// The broker's id; every sidelined broker if left out.
+        broker: Option<i32>,
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+impl Kafka {
+    pub(super) async fn run(self, application: &Application) -> Result<()> {
+        let (Self::Sideline { config, .. } | Self::Restore { config, .. }) = &self;
+        let kafka = Config::load(config)?.kafka.context("this ledger has no section [kafka]")?;
+        let (client, names) = (kafka.client()?, TopicNames::new(&kafka, application));
+        let report = match self {
+            Self::Sideline { broker, .. } => sideline::sideline(&client, &names, broker).await?,
+            Self::Restore { broker, .. } => sideline::restore(&client, &names, broker).await?,
+        };
+        println!("{report}");
+        Ok(())
+    }
+}

@@ -22,11 +22,13 @@ use ledgerline_config::identity::{Identity, KafkaIdentity};
 use ledgerline_config::{Budget, KafkaConfig};
 use ledgerline_engine::{Checkpoint, Decision, Epoch, Layout, LogCommand, ShardId, SourceState};
 use ledgerline_kafka::Client;
-use ledgerline_support::{Alert, CaughtUp, HeldResults, Inputs, SourceLag, Tasks, supervise};
+use ledgerline_support::{
+    Alert, Bulletins, CaughtUp, HeldResults, Inputs, KafkaTimes, SourceLag, Tasks, supervise,
+};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::brokers::Brokers;
+use self::brokers::{Brokers, Timings};
 use self::lag::{Lag, Monitor};
 use self::results::{Destinations, Publishing};
 pub use self::results::{LastResult, Provenance, Published};
@@ -48,6 +50,8 @@ pub struct KafkaLog {
     topics: Arc<Topics>,
     wishes: Arc<Wishes>,
     publishing: Publishing,
+    brokers: Arc<Brokers>,
+    timings: Arc<Timings>,
     lag: Arc<Lag>,
     audit: Arc<Audit>,
     trimmer: Arc<Trimmer>,
@@ -57,17 +61,17 @@ pub struct KafkaLog {
 
 impl KafkaLog {
     /// Waits until the brokers answer, however long that takes, and checks the ledger's topics.
-    /// Then it starts the work for a replica of `shard` that resumes from `checkpoint`.
+    /// Then it starts the work for the replica that owns `bulletins`, which resumes from `checkpoint`.
     pub async fn start(
         (config, budget): (&KafkaConfig, Budget),
         application: &Application,
         identity: &Identity,
-        (shard, caught_up, provenance): (ShardId, CaughtUp, watch::Receiver<Provenance>),
+        (bulletins, caught_up, provenance): (Bulletins, CaughtUp, watch::Receiver<Provenance>),
         checkpoint: &Checkpoint,
         checkpoint_store: &CheckpointStore,
         inputs: &Inputs,
     ) -> anyhow::Result<Self> {
-        let client = config.client()?;
+        let (client, shard) = (config.client()?, bulletins.own.shard);
         let names = TopicNames::new(config, application);
         let ids =
             identity.kafka.as_ref().context("this ledger is embedded; run it with `serve`")?;
@@ -85,13 +89,21 @@ impl KafkaLog {
         )?;
 
         let mut tasks = Tasks::new();
-        let brokers = Arc::new(Brokers::default());
+        let brokers = Arc::new(Brokers::new(&client, &names, bulletins));
+        tasks.spawn(brokers.clone().run(identity.layout.clone()));
         tasks.spawn(topics::watch(client.clone(), topics.clone(), inputs.clone()));
         let (keeper, sideliner) = (Arc::new(Keeper::default()), Sideliner::new(&client, &names));
         let role = (config.dedicated, identity.layout.all_nodes().count());
         tasks.spawn(keeper.clone().run(sideliner, brokers.verdicts(), role));
-        let sources =
-            Sources::new(&client, topics.clone(), checkpoint_store, inputs.clone(), config, budget);
+        let timings = publishing.timings.clone();
+        let sources = Sources::new(
+            &client,
+            (topics.clone(), timings.clone()),
+            checkpoint_store,
+            inputs.clone(),
+            config,
+            budget,
+        );
         let wishes = start_sources(sources, caught_up.clone(), identity.layout.clone(), &mut tasks);
         checkpoint.lanes.iter().flat_map(|lane| &lane.decisions).for_each(|it| wishes.decide(it));
         let monitor = Monitor::new(&client, &topics, caught_up, &identity.layout, shard);
@@ -105,7 +117,20 @@ impl KafkaLog {
 
         let _tasks = supervise(tasks, inputs);
         let config = config.clone();
-        Ok(Self { client, config, topics, wishes, publishing, lag, audit, trimmer, keeper, _tasks })
+        Ok(Self {
+            client,
+            config,
+            topics,
+            wishes,
+            publishing,
+            brokers,
+            timings,
+            lag,
+            audit,
+            trimmer,
+            keeper,
+            _tasks,
+        })
     }
 
     /// Carries out a command about sources or results.
@@ -138,6 +163,7 @@ impl KafkaLog {
 
     /// As the runtime's `Log::answered`.
     pub fn answered(&self, sources: Vec<SourceState>) {
+        self.timings.answered(&sources);
         self.lag.advance(sources);
     }
 
@@ -146,10 +172,16 @@ impl KafkaLog {
         self.lag.report()
     }
 
+    /// As the runtime's `Log::kafka_times`.
+    pub fn times(&self) -> KafkaTimes {
+        self.brokers.report(&self.timings)
+    }
+
     /// As the runtime's `Log::alerts`.
     pub fn alerts(&self) -> Vec<Alert> {
         [
             Vec::from_iter(self.outage()),
+            self.brokers.alerts(),
             self.topics.alerts(),
             self.audit.alerts(),
             self.lag.alerts(),

@@ -10,6 +10,24 @@ use crate::metadata::topic_name;
 use crate::{Connection, Error, ProducerSequence, Result, TopicPartition};
 
 impl Connection {
+    /// How many producers this broker remembers in these partitions, which it may lead or follow.
+    /// It takes each partition's lock to answer. Partitions that it refuses count for none.
+    pub fn count_producers(
+        &self,
+        partitions: &[&TopicPartition],
+    ) -> impl Future<Output = Result<usize>> + use<> {
+        let topics = partitions.chunk_by(|a, b| a.topic == b.topic).map(|run| {
+            let topic = TopicRequest::default().with_name(topic_name(&run[0].topic));
+            topic.with_partition_indexes(run.iter().map(|it| it.index).collect())
+        });
+        let request = DescribeProducersRequest::default().with_topics(topics.collect());
+        let response = self.send(&request, Duration::ZERO);
+        async move {
+            let answers = response.await?.topics.into_iter().flat_map(|topic| topic.partitions);
+            Ok(answers.map(|answer| answer.active_producers.len()).sum())
+        }
+    }
+
     /// The sequence that this broker expects of a producer's next batch in a partition that it
     /// leads. `None` if it does not remember the producer there, and so would take any.
     pub async fn next_sequence(

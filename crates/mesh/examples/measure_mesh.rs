@@ -11,7 +11,7 @@ use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Epoch, Input, Layout, MeshCommand, Message, Name, NodeId, Payload, Step};
 use ledgerline_mesh::Mesh;
-use ledgerline_support::Inputs;
+use ledgerline_support::{Bulletins, Inputs};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 
@@ -74,8 +74,9 @@ fn start(config: &Config, node: NodeId) -> Result<Node> {
     let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let (sender, inputs) = Inputs::new();
     let dir = std::env::temp_dir();
-    let mesh =
-        runtime.block_on(async { Mesh::start(config, (&identity, 0), node, &dir, sender) })?;
+    let mesh = runtime.block_on(async {
+        Mesh::start(config, (&identity, 0), Bulletins::new(node), &dir, sender)
+    })?;
     Ok(Node { mesh, inputs, _runtime: runtime })
 }
 

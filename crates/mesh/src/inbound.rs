@@ -14,7 +14,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_engine::{Input, NodeId};
+use ledgerline_engine::{Input, Message, NodeId};
 use ledgerline_security::Socket;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
@@ -198,8 +198,10 @@ async fn read(
     let hand_over = |input, bytes| shared.intake.hand_over(input, bytes, || pulse.heard());
     hand_over(Input::Connected(peer), 0).await;
     loop {
-        if let Some((message, bytes)) = frame::read(&mut socket, pulse).await? {
-            hand_over(Input::Peer(peer, message), bytes).await;
+        match frame::read(&mut socket, pulse).await? {
+            Some((Message::Bulletin(bulletin), _)) => shared.bulletins.receive(peer, bulletin),
+            Some((message, bytes)) => hand_over(Input::Peer(peer, message), bytes).await,
+            None => {}
         }
     }
 }

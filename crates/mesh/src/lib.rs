@@ -28,9 +28,9 @@ use std::time::Duration;
 use anyhow::Context;
 use ledgerline_config::Config;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{MeshCommand, NodeId};
+use ledgerline_engine::{MeshCommand, Message, NodeId};
 use ledgerline_security::{Acceptor, Connector};
-use ledgerline_support::Inputs;
+use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::JoinSet;
 
 use self::handshake::Credentials;
@@ -104,22 +104,23 @@ struct Shared {
     limits: Limits,
     links: BTreeMap<NodeId, Link>,
     intake: Intake,
+    bulletins: Bulletins,
     inputs: Inputs,
 }
 
 impl Mesh {
-    /// Listens at the node's address and starts to dial its peers, on the current tokio runtime.
-    /// Kept payloads spill into `dir`, which is made when it is first needed. Peers must have the
-    /// same identity, and know of as many cases of poison events.
+    /// Listens at the address of the node that owns `bulletins`, and starts to dial its peers, on
+    /// the current tokio runtime. Kept payloads spill into `dir`, which is made when it is first
+    /// needed. Peers must have the same identity, and know of as many cases of poison events.
     pub fn start(
         config: &Config,
         identity: (&Identity, usize),
-        node: NodeId,
+        bulletins: Bulletins,
         dir: &Path,
         inputs: Inputs,
     ) -> anyhow::Result<Mesh> {
         let limits = Limits::for_memory(config.memory_bytes());
-        Mesh::start_with(limits, config, identity, node, dir, inputs)
+        Mesh::start_with(limits, config, identity, bulletins, dir, inputs)
     }
 
     /// Like [`Mesh::start`], with other bounds.
@@ -127,11 +128,11 @@ impl Mesh {
         limits: Limits,
         config: &Config,
         identity: (&Identity, usize),
-        node: NodeId,
+        bulletins: Bulletins,
         dir: &Path,
         inputs: Inputs,
     ) -> anyhow::Result<Mesh> {
-        let mut addresses = mesh_addresses(config)?;
+        let (node, mut addresses) = (bulletins.own, mesh_addresses(config)?);
         let own = addresses.remove(&node).with_context(|| format!("{node} is not configured"))?;
         let (connector, acceptor) = protections(config, &own)?;
         let listener = Arc::new(Listener::bind(&own)?);
@@ -142,12 +143,14 @@ impl Mesh {
             acceptor,
             links: addresses.into_iter().map(link).collect(),
             intake: Intake::new(inputs.clone(), limits.intake_bytes),
+            bulletins,
             limits,
             inputs,
         });
         let kept = Kept::start(shared.clone(), dir)?;
         let mut tasks = JoinSet::new();
         tasks.spawn(listener.clone().serve(shared.clone()));
+        tasks.spawn(shared.clone().carry_bulletins());
         for &peer in shared.links.keys() {
             let shared = shared.clone();
             tasks.spawn(async move { shared.links[&peer].run(&shared).await });
@@ -181,7 +184,15 @@ impl Drop for Mesh {
 }
 
 impl Shared {
-    fn send(&self, peer: NodeId, message: &ledgerline_engine::Message) {
+    async fn carry_bulletins(self: Arc<Self>) {
+        let mut outgoing = self.bulletins.outgoing();
+        while outgoing.changed().await.is_ok() {
+            let message = Message::Bulletin(outgoing.borrow_and_update().clone());
+            self.links.keys().for_each(|&peer| self.send(peer, &message));
+        }
+    }
+
+    fn send(&self, peer: NodeId, message: &Message) {
         let Some(link) = self.links.get(&peer) else { return };
         if let Err(error) = link.send(message) {
             self.inputs.fail(error.context(format!("cannot send to {peer}")));

@@ -5,14 +5,18 @@
 
 mod alert;
 pub mod background;
+mod bulletins;
 mod caught_up;
 pub mod folders;
 mod inputs;
 pub mod pace;
 mod tasks;
+mod time_split;
 
 pub use alert::{Alert, HeldResults, SourceLag};
+pub use bulletins::Bulletins;
 pub use caught_up::CaughtUp;
 pub use inputs::{Inputs, STACK_BYTES};
 pub use pace::Pace;
 pub use tasks::{Tasks, supervise};
+pub use time_split::{BrokerTimes, KafkaTimes, Percentiles, TimeSplit, TripleTimes};

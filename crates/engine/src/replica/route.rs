@@ -146,6 +146,7 @@ impl Replica {
             }
             Message::EndConfiguration => self.ends_configuration = true,
             Message::Replies(replies) => context.output(Output::Replies(replies)),
+            Message::Bulletin(_) => {}
             Message::Diverged(reason) => return Err(Stop::Diverged(reason)),
         }
         Ok(())

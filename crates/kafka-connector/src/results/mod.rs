@@ -34,6 +34,7 @@ pub use self::published::{LastResult, Provenance, Published};
 pub use self::seal::SEAL_HEADER;
 pub use self::topics::Destinations;
 use self::topics::ResultsTopics;
+use crate::brokers::Timings;
 
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 /// Every checkpoint saves the marks. This interval covers an idle ledger, which takes no
@@ -49,6 +50,7 @@ pub struct Publishing {
     /// results puts backpressure on the engine.
     queue: mpsc::UnboundedSender<Input>,
     troubles: Arc<Mutex<Troubles>>,
+    pub(crate) timings: Arc<Timings>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -68,7 +70,7 @@ impl Publishing {
             .iter()
             .chain(&destinations.posted)
             .for_each(|topic| client.track(topic));
-        let troubles = Arc::default();
+        let (troubles, timings) = (Arc::default(), Arc::default());
         // This node may have released results that only a lost topic had.
         let replacements = checkpoint.lanes.iter().flat_map(|lane| &lane.replacements);
         for (partition, origin) in replacements.flat_map(|it| &it.origins) {
@@ -88,6 +90,7 @@ impl Publishing {
             recalled_epochs: BTreeMap::new(),
             awaits_marks: true,
             troubles: Arc::clone(&troubles),
+            timings: Arc::clone(&timings),
         };
         let (queue, queued) = mpsc::unbounded_channel();
         let run = AbortOnDropHandle::new(tokio::spawn(shell.run(queued)));
@@ -96,11 +99,12 @@ impl Publishing {
                 inputs.fail(error.context("cannot publish results"));
             }
         });
-        Ok(Publishing { queue, troubles, _task: AbortOnDropHandle::new(task) })
+        Ok(Publishing { queue, troubles, timings, _task: AbortOnDropHandle::new(task) })
     }
 
     /// Carries out [`LogCommand::Publish`](ledgerline_engine::LogCommand::Publish).
     pub fn publish(&self, results: Vec<Results>, leading: bool) {
+        self.timings.publishing(&results, leading);
         self.send(Input::Publish { results, leading });
     }
 
@@ -153,6 +157,7 @@ struct Shell {
     /// While this holds, the publisher is told of no leader, and so asks Kafka nothing.
     awaits_marks: bool,
     troubles: Arc<Mutex<Troubles>>,
+    timings: Arc<Timings>,
 }
 
 impl Shell {
@@ -235,6 +240,7 @@ impl Shell {
             Output::Send(broker, request) => self.send(broker, request),
             Output::Recall { partition, first } => self.recall(partition, first),
             Output::Published(published) => {
+                self.timings.published(&published);
                 published.iter().for_each(|it| self.note_marks(it.partition));
                 self.inputs.send(ledgerline_engine::Input::Published(published))
             }

@@ -31,6 +31,7 @@ use self::holds::Holds;
 pub use self::holds::skip_arguments;
 use self::wishes::Wish;
 pub use self::wishes::Wishes;
+use super::brokers::Timings;
 use super::topics::Topics;
 
 /// Reading waits while this much may be on its way to the engine's thread, which cannot pause a
@@ -64,6 +65,7 @@ pub struct Sources {
     deliveries: kafka::Deliveries,
     followed: BTreeMap<TopicPartition, Source>,
     holds: Arc<Holds>,
+    timings: Arc<Timings>,
     scratch: Scratch,
     side_jobs: JoinSet<(TopicPartition, Finding)>,
     long_cuts: Arc<Semaphore>,
@@ -102,7 +104,7 @@ enum Finding {
 impl Sources {
     pub fn new(
         client: &Client,
-        topics: Arc<Topics>,
+        (topics, timings): (Arc<Topics>, Arc<Timings>),
         checkpoint_store: &CheckpointStore,
         inputs: Inputs,
         config: &KafkaConfig,
@@ -122,6 +124,7 @@ impl Sources {
             deliveries,
             followed: BTreeMap::new(),
             holds: Arc::default(),
+            timings,
             scratch: Scratch::default(),
             side_jobs: JoinSet::new(),
             long_cuts: Arc::new(Semaphore::new(LONG_CUTS)),
@@ -275,6 +278,9 @@ impl Sources {
 
     fn take_records(&mut self, name: &TopicPartition, fetched: Fetched) {
         let Source { partition, position, overtaken, .. } = self.followed[name];
+        if fetched.next.offset > position.offset {
+            self.timings.fetched(partition, &fetched);
+        }
         let (holds, old_gaps) = (self.holds.clone(), self.followed[name].old_gaps.clone());
         let cut_with = move |fetched: &Fetched, scratch: &mut Scratch, effort| {
             let old_gaps = old_gaps.as_deref().unwrap_or_default();

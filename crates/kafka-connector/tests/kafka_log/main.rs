@@ -16,14 +16,13 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::identity::Identity;
 use ledgerline_config::{Budget, CheckpointsConfig, KafkaConfig};
 use ledgerline_engine::{
-    Checkpoint, Decision, Input, LaneId, Layout, LogCommand, LogPosition, Partition, Position,
-    ShardId,
+    Checkpoint, Decision, Input, LaneId, Layout, LogCommand, LogPosition, NodeId, Partition,
+    Position, ShardId,
 };
 use ledgerline_kafka::Client;
 use ledgerline_kafka_connector::{self as kafka, KafkaLog, TopicNames};
 use ledgerline_local::TestCluster;
-use ledgerline_support::CaughtUp;
-use ledgerline_support::Inputs;
+use ledgerline_support::{Bulletins, CaughtUp, Inputs};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -152,7 +151,8 @@ impl Ledger {
         let caught_up = CaughtUp::new(1);
         let provenance = kafka::Provenance { read: [(LANE, READ)].into(), ..Default::default() };
         let provenance = watch::Sender::new(provenance);
-        let shard = (ShardId(0), caught_up.clone(), provenance.subscribe());
+        let bulletins = Bulletins::new(NodeId { shard: ShardId(0), replica: 0 });
+        let shard = (bulletins, caught_up.clone(), provenance.subscribe());
         let log = KafkaLog::start(
             config,
             application,

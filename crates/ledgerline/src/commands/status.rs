@@ -5,10 +5,16 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use ledgerline_config::Config;
 use ledgerline_runtime::status::{LaneOverview, NodeOverview, Overview, Phase, Surveyor};
+use ledgerline_support::{BrokerTimes, KafkaTimes, TimeSplit, TripleTimes};
 
 const HEADINGS: [&str; 10] =
     ["NODE", "SHARD", "PHASE", "EPOCH", "LAG", "CHECKPOINT", "QUEUED", "WAITING", "EVENTS", "UP"];
 const LANE_HEADINGS: [&str; 6] = ["LANE", "LEADER", "MEMBERS", "COUNTING", "LAG", "ELECTIONS"];
+const BROKER_HEADINGS: [&str; 7] =
+    ["BROKER", "BEFORE", "INSIDE", "PUBLISHING", "ROUND TRIP", "DISK WAIT", "SLOW"];
+const TRIPLE_HEADINGS: [&str; 4] = ["TRIPLE", "BEFORE", "INSIDE", "PUBLISHING"];
+const TIMES_LEGEND: &str = "Times are in ms, as p50/p99: before the ledger saw an event, inside the \
+                            ledger, and until Kafka had the result.\n\n";
 
 /// Which ledger to describe, and how.
 #[derive(Debug, clap::Args)]
@@ -42,6 +48,16 @@ fn describe(overview: &Overview) -> String {
     if !overview.lanes.is_empty() {
         text += "\n";
         text += &table(LANE_HEADINGS, overview.lanes.iter().map(lane_row));
+    }
+    let KafkaTimes { brokers, triples } = &overview.kafka;
+    if !brokers.is_empty() {
+        text += "\n";
+        text += &table(BROKER_HEADINGS, brokers.iter().map(broker_row));
+    }
+    if !triples.is_empty() {
+        text += "\n";
+        text += &table(TRIPLE_HEADINGS, triples.iter().map(triple_row));
+        text += TIMES_LEGEND;
     }
     let nodes = overview.nodes.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
     let servers = overview.log_servers.iter().filter(|it| it.safe_to_restart).map(|it| &*it.name);
@@ -78,6 +94,24 @@ pub(super) fn table<const N: usize>(
         text += "\n";
     }
     text
+}
+
+fn broker_row(it: &BrokerTimes) -> [String; BROKER_HEADINGS.len()] {
+    let [before, inside, after] = split_cells(&it.split);
+    let [round_trip, disk_wait] = [it.round_trip_ms, it.disk_wait_ms]
+        .map(|ms| ms.map_or("-".into(), |ms| format!("{ms:.1}")));
+    let slow = it.slow.as_ref().map_or("-".into(), |cause| cause.replace('_', " "));
+    [it.broker.to_string(), before, inside, after, round_trip, disk_wait, slow]
+}
+
+fn triple_row(triple: &TripleTimes) -> [String; TRIPLE_HEADINGS.len()] {
+    let [before, inside, after] = split_cells(&triple.split);
+    [triple.name(), before, inside, after]
+}
+
+fn split_cells(split: &TimeSplit) -> [String; 3] {
+    (split.parts())
+        .map(|(_, it)| it.map_or("-".into(), |it| format!("{:.0}/{:.0}", it.p50_ms, it.p99_ms)))
 }
 
 fn lane_row(lane: &LaneOverview) -> [String; LANE_HEADINGS.len()] {

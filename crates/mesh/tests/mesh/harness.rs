@@ -13,7 +13,7 @@ use ledgerline_engine::{
 };
 use ledgerline_mesh::{Limits, Mesh, MeshReport};
 use ledgerline_security::TlsFiles;
-use ledgerline_support::Inputs;
+use ledgerline_support::{Bulletins, Inputs};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -103,8 +103,14 @@ impl Site {
         let (dir, (sender, inputs)) = (TempDir::new().unwrap(), Inputs::new());
         let _runtime = self.runtime.enter();
         let (limits, kept) = (self.limits.clone(), dir.path().join("kept"));
-        let mesh =
-            Mesh::start_with(limits, &config, (&self.identity, 0), id(shard), &kept, sender)?;
+        let mesh = Mesh::start_with(
+            limits,
+            &config,
+            (&self.identity, 0),
+            Bulletins::new(id(shard)),
+            &kept,
+            sender,
+        )?;
         Ok(Node { mesh, inputs, dir })
     }
 

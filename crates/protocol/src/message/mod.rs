@@ -247,4 +247,6 @@ pub enum Message {
     Replies(Vec<Reply>),
     /// Replicas disagreed, for this reason: stop.
     Diverged(String),
+    /// From one shell to all others. No engine sends or sees it.
+    Bulletin(Bytes),
 }

@@ -26,6 +26,7 @@ mod kind {
     pub const SPECULATION: u8 = 14;
     pub const COVER: u8 = 15;
     pub const PROPOSE: u8 = 16;
+    pub const BULLETIN: u8 = 24;
     pub const POST: u8 = 32;
     pub const INQUIRIES: u8 = 33;
     pub const POST_REPLIES: u8 = 34;
@@ -101,6 +102,10 @@ impl Message {
                     out.put_bytes(&payload.body);
                 });
             }
+            Message::Bulletin(bulletin) => {
+                out.push(kind::BULLETIN);
+                out.put_bytes(bulletin);
+            }
             Message::Diverged(reason) => {
                 out.push(kind::DIVERGED);
                 out.put_bytes(reason.as_bytes());
@@ -162,6 +167,7 @@ impl Message {
             }),
             kind::OFFER => Message::Offer(Name::read(reader)?, reader.fixed()?, reader.number()?),
             kind::END_CONFIGURATION => Message::EndConfiguration,
+            kind::BULLETIN => Message::Bulletin(bytes.slice_ref(reader.bytes()?)),
             kind::COVER => Message::Cover,
             _ => return Err(Malformed("unknown kind of message")),
         };

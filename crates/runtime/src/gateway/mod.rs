@@ -333,6 +333,7 @@ impl Gateway {
                 status.alerts.extend(self.clocks.alerts(&self.name, &**log));
                 status.held_results = log.held_results();
                 status.sources = log.lag();
+                status.kafka = log.kafka_times();
                 status.mesh = mesh.as_ref().map(|mesh| mesh.report());
                 let mesh = status.mesh.as_ref();
                 status

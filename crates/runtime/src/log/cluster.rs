@@ -16,7 +16,9 @@ use ledgerline_engine::{
     Checkpoint, Epoch, Input, LaneId, LogCommand, Results, ShardId, SourceState,
 };
 use ledgerline_kafka_connector::KafkaLog;
-use ledgerline_support::{Alert, HeldResults, Inputs, SourceLag, Tasks, supervise};
+use ledgerline_support::{
+    Alert, Bulletins, HeldResults, Inputs, KafkaTimes, SourceLag, Tasks, supervise,
+};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -35,6 +37,7 @@ pub(crate) struct Setup {
     pub identity: Identity,
     pub own: NodeConfig,
     pub shard: ShardId,
+    pub bulletins: Bulletins,
     /// A replay for an export needs no Kafka, so nothing that is wrong there stops it.
     pub only_replays: bool,
     /// The checkpoint that it resumes from.
@@ -77,7 +80,7 @@ impl ClusterLog {
                 backlog_bytes: setup.budget.publisher().backlog_bytes,
                 inputs: setup.inputs.clone(),
             });
-            let shard = (setup.shard, order.caught_up(), order.provenance());
+            let shard = (setup.bulletins.clone(), order.caught_up(), order.provenance());
             let (waiting, setup) = (Arc::downgrade(&kafka), setup.clone());
             tasks.spawn(async move {
                 let log = KafkaLog::start(
@@ -214,6 +217,10 @@ impl Log for ClusterLog {
 
     fn lag(&self) -> Vec<SourceLag> {
         self.started_kafka().map(KafkaLog::lag).unwrap_or_default()
+    }
+
+    fn kafka_times(&self) -> KafkaTimes {
+        self.started_kafka().map(KafkaLog::times).unwrap_or_default()
     }
 
     fn alerts(&self) -> Vec<Alert> {

@@ -8,7 +8,7 @@ pub mod embedded;
 pub mod order;
 
 use ledgerline_engine::{Checkpoint, Epoch, LaneId, LogCommand, SourceState};
-use ledgerline_support::{Alert, HeldResults, SourceLag};
+use ledgerline_support::{Alert, HeldResults, KafkaTimes, SourceLag};
 
 /// One replica's sources, order log and publisher. It answers through [`Inputs`](ledgerline_support::Inputs),
 /// and stops when it is dropped. None of its methods may block.
@@ -44,6 +44,11 @@ pub trait Log: Send + Sync {
     /// How far the replica is behind each source, if those are kept elsewhere.
     fn lag(&self) -> Vec<SourceLag> {
         Vec::new()
+    }
+
+    /// Where the time of events that come through Kafka goes.
+    fn kafka_times(&self) -> KafkaTimes {
+        KafkaTimes::default()
     }
 
     /// What is wrong with single partitions or servers, while the rest of the ledger goes on.

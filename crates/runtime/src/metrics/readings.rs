@@ -2,7 +2,7 @@
 
 use std::sync::atomic::AtomicU64;
 
-use ledgerline_support::{Alert, SourceLag};
+use ledgerline_support::{Alert, KafkaTimes, SourceLag, TimeSplit};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -19,6 +19,7 @@ pub(super) fn readings(status: &Status) -> Registry {
     add_state(status, &mut registry);
     add_activity(&status.activity, &mut registry);
     add_sources(&status.sources, &mut registry);
+    add_kafka(&status.kafka, &mut registry);
     add_alerts(&status.alerts, &mut registry);
     let node = Gauges::default();
     let labels = vec![("node", label(&status.name)), ("shard", status.shard.to_string())];
@@ -92,6 +93,52 @@ fn add_alerts(alerts: &[Alert], registry: &mut Registry) {
         raised.get_or_create(&vec![("kind", kind.clone()), ("subject", label(subject))]).set(1.0);
     }
     registry.register("alert", "1 for each alert that `status` shows for this node", raised);
+}
+
+fn add_kafka(KafkaTimes { brokers, triples }: &KafkaTimes, registry: &mut Registry) {
+    let [by_broker, by_triple, round_trips, disk_waits, slow] = [(); 5].map(|()| Gauges::default());
+    let set = |gauges: &Gauges, labels: &[(&'static str, &str)], value: f64| {
+        let labels = labels.iter().map(|(name, text)| (*name, (*text).to_owned())).collect();
+        gauges.get_or_create(&labels).set(value);
+    };
+    let set_split = |gauges: &Gauges, subject: (&'static str, &str), split: &TimeSplit| {
+        for (part, took) in split.parts().into_iter().filter_map(|(part, it)| Some((part, it?))) {
+            for (quantile, ms) in [("0.5", took.p50_ms), ("0.99", took.p99_ms)] {
+                set(gauges, &[subject, ("part", part), ("quantile", quantile)], ms / 1000.0);
+            }
+        }
+    };
+    for it in brokers {
+        let broker = ("broker", &*it.broker.to_string());
+        set_split(&by_broker, broker, &it.split);
+        it.round_trip_ms.inspect(|ms| set(&round_trips, &[broker], ms / 1000.0));
+        it.disk_wait_ms.inspect(|ms| set(&disk_waits, &[broker], ms / 1000.0));
+        it.slow.as_ref().inspect(|cause| set(&slow, &[broker, ("cause", cause)], 1.0));
+    }
+    for it in triples {
+        set_split(&by_triple, ("triple", &it.name()), &it.split);
+    }
+    for (name, help, gauges) in [
+        (
+            "broker_latency_seconds",
+            "A part of recent events' latency, by partition leader",
+            by_broker,
+        ),
+        ("triple_latency_seconds", "The same, by the brokers that hold the partition", by_triple),
+        (
+            "broker_round_trip_seconds",
+            "The slowest quarter of the probes that need no disk",
+            round_trips,
+        ),
+        (
+            "broker_disk_wait_seconds",
+            "How much longer probes that wait for fsyncs take",
+            disk_waits,
+        ),
+        ("broker_slow", "1 for each broker that the nodes agree is slow", slow),
+    ] {
+        registry.register(name, help, gauges);
+    }
 }
 
 fn add_sources(sources: &[SourceLag], registry: &mut Registry) {

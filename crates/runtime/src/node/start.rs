@@ -13,7 +13,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_engine::{Checkpoint, Layout, NodeId, Partition, Replica, Setup};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
-use ledgerline_support::Inputs;
+use ledgerline_support::{Bulletins, Inputs};
 use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
@@ -73,8 +73,9 @@ impl Node {
         }
 
         let (inputs, input_queue) = Inputs::new();
-        let log = self.start_log(role, checkpoint_store, &checkpoint, &inputs).await?;
-        let mesh = self.start_mesh(role, sentry.cases, &inputs)?;
+        let bulletins = Bulletins::new(node);
+        let log = self.start_log(role, checkpoint_store, &checkpoint, &bulletins, &inputs).await?;
+        let mesh = self.start_mesh(role, sentry.cases, bulletins, &inputs)?;
         let shell = Shell {
             gateway: self.gateway.clone(),
             log: log.clone(),
@@ -140,6 +141,7 @@ impl Node {
         role @ Role { identity, id, application, .. }: &Role<'_>,
         checkpoint_store: &CheckpointStore,
         checkpoint: &Checkpoint,
+        bulletins: &Bulletins,
         inputs: &Inputs,
     ) -> Result<Arc<dyn Log>> {
         if self.config.is_cluster() {
@@ -150,6 +152,7 @@ impl Node {
                 identity: Identity::clone(identity),
                 own: self.own.clone(),
                 shard: id.shard,
+                bulletins: bulletins.clone(),
                 only_replays: self.only_replays,
                 checkpoint: checkpoint.clone(),
                 checkpoint_store: checkpoint_store.clone(),
@@ -163,13 +166,19 @@ impl Node {
         Ok(Arc::new(spawn_blocking(start).await??))
     }
 
-    fn start_mesh(&self, role: &Role, cases: usize, inputs: &Inputs) -> Result<Option<Arc<Mesh>>> {
+    fn start_mesh(
+        &self,
+        role: &Role,
+        cases: usize,
+        bulletins: Bulletins,
+        inputs: &Inputs,
+    ) -> Result<Option<Arc<Mesh>>> {
         let folder = self.own.dir.join(KEPT_PAYLOADS_FOLDER);
         let mut config = role.identity.configure(&self.config);
         // The nodes' certificates need not name the loopback address.
         config.security.mesh.take_if(|_| self.only_replays);
         let start =
-            || Mesh::start(&config, (role.identity, cases), role.id, &folder, inputs.clone());
+            || Mesh::start(&config, (role.identity, cases), bulletins, &folder, inputs.clone());
         Ok(self.config.is_cluster().then(start).transpose()?.map(Arc::new))
     }
 }

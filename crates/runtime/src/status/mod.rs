@@ -12,7 +12,7 @@ use ledgerline_api::Application;
 use ledgerline_engine::{Epoch, NodeId, Report};
 use ledgerline_mesh::MeshReport;
 use ledgerline_state::StateStoreReport;
-use ledgerline_support::{Alert, HeldResults, SourceLag};
+use ledgerline_support::{Alert, HeldResults, KafkaTimes, SourceLag};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -55,6 +55,8 @@ pub struct Status {
     pub activity: Activity,
     /// How far it is behind each source that its shard reads, on a cluster.
     pub sources: Vec<SourceLag>,
+    /// The brokers' probes, and where the time of the events that it reads from Kafka goes.
+    pub kafka: KafkaTimes,
     /// What needs a person's attention, each with its cure.
     pub problems: Vec<String>,
     /// What needs attention too, but does not keep the node from serving.
@@ -92,6 +94,7 @@ impl Status {
             rejected_events: 0,
             activity: Activity::default(),
             sources: Vec::new(),
+            kafka: KafkaTimes::default(),
             problems: Vec::new(),
             alerts: Vec::new(),
             held_results: Vec::new(),

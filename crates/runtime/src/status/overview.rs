@@ -8,6 +8,7 @@ use ledgerline_checkpoints::CheckpointStore;
 use ledgerline_config::security::{Role, SecurityConfig};
 use ledgerline_config::{Config, LogServerConfig, NodeConfig};
 use ledgerline_order_log::ServerStatus;
+use ledgerline_support::KafkaTimes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
@@ -37,6 +38,8 @@ pub struct Overview {
     pub log_servers: Vec<LogServerOverview>,
     /// The lanes of a cluster's order log.
     pub lanes: Vec<LaneOverview>,
+    /// Where the time of events that come through Kafka goes, over all nodes.
+    pub kafka: KafkaTimes,
 }
 
 /// One node's answer, or its lack.
@@ -182,6 +185,7 @@ impl Overview {
             serving: nodes.iter().all(|node| is_served(node.shard))
                 && lanes.iter().all(LaneOverview::has_majority),
             epoch,
+            kafka: KafkaTimes::merged(nodes.iter().flat_map(|it| &it.status).map(|it| &it.kafka)),
             findings: [order_log::findings(&log_servers, &lanes, replication), findings(&nodes)]
                 .concat(),
             nodes,

@@ -7,6 +7,7 @@ mod foreign;
 mod lost_topics;
 #[cfg(target_os = "linux")]
 mod memory;
+mod naming;
 mod odd_sources;
 mod operations;
 mod posted;

@@ -16,6 +16,7 @@ use super::{Cause, Slowness};
 
 /// A slice counts against a broker beyond this multiple of its peers' time, plus a margin.
 const PEERS_TIMES: f64 = 2.0;
+const FLOOR_MARGIN_MS: f64 = 4.0;
 const PING_MARGIN_MS: f64 = 5.0;
 const DISK_MARGIN_MS: f64 = 15.0;
 /// A broker that is catching up fsyncs megabytes at once, however good its disk.
@@ -23,6 +24,9 @@ const CATCH_UP_MARGIN_MS: f64 = 100.0;
 /// A slice adds 1 at most. The broker is slow from this score on, until its score is 0 again.
 const SLOW_SCORE: f64 = 4.0;
 const HIGHEST_SCORE: f64 = 10.0;
+/// Kafka may fence a slow broker again and again, so its scores outlast this many slices without a
+/// reading.
+const MOST_MISSED_SLICES: u32 = 15;
 /// The weight of the newest slice in a running mean, which so covers about two seconds.
 const NEWEST_WEIGHT: f64 = 0.1;
 
@@ -50,10 +54,10 @@ pub struct Judge {
 
 #[derive(Default)]
 struct Record {
+    floor: Score,
     pings: Score,
     disk: Score,
-    /// The running mean of its quickest pings, less the distance.
-    floor_ms: f64,
+    missed_slices: u32,
     slowness: Option<Slowness>,
 }
 
@@ -72,16 +76,22 @@ struct Score {
 impl Judge {
     /// Takes the next slice's readings, and returns an opinion of each broker in them.
     pub fn add(&mut self, readings: &BTreeMap<BrokerId, Reading>) -> BTreeMap<BrokerId, Opinion> {
-        self.records.retain(|broker, _| readings.contains_key(broker));
+        self.records.retain(|broker, record| {
+            let missed = &mut record.missed_slices;
+            *missed = if readings.contains_key(broker) { 0 } else { *missed + 1 };
+            *missed <= MOST_MISSED_SLICES
+        });
         for Reading { rack, floor_ms, .. } in readings.values() {
             let distance_ms = self.distances_ms.entry(rack.clone()).or_insert(*floor_ms);
             *distance_ms = distance_ms.min(*floor_ms);
         }
+        let floor = |it: &Reading| Some(it.floor_ms - self.distances_ms[&it.rack]);
         let ping = |it: &Reading| Some(it.ping_ms - self.distances_ms[&it.rack]);
         let mut opinions = BTreeMap::new();
         for (&broker, reading) in readings {
             let (record, distance_ms) =
                 (self.records.entry(broker).or_default(), self.distances_ms[&reading.rack]);
+            record.floor.add(floor(reading), peers_time(broker, readings, floor), FLOOR_MARGIN_MS);
             record.pings.add(ping(reading), peers_time(broker, readings, ping), PING_MARGIN_MS);
             let margin_ms = match reading.standing {
                 Standing::Serving => DISK_MARGIN_MS,
@@ -92,13 +102,11 @@ impl Judge {
                 peers_time(broker, readings, |it| it.disk_ms),
                 margin_ms,
             );
-            record.floor_ms =
-                running(record.floor_ms, reading.floor_ms - distance_ms, record.pings.slices);
             record.diagnose();
             let opinion = Opinion {
                 ping_ms: record.pings.mean_ms + distance_ms,
                 disk_ms: reading.disk_ms.map(|_| record.disk.mean_ms),
-                probes_slow: record.pings.is_slow,
+                probes_slow: record.floor.is_slow || record.pings.is_slow,
                 slow: record.slowness.filter(|_| reading.standing != Standing::Out),
             };
             opinions.insert(broker, opinion);
@@ -149,17 +157,17 @@ impl Score {
 
 impl Record {
     fn diagnose(&mut self) {
-        let Record { pings, disk, floor_ms, .. } = self;
+        let Record { floor, pings, disk, .. } = self;
         // A slow disk ties up the threads that answer pings, and a busy host stops threads that
-        // hold a partition's lock. So either can show in both kinds of probe.
-        let (cause, delay_ms) = if disk.is_slow && disk.mean_ms > PEERS_TIMES * pings.mean_ms {
+        // hold a partition's lock. So either can show in all three scores.
+        let (cause, delay_ms) = if disk.is_slow && disk.mean_ms > pings.mean_ms / 2.0 {
             (Cause::Disk, disk.excess_ms)
-        } else if !pings.is_slow && !disk.is_slow {
-            return self.slowness = None;
-        } else if *floor_ms > pings.mean_ms / 4.0 {
-            (Cause::Network, pings.excess_ms)
+        } else if floor.is_slow && floor.mean_ms > pings.mean_ms / 4.0 {
+            (Cause::Network, floor.excess_ms)
+        } else if let Some(score) = [pings, floor, disk].into_iter().find(|it| it.is_slow) {
+            (Cause::BusyHost, score.excess_ms)
         } else {
-            (Cause::BusyHost, if pings.is_slow { pings.excess_ms } else { disk.excess_ms })
+            return self.slowness = None;
         };
         // The delay is restated only when it has changed much, so that the alert's text holds still.
         let delay = Duration::from_millis(delay_ms as u64);

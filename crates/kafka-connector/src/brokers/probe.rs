@@ -235,7 +235,7 @@ impl Target {
     }
 }
 
-/// The place of each live broker that has one.
+/// The place of each broker that has one. A fenced broker still answers on an open connection.
 fn places(metadata: &Metadata, names: &TopicNames) -> BTreeMap<BrokerId, Place> {
     let mut places: BTreeMap<BrokerId, Place> = BTreeMap::new();
     for topic in names.topics() {
@@ -248,7 +248,7 @@ fn places(metadata: &Metadata, names: &TopicNames) -> BTreeMap<BrokerId, Place> 
                     (places.entry(broker).or_default(), TopicPartition::new(name.clone(), index));
                 place.leads |= partition.leader == Some(broker);
                 place.partners.extend(partition.replicas.iter().filter(|it| **it != broker));
-                if !partition.in_sync.contains(&broker) {
+                if !partition.in_sync.contains(&broker) || !metadata.is_alive(broker) {
                     place.out_of_sync.insert(name);
                 } else if is_source {
                     place.sources_in_sync.push(name);
@@ -259,6 +259,5 @@ fn places(metadata: &Metadata, names: &TopicNames) -> BTreeMap<BrokerId, Place> 
     if places.is_empty() {
         places.extend(metadata.brokers().map(|(broker, _)| (broker, Place::default())));
     }
-    places.retain(|broker, _| metadata.is_alive(*broker));
     places
 }

@@ -76,8 +76,7 @@ impl Context {
     /// That pays only for large epochs. Speculative payloads don't go through relays, and a replay
     /// has none.
     pub fn is_speculating(&self) -> bool {
-        self.done_events
-            >= knobs::get("speculate", self.settings().speculate_from_events.into()) as u32
+        self.done_events >= self.settings().speculate_from_events
             && self.layout().shards <= self.layout().relay_above_shards
             && self.begun <= self.done.plus(2 * self.settings().epochs_in_flight)
     }

@@ -155,20 +155,6 @@ impl InFlight {
         {
             *released = released.next();
             context.trace(*released).answered = Some(context.now);
-            if stay.ours {
-                let (now, t) = (context.now, context.trace(*released));
-                for (name, at) in [
-                    ("3_gathered", t.gathered),
-                    ("4_planned", t.planned),
-                    ("5_lent", t.lent),
-                    ("6_borrowed", t.borrowed),
-                    ("7_answered", Some(now)),
-                ] {
-                    if let Some((at, begun)) = at.zip(t.begun) {
-                        knobs::note(name, at.saturating_sub(begun), t.all_events as usize);
-                    }
-                }
-            }
             let posted = std::mem::take(&mut answers.posted);
             self.posted_answers.extend((!posted.is_empty()).then_some((*released, lane, posted)));
             stay.stage = Stage::Released(release(std::mem::take(answers), stay.ours, context));

@@ -157,8 +157,8 @@ impl KafkaLog {
     }
 
     /// Says that the replica has just cut a batch, which sets the rhythm of its fetches.
-    pub fn note_cut(&self, lane: u16) {
-        self.wishes.note_cut(lane);
+    pub fn note_cut(&self) {
+        self.wishes.note_cut();
     }
 
     /// As the runtime's `Log::answered`.

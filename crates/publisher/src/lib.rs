@@ -217,7 +217,6 @@ impl Publisher {
 
     fn handle_ends(&mut self, broker: Broker, ends: &BTreeMap<Partition, End>, now: Duration) {
         let Some(sent) = self.take_sent(broker) else { return };
-        knobs::note("n_read_ends", now - sent.at, 1);
         for (partition, leader, ..) in sent.partitions {
             let Some(outlet) = led_by(&mut self.outlets, partition, leader) else { continue };
             match ends.get(&partition) {
@@ -279,7 +278,6 @@ impl Publisher {
                 for (partition, leader, outlet) in ready() {
                     let batch = outlet.batch(partition, limit_bytes);
                     partitions.push((partition, leader, batch.first..batch.end(), batch.sequence));
-                    outlet.note_waits("8_until_sent", batch.first..batch.end(), now);
                     expires = expires.min(outlet.fresh_until(settings));
                     batches.push(batch);
                 }

@@ -201,9 +201,6 @@ impl Outlet {
         now: Duration,
         settings: &Settings,
     ) {
-        if self.leading && self.published() < mark.count {
-            self.note_waits("9_published", self.published()..mark.count, now);
-        }
         self.committed = mark.count;
         let is_passed = |&(offset, _): &(u64, Duration)| offset <= mark.place.offset;
         if let Some((_, since)) = Some(log_end).filter(is_passed).or(self.awaited.filter(is_passed))
@@ -242,8 +239,6 @@ impl Outlet {
     }
 
     pub fn wrote(&mut self, mark: Mark, sent_at: Duration, now: Duration, settings: &Settings) {
-        self.note_waits("9_published", self.published()..mark.count, now);
-        knobs::note(if self.leading { "n_write" } else { "n_hedged_write" }, now - sent_at, 1);
         self.covering = !self.leading && self.hinted < mark.count;
         (self.committed, self.check_at) = (mark.count, now + settings.check_interval);
         self.survey.resume_from(mark);
@@ -288,7 +283,6 @@ impl Outlet {
     }
 
     fn count_refusal(&mut self, count: u64) {
-        knobs::note("n_refused", Duration::ZERO, 1);
         let earlier = if self.refusals.0 == count { self.refusals.1 } else { 0 };
         self.refusals = (count, REFUSALS_TO_HOLD.min(earlier + 1));
     }
@@ -348,9 +342,7 @@ impl Outlet {
     fn due_at(&self, settings: &Settings) -> Option<Duration> {
         let oldest = self.kept_from(self.published()).next();
         let hedged = oldest.filter(|_| !self.leading && !self.covering);
-        let due_at = hedged.map_or(Duration::ZERO, |kept| {
-            kept.arrived_at + knobs::ms("pub_hedge", settings.hedge_after)
-        });
+        let due_at = hedged.map_or(Duration::ZERO, |kept| kept.arrived_at + settings.hedge_after);
         (self.published() < self.made && self.hold.is_none()).then_some(due_at)
     }
 
@@ -377,12 +369,6 @@ impl Outlet {
     pub fn read_at(&self, settings: &Settings) -> Duration {
         let Some(due_at) = self.due_at(settings) else { return self.check_at };
         self.check_at.min(due_at.max(self.retry_at).max(self.fresh_until(settings)))
-    }
-
-    pub fn note_waits(&self, name: &'static str, counts: Range<u64>, now: Duration) {
-        for kept in self.kept_from(counts.start).take_while(|it| it.results.first < counts.end) {
-            knobs::note(name, now.saturating_sub(kept.arrived_at), kept.results.count as usize);
-        }
     }
 
     /// The next results after the end. Call it only when the need is to write.

@@ -112,8 +112,7 @@ impl Exchange {
 
     fn push(&mut self, payload: Payload, was_speculated: bool, context: &mut Context) {
         // The next epoch waits for what is forwarded, so that takes the better of two copies.
-        let is_large = payload.body.len()
-            >= knobs::get("offer", context.settings().offer_from_bytes as u64) as usize
+        let is_large = payload.body.len() >= context.settings().offer_from_bytes
             && payload.name.step != Step::Forward;
         for node in context.layout().nodes_of(payload.name.receiver(context.layout())) {
             let has_another_source = match node.replica == context.setup.node.replica {
@@ -122,9 +121,7 @@ impl Exchange {
             };
             if self.peers.is_done_with(node, payload.name.epoch) {
                 self.digests.entry(node).or_default().push((payload.name, payload.digest));
-            } else if (is_large || (was_speculated && knobs::get("spec_both", 0) == 1))
-                && has_another_source
-            {
+            } else if is_large && has_another_source {
                 let bytes = u32::try_from(payload.body.len()).unwrap_or(u32::MAX);
                 context.tell([node], Message::Offer(payload.name, payload.digest, bytes));
             } else {

@@ -91,9 +91,7 @@ impl Exchange {
         if partner != from && self.peers.is_gone(partner, context.now) {
             context.tell([from], Message::Cover);
         }
-        let patience = knobs::ms("hedge", context.settings().hedge_after)
-            + Duration::from_nanos(knobs::get("per_byte", PATIENCE_PER_BYTE.as_nanos() as u64))
-                * bytes;
+        let patience = context.settings().hedge_after + PATIENCE_PER_BYTE * bytes;
         let is_missed = self.peers.is_missed(partner);
         let ask_at = if is_missed { context.now } else { context.now + patience };
         *content = Content::Offered(from, ask_at);

@@ -37,17 +37,13 @@ impl Planning {
             shard.context.trace(epoch).gathered = Some(shard.context.now);
             match std::mem::replace(&mut self.speculation, Speculation::Wrong) {
                 Speculation::Planning(speculated) if speculated == real => {
-                    knobs::note("n_plan_late", Default::default(), 1);
                     self.speculation = Speculation::Right
                 }
                 Speculation::Sent(speculated, planned) if speculated == real => {
                     shard.context.trace(epoch).sample = planned.sample;
                     planned.parts.into_iter().try_for_each(|part| shard.confirm(part))?;
                 }
-                _ => {
-                    knobs::note("n_plan_anew", Default::default(), 1);
-                    start(epoch, real, Product::Planned, shard)
-                }
+                _ => start(epoch, real, Product::Planned, shard),
             }
         } else if matches!(self.speculation, Speculation::None) {
             let likely = declaration_names(epoch, shard).map(|name| shard.exchange.likely(name));
@@ -70,10 +66,6 @@ impl Planning {
                 for part in &planned.parts {
                     let to = NodeId { shard: ShardId(part.name.to), ..shard.context.setup.node };
                     shard.exchange.send_speculation(part.clone(), to, &mut shard.context)?;
-                    if knobs::get("spec_both", 0) == 1 && to.shard != shard.context.shard() {
-                        let to = NodeId { replica: 1 - to.replica, ..to };
-                        shard.exchange.send_speculation(part.clone(), to, &mut shard.context)?;
-                    }
                 }
                 self.speculation = Speculation::Sent(speculated, planned);
                 Ok(())

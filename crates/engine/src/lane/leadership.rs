@@ -92,14 +92,13 @@ impl Leadership {
         let replicas = u32::from(context.layout().replicas);
         let this = u32::from(context.setup.node.replica);
         let turn = (this + replicas - u32::from(self.replica) % replicas) % replicas;
-        let patience = knobs::ms("takeover", context.settings().takeover_after) * turn;
+        let patience = context.settings().takeover_after * turn;
         let silent_too_long = self.silent_since.map(|since| since + patience);
         if self.doubted_at + patience * GRUDGE <= now {
             self.patience_with_the_log = *PATIENCE_WITH_THE_LOG.start();
         }
-        let lost = self.announced.front().map(|(_, at)| {
-            *at + context.settings().takeover_after * turn * self.patience_with_the_log
-        });
+        let lost =
+            self.announced.front().map(|(_, at)| *at + patience * self.patience_with_the_log);
         let step_in_at = silent_too_long.into_iter().chain(lost).min().unwrap_or(Duration::MAX);
         if lost.is_some_and(|lost| lost <= now) {
             // If the guess is right, this replica takes the lead and has no need of patience.

@@ -21,7 +21,6 @@ pub(super) struct Queue {
     /// How many batches in a row have had no room left for it.
     pub times_left_out: u64,
     reader: ReaderState,
-    pub arrivals: Vec<(Duration, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +49,6 @@ impl Queue {
             unserved_since: None,
             times_left_out: 0,
             reader: ReaderState::Paused,
-            arrivals: Vec::new(),
         }
     }
 
@@ -66,7 +64,6 @@ impl Queue {
         if chunk.to > self.tail {
             drop_before(&mut chunk, self.tail);
             self.tail = chunk.to;
-            self.arrivals.push((now, chunk.count));
             self.unserved_since.get_or_insert(now);
             self.add(&chunk);
             self.chunks.push_back(chunk);

@@ -89,7 +89,6 @@ pub(crate) struct Sequencer {
 }
 
 struct UnderWay {
-    at: Duration,
     header: Header,
     digest: u64,
     record: Bytes,
@@ -165,9 +164,6 @@ impl Sequencer {
     }
 
     pub(super) fn handle_ordered(&mut self, batch: &Batch, context: &Context) {
-        if let Some(ours) = self.under_way.front().filter(|it| it.digest == batch.digest) {
-            knobs::note("2_append", context.now - ours.at, 1);
-        }
         if self.under_way.pop_front_if(|ours| ours.digest == batch.digest).is_none() {
             self.give_up_under_way(context.now);
             self.last_turn = context.complete;
@@ -191,7 +187,6 @@ impl Sequencer {
 
     /// Another replica's batch counted, so none of those under way ever will.
     fn give_up_under_way(&mut self, now: Duration) {
-        self.queues.values_mut().for_each(|it| it.arrivals.clear());
         self.posts.queue.give_up_under_way();
         while let Some(lost) = self.under_way.pop_back() {
             for chunks in lost.runs {
@@ -254,13 +249,6 @@ impl Sequencer {
             false => self.due_at(head.epoch.next(), head, pace, context),
         };
         self.deadline = self.leadership.watch(due_at, context);
-        // Bit N of `lead`, above 256, names the replica that should lead lane N.
-        let lead = knobs::get("lead", 0);
-        let early =
-            std::time::SystemTime::UNIX_EPOCH.elapsed().is_ok_and(|it| it.as_millis() % 3000 < 600);
-        if lead >= 256 && early && (lead >> self.lane.0 & 1) as u8 == context.setup.node.replica {
-            self.leadership.step_in();
-        }
         let patience = context.settings().takeover_after * PATIENCE_WITH_A_SOURCE;
         let unserved_since = self.queues.values().filter_map(|queue| queue.unserved_since).min();
         if !self.holds_sources(pace, context)
@@ -293,7 +281,7 @@ impl Sequencer {
                 context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
             }
         }
-        let announce_every = knobs::ms("takeover", context.settings().takeover_after) / 2;
+        let announce_every = context.settings().takeover_after / 2;
         if self.announced_at + announce_every <= context.now {
             self.announce(newest, context);
         }
@@ -340,7 +328,7 @@ impl Sequencer {
             }
         };
         // Waiting makes batches larger, unless they are full.
-        let least = knobs::ms("epoch", context.settings().epoch_interval);
+        let least = context.settings().epoch_interval;
         let is_full = self.queued_events() >= self.batch_events;
         let interval = if is_full { least } else { pace.interval };
         // Lanes take their turns a little apart, so that usually one begins and the others follow.
@@ -385,7 +373,6 @@ impl Sequencer {
         self.announce(epoch, context);
         let last_author = self.leadership.last_author(context);
         if last_author != context.setup.node && self.under_way.is_empty() {
-            knobs::note("n_takeover", Duration::ZERO, 1);
             context.note_arrival(epoch, Awaited::Takeover(self.lane, last_author));
         }
 
@@ -399,9 +386,6 @@ impl Sequencer {
         let mut runs =
             if self.holds_sources(pace, context) { Vec::new() } else { self.take_runs(room) };
         self.last_turn = context.complete;
-        for (at, count) in self.queues.values_mut().flat_map(|it| it.arrivals.drain(..)) {
-            knobs::note("1_until_cut", context.now - at, count);
-        }
         let source_runs = runs.len();
         runs.extend(posted_runs);
         let proposals = std::mem::take(&mut self.proposals);
@@ -415,7 +399,7 @@ impl Sequencer {
         if self.under_way.is_empty() {
             self.appended_at = context.now;
         }
-        self.under_way.push_back(UnderWay { at: context.now, header, digest, record, runs, reads });
+        self.under_way.push_back(UnderWay { header, digest, record, runs, reads });
     }
 
     /// Reads get up to half of a batch.

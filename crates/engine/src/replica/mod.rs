@@ -273,10 +273,7 @@ impl Replica {
         let enough = context.settings().checkpoint_bytes.min(most / 4);
         let early = if unsaved_bytes > enough { context.done } else { Epoch(0) };
         Pace {
-            interval: {
-                let least = knobs::ms("epoch", context.settings().epoch_interval);
-                if knobs::get("cadence", 1) == 1 { self.cadence.interval(least) } else { least }
-            },
+            interval: self.cadence.interval(context.settings().epoch_interval),
             has_backlog: self.backlog,
             is_full: unsaved_bytes > most,
             backpressure_on_reads: unsaved_bytes > most.saturating_add(most / 4),

@@ -205,14 +205,7 @@ impl Link {
         if sent_at >= expires {
             return Ok(None);
         }
-        let answers = self
-            .connection
-            .append_within(
-                REPLICATION_WAIT,
-                if knobs::get("acks", 0) == 1 { Acks::Leader } else { Acks::All },
-                encoded,
-            )
-            .await;
+        let answers = self.connection.append_within(REPLICATION_WAIT, Acks::All, encoded).await;
         let Some(answers) = unless_passing(answers)? else { return Ok(None) };
         let (earliest_ms, mut outcomes) = (self.earliest_append_ms(sent_at), BTreeMap::new());
         for (batch, answer) in batches.iter().zip(&answers) {

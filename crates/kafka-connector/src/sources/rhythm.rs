@@ -32,6 +32,6 @@ impl Rhythm {
         let gap = if gap > LONGEST_GAP { Duration::ZERO } else { gap };
         let expected = gap.min(self.last_gap);
         (self.last_cut, self.last_gap) = (Some(now), gap);
-        Some(now + expected * knobs::get("from", 50) as u32 / 100..now + STANDING_BY_AFTER)
+        Some(now + expected / 2..now + STANDING_BY_AFTER)
     }
 }

@@ -55,8 +55,7 @@ impl Wishes {
     }
 
     /// The replica has just cut a batch.
-    pub fn note_cut(&self, lane: u16) {
-        self.consumer.note_lane(lane);
+    pub fn note_cut(&self) {
         let next = self.rhythm.lock().cut(Instant::now());
         next.into_iter().for_each(|times| self.consumer.want_between(times));
     }

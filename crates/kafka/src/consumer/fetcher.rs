@@ -189,17 +189,7 @@ impl Fetcher {
             }
         }
         if !backlog {
-            let cut_at = self.shared.state.lock().cut_at;
-            let is_led = plan.partitions.iter().any(|it| {
-                cut_at[it.partition.index as usize % 8]
-                    .is_some_and(|at| at.elapsed().as_millis() < 250)
-            });
-            let took = started.elapsed();
-            knobs::note(if is_led { "n_fetch" } else { "n_fetch_standby" }, took, 1);
-            self.rest(started, is_led).await;
-            if is_led {
-                knobs::note("0_rest", started.elapsed() - took, 1);
-            }
+            self.rest(started).await;
         }
         Ok(())
     }
@@ -213,12 +203,8 @@ impl Fetcher {
         Ok(try_join_all(all.chunks(1).map(alone)).await?.into_iter().flatten().collect())
     }
 
-    async fn rest(&self, last_fetch: Instant, is_led: bool) {
+    async fn rest(&self, last_fetch: Instant) {
         let ConsumerOptions { pace, eager_pace, .. } = self.shared.options;
-        let eager_pace = knobs::ms("eager", eager_pace);
-        if !is_led && knobs::get("standby", 0) > 0 {
-            return sleep_until(last_fetch + knobs::ms("standby", pace)).await;
-        }
         loop {
             let now = Instant::now();
             let wanted = self.shared.state.lock().wanted.clone().filter(|times| now < times.end);

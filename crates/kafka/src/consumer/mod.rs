@@ -100,7 +100,6 @@ struct State {
     cursors: BTreeMap<TopicPartition, Cursor>,
     assignments: u64,
     wanted: Option<Range<Instant>>,
-    cut_at: [Option<Instant>; 8],
 }
 
 struct Cursor {
@@ -149,11 +148,6 @@ impl Consumer {
             cursor.paused = paused;
         }
         self.shared.changed.send_replace(());
-    }
-
-    /// For trials.
-    pub fn note_lane(&self, lane: u16) {
-        self.shared.state.lock().cut_at[usize::from(lane % 8)] = Some(Instant::now());
     }
 
     /// Says when records will next be wanted. Until then, fetches keep their usual pace.

@@ -84,12 +84,6 @@ impl Leader {
             return other.map(|other| other.id).filter(|_| tried_at.elapsed() > RETRY_HANDOVER);
         }
         successors.retain(|successor| successor.is_caught_up && successor.rank.is_some());
-        // 1 to 3 put every lane on that server, and 4 spreads the lanes.
-        if let wanted @ 1.. = knobs::get("log", 0) {
-            let wanted = if wanted == 4 { u64::from(copy.lane) % 3 } else { wanted - 1 };
-            let rank = copy.assigned().iter().position(|it| it.name == format!("log-{wanted}"));
-            return successors.iter().find(|it| it.rank == rank).map(|it| it.id);
-        }
         let delay_ms = copy.delay_ms(shared);
         let is_much_slower =
             |a: u32, b: u32| a > b.saturating_mul(4).saturating_add(SLOW_MARGIN_MS);

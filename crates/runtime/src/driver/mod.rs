@@ -54,7 +54,6 @@ pub(crate) struct Workers {
     other_jobs: Pool<Job>,
     fetches: Pool<Fetch>,
     sentry: Arc<Sentry>,
-    inputs: Inputs,
 }
 
 impl Workers {
@@ -80,7 +79,6 @@ impl Workers {
             // A fetch may wait for the disk, so there are more of these than cores.
             fetches: Pool::start("fetch", (cores * 2).clamp(4, 16), inputs, fetch)?,
             sentry,
-            inputs: inputs.clone(),
         })
     }
 }
@@ -207,13 +205,6 @@ impl Shell {
                 if let Some(mesh) = &self.mesh {
                     mesh.handle(command);
                 }
-            }
-            Output::Job(job) if knobs::get("inline", 0) == 1 => {
-                self.workers
-                    .sentry
-                    .run(job)
-                    .into_iter()
-                    .for_each(|it| self.workers.inputs.send(Input::Finished(it)));
             }
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) => self.workers.other_jobs.run(job),

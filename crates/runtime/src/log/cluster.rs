@@ -187,7 +187,7 @@ impl Log for ClusterLog {
             LogCommand::ReadLog { lane, offset } => self.order.read(lane, offset),
             LogCommand::Append { lane, batch } => {
                 self.order.append(lane, batch);
-                self.started_kafka().into_iter().for_each(|it| it.note_cut(lane.0));
+                self.started_kafka().into_iter().for_each(KafkaLog::note_cut);
             }
             other => self.kafka.iter().for_each(|kafka| kafka.handle(other.clone())),
         }

@@ -6,11 +6,16 @@ use anyhow::{Result, bail};
 use ledgerline_api::Application;
 use ledgerline_config::Config;
 use ledgerline_runtime::{MemoryGauge, Node};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::http;
+
+/// How many connections may wait to be accepted, if `net.core.somaxconn` allows as many. The kernel
+/// drops any more, and their clients try again only after a second. Clients open many at once
+/// whenever answers are late, so the usual 128 would turn a short delay into a long one.
+const BACKLOG: u32 = 4096;
 
 /// A node whose HTTP API is up. It answers 503 until it runs.
 pub struct Server {
@@ -70,7 +75,7 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
     if let Some(mistake) = mistake {
         bail!("cannot listen on {address}: {mistake}");
     }
-    TcpListener::bind(address).await.map_err(|error| {
+    bind(address).await.map_err(|error| {
         let advice = match error.kind() {
             std::io::ErrorKind::AddrInUse => "stop what uses that port, or name another address",
             std::io::ErrorKind::PermissionDenied => "name a port that this user may open",
@@ -78,4 +83,18 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
         };
         anyhow::Error::new(error).context(format!("cannot listen on {address}; {advice}"))
     })
+}
+
+/// Listens on the first of the name's addresses that can be bound.
+async fn bind(address: &str) -> std::io::Result<TcpListener> {
+    let mut bound = Err(std::io::ErrorKind::AddrNotAvailable.into());
+    for address in lookup_host(address).await? {
+        bound = bound.or_else(|_: std::io::Error| {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(BACKLOG)
+        });
+    }
+    bound
 }

@@ -1,0 +1,19 @@
+//! What the kernel does with clients that connect faster than a node accepts them.
+
+use std::net::TcpStream;
+use std::time::Duration;
+
+/// The kernel drops a connection request that does not fit its backlog, and the client repeats that
+/// only after a second. Here nobody accepts, so such a client would never get through.
+#[tokio::test]
+async fn a_burst_of_new_connections_is_not_dropped_while_the_node_is_busy() {
+    let listener = ledgerline_server::listen("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let allowed = std::fs::read_to_string("/proc/sys/net/core/somaxconn");
+    let burst = allowed.map_or(100, |it| it.trim().parse().unwrap()).min(500);
+    let connect = |number| {
+        TcpStream::connect_timeout(&address, Duration::from_secs(10))
+            .unwrap_or_else(|error| panic!("connection {number} was dropped: {error}"))
+    };
+    drop((0..burst).map(connect).collect::<Vec<_>>());
+}

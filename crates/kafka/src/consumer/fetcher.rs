@@ -30,6 +30,9 @@ const SHORT_WAIT: Duration = Duration::from_millis(10);
 const FIRST_FETCH_BYTES: usize = 512 << 10;
 const RETRY_AFTER_ELECTION: Duration = Duration::from_millis(30);
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(250);
+/// A broker that has not yet heard that it was deposed gives no error, only no more records. So the
+/// leaders are looked up after an empty fetch, as many times as fetches had records, up to this many.
+const MOST_DOUBTS: u32 = 10;
 /// One blocked fetch means nothing, since other partitions may have used up the response's room.
 const BLOCKED_NEWS: Duration = Duration::from_secs(2);
 
@@ -80,6 +83,8 @@ struct Fetcher {
     round: usize,
     /// The most that the next fetch asks for, if the options allow as much.
     fetch_bytes: usize,
+    /// How many more empty fetches cast doubt on the leaders.
+    doubts: u32,
 }
 
 /// What to ask a broker for.
@@ -94,7 +99,8 @@ struct Plan {
 
 impl Fetcher {
     fn new(shared: Arc<Shared>, deliver: mpsc::Sender<Vec<Delivery>>, broker: BrokerId) -> Self {
-        Self { shared, deliver, broker, connection: None, round: 0, fetch_bytes: FIRST_FETCH_BYTES }
+        let (connection, round, doubts) = Default::default();
+        Self { shared, deliver, broker, connection, round, fetch_bytes: FIRST_FETCH_BYTES, doubts }
     }
 
     async fn run(mut self) {
@@ -186,6 +192,10 @@ impl Fetcher {
             }
             if !deliveries.is_empty() {
                 permit.send(deliveries);
+                self.doubts = MOST_DOUBTS.min(self.doubts + 1);
+            } else if self.doubts > 0 && started.elapsed() >= IDLE_WAIT {
+                self.doubts -= 1;
+                self.shared.client.refresh_soon();
             }
         }
         if !backlog {

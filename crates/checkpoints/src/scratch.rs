@@ -1,12 +1,14 @@
 //! Objects that `doctor` writes to try a location. The ledger never looks at them.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 
 use super::{CheckpointStore, CheckpointStoreError, Result};
 
 const SCRATCH: &str = "doctor";
+/// A run that began just before this one gets this much longer to finish with its object.
+const HEAD_START: Duration = Duration::from_secs(2);
 
 /// One scratch object in a checkpoint store's first location.
 pub struct Scratch {
@@ -14,6 +16,7 @@ pub struct Scratch {
     path: String,
     /// Its own path, and those that earlier runs had left when this one began.
     to_delete: Vec<String>,
+    began: SystemTime,
 }
 
 impl CheckpointStore {
@@ -21,7 +24,8 @@ impl CheckpointStore {
     pub async fn scratch(&self, id: u64) -> Result<Scratch> {
         let path = format!("{SCRATCH}/{id:016x}");
         let left = self.objects.list(SCRATCH).await?.into_iter().map(|it| it.path);
-        Ok(Scratch { store: self.clone(), to_delete: left.chain([path.clone()]).collect(), path })
+        let to_delete = left.chain([path.clone()]).collect();
+        Ok(Scratch { store: self.clone(), to_delete, path, began: SystemTime::now() })
     }
 }
 
@@ -66,8 +70,11 @@ impl Scratch {
     /// Deletes it, and whatever interrupted runs have left.
     pub async fn delete(&self) -> Result<()> {
         let objects = &self.store.objects;
+        if self.to_delete.len() > 1 {
+            tokio::time::sleep(HEAD_START).await;
+        }
         objects.delete(self.to_delete.clone()).await?;
-        objects.sweep(SCRATCH, SystemTime::now()).await?;
+        objects.sweep(SCRATCH, self.began).await?;
         // The folder stays if another run is using it.
         _ = objects.in_folder("delete", SCRATCH, std::fs::remove_dir).await;
         Ok(())

@@ -219,20 +219,26 @@ fn it_names_slow_brokers_and_unsafe_settings_and_leaves_kafka_and_s3_as_they_wer
     fs::create_dir_all(&scratch).unwrap();
     fs::write(scratch.join("0123456789abcdef"), "left by a run that was killed").unwrap();
     for (broker, slowness, what) in [
-        (1, Slowness::Network(DELAY / 2), "a round trip"),
-        (2, Slowness::Disk(DELAY / 3), "an fsync"),
+        (1, Slowness::Network(DELAY / 4), "a round trip"),
+        (2, Slowness::Disk(DELAY / 6), "an fsync"),
+        (0, Slowness::Host(DELAY), "stalls for"),
     ] {
         kafka.slow_broker(broker, slowness);
         let slowed = site.doctor();
         kafka.release_broker(broker);
         slowed.assert_ready();
         let first = slowed.findings("slow")[0];
-        for part in [&format!("broker {broker} takes"), what, &format!("kafka sideline {broker}")] {
+        for part in [&format!("broker {broker} "), what, &format!("kafka sideline {broker}")] {
             assert!(first.contains(part), "`{part}` is not in: {first}");
         }
-        assert!(slowed.0["kafka_p99"]["low_ms"].as_u64() > Some(200));
+        assert!(broker == 0 || slowed.0["kafka_p99"]["low_ms"].as_u64() > Some(200));
         assert_eq!(contents(&kafka), before);
     }
+
+    kafka.slow_broker(2, Slowness::Disk(10 * DELAY));
+    site.doctor().assert_finds("problem", "a small write failed at broker 2");
+    kafka.release_broker(2);
+    assert_eq!(contents(&kafka), before);
 
     let unsafe_setting = [("min.insync.replicas".into(), "1".into())];
     ask(&kafka, async |client| client.alter_topic("refunds", &unsafe_setting).await.unwrap());
@@ -294,7 +300,8 @@ fn it_measures_an_embedded_ledger_whether_that_runs_or_not() {
 #[test]
 fn it_refuses_a_store_that_ignores_conditional_writes() {
     let (s3, site) = (TestCluster::s3(), Site::new());
-    let (proxy, server) = (TcpListener::bind(site.address(7)).unwrap(), s3.s3_endpoint());
+    let (proxy, server) = (TcpListener::bind("127.0.0.1:0").unwrap(), s3.s3_endpoint());
+    site.configure(&s3_section(&format!("http://{}", proxy.local_addr().unwrap())));
     std::thread::spawn(move || {
         for mut client in proxy.incoming().flatten() {
             let Ok(mut server) = TcpStream::connect(&server["http://".len()..]) else { return };
@@ -309,7 +316,6 @@ fn it_refuses_a_store_that_ignores_conditional_writes() {
             });
         }
     });
-    site.configure(&s3_section(&format!("http://{}", site.address(7))));
     site.doctor().assert_finds("problem", "ignores `If-None-Match: *`");
 }
 
@@ -344,7 +350,7 @@ fn it_names_each_missing_right_and_makes_no_topic_that_it_could_not_delete() {
     let undeleting = site.doctor();
     undeleting.assert_ready();
     undeleting.assert_finds("warning", "`Delete` on the topics `ours.transfers`, `ours.payments`");
-    undeleting.assert_finds("warning", "writes were not timed");
+    undeleting.assert_finds("warning", "writes were not all timed");
     let logs = fs::read_dir(kafka.broker(0).data_dir()).unwrap();
     assert!(logs.flatten().all(|it| !it.file_name().to_string_lossy().contains("doctor")));
 

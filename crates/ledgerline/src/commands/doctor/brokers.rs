@@ -1,27 +1,27 @@
 //! Kafka: its settings and rights, and each broker's times, taken on a scratch topic.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use ledgerline_config::KafkaConfig;
 use ledgerline_config::identity::Identity;
-use ledgerline_kafka::ErrorCode::{NotEnoughReplicas, NotEnoughReplicasAfterAppend};
 use ledgerline_kafka::{
     Acks, Appended, BatchWriter, BrokerId, Client, Compression, Operation, Settings, TopicPartition,
 };
 use ledgerline_kafka_connector::{Checkup, TopicNames, create_scratch_topic};
-use ledgerline_runtime::status::listening;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::report::{Kind, Server, Severity, Timing};
-use super::{Exam, PATIENCE, SAMPLING_PAUSE, Sample, patiently, sample};
+use super::{Exam, PATIENCE, SAMPLING_PAUSE, SAMPLING_TIME, Sample, patiently, sample};
 use crate::Application;
 
 /// As many as docs/kafka-clients.md advises, each with one request in flight.
 const PRODUCERS: usize = 4;
 const BATCH_BYTES: usize = 4 << 10;
 const MOST_PARTITIONS: u32 = 128;
+const CREATION_TIME: Duration = Duration::from_secs(10);
 
 /// `identity` is `None` if the checkpoint store did not say whether there is a ledger.
 pub(super) async fn check(
@@ -37,7 +37,7 @@ pub(super) async fn check(
     let metadata =
         metadata.context("start the brokers, or correct [kafka] in the configuration")?;
     let brokers: Vec<_> = metadata.brokers().map(|(id, _)| id).collect();
-    check_count(exam, config, brokers.len()).await;
+    check_count(exam, config, brokers.len(), ledger.is_some());
 
     let checks = async {
         let (mut checkup, ids) = (Checkup::default(), ledger.and_then(|it| it.kafka.as_ref()));
@@ -60,10 +60,13 @@ pub(super) async fn check(
         let partitions = sources.min(MOST_PARTITIONS).max(2 * live.len() as u32);
         let prefix = format!("{}.doctor-", names.group());
         if let Err(error) = time_writes(exam, config, &client, (&prefix, partitions), &live).await {
-            exam.find(Severity::Warning, format!("the brokers' writes were not timed: {error:#}"));
+            exam.find(
+                Severity::Warning,
+                format!("the brokers' writes were not all timed: {error:#}"),
+            );
         }
     };
-    tokio::join!(checks, times).0
+    tokio::join!(checks, times, check_listed(exam, config)).0
 }
 
 fn note(exam: &Exam, Checkup { problems, warnings }: Checkup) {
@@ -71,20 +74,27 @@ fn note(exam: &Exam, Checkup { problems, warnings }: Checkup) {
     warnings.into_iter().for_each(|it| exam.find(Severity::Warning, it));
 }
 
-async fn check_count(exam: &Exam, config: &KafkaConfig, count: usize) {
-    let listed = config.brokers.iter().flat_map(|it| it.split(','));
-    let listed: Vec<String> = listed.map(|it| it.trim().into()).collect();
-    let open = listening(listed.iter()).await;
-    for address in listed.iter().filter(|it| !open.contains(it)) {
-        let message =
-            format!("no broker listens at {address}. Fix: start it, or correct `brokers`");
-        exam.find(Severity::Warning, message);
-    }
+/// The cluster does not list a broker that is down or paused, but the configuration may.
+async fn check_listed(exam: &Exam, config: &KafkaConfig) {
+    let check = async |address: &str| {
+        let client =
+            KafkaConfig { brokers: vec![address.into()], ..config.clone() }.client().ok()?;
+        let error = client.describe(&[""; 0]).await.err()?;
+        exam.find(
+            Severity::Warning,
+            format!("{error}. Fix: start that broker, or correct `brokers`"),
+        );
+        Some(())
+    };
+    join_all(config.brokers.iter().flat_map(|it| it.split(',')).map(check)).await;
+}
+
+fn check_count(exam: &Exam, config: &KafkaConfig, count: usize, is_placed: bool) {
     let copies = usize::from(config.replication);
     if count < copies {
         let message = format!("only {count} brokers are up, for {copies} copies. Fix: start more");
         exam.find(Severity::Problem, message);
-    } else if !count.is_multiple_of(copies) && !config.let_kafka_place_partitions {
+    } else if !count.is_multiple_of(copies) && !is_placed && !config.let_kafka_place_partitions {
         let message = format!(
             "{count} brokers do not divide into groups of {copies}, so some carry more than others. \
              Fix: use a multiple of {copies}"
@@ -156,9 +166,17 @@ async fn time_writes(
         exam.at_end(async move { Ok(client.delete_topic(&topic).await?) });
     }
     let brokers: Vec<_> = live.iter().map(|(id, _)| *id).collect();
-    create_scratch_topic(client, config, (&name, partitions), &brokers).await?;
-
-    let topic = client.topic(&name).await?;
+    // A broker with a very slow disk takes minutes to make its logs. It is named below.
+    let created = create_scratch_topic(client, config, (&name, partitions), &brokers);
+    timeout(CREATION_TIME, created).await.unwrap_or(Ok(()))?;
+    let described = async {
+        loop {
+            if let Ok(topic) = client.topic(&name).await {
+                return Ok(topic);
+            }
+        }
+    };
+    let topic = patiently(described).await?;
     let led_by = |broker| -> Vec<_> {
         let led = topic.partitions.iter().zip(0..).filter(|(it, _)| it.leader == Some(broker));
         led.map(|(_, index)| TopicPartition::new(name.as_str(), index)).collect()
@@ -166,13 +184,18 @@ async fn time_writes(
     let leaders = live.iter().map(|&(id, ping_ms)| (id, ping_ms, led_by(id)));
     let leaders: Vec<_> = leaders.filter(|(_, _, led)| !led.is_empty()).collect();
     let fsyncs = leaders.iter().map(async |(id, ping_ms, led)| {
-        let samples = append(client, *id, Acks::Leader, &led[..1]).await?;
+        let samples = append(client, *id, Acks::Leader, &led[..1]).await.inspect_err(|error| {
+            exam.report().broker(*id).outlier = true;
+            let message =
+                format!("a small write failed {error:#}. Fix: look at that broker's disk");
+            exam.find(Severity::Problem, message);
+        })?;
         let fsync = Timing::of(samples.iter().map(|it| it.ms - ping_ms));
         let mut report = exam.report();
         let broker = report.broker(*id);
         broker.fsync = fsync.filter(|_| !config.allow_event_loss_on_power_cut);
         broker.clock_ms = samples.last().map(|it| it.clock_ms(it.answer.time_ms, 1));
-        Ok(())
+        anyhow::Ok(())
     });
     let acks = async |(id, _, led): &(BrokerId, f64, Vec<TopicPartition>)| {
         let shares = led.chunks(led.len().div_ceil(PRODUCERS));
@@ -181,9 +204,11 @@ async fn time_writes(
         Ok(())
     };
     // The first round only lets the followers connect, and a new broker's JVM compile its code.
-    join_all(leaders.iter().map(acks)).await;
-    let outcomes = [join_all(fsyncs).await, join_all(leaders.iter().map(acks)).await];
-    outcomes.into_iter().flatten().collect()
+    _ = timeout(SAMPLING_TIME, join_all(leaders.iter().map(acks))).await;
+    if join_all(fsyncs).await.iter().any(Result::is_err) {
+        return Ok(());
+    }
+    join_all(leaders.iter().map(acks)).await.into_iter().collect()
 }
 
 /// Samples requests that each append a batch to all of these partitions.
@@ -202,14 +227,7 @@ async fn append(
             let answers = connection.append_within(PATIENCE, acks, batches).await?;
             match answers.into_iter().collect::<Result<Vec<_>, _>>() {
                 // A producer would try again, and its wait would count.
-                Err(error)
-                    if matches!(
-                        error.code(),
-                        Some(NotEnoughReplicas | NotEnoughReplicasAfterAppend)
-                    ) =>
-                {
-                    sleep(SAMPLING_PAUSE).await
-                }
+                Err(error) if error.is_retriable() => sleep(SAMPLING_PAUSE).await,
                 appended => return Ok(appended?[0]),
             }
         }

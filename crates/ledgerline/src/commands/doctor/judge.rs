@@ -9,6 +9,7 @@ use super::report::{Estimate, Kind, Report, Server, Severity, Timing};
 
 /// An outlier takes twice as long as its peers, and this much more, so that noise names nobody.
 const OUTLIER_MARGIN_MS: f64 = 5.0;
+const OUTLIER_MARGIN_PERCENT: f64 = 20.0;
 /// A peer group's usual times above these are worth improving.
 const SLOW_ROUND_TRIP_MS: f64 = 5.0;
 const SLOW_FSYNC_MS: f64 = 5.0;
@@ -22,6 +23,8 @@ type Measure = fn(&Server) -> Option<Timing>;
 const ROUND_TRIP: Measure = |it| it.round_trip;
 const FSYNC: Measure = |it| it.fsync;
 const ACK: Measure = |it| it.ack;
+const MEDIAN: fn(&Timing) -> f64 = |it| it.median_ms;
+const P95: fn(&Timing) -> f64 = |it| it.p95_ms;
 
 pub(super) fn conclude(report: &mut Report, config: &Config, file: &Path) {
     report.servers.sort_by_key(|it| (it.kind, it.name.len(), it.name.clone()));
@@ -33,48 +36,62 @@ pub(super) fn conclude(report: &mut Report, config: &Config, file: &Path) {
     name_outliers(report, file);
     name_slow_groups(report, log);
     name_wrong_clocks(report);
-    estimate(report, log, config.is_cluster());
+    let posted = posted_p99(report, log, config.is_cluster());
+    report.posted_p99 = posted.map(rounded);
+    report.kafka_p99 = posted.and_then(|posted| kafka_p99(report, posted)).map(rounded);
     report.findings.sort_by_key(|it| it.severity);
     report.ready = report.findings.iter().all(|it| it.severity != Severity::Problem);
 }
 
-/// Of these servers' times: the median of their medians, and the worst 95th percentile.
-fn across<'a>(servers: impl Iterator<Item = &'a Server>, measure: Measure) -> Option<Timing> {
-    let timings: Vec<_> = servers.filter_map(measure).collect();
-    let p95_ms = timings.iter().map(|it| it.p95_ms).reduce(f64::max)?;
-    let mut medians: Vec<_> = timings.iter().map(|it| it.median_ms).collect();
-    medians.sort_by(f64::total_cmp);
-    Some(Timing { median_ms: medians[(medians.len() - 1) / 2], p95_ms })
+fn timings(report: &Report, kinds: &[Kind], measure: Measure) -> Vec<Timing> {
+    report.servers.iter().filter(|it| kinds.contains(&it.kind)).filter_map(measure).collect()
 }
 
-fn of<'a>(report: &'a Report, kinds: &'a [Kind]) -> impl Iterator<Item = &'a Server> {
-    report.servers.iter().filter(|it| kinds.contains(&it.kind))
+/// The median of these values, or the lower one of two.
+fn usual(timings: &[Timing], value: fn(&Timing) -> f64) -> Option<f64> {
+    let mut values: Vec<_> = timings.iter().map(value).collect();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len().checked_sub(1)? / 2).copied()
 }
 
+fn worst(timings: &[Timing], value: fn(&Timing) -> f64) -> Option<f64> {
+    timings.iter().map(value).reduce(f64::max)
+}
+
+/// How a server is far slower than its peers, if it is, and what is likely to blame.
+fn slowness(report: &Report, server: &Server) -> Option<(String, &'static str)> {
+    let beyond_peers = |measure: Measure, value: fn(&Timing) -> f64, margin: f64| {
+        let own = value(&measure(server)?);
+        let peers = usual(&timings(report, &[server.kind], measure), value)?;
+        (own > 2.0 * peers + margin).then_some((own, peers))
+    };
+    let takes = |measure, what| {
+        let (own, peers) = beyond_peers(measure, MEDIAN, OUTLIER_MARGIN_MS)?;
+        Some(format!("takes {own:.1} ms for {what}, and its peers {peers:.1} ms"))
+    };
+    let network = takes(ROUND_TRIP, "a round trip").map(|how| (how, "network"));
+    // No event waits for the disk of a cluster's node.
+    let disk =
+        takes(FSYNC, "an fsync").filter(|_| server.kind != Kind::Node).map(|how| (how, "disk"));
+    let stalls = beyond_peers(ROUND_TRIP, |it| it.stalled_percent.into(), OUTLIER_MARGIN_PERCENT);
+    let host = stalls.map(|(own, peers)| {
+        (format!("stalls for {own}% of the time, and its peers for {peers}%"), "host's load")
+    });
+    network.or(host).or(disk)
+}
+
+/// Brokers come first. Kafka waits for every one of them, while replicas hide other slow servers.
 fn name_outliers(report: &mut Report, file: &Path) {
-    let mut outliers = Vec::new();
-    for (index, server) in report.servers.iter().enumerate() {
-        let measures = [(ROUND_TRIP, "a round trip", "network"), (FSYNC, "an fsync", "disk")];
-        // No event waits for the disk of a cluster's node.
-        let measures = &measures[..if server.kind == Kind::Node { 1 } else { 2 }];
-        outliers.extend(measures.iter().find_map(|&(measure, what, part)| {
-            let own_ms = measure(server)?.median_ms;
-            let usual_ms = across(of(report, &[server.kind]), measure)?.median_ms;
-            let mut message = format!(
-                "{server} takes {own_ms:.1} ms for {what}, and its peers {usual_ms:.1} ms. Fix: \
-                 look at its {part} and its host's load, or replace it"
-            );
-            if server.kind == Kind::Broker && report.initialized {
-                let (id, file) = (&server.name, file.display());
-                message += &format!(". Until then, run `kafka sideline {id} --config {file}`");
-            }
-            // Replicas and quorums hide other slow servers in part, but Kafka waits for every broker.
-            let urgency = (server.kind == Kind::Broker, (own_ms - usual_ms) as u64);
-            (own_ms > 2.0 * usual_ms + OUTLIER_MARGIN_MS).then_some((urgency, index, message))
-        }));
-    }
-    outliers.sort();
-    for (_, index, message) in outliers.into_iter().rev() {
+    let mut order: Vec<_> = (0..report.servers.len()).collect();
+    order.sort_by_key(|&index| report.servers[index].kind != Kind::Broker);
+    for index in order {
+        let server = &report.servers[index];
+        let Some((how, cause)) = slowness(report, server) else { continue };
+        let mut message = format!("{server} {how}. Fix: look at its {cause}, or replace it");
+        if server.kind == Kind::Broker && report.initialized {
+            let (id, file) = (&server.name, file.display());
+            message += &format!(". Until then, run `kafka sideline {id} --config {file}`");
+        }
         report.servers[index].outlier = true;
         report.find(Severity::Slow, message);
     }
@@ -94,14 +111,14 @@ fn name_slow_groups(report: &mut Report, log: &[Kind]) {
         (&[Kind::Store], FSYNC, SLOW_STORE_MS, "a small write to the store", "use a faster store"),
     ];
     // One slow broker delays the acknowledgements of its whole group, and is named already.
-    if !of(report, &[Kind::Broker]).any(|it| it.outlier) {
+    if !report.servers.iter().any(|it| it.kind == Kind::Broker && it.outlier) {
         rules.insert(
             1,
             (&[Kind::Broker], ACK, SLOW_ACK_MS, "Kafka's acknowledgement", more_brokers),
         );
     }
     for (kinds, measure, limit_ms, what, fix) in rules {
-        let usual_ms = across(of(report, kinds), measure).map(|it| it.median_ms);
+        let usual_ms = usual(&timings(report, kinds, measure), MEDIAN);
         if let Some(ms) = usual_ms.filter(|ms| *ms > limit_ms) {
             report.find(Severity::Slow, format!("{what} usually takes {ms:.1} ms. Fix: {fix}"));
         }
@@ -131,24 +148,27 @@ fn name_wrong_clocks(report: &mut Report) {
     }
 }
 
-fn estimate(report: &mut Report, log: &[Kind], is_cluster: bool) {
-    let Some(fsync) = across(of(report, log), FSYNC) else { return };
-    // Brokers stand in for the network while the ledger's own processes are down.
-    let round_trip = across(of(report, &[Kind::Node, Kind::LogServer]), ROUND_TRIP);
-    let round_trip =
-        round_trip.or(across(of(report, &[Kind::Broker]), ROUND_TRIP)).unwrap_or_default();
-    let (own_ms, round_trips) = if is_cluster { (25.0, 6.0) } else { (15.0, 1.0) };
-    let low_ms = own_ms + round_trips * round_trip.median_ms + 2.0 * fsync.median_ms;
-    let high_ms = 2.0 * own_ms + round_trips * round_trip.p95_ms + 4.0 * fsync.p95_ms;
-    let range = |low_ms: f64, high_ms: f64| Estimate {
-        low_ms: (low_ms / 5.0).floor() as u64 * 5,
-        high_ms: (high_ms / 5.0).ceil() as u64 * 5,
-    };
-    report.posted_p99 = Some(range(low_ms, high_ms));
-    // Each broker has far more than a hundredth of the events, so the slowest sets the p99.
-    let worst =
-        |time: fn(Timing) -> f64| report.servers.iter().filter_map(ACK).map(time).reduce(f64::max);
-    let acks = worst(|it| it.median_ms).zip(worst(|it| it.p95_ms));
-    report.kafka_p99 =
-        acks.map(|(median_ms, p95_ms)| range(low_ms + 2.0 * median_ms, high_ms + 3.0 * p95_ms));
+fn posted_p99(report: &Report, log: &[Kind], is_cluster: bool) -> Option<(f64, f64)> {
+    let fsyncs = timings(report, log, FSYNC);
+    let mut trips = timings(report, &[Kind::Node, Kind::LogServer], ROUND_TRIP);
+    if trips.is_empty() {
+        // Brokers stand in for the network while the ledger's own processes are down.
+        trips = timings(report, &[Kind::Broker], |it| it.round_trip.filter(|_| !it.outlier));
+    }
+    let (own_ms, trip_count) = if is_cluster { (20.0, 6.0) } else { (15.0, 1.0) };
+    let trips_ms = |trip_ms: Option<f64>| trip_count * trip_ms.unwrap_or(0.0);
+    Some((
+        own_ms + trips_ms(usual(&trips, MEDIAN)) + 2.0 * usual(&fsyncs, MEDIAN)?,
+        2.0 * own_ms + trips_ms(worst(&trips, P95)) + 4.0 * worst(&fsyncs, P95)?,
+    ))
+}
+
+/// Each broker has far more than a hundredth of the events, so the slowest sets the p99.
+fn kafka_p99(report: &Report, (low_ms, high_ms): (f64, f64)) -> Option<(f64, f64)> {
+    let acks = timings(report, &[Kind::Broker], ACK);
+    Some((low_ms + 2.0 * worst(&acks, MEDIAN)?, high_ms + 3.0 * worst(&acks, P95)?))
+}
+
+fn rounded((low_ms, high_ms): (f64, f64)) -> Estimate {
+    Estimate { low_ms: low_ms as u64 / 5 * 5, high_ms: (high_ms as u64).next_multiple_of(5) }
 }

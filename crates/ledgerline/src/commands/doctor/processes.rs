@@ -10,7 +10,7 @@ use ledgerline_server::Probe;
 use ledgerline_support::folders::time_fsync;
 
 use super::report::{Kind, Server, Severity, Timing};
-use super::{Exam, sample};
+use super::{Exam, PATIENCE, sample};
 
 pub(super) async fn check(exam: &Exam) {
     let config = &exam.config;
@@ -20,6 +20,9 @@ pub(super) async fn check(exam: &Exam) {
         check_peers(exam, Kind::Node, nodes.collect()),
         check_peers(exam, Kind::LogServer, servers.collect()),
     );
+    if are_nodes_up && !are_servers_up && config.is_cluster() {
+        exam.find(Severity::Problem, "nodes run without log servers. Fix: start the log servers");
+    }
     let order_log = match config.log_servers.first() {
         Some(server) => Some(&server.dir).filter(|_| !are_servers_up),
         None => Some(&config.nodes[0].dir).filter(|_| !are_nodes_up && !config.is_cluster()),
@@ -53,7 +56,7 @@ async fn check_peers(
         Ok(client) => client,
         Err(error) => {
             exam.find(Severity::Warning, format!("no {kind} was measured: {error:#}"));
-            return false;
+            return true;
         }
     };
     let check = async |&(name, http, address): &(&String, &String, Option<&String>)| {
@@ -80,9 +83,9 @@ async fn measure(
     server: Server,
     http: &str,
 ) -> Result<Server> {
-    let url = format!("{}/v1/probe", exam.config.security.url(http));
+    let url = exam.config.security.url(http);
     let samples = sample(async || {
-        let answer = client.post(&url).send().await?;
+        let answer = client.post(format!("{url}/v1/probe")).send().await?;
         let status = answer.status();
         ensure!(status.is_success(), "{http} answers {status}: {}", answer.text().await?);
         let probe: Probe = answer.json().await?;
@@ -90,6 +93,12 @@ async fn measure(
         Ok(probe)
     });
     let samples = samples.await?;
+    let readiness = client.get(format!("{url}/readyz")).timeout(PATIENCE).send().await?;
+    if !readiness.status().is_success() && exam.report().initialized {
+        let reason = readiness.text().await?;
+        let message = format!("{server} is not ready: {}. `status` says more", reason.trim());
+        exam.find(Severity::Warning, message);
+    }
     Ok(Server {
         round_trip: Timing::of(samples.iter().map(|it| it.ms - it.answer.held_us as f64 / 1e3)),
         fsync: Timing::of(samples.iter().map(|it| it.answer.fsync_us as f64 / 1e3)),

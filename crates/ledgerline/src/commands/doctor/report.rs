@@ -5,8 +5,10 @@ use std::fmt::{self, Display, Formatter};
 use ledgerline_kafka::BrokerId;
 use serde::Serialize;
 
+use super::SAMPLING_PAUSE;
 use crate::commands::status::table;
 
+const STALL_MS: f64 = 10.0;
 const HEADINGS: [&str; 6] = ["SERVER", "ROUND TRIP", "FSYNC", "ACKS=ALL", "CLOCK", ""];
 
 #[derive(Default, Serialize)]
@@ -74,6 +76,9 @@ pub(super) enum Kind {
 pub(super) struct Timing {
     pub median_ms: f64,
     pub p95_ms: f64,
+    /// The share of the time that went to answers far slower than the median. A request that waits
+    /// holds back the next, so the percentiles hardly show a server that stops now and then.
+    pub stalled_percent: u8,
 }
 
 impl Report {
@@ -120,7 +125,10 @@ impl Timing {
             samples_ms.map(|ms| (ms.max(0.0) * 100.0).round() / 100.0).collect();
         sorted.sort_by(f64::total_cmp);
         let at = |percent| sorted.get(sorted.len() * percent / 100).copied();
-        Some(Timing { median_ms: at(50)?, p95_ms: at(95)? })
+        let (median_ms, p95_ms) = (at(50)?, at(95)?);
+        let stalled_ms: f64 = sorted.iter().filter(|ms| **ms > 2.0 * median_ms + STALL_MS).sum();
+        let all_ms: f64 = sorted.iter().map(|ms| ms + SAMPLING_PAUSE.as_secs_f64() * 1e3).sum();
+        Some(Timing { median_ms, p95_ms, stalled_percent: (100.0 * stalled_ms / all_ms) as u8 })
     }
 }
 
@@ -167,8 +175,10 @@ impl Display for Report {
         }
         f.write_str(match (self.ready, self.initialized) {
             (false, _) => "Not ready: fix each PROBLEM first.\n",
-            (true, true) => "No problem stands in the way of traffic.\n",
-            (true, false) => "No problem stands in the way of creating the ledger.\n",
+            (true, true) => "No problem was found.\n",
+            (true, false) => {
+                "No problem was found. There is no ledger yet, and `init` creates it.\n"
+            }
         })
     }
 }

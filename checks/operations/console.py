@@ -77,6 +77,7 @@ def signing_in():
 def traffic():
     expect("the rate counts each event once", lambda: 0.8 * RATE < number("#rate") < 1.2 * RATE)
     expect("the latency is shown", lambda: number("#latency") > 0 and "logged" in text("#stages"))
+    expect("the time is split by triple and broker", lambda: text("#brokers").count(" / ") >= 6)
     expect("both plots have lines", lambda: has_line("#rate-plot") and has_line("#latency-plot"))
     expect("a checkpoint is shown", lambda: text("#checkpoint-note") not in ["at epoch 0", "at epoch –"])
     expect("a merchant is among the hot keys", lambda: "merchants" in text("#hot-keys"))

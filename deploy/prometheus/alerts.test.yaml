@@ -212,3 +212,16 @@ tests:
           - { labels: '{alertname="LedgerlineSourceHeld"}', value: 5 }
           - { labels: '{alertname="LedgerlineSourceLostTail"}', value: 1 }
           - { labels: '{alertname="LedgerlineOpenTransaction"}', value: 1 }
+
+  - interval: 15s
+    input_series:
+      - series: ledgerline_alert{kind="slow_broker",subject="broker 4",job="ledgerline",instance="a"}
+        values: _x40 1 stale _x40
+      - series: ledgerline_alert{kind="slow_broker",subject="broker 4",job="ledgerline",instance="b"}
+        values: _x40 1 stale _x40
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 10m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{ labels: '{alertname="LedgerlineSlowBroker"}', value: 1 }]
+      - { eval_time: 15m, expr: ALERTS, exp_samples: [] }

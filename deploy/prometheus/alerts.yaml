@@ -140,6 +140,15 @@ groups:
           summary: "A node cannot reach Kafka, or a partition lacks its brokers."
           runbook: docs/operations.md#ledgerlinekafkaunavailable
 
+      - alert: LedgerlineSlowBroker
+        # Kafka may drop a slow broker from the in-sync replicas for moments, which ends the nodes' alert.
+        expr: max by (job, subject) (max_over_time(ledgerline_alert{kind="slow_broker"}[1m])) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Kafka's {{ $labels.subject }} is slow, and delays every partition that it holds."
+          description: "To take it out of the in-sync replicas, run `ledgerline kafka sideline BROKER --config FILE`."
+          runbook: docs/operations.md#ledgerlineslowbroker
+
       - alert: LedgerlineWrongClock
         expr: max by (job, subject) (ledgerline_alert{kind="wrong_clock"}) == 1
         for: 1m

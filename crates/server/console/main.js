@@ -64,6 +64,30 @@ function nodeRow({ name, shard, ready, status, rates, lag_epochs }, index, nodes
   return row;
 }
 
+const splitCells = ({ before_ledger, inside_ledger, until_published }) =>
+  [before_ledger, inside_ledger, until_published].map((it) => make("td", it ? `${count(it.p50_ms)} / ${count(it.p99_ms)}` : "–"));
+
+/** Each triple is followed by those of its brokers that no earlier triple has. */
+function brokerRows({ brokers, triples }) {
+  const unlisted = new Map(brokers.map((it) => [it.broker, it]));
+  const row = (className, cells) => {
+    const row = make("tr", "", className);
+    row.append(...cells);
+    return row;
+  };
+  const brokerRow = (it) => {
+    unlisted.delete(it.broker);
+    const health = make("td", it.slow ? `slow: ${it.slow.replace("_", " ")}` : "", it.slow ? "badge bad" : "");
+    const probes = [it.round_trip_ms, it.disk_wait_ms].map((ms) => make("td", precise(ms)));
+    return row("", [make("td"), make("td", it.broker), health, ...splitCells(it), ...probes]);
+  };
+  const rows = triples.flatMap((it) => [
+    row("first", [make("td", it.brokers.join(", ")), make("td", "all"), make("td"), ...splitCells(it), make("td"), make("td")]),
+    ...it.brokers.flatMap((broker) => unlisted.get(broker) ?? []).map(brokerRow),
+  ]);
+  return [...rows, ...[...unlisted.values()].map(brokerRow)];
+}
+
 /** Each bar is [label, value], where a label is text or an element. */
 function showBars(id, bars, format, whenEmpty) {
   const longest = Math.max(...bars.map(([, value]) => value));
@@ -95,6 +119,8 @@ function show(overview, figures) {
 
   showHeadlines(figures);
   byId("nodes").replaceChildren(...nodes.map(nodeRow));
+  byId("brokers").replaceChildren(...brokerRows(overview.kafka));
+  byId("kafka").hidden = overview.kafka.brokers.length === 0;
   showBars("hot-keys", figures.hotKeys.map(hotKeyBar), percent, "No key stands out.");
   showBars("stages", figures.slowest?.stages_ms ?? [], (ms) => ms.toFixed(1), "No recent epoch.");
   showBars("rejections", figures.rejections, count, "None.");

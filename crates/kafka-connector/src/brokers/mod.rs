@@ -220,5 +220,5 @@ fn alert(broker: BrokerId, Slowness { cause, delay }: &Slowness) -> Alert {
         delay.as_millis(),
         cause.describe().1
     );
-    Alert { kind: "slow_broker".into(), subject: broker.to_string(), message }
+    Alert { kind: "slow_broker".into(), subject: format!("broker {broker}"), message }
 }

@@ -73,7 +73,8 @@ fn every_node_names_a_slow_broker_with_its_cause_until_it_recovers() {
             eventually(&format!("every node names {expected:?} alone"), || {
                 ledger.nodes.iter().all(|node| named_by(node) == expected)
             });
-            let alert = format!(r#"ledgerline_alert{{kind="slow_broker",subject="{broker}"}} 1"#);
+            let alert =
+                format!(r#"ledgerline_alert{{kind="slow_broker",subject="broker {broker}"}} 1"#);
             eventually("it has an alert", || metrics(&ledger.nodes[3]).contains(&alert));
             let command = format!("`ledgerline kafka sideline {broker} --config FILE`");
             eventually("status gives the cure", || ledger.succeeds(&["status"]).contains(&command));

@@ -1,10 +1,11 @@
 //! Times the three parts of an event's latency, for each partition.
 //!
 //! It times batches and never single events, at most one every few milliseconds for a partition.
+//! A sample stands for all the events since the one before, so a stall weighs as much as it should.
 //! Only the replica that leads a partition's lane does so, since its siblings fetch at leisure.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ledgerline_engine::{Partition, Results, SourceState};
 use ledgerline_kafka::{Batches, Fetched, Metadata};
@@ -38,29 +39,27 @@ struct Parts {
 /// Times how long a partition takes to get as far in one place as it had got in another.
 #[derive(Default)]
 struct Stopwatch {
-    started_at: Option<Instant>,
-    running: VecDeque<(u64, Instant)>,
-    /// When each sample was taken, and its value.
-    samples: VecDeque<(Instant, Duration)>,
+    /// The mark and time of the last start.
+    last: Option<(u64, Instant)>,
+    /// The same for each start that has had no stop, with the events that it stands for.
+    running: VecDeque<(u64, Instant, u64)>,
+    /// The newest come first, each with the time at which it was taken.
+    samples: VecDeque<(Instant, Sample)>,
 }
+
+/// A duration, and how many events it stands for.
+type Sample = (Duration, u64);
 
 impl Timings {
     /// Says that these records have just been fetched.
     pub fn fetched(&self, partition: Partition, fetched: &Fetched) {
         let mut all = self.0.lock();
         let Some(parts) = all.get_mut(&partition).filter(|parts| parts.is_led_here) else { return };
-        let (now, batches) = (Instant::now(), Batches::new(&fetched.bytes).flatten());
-        if !parts.inside.start(fetched.next.offset as u64, now) {
-            return;
-        }
-        let mut batches = batches.filter(|batch| !batch.is_control());
-        let batch = batches.nth(rand::random_range(0..batches.clone().count().max(1)));
-        let written = batch.and_then(|batch| u64::try_from(batch.timestamp_ms()).ok());
-        let written = written.and_then(|ms| UNIX_EPOCH.checked_add(Duration::from_millis(ms)));
-        // A timestamp in the future tells only that the producer's clock is ahead.
-        let age = written.and_then(|written| SystemTime::now().duration_since(written).ok());
-        if let Some(age) = age.filter(|age| *age < OLDEST_RECORD) {
-            parts.before.record(now, age);
+        let now = Instant::now();
+        if let Some(events) = parts.inside.start(fetched.next.offset as u64, now)
+            && let Some(age) = age_of_some_record(fetched)
+        {
+            parts.before.record(now, (age, events));
         }
     }
 
@@ -98,8 +97,8 @@ impl Timings {
 
     /// Puts each partition's samples down to the brokers that hold it now.
     pub(super) fn report(&self, metadata: &Metadata, names: &TopicNames) -> KafkaTimes {
-        let mut by_leader: BTreeMap<_, [Vec<Duration>; 3]> = BTreeMap::new();
-        let mut by_triple: BTreeMap<_, [Vec<Duration>; 3]> = BTreeMap::new();
+        let mut by_leader: BTreeMap<_, [Vec<Sample>; 3]> = BTreeMap::new();
+        let mut by_triple: BTreeMap<_, [Vec<Sample>; 3]> = BTreeMap::new();
         let partitions: Vec<_> = self.0.lock().keys().copied().collect();
         for partition in partitions {
             // The engine's thread needs the lock too, so it is held for one partition at a time.
@@ -133,48 +132,70 @@ impl Timings {
 }
 
 impl Parts {
-    fn recent(&self) -> [Vec<Duration>; 3] {
+    fn recent(&self) -> [Vec<Sample>; 3] {
         let now = Instant::now();
         [&self.before, &self.inside, &self.after].map(|stopwatch| {
             let recent = stopwatch.samples.iter().take_while(|(at, _)| now - *at < WINDOW);
-            recent.map(|(_, took)| *took).collect()
+            recent.map(|(_, sample)| *sample).collect()
         })
     }
 }
 
 impl Stopwatch {
-    /// Says whether it did, which it does not if it has only just started another time.
-    fn start(&mut self, mark: u64, now: Instant) -> bool {
+    /// Returns how many events the start stands for, unless it comes too soon after the last.
+    fn start(&mut self, mark: u64, now: Instant) -> Option<u64> {
         // The marks step back when a source is read again, or has lost its tail.
-        while self.running.pop_back_if(|(later, _)| *later > mark).is_some() {}
-        let is_due = self.started_at.is_none_or(|at| now - at >= LEAST_GAP);
-        let starts = is_due && self.running.len() < MOST_SAMPLES;
-        if starts {
-            self.started_at = Some(now);
-            self.running.push_back((mark, now));
+        while self.running.pop_back_if(|(later, ..)| *later > mark).is_some() {}
+        if self.last.is_some_and(|(_, at)| now - at < LEAST_GAP)
+            || self.running.len() >= MOST_SAMPLES
+        {
+            return None;
         }
-        starts
+        // After a pause, a sibling may have led the lane meanwhile.
+        let last = self.last.replace((mark, now)).filter(|(_, at)| now - *at < WINDOW);
+        let events = last.map_or(1, |(last, _)| mark.saturating_sub(last).max(1));
+        self.running.push_back((mark, now, events));
+        Some(events)
     }
 
     fn stop(&mut self, reached: u64, now: Instant) {
-        while let Some((_, started_at)) = self.running.pop_front_if(|(mark, _)| *mark <= reached) {
-            self.record(now, now - started_at);
+        while let Some((_, at, events)) = self.running.pop_front_if(|(mark, ..)| *mark <= reached) {
+            self.record(now, (now - at, events));
         }
     }
 
-    fn record(&mut self, now: Instant, took: Duration) {
+    fn record(&mut self, now: Instant, sample: Sample) {
         self.samples.truncate(MOST_SAMPLES - 1);
-        self.samples.push_front((now, took));
+        self.samples.push_front((now, sample));
     }
 }
 
-fn split(samples: [Vec<Duration>; 3]) -> TimeSplit {
+/// It reads only headers, and takes a batch's records to be spread evenly over its timestamps.
+fn age_of_some_record(fetched: &Fetched) -> Option<Duration> {
+    let offsets = Some(fetched.from.offset..fetched.next.offset).filter(|it| !it.is_empty())?;
+    let offset = rand::random_range(offsets);
+    let mut batches = Batches::new(&fetched.bytes).flatten();
+    let batch = batches.find(|batch| batch.end_offset() > offset && !batch.is_control())?;
+    let (first_ms, last_ms) = (batch.first_timestamp_ms(), batch.timestamp_ms());
+    let written_ms = u64::try_from(rand::random_range(first_ms.min(last_ms)..=last_ms)).ok()?;
+    // A timestamp in the future tells only that the producer's clock is ahead.
+    let age = UNIX_EPOCH.elapsed().ok()?.checked_sub(Duration::from_millis(written_ms))?;
+    (age < OLDEST_RECORD).then_some(age)
+}
+
+fn split(samples: [Vec<Sample>; 3]) -> TimeSplit {
     let [before_ledger, inside_ledger, until_published] = samples.map(|mut samples| {
-        let count = Some(samples.len()).filter(|count| *count > 0)?;
-        let mut percentile_ms = |percent| {
-            samples.select_nth_unstable(count * percent / 100).1.as_micros() as f64 / 1000.0
+        samples.sort_unstable();
+        let all: f64 = samples.iter().map(|(_, events)| *events as f64).sum();
+        let quantile_ms = |share: f64| {
+            let mut quicker = 0.0;
+            let (took, _) = samples.iter().find(|(_, events)| {
+                quicker += *events as f64;
+                quicker >= all * share
+            })?;
+            Some(took.as_micros() as f64 / 1000.0)
         };
-        Some(Percentiles { p50_ms: percentile_ms(50), p99_ms: percentile_ms(99) })
+        Some(Percentiles { p50_ms: quantile_ms(0.5)?, p99_ms: quantile_ms(0.99)? })
     });
     TimeSplit { before_ledger, inside_ledger, until_published }
 }

@@ -85,6 +85,11 @@ impl<'a> Batch<'a> {
         field.map_or(-1, i64::from_be_bytes)
     }
 
+    /// The timestamp that the producer gave its first record, or -1.
+    pub fn first_timestamp_ms(&self) -> i64 {
+        self.modern(at::BASE_TIMESTAMP).map_or_else(|| self.timestamp_ms(), i64::from_be_bytes)
+    }
+
     /// The producer's id, or -1.
     pub fn producer_id(&self) -> i64 {
         self.modern(at::PRODUCER_ID).map_or(-1, i64::from_be_bytes)

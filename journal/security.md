@@ -43,3 +43,14 @@ only while it remembers the first copy, and an unsynced source can lose that aft
 Dropping repeated tickets in the engine would keep the retry, but needs state in every checkpoint. So a
 batch is now sent again only if it certainly was not appended. The price is that requests under way when
 a leader dies or moves may wait 30 s and end in `outcome_unknown`.
+
+## The rights of sidelining
+
+We took each right away in turn on three brokers with ACLs, and read the brokers' logs of denials to see that the listed ones suffice
+(`tools/cli/tests/deployment/rights.rs`). Four are needed, as two that we had listed are implied. Reading the code for this, and running it, found three faults.
+
+- **`kafka restore` did not check its rights.** With `AlterConfigs` on the topics but not on the cluster, it would have lifted the throttles and then failed,
+  leaving the rates and the demotion. Both commands now ask Kafka for their rights first.
+- **Nodes without the rights said nothing** when an administrator had sidelined a broker, though they could not bring it back. They now raise `cannot_sideline`.
+- **A secured broker 200 ms away was claimed, and never left the in-sync replicas.** TLS and a login take several round trips, a call gave up after 700 ms,
+  and its connection was dropped with it, so no call ever got through. A new connection is now kept for 5 s. No test without TLS could have shown this.

@@ -95,6 +95,7 @@ impl KafkaLog {
         let (keeper, sideliner) = (Arc::new(Keeper::default()), Sideliner::new(&client, &names));
         let role = (config.dedicated, identity.layout.all_nodes().count());
         tasks.spawn(keeper.clone().run(sideliner, brokers.verdicts(), role));
+        tasks.spawn(keeper.clone().watch_rights(client.clone(), names.clone()));
         let timings = publishing.timings.clone();
         let sources = Sources::new(
             &client,

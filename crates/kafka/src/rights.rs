@@ -11,6 +11,9 @@ use crate::error::check;
 use crate::metadata::topic_name;
 use crate::{Client, ErrorCode, Result};
 
+/// What a server sends that does not say. Nothing is then taken for denied.
+const UNREPORTED: i32 = i32::MIN;
+
 /// An operation in an ACL, with Kafka's number for it.
 #[allow(missing_docs)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,7 +35,7 @@ pub struct Rights(i32);
 impl Rights {
     /// Whether this is one of them.
     pub fn allow(self, operation: Operation) -> bool {
-        self.0 & 1 << operation as i32 != 0
+        self.0 == UNREPORTED || self.0 & 1 << operation as i32 != 0
     }
 }
 
@@ -48,6 +51,8 @@ impl Client {
         let answers = self.retry(|| self.ask_any(&request, Duration::ZERO)).await?.topics;
         let rights = |name: &&str| {
             let answer = answers.iter().find(|it| it.name == Some(topic_name(name)));
+            let denied = ErrorCode::TopicAuthorizationFailed.code();
+            let answer = answer.filter(|it| it.error_code != denied);
             Rights(answer.map_or(0, |it| it.topic_authorized_operations))
         };
         Ok(topics.iter().map(rights).collect())

@@ -124,6 +124,8 @@ logger.network.name=org.apache.kafka.clients.NetworkClient
 logger.network.level=ERROR
 logger.fetcher.name=kafka.server.ReplicaFetcherThread
 logger.fetcher.level=ERROR
+logger.denials.name=kafka.authorizer.logger
+logger.denials.level=INFO
 ";
 
 pub(crate) const S3PROXY_LOGGING: &str = r#"<configuration>

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::{Change, Claim, Fact, Goal, Sideliner};
+use super::{Change, Claim, Fact, Goal, Sideliner, missing_right};
 use crate::TopicNames;
 use crate::brokers::Verdicts;
 
@@ -18,6 +18,8 @@ use crate::brokers::Verdicts;
 const BUSY_PAUSE: Duration = Duration::from_millis(400);
 const IDLE_PAUSE: Duration = Duration::from_secs(1);
 const NODES_A_PAUSE: usize = 8;
+const RIGHTS_PAUSE: Duration = Duration::from_secs(3);
+const SIDELINED: &str = "broker_sidelined";
 /// A change takes about this long to reach every broker.
 pub(super) const SPREADING: Duration = Duration::from_millis(15);
 
@@ -25,6 +27,7 @@ pub(super) const SPREADING: Duration = Duration::from_millis(15);
 #[derive(Default)]
 pub struct Keeper {
     alerts: Mutex<Vec<Alert>>,
+    missing_right: Mutex<Option<Alert>>,
 }
 
 impl Keeper {
@@ -83,8 +86,31 @@ impl Keeper {
         }
     }
 
+    /// Notices if somebody with more rights than this node has sidelined a broker. It runs for ever,
+    /// apart from [`Self::run`], which must never wait for it.
+    pub async fn watch_rights(self: Arc<Self>, client: Client, names: TopicNames) -> Result<()> {
+        loop {
+            sleep(RIGHTS_PAUSE).await;
+            let sidelined = self.alerts.lock().iter().find(|it| it.kind == SIDELINED).cloned();
+            let Some(Alert { subject, .. }) = sidelined else {
+                *self.missing_right.lock() = None;
+                continue;
+            };
+            let Ok(missing) = missing_right(&client, &names).await else { continue };
+            *self.missing_right.lock() = missing.map(|missing| Alert {
+                kind: "cannot_sideline".into(),
+                message: format!(
+                    "{subject} is sidelined, but this node can neither limit its lag nor bring it back \
+                     when it is needed, because {missing}"
+                ),
+                subject,
+            });
+        }
+    }
+
     pub fn alerts(&self) -> Vec<Alert> {
-        self.alerts.lock().clone()
+        let alerts = self.alerts.lock().clone();
+        alerts.into_iter().chain(self.missing_right.lock().clone()).collect()
     }
 }
 
@@ -139,7 +165,7 @@ fn alerts(sideliner: &Sideliner) -> Vec<Alert> {
              lags by {} MiB. To bring it back now, run `kafka restore {broker} --config FILE`",
             hold.lag_bytes >> 20
         );
-        alert("broker_sidelined", broker, message)
+        alert(SIDELINED, broker, message)
     });
     let refused = sideliner.refusals.iter().map(|(broker, reason)| {
         alert(

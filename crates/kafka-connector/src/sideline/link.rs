@@ -8,7 +8,7 @@ use ledgerline_kafka::{
     BrokerId, BrokerSettings, Client, Connection, Edit, Edits, Error, ErrorCode, LeaderChanges,
     Result,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::entries::{Entry, FETCHERS, FOLLOWER_LIST, FOLLOWER_RATE, LEADER_LIST, LEADER_RATE};
 use super::view::{self, View};
@@ -16,6 +16,9 @@ use super::view::{self, View};
 /// A silent broker must not keep us from noticing that a sidelined one is needed.
 const READ_PATIENCE: Duration = Duration::from_millis(700);
 const WRITE_PATIENCE: Duration = Duration::from_secs(2);
+/// TLS and SASL take up to five round trips, which to a slow broker is longer than one call may wait.
+/// So a connection is kept this long even if calls on it time out.
+const LOGIN_TIME: Duration = Duration::from_secs(5);
 const TOPIC_KEYS: [&str; 3] = [LEADER_LIST, FOLLOWER_LIST, view::MIN_IN_SYNC];
 const BROKER_KEYS: [&str; 7] = [
     LEADER_RATE,
@@ -45,7 +48,8 @@ pub struct Link {
     /// The broker that we read from and that passes our changes on to the controller. If it is cut
     /// off from the controller, its view is old, but then no change that follows from it is made.
     reader: Option<Connection>,
-    connections: BTreeMap<BrokerId, Connection>,
+    /// Each with the time at which it was opened.
+    connections: BTreeMap<BrokerId, (Connection, Instant)>,
     /// Decides whom we read from next.
     turn: usize,
     /// The command, unlike a node, can afford to wait for a very slow broker.
@@ -122,7 +126,9 @@ impl Link {
         };
         let answers: BTreeMap<_, _> =
             join_all(brokers.into_iter().map(ask)).await.into_iter().collect();
-        self.connections.retain(|broker, _| !matches!(answers.get(broker), Some(Err(_))));
+        self.connections.retain(|broker, (_, opened)| {
+            opened.elapsed() < LOGIN_TIME || !matches!(answers.get(broker), Some(Err(_)))
+        });
         answers
     }
 
@@ -160,11 +166,12 @@ impl Link {
     }
 
     fn connect(&mut self, broker: BrokerId) -> Result<Connection> {
-        let connection = match self.connections.get(&broker) {
-            Some(connection) if !connection.is_broken() => connection.clone(),
-            _ => self.client.connect(broker)?,
-        };
-        self.connections.insert(broker, connection.clone());
+        if let Some((connection, _)) = self.connections.get(&broker).filter(|it| !it.0.is_broken())
+        {
+            return Ok(connection.clone());
+        }
+        let connection = self.client.connect(broker)?;
+        self.connections.insert(broker, (connection.clone(), Instant::now()));
         Ok(connection)
     }
 

@@ -19,6 +19,7 @@ mod leaders;
 mod link;
 mod orders;
 mod rations;
+mod rights;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +38,7 @@ pub use self::keeper::guard;
 pub use self::link::Change;
 use self::link::Link;
 pub use self::orders::{restore, sideline};
+pub(crate) use self::rights::missing_right;
 use self::view::View;
 pub use self::view::unfit_settings;
 use crate::TopicNames;

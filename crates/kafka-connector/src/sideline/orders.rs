@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_kafka::{BrokerId, Client};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::keeper::SPREADING;
-use super::{Goal, Sideliner};
+use super::{Goal, Sideliner, missing_right};
 use crate::TopicNames;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const RIGHTS_PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
 /// Longer than Kafka takes to drop a follower, under any settings that we accept.
 const DROPPING: Duration = Duration::from_millis(3500);
@@ -95,6 +96,10 @@ async fn start(client: &Client, names: &TopicNames) -> Result<Sideliner> {
     client.describe(&[""; 0]).await.context(crate::topics::UNREACHABLE)?;
     let mut sideliner = Sideliner::new(client, names);
     sideliner.link.patience = 4;
+    // A silent broker must not hold up the command for the sake of this check.
+    if let Ok(Ok(Some(missing))) = timeout(RIGHTS_PATIENCE, missing_right(client, names)).await {
+        bail!("nothing was changed, because {missing}");
+    }
     let deadline = Instant::now() + PATIENCE;
     while let Err(error) = sideliner.look(Goal::Restore(None)).await {
         if !may_pass(&error) || Instant::now() > deadline {

@@ -12,6 +12,7 @@ use ledgerline_kafka::{BrokerId, Client, ErrorCode, NewTopic, TRANSACTION_STATE_
 use super::placement::Wanted;
 use super::settings::{self, Role};
 use super::{TopicNames, check_unused, is_lost, recorded_id};
+use crate::sideline::{missing_right, unfit_settings};
 
 /// What is wrong with Kafka, each with its fix.
 #[derive(Debug, Default)]
@@ -117,8 +118,8 @@ impl Checkup {
             let list = if is_vital { &mut self.problems } else { &mut self.warnings };
             list.push(denied(operation, &topics, harm));
         }
-        if config.dedicated && !cluster.allow(Alter) {
-            self.problems.push(denied(Alter, "the cluster", "no slow broker can be sidelined"));
+        if let Some(missing) = missing_right(client, names).await? {
+            self.cannot_sideline(config, missing);
         }
         if !client.may_read_group(names.group()).await? {
             let group = format!("group `{}`", names.group());
@@ -131,6 +132,7 @@ impl Checkup {
     pub async fn broker(
         &mut self,
         client: &Client,
+        config: &KafkaConfig,
         broker: BrokerId,
     ) -> anyhow::Result<Option<ledgerline_kafka::Settings>> {
         match client.broker_settings(broker).await {
@@ -141,9 +143,22 @@ impl Checkup {
             }
             answer => {
                 let settings = answer?;
-                self.problems.extend(super::brokers::problem(broker, &settings));
+                // Brokers that are set alike then give one finding between them.
+                let unnamed = |it: String| it.replacen(&format!("broker {broker}"), "a broker", 1);
+                self.problems.extend(super::brokers::problem(broker, &settings).map(unnamed));
+                if let Some(reason) = unfit_settings(broker, &settings) {
+                    self.cannot_sideline(config, unnamed(reason));
+                }
                 Ok(Some(settings))
             }
+        }
+    }
+
+    /// On shared brokers this concerns only an operator's command, which says so itself.
+    fn cannot_sideline(&mut self, config: &KafkaConfig, reason: String) {
+        if config.dedicated {
+            self.problems
+                .push(format!("`dedicated` is set, but no broker can be sidelined: {reason}"));
         }
     }
 }

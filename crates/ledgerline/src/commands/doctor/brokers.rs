@@ -114,7 +114,7 @@ async fn check_broker(
     let checked = async {
         let connection = client.connect(id)?;
         let pings = sample(async || Ok(connection.ping().await?)).await?;
-        let settings = patiently(checkup.broker(client, id)).await?;
+        let settings = patiently(checkup.broker(client, config, id)).await?;
         checkup.warnings.extend(settings.iter().flat_map(|it| slow_settings(config, it)));
         Ok(Timing::of(pings.iter().map(|it| it.ms)))
     };

@@ -1,23 +1,15 @@
 //! `doctor`, against real servers.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::path::Path;
 
 use ledgerline_kafka::{Client, OffsetOf};
-use ledgerline_local::Resource::{Cluster, Groups, Topics};
-use ledgerline_local::{
-    BUCKET, LIMITED_USER, Ports, Reaper, Slowness, TestCluster, build_preload_library,
-};
-use ledgerline_security::TestFiles;
-use serde_json::Value;
-use tempfile::TempDir;
+use ledgerline_local::{BUCKET, build_preload_library};
 
-const PATIENCE: Duration = Duration::from_secs(120);
+use super::*;
+
 /// Far beyond what a busy machine adds to a median.
 const DELAY: Duration = Duration::from_millis(300);
 const CLOCK_A_MINUTE_AHEAD: &str = "
@@ -30,65 +22,9 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return failed;
 }";
 
-/// A folder with a configuration of one node and three log servers.
-struct Site {
-    reaper: Reaper,
-    dir: TempDir,
-    ports: Ports,
-}
-
 struct Report(Value);
 
 impl Site {
-    fn new() -> Site {
-        let (dir, ports) = (TempDir::new().unwrap(), Ports::reserve(8).unwrap());
-        Site { reaper: Reaper::start().unwrap(), dir, ports }
-    }
-
-    fn path(&self, name: &str) -> PathBuf {
-        self.dir.path().join(name)
-    }
-
-    fn address(&self, index: u16) -> String {
-        format!("127.0.0.1:{}", self.ports.port(index))
-    }
-
-    fn configure(&self, sections: &str) {
-        let (mesh, http) = (self.address(6), self.address(7));
-        let mut text = format!(
-            "{sections}\n[[nodes]]\nname = 'a'\nshard = 0\ndir = 'a'\nmesh = '{mesh}'\nhttp = '{http}'\n"
-        );
-        for index in 0..3 {
-            let (address, http) = (self.address(index), self.address(3 + index));
-            text += &format!("[[log_servers]]\nname = 'log-{index}'\ndir = 'log-{index}'\n");
-            text += &format!("address = '{address}'\nhttp = '{http}'\n");
-        }
-        fs::write(self.path("ledgerline.toml"), text).unwrap();
-    }
-
-    fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_ledgerline"));
-        command.current_dir(&self.dir).args(arguments.split(' '));
-        if !arguments.starts_with("serve") {
-            command.args(["--config", "ledgerline.toml"]);
-        }
-        self.reaper.adopt(&mut command);
-        command
-    }
-
-    fn succeeds(&self, arguments: &str) -> String {
-        let output = self.command(arguments).output().unwrap();
-        assert!(output.status.success(), "{arguments}: {output:?}");
-        String::from_utf8(output.stdout).unwrap()
-    }
-
-    fn serve(&self, command: &mut Command, http: u16) -> Child {
-        let child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        let url = format!("http://{}/healthz", self.address(http));
-        wait_until(|| reqwest::blocking::get(&url).is_ok());
-        child
-    }
-
     /// Whatever is wrong, it ends within its promised minute, and its exit code tells the verdict.
     fn doctor(&self) -> Report {
         let started = Instant::now();
@@ -134,19 +70,6 @@ impl Report {
             assert!(!server[measure].is_null(), "{server} lacks {measure}");
         }
     }
-}
-
-fn wait_until(mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < deadline, "gave up waiting");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
-fn end(mut child: Child) {
-    child.kill().unwrap();
-    child.wait().unwrap();
 }
 
 /// Every file and folder under `dir`, with the files' bytes.
@@ -243,7 +166,10 @@ fn it_names_slow_brokers_and_unsafe_settings_and_leaves_kafka_and_s3_as_they_wer
     let unsafe_setting = [("min.insync.replicas".into(), "1".into())];
     ask(&kafka, async |client| client.alter_topic("refunds", &unsafe_setting).await.unwrap());
     wait_until(|| contents(&kafka) != before);
-    site.doctor().assert_finds("problem", "--topic refunds --add-config min.insync.replicas=2");
+    site.configure(&(s3_section(&kafka.s3_endpoint()) + &brokers + "\ndedicated = true"));
+    let unfit = site.doctor();
+    unfit.assert_finds("problem", "--topic refunds --add-config min.insync.replicas=2");
+    unfit.assert_finds("problem", "sidelined: a broker has replica.lag.time.max.ms=60000");
 
     kafka.pause_broker(0);
     kafka.s3_process().pause();
@@ -322,16 +248,7 @@ fn it_refuses_a_store_that_ignores_conditional_writes() {
 #[test]
 fn it_names_each_missing_right_and_makes_no_topic_that_it_could_not_delete() {
     let site = Site::new();
-    let files = TestFiles::create(&site.path("secrets"), &["127.0.0.1".into()]).unwrap();
-    let kafka = TestCluster::builder().steady_broker().secured_with_acls(&files).start();
-    site.configure(&format!(
-        "[checkpoints]\nurl = 'store'\n\
-         [kafka]\nbrokers = ['{}']\nreplication = 1\ntopic_prefix = 'ours.'\ndedicated = true\n\
-         [kafka.tls]\nca = 'secrets/ca.pem'\n\
-         [kafka.sasl]\nmechanism = 'PLAIN'\nusername = '{LIMITED_USER}'\n\
-         password = {{ file = 'secrets/kafka.password' }}",
-        kafka.bootstrap()
-    ));
+    let kafka = site.start_secured(1, "replication = 1\ndedicated = true");
     let powerless = site.doctor();
     for operation in ["Read", "Write", "Create", "DescribeConfigs"] {
         powerless.assert_finds("problem", &format!("`{operation}` on all of the ledger's topics"));

@@ -93,9 +93,9 @@ fn gross_slowness_is_named_with_its_cause_within_a_second_and_forgotten_within_t
 #[test]
 fn mild_slowness_is_named_only_if_it_lasts() {
     let mut cluster = Cluster::new(3, 3);
-    assert_eq!(cluster.slow_after(SECOND, &[2], |it| it.ping_ms = 11.0), NOBODY);
+    assert_eq!(cluster.slow_after(SECOND, &[2], |it| it.ping_ms = 9.0), NOBODY);
     assert_eq!(
-        cluster.slow_after(20 * SECOND, &[2], |it| it.ping_ms = 11.0),
+        cluster.slow_after(20 * SECOND, &[2], |it| it.ping_ms = 9.0),
         [(2, Cause::BusyHost)]
     );
 }
@@ -125,6 +125,16 @@ fn a_triple_that_is_slow_as_a_whole_names_nobody_but_two_of_its_brokers_are_name
     assert_eq!(Cluster::new(3, 12).slow_after(60 * SECOND, &[3, 4, 5], loaded), NOBODY);
     let both = [(3, Cause::Disk), (4, Cause::Disk)];
     assert_eq!(Cluster::new(3, 12).slow_after(SECOND, &[3, 4], loaded), both);
+}
+
+#[test]
+fn a_slow_broker_shields_no_second_one_and_is_cleared_once_all_are_as_slow() {
+    let mut cluster = Cluster::new(3, 3);
+    let mut slow_after =
+        |brokers: &[i32]| cluster.slow_after(10 * SECOND, brokers, |it| delay(it, 40.0));
+    assert_eq!(slow_after(&[0]), [(0, Cause::Network)]);
+    assert_eq!(slow_after(&[0, 1]), [(0, Cause::Network), (1, Cause::Network)]);
+    assert_eq!(slow_after(&[0, 1, 2]), NOBODY);
 }
 
 #[test]

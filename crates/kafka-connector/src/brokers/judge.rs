@@ -16,6 +16,9 @@ use super::{Cause, Slowness};
 
 /// A slice counts against a broker beyond this multiple of its peers' time, plus a margin.
 const PEERS_TIMES: f64 = 2.0;
+/// Before that, this share of the quickest broker's slow pings is taken off all, as the node's own
+/// stalls. With all of it off, a small difference between very slow brokers would count.
+const COMMON_SHARE: f64 = 0.75;
 const FLOOR_MARGIN_MS: f64 = 4.0;
 const PING_MARGIN_MS: f64 = 5.0;
 const DISK_MARGIN_MS: f64 = 15.0;
@@ -54,9 +57,12 @@ pub struct Judge {
 
 #[derive(Default)]
 struct Record {
-    floor: Score,
-    pings: Score,
-    disk: Score,
+    ping_ms: Mean,
+    disk_ms: Mean,
+    /// Of the floor, the pings and the disk.
+    scores: [Score; 3],
+    /// For each of those, how much slower it was in the slices that have raised the present scores.
+    excesses_ms: [Mean; 3],
     missed_slices: u32,
     slowness: Option<Slowness>,
 }
@@ -65,12 +71,14 @@ struct Record {
 struct Score {
     points: f64,
     is_slow: bool,
-    mean_ms: f64,
-    /// The running mean of the peers' time.
-    peers_ms: f64,
-    /// The mean of how much slower it was, over the slices that have added to the points.
-    excess_ms: f64,
-    slices: u32,
+    peers_ms: Mean,
+}
+
+/// A running mean.
+#[derive(Clone, Copy, Default)]
+struct Mean {
+    value: f64,
+    count: f64,
 }
 
 impl Judge {
@@ -86,27 +94,29 @@ impl Judge {
             *distance_ms = distance_ms.min(*floor_ms);
         }
         let floor = |it: &Reading| Some(it.floor_ms - self.distances_ms[&it.rack]);
-        let ping = |it: &Reading| Some(it.ping_ms - self.distances_ms[&it.rack]);
+        let ping = |it: &Reading| it.ping_ms - self.distances_ms[&it.rack];
+        // A broker that is out of sync has no load, and one that is slow would shield the next.
+        let is_slow = |broker| self.records.get(broker).is_some_and(|it| it.slowness.is_some());
+        let yardsticks =
+            readings.iter().filter(|(id, it)| it.standing == Standing::Serving && !is_slow(*id));
+        let yardsticks: Vec<_> = yardsticks.map(|(id, it)| (*id, it)).collect();
+        let common_ms = COMMON_SHARE
+            * yardsticks.iter().map(|(_, it)| ping(it)).min_by(f64::total_cmp).unwrap_or(0.0);
         let mut opinions = BTreeMap::new();
         for (&broker, reading) in readings {
-            let (record, distance_ms) =
-                (self.records.entry(broker).or_default(), self.distances_ms[&reading.rack]);
-            record.floor.add(floor(reading), peers_time(broker, readings, floor), FLOOR_MARGIN_MS);
-            record.pings.add(ping(reading), peers_time(broker, readings, ping), PING_MARGIN_MS);
-            let margin_ms = match reading.standing {
-                Standing::Serving => DISK_MARGIN_MS,
-                Standing::Joining | Standing::Out => CATCH_UP_MARGIN_MS,
-            };
-            record.disk.add(
-                reading.disk_ms,
-                peers_time(broker, readings, |it| it.disk_ms),
-                margin_ms,
-            );
-            record.diagnose();
+            let record = self.records.entry(broker).or_default();
+            let judged = (broker, reading);
+            let times_ms = [
+                compare(judged, &yardsticks, floor),
+                compare(judged, &yardsticks, |it| Some(ping(it) - common_ms)),
+                compare(judged, &yardsticks, |it| it.disk_ms),
+            ];
+            record.add(reading, times_ms);
+            let [floor, pings, _] = &record.scores;
             let opinion = Opinion {
-                ping_ms: record.pings.mean_ms + distance_ms,
-                disk_ms: reading.disk_ms.map(|_| record.disk.mean_ms),
-                probes_slow: record.floor.is_slow || record.pings.is_slow,
+                ping_ms: record.ping_ms.add(reading.ping_ms),
+                disk_ms: reading.disk_ms.map(|ms| record.disk_ms.add(ms)),
+                probes_slow: floor.is_slow || pings.is_slow,
                 slow: record.slowness.filter(|_| reading.standing != Standing::Out),
             };
             opinions.insert(broker, opinion);
@@ -115,59 +125,72 @@ impl Judge {
     }
 }
 
-/// The time to compare a broker's with: the median of all others that serve. If even the quickest
-/// of its partners is slower, it is that one's, since they have the same partitions and load.
-fn peers_time(
-    broker: BrokerId,
-    readings: &BTreeMap<BrokerId, Reading>,
+/// A broker's time, and its peers': the median of the others. If even the quickest of its partners
+/// is slower, it is that one's, since they have the same partitions and load.
+fn compare(
+    (broker, reading): (BrokerId, &Reading),
+    yardsticks: &[(BrokerId, &Reading)],
     time: impl Fn(&Reading) -> Option<f64>,
-) -> Option<f64> {
-    let others =
-        readings.iter().filter(|(id, it)| **id != broker && it.standing == Standing::Serving);
+) -> Option<(f64, f64)> {
+    let others = yardsticks.iter().filter(|(id, _)| *id != broker);
     let mut times: Vec<_> = others.filter_map(|(id, it)| Some((time(it)?, id))).collect();
     times.sort_by(|a, b| a.0.total_cmp(&b.0));
     let (median, _) = times.get(times.len() / 2)?;
-    let partner = times.iter().find(|(_, id)| readings[&broker].partners.contains(id));
-    Some(partner.map_or(*median, |(time, _)| time.max(*median)))
+    let partner = times.iter().find(|(_, id)| reading.partners.contains(id));
+    Some((time(reading)?, partner.map_or(*median, |(time, _)| time.max(*median))))
 }
 
-/// The running mean once it has this `count`-th value.
-fn running(mean: f64, value: f64, count: u32) -> f64 {
-    mean + (value - mean) * NEWEST_WEIGHT.max(1.0 / f64::from(count))
+impl Mean {
+    fn add(&mut self, value: f64) -> f64 {
+        self.count += 1.0;
+        self.value += (value - self.value) * NEWEST_WEIGHT.max(1.0 / self.count);
+        self.value
+    }
 }
 
 impl Score {
-    fn add(&mut self, own_ms: Option<f64>, peers_ms: Option<f64>, margin_ms: f64) {
-        self.slices = self.slices.saturating_add(1);
-        self.mean_ms = running(self.mean_ms, own_ms.unwrap_or(0.0), self.slices);
-        self.peers_ms = running(self.peers_ms, peers_ms.unwrap_or(0.0), self.slices);
-        let points = own_ms.zip(peers_ms).map_or(-1.0, |(own_ms, peers_ms)| {
+    /// Takes the broker's time and its peers', and says whether that counts against it.
+    fn add(&mut self, times_ms: Option<(f64, f64)>, margin_ms: f64) -> bool {
+        let points = times_ms.map_or(-1.0, |(own_ms, peers_ms)| {
             // Among brokers that all stall now and then, the peers have quiet slices by chance.
-            let peers_ms = peers_ms.max(self.peers_ms);
-            let points = (own_ms - PEERS_TIMES * peers_ms - margin_ms) / margin_ms;
-            if points > 0.0 {
-                self.excess_ms = running(self.excess_ms, own_ms - peers_ms, self.points as u32 + 1);
-            }
-            points.clamp(-1.0, 1.0)
+            let peers_ms = peers_ms.max(self.peers_ms.add(peers_ms));
+            ((own_ms - PEERS_TIMES * peers_ms - margin_ms) / margin_ms).clamp(-1.0, 1.0)
         });
         self.points = (self.points + points).clamp(0.0, HIGHEST_SCORE);
         self.is_slow = self.points >= SLOW_SCORE || self.is_slow && self.points > 0.0;
+        points > 0.0
     }
 }
 
 impl Record {
+    /// Takes the broker's time and its peers' for each score.
+    fn add(&mut self, reading: &Reading, times_ms: [Option<(f64, f64)>; 3]) {
+        let is_serving = reading.standing == Standing::Serving;
+        let disk_margin_ms = if is_serving { DISK_MARGIN_MS } else { CATCH_UP_MARGIN_MS };
+        let margins_ms = [FLOOR_MARGIN_MS, PING_MARGIN_MS, disk_margin_ms];
+        let counts = [0, 1, 2].map(|kind| self.scores[kind].add(times_ms[kind], margins_ms[kind]));
+        if counts.contains(&true) {
+            for (excess_ms, times_ms) in self.excesses_ms.iter_mut().zip(times_ms) {
+                excess_ms.add(times_ms.map_or(0.0, |(own_ms, peers_ms)| own_ms - peers_ms));
+            }
+            self.diagnose();
+        } else if self.scores.iter().all(|score| score.points == 0.0) {
+            self.excesses_ms = Default::default();
+        }
+        self.slowness.take_if(|_| !self.scores.iter().any(|score| score.is_slow));
+    }
+
     fn diagnose(&mut self) {
-        let Record { floor, pings, disk, .. } = self;
+        let [floor, _, disk] = &self.scores;
+        let [floor_ms, ping_ms, disk_ms] = self.excesses_ms.map(|mean| mean.value);
         // A slow disk ties up the threads that answer pings, and a busy host stops threads that
         // hold a partition's lock. So either can show in all three scores.
-        let (cause, delay_ms) = if disk.is_slow && disk.mean_ms > pings.mean_ms / 2.0 {
-            (Cause::Disk, disk.excess_ms)
-        } else if floor.is_slow && floor.mean_ms > pings.mean_ms / 4.0 {
-            (Cause::Network, floor.excess_ms)
-        } else if let Some(score) = [pings, floor, disk].into_iter().find(|it| it.is_slow) {
-            (Cause::BusyHost, score.excess_ms)
+        let (cause, delay_ms) = if disk.is_slow && disk_ms > ping_ms / 2.0 {
+            (Cause::Disk, disk_ms)
+        } else if floor.points > 0.0 && floor_ms > ping_ms / 4.0 {
+            (Cause::Network, floor_ms.midpoint(ping_ms))
         } else {
-            return self.slowness = None;
+            (Cause::BusyHost, ping_ms)
         };
         // The delay is restated only when it has changed much, so that the alert's text holds still.
         let delay = Duration::from_millis(delay_ms as u64);

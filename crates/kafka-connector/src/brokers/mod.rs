@@ -169,7 +169,10 @@ impl Brokers {
         loop {
             let _ = timeout(SLICE, self.bulletins.arrival()).await;
             let (new, old) = (Verdicts::of(&self.opinions()), self.verdicts.borrow().clone());
-            for (broker, slowness) in new.slow.iter().filter(|(it, _)| !old.slow.contains_key(it)) {
+            let cause = |it: &Verdicts, broker| it.slow.get(broker).map(|it| it.cause);
+            for (broker, slowness) in
+                new.slow.iter().filter(|(it, _)| cause(&old, *it) != cause(&new, *it))
+            {
                 tracing::warn!("{}", alert(*broker, slowness).message);
             }
             for broker in old.slow.keys().filter(|it| !new.slow.contains_key(it)) {

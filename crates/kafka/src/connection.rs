@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kafka_protocol::messages::MetadataRequest;
 use tokio::time::{sleep, timeout};
 
 use crate::transport::{Api, Transport};
@@ -43,11 +42,6 @@ impl Connection {
     /// Whether the connection has failed or been closed.
     pub fn is_broken(&self) -> bool {
         self.transport.broken().is_cancelled()
-    }
-
-    /// Makes a request that touches no disk.
-    pub async fn ping(&self) -> Result<()> {
-        self.send(&MetadataRequest::default(), Duration::ZERO).await.map(drop)
     }
 
     /// Sends a request that the broker may rightly hold for `wait`.

@@ -113,7 +113,7 @@ async fn check_broker(
     let mut checkup = Checkup::default();
     let checked = async {
         let connection = client.connect(id)?;
-        let pings = sample(async || Ok(connection.ping().await?)).await?;
+        let pings = sample(async || Ok(connection.count_producers(&[]).await?)).await?;
         let settings = patiently(checkup.broker(client, config, id)).await?;
         checkup.warnings.extend(settings.iter().flat_map(|it| slow_settings(config, it)));
         Ok(Timing::of(pings.iter().map(|it| it.ms)))
@@ -176,7 +176,10 @@ async fn time_writes(
             }
         }
     };
-    let topic = patiently(described).await?;
+    let Ok(topic) = patiently(described).await else {
+        exam.find(Severity::Problem, "Kafka creates no topic. Fix: check that its controllers run");
+        return Ok(());
+    };
     let led_by = |broker| -> Vec<_> {
         let led = topic.partitions.iter().zip(0..).filter(|(it, _)| it.leader == Some(broker));
         led.map(|(_, index)| TopicPartition::new(name.as_str(), index)).collect()

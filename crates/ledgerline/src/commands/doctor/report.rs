@@ -175,9 +175,9 @@ impl Display for Report {
         }
         f.write_str(match (self.ready, self.initialized) {
             (false, _) => "Not ready: fix each PROBLEM first.\n",
-            (true, true) => "No problem was found.\n",
+            (true, true) => "Ready: nothing that was checked stands in the way of traffic.\n",
             (true, false) => {
-                "No problem was found. There is no ledger yet, and `init` creates it.\n"
+                "Ready to create the ledger: nothing that was checked stands in the way.\n"
             }
         })
     }

@@ -46,10 +46,8 @@ impl Connection {
     /// Partitions that somebody is moving or has moved are left alone, as are those that have had an
     /// election since, and those whose first replica is not in sync. Any broker passes the requests on
     /// to the controller, which needs the rights `Describe` and `Alter` on the cluster.
-    pub async fn prefer_leaders(&self, mut changes: LeaderChanges) -> Result<()> {
-        let moving = self.moving_partitions().await?;
-        changes.retain(|partition, _| !moving.contains(partition));
-        let orders = self.electable(changes).await?;
+    pub async fn prefer_leaders(&self, changes: LeaderChanges) -> Result<()> {
+        let orders = self.unchanged(changes, true).await?;
         self.reassign(&orders).await?;
         let elect = by_topic(&orders).into_iter().map(|(topic, partitions)| {
             let named = TopicPartitions::default().with_topic(topic_name(topic));
@@ -57,6 +55,22 @@ impl Connection {
         });
         let elect = ElectLeadersRequest::default().with_topic_partitions(Some(elect.collect()));
         check(SUBJECT, self.send(&elect, PATIENCE).await?.error_code, None)
+    }
+
+    /// Makes these partitions' leaders work out their high watermarks again, as they do at any change
+    /// of a partition. Two replicas other than `spared` swap places, and then get back to this order.
+    pub async fn nudge(&self, partitions: LeaderChanges, spared: BrokerId) -> Result<()> {
+        let orders = self.unchanged(partitions, false).await?;
+        let mut swapped = orders.clone();
+        for order in swapped.values_mut() {
+            if let [.., a, b] =
+                Vec::from_iter((0..order.len()).filter(|at| order[*at] != spared))[..]
+            {
+                order.swap(a, b);
+            }
+        }
+        // Both requests leave at once, so that the second is made even if we die.
+        tokio::try_join!(biased; self.reassign(&swapped), self.reassign(&orders)).map(drop)
     }
 
     /// Gives each partition these replicas. New ones then copy its records in the background.
@@ -77,7 +91,9 @@ impl Connection {
 
     /// Looks at the last moment, because a reordering that no election follows does harm: the old
     /// leader cannot take followers back into sync until it has read of it, and it may be slow to.
-    async fn electable(&self, mut changes: LeaderChanges) -> Result<ReplicaOrders> {
+    async fn unchanged(&self, mut changes: LeaderChanges, elects: bool) -> Result<ReplicaOrders> {
+        let moving = self.moving_partitions().await?;
+        changes.retain(|partition, _| !moving.contains(partition));
         let names: BTreeSet<&str> = changes.keys().map(|partition| &*partition.topic).collect();
         let now = self.metadata(Some(&Vec::from_iter(names))).await?;
         changes.retain(|partition, (epoch, order)| {
@@ -85,7 +101,7 @@ impl Connection {
             topic.and_then(|it| it.partitions.get(partition.index as usize)).is_some_and(|now| {
                 now.leader_epoch == *epoch
                     && BTreeSet::from_iter(&now.replicas) == BTreeSet::from_iter(&*order)
-                    && order.first().is_some_and(|first| now.in_sync.contains(first))
+                    && if elects { now.in_sync.contains(&order[0]) } else { now.replicas == *order }
             })
         });
         Ok(changes.into_iter().map(|(partition, (_, order))| (partition, order)).collect())

@@ -17,6 +17,7 @@ use super::entries::{self, Claim, Entry, FETCHERS, FOLLOWER_RATE, Fact, LEADER_R
 use super::link::{Change, Link};
 use super::rations::{self, Growth, NO_RATE, Ration};
 use super::view::{self, View};
+use super::watermarks::Watermarks;
 
 /// A partition that takes a record only now and then may escape every kick, so kicks back off.
 const FIRST_KICK_PAUSE: Duration = Duration::from_secs(1);
@@ -40,6 +41,7 @@ pub struct Hold {
     ends: BTreeMap<TopicPartition, i64>,
     ration: (Ration, Instant),
     growth: Growth,
+    watermarks: Watermarks,
 }
 
 impl Hold {
@@ -56,6 +58,7 @@ impl Hold {
             ends: BTreeMap::new(),
             ration: (Ration::NONE, now),
             growth: Growth::default(),
+            watermarks: Watermarks::default(),
         }
     }
 
@@ -74,6 +77,10 @@ impl Hold {
         }
         if !missing.is_empty() {
             return vec![Change::Add(missing)];
+        }
+
+        if let Some(nudge) = self.watermarks.nudge(link, view, broker).await {
+            return vec![nudge];
         }
 
         let answers = link.settings(view.peers(broker).into_iter().chain([broker])).await;
@@ -150,16 +157,7 @@ impl Hold {
         broker: BrokerId,
         own_ends: &BTreeMap<TopicPartition, i64>,
     ) -> BTreeMap<TopicPartition, u64> {
-        let mut led: BTreeMap<BrokerId, Vec<_>> = BTreeMap::new();
-        for (name, partition) in
-            view.held_by(broker).filter(|(_, it)| !it.in_sync.contains(&broker))
-        {
-            partition
-                .leader
-                .into_iter()
-                .for_each(|it| led.entry(it).or_default().push(name.clone()));
-        }
-        let led = &led;
+        let led = &view.missed_by(broker);
         let logs = link.ask_each(led.keys().copied(), |leader| async move {
             let names = &led[&leader.broker()];
             tokio::try_join!(leader.log_ends(names), leader.log_sizes(names))

@@ -145,6 +145,12 @@ fn report(change: &Change, verdicts: &Verdicts) {
         Change::Lead(partitions) => {
             tracing::info!("changed the leaders of {} partitions", partitions.len())
         }
+        Change::Nudge(broker, partitions) => {
+            tracing::info!(
+                "freed {} high watermarks that waited for broker {broker}",
+                partitions.len()
+            )
+        }
         _ => tracing::debug!(?change, "changed Kafka's settings"),
     }
 }

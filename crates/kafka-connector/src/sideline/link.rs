@@ -39,6 +39,8 @@ pub enum Change {
     Remove(Vec<Entry>),
     /// Puts partitions' replicas in these orders, and has the first lead.
     Lead(LeaderChanges),
+    /// Swaps two replicas other than this one in these partitions' lists, and swaps them back.
+    Nudge(BrokerId, LeaderChanges),
     /// Edits these brokers' settings.
     Configure(BTreeMap<BrokerId, Edits>),
 }
@@ -148,6 +150,11 @@ impl Link {
             Change::Lead(orders) => {
                 let orders = if dry_run { LeaderChanges::new() } else { orders.clone() };
                 return self.ask_reader(async |it| it.prefer_leaders(orders).await).await;
+            }
+            Change::Nudge(spared, partitions) => {
+                return self
+                    .ask_reader(async |it| it.nudge(partitions.clone(), *spared).await)
+                    .await;
             }
             Change::Configure(edits) => {
                 let patience = WRITE_PATIENCE * self.patience;

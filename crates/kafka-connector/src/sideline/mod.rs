@@ -22,6 +22,7 @@ mod orders;
 mod rations;
 mod rights;
 mod view;
+mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

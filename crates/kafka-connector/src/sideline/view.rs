@@ -62,6 +62,18 @@ impl View {
         replicas.copied().filter(|it| *it != broker).collect()
     }
 
+    /// The partitions for which a broker is out of sync, by their leaders.
+    pub fn missed_by(&self, broker: BrokerId) -> BTreeMap<BrokerId, Vec<TopicPartition>> {
+        let mut led: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (name, partition) in self.held_by(broker) {
+            if let Some(leader) = partition.leader.filter(|_| !partition.in_sync.contains(&broker))
+            {
+                led.entry(leader).or_default().push(name.clone());
+            }
+        }
+        led
+    }
+
     pub fn is_in_sync(&self, broker: BrokerId) -> bool {
         self.held_by(broker).all(|(_, it)| it.in_sync.contains(&broker))
     }

@@ -104,7 +104,7 @@ fn mild_slowness_is_named_only_if_it_lasts() {
 fn pauses_of_half_a_second_now_and_then_name_nobody() {
     let mut cluster = Cluster::new(3, 3);
     for _ in 0..10 {
-        assert_eq!(cluster.slow_after(3, &[0], |it| delay(it, 300.0)), NOBODY);
+        assert_eq!(cluster.slow_after(4, &[0], |it| delay(it, 300.0)), NOBODY);
         cluster.run(5 * SECOND, |_, _, _| {});
     }
 }

@@ -3,7 +3,7 @@
 //! A slice counts against a broker if its probes took a multiple of its peers' time, and some
 //! milliseconds more. So brokers that are all slow, or all seem so to a slow node, accuse nobody.
 //! Each slice adds to a score or takes from it, which is a CUSUM test: gross slowness reaches the
-//! limit within a second, mild slowness takes longer, and a single pause never does.
+//! limit within a second, mild slowness takes longer, and one short pause never does.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,7 +25,8 @@ const DISK_MARGIN_MS: f64 = 15.0;
 /// A broker that is catching up fsyncs megabytes at once, however good its disk.
 const CATCH_UP_MARGIN_MS: f64 = 100.0;
 /// A slice adds 1 at most. The broker is slow from this score on, until its score is 0 again.
-const SLOW_SCORE: f64 = 4.0;
+/// A pause of half a second can touch four slices.
+const SLOW_SCORE: f64 = 4.5;
 const HIGHEST_SCORE: f64 = 10.0;
 /// Kafka may fence a slow broker again and again, so its scores outlast this many slices without a
 /// reading.

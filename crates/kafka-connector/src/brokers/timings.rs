@@ -108,7 +108,7 @@ impl Timings {
             for (part, (samples, topic)) in
                 samples.iter().zip([source, source, results]).enumerate()
             {
-                let topic = metadata.topic(topic).ok().filter(|_| !samples.is_empty());
+                let topic = metadata.topic(topic).ok();
                 let Some(held) = topic.and_then(|it| it.partitions.get(partition.index as usize))
                 else {
                     continue;

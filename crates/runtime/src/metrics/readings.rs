@@ -102,8 +102,10 @@ fn add_kafka(KafkaTimes { brokers, triples }: &KafkaTimes, registry: &mut Regist
         gauges.get_or_create(&labels).set(value);
     };
     let set_split = |gauges: &Gauges, subject: (&'static str, &str), split: &TimeSplit| {
-        for (part, took) in split.parts().into_iter().filter_map(|(part, it)| Some((part, it?))) {
-            for (quantile, ms) in [("0.5", took.p50_ms), ("0.99", took.p99_ms)] {
+        for (part, took) in split.parts() {
+            // As in Prometheus's own summaries, the quantiles of no samples are NaN.
+            let (p50_ms, p99_ms) = took.map_or((f64::NAN, f64::NAN), |it| (it.p50_ms, it.p99_ms));
+            for (quantile, ms) in [("0.5", p50_ms), ("0.99", p99_ms)] {
                 set(gauges, &[subject, ("part", part), ("quantile", quantile)], ms / 1000.0);
             }
         }
@@ -113,7 +115,8 @@ fn add_kafka(KafkaTimes { brokers, triples }: &KafkaTimes, registry: &mut Regist
         set_split(&by_broker, broker, &it.split);
         it.round_trip_ms.inspect(|ms| set(&round_trips, &[broker], ms / 1000.0));
         it.disk_wait_ms.inspect(|ms| set(&disk_waits, &[broker], ms / 1000.0));
-        it.slow.as_ref().inspect(|cause| set(&slow, &[broker, ("cause", cause)], 1.0));
+        let cause = ("cause", it.slow.as_deref().unwrap_or("none"));
+        set(&slow, &[broker, cause], it.slow.is_some().into());
     }
     for it in triples {
         set_split(&by_triple, ("triple", &it.name()), &it.split);
@@ -135,7 +138,7 @@ fn add_kafka(KafkaTimes { brokers, triples }: &KafkaTimes, registry: &mut Regist
             "How much longer probes that wait for fsyncs take",
             disk_waits,
         ),
-        ("broker_slow", "1 for each broker that the nodes agree is slow", slow),
+        ("broker_slow", "Whether the nodes agree that a broker is slow", slow),
     ] {
         registry.register(name, help, gauges);
     }

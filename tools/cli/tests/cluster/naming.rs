@@ -53,8 +53,9 @@ fn metrics(node: &TestNode) -> String {
 
 /// Each broker that the node calls slow, as the labels of its metric.
 fn named_by(node: &TestNode) -> Vec<String> {
-    let labels =
-        |line: &str| Some(line.strip_prefix("ledgerline_broker_slow{")?.split_once('}')?.0.into());
+    let labels = |line: &str| {
+        Some(line.strip_prefix("ledgerline_broker_slow{")?.strip_suffix("} 1.0")?.into())
+    };
     metrics(node).lines().filter_map(labels).collect()
 }
 
@@ -118,11 +119,14 @@ fn a_slow_broker_shows_in_the_time_before_the_ledger_and_after_it() {
         eventually("the text has them", || ledger.succeeds(&["status"]).contains("\n0,1,2 "));
         eventually("the metrics have them", || {
             let all: String = ledger.nodes.iter().map(metrics).collect();
-            [r#"broker_latency_seconds{broker="0""#, r#"triple_latency_seconds{triple="0,1,2""#]
-                .iter()
-                .all(|series| {
-                    all.contains(&format!(r#"{series},part="inside_ledger",quantile="0.99"}}"#))
-                })
+            let has_time = |series: &str| {
+                let series =
+                    format!(r#"ledgerline_{series},part="until_published",quantile="0.99"}} "#);
+                let mut values = all.lines().filter_map(|line| line.strip_prefix(&series));
+                values.any(|seconds| seconds.parse::<f64>().unwrap() >= DELAY.as_secs_f64())
+            };
+            has_time(r#"broker_latency_seconds{broker="0""#)
+                && has_time(r#"triple_latency_seconds{triple="0,1,2""#)
         });
         ledger.kafka.release_broker(0);
     });

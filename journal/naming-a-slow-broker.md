@@ -46,6 +46,8 @@ Taking off three quarters of the quickest broker's time cures that. Adding half 
   For the first half second, a very slow disk can still be called a slow network.
 - **That the slowest pings show a delay of the network.** On a busy machine, 10 ms of it hid in their noise. The quickest ping has almost none, so it got a score of its own (`bb10d11`).
 - **That a score of 4 needs a pause of 800 ms.** One of 450 ms can touch four slices, so the vote now takes 4.5.
+- **That only its disk would make a returning broker look slow.** One that restarted under load was named for 1.6 s, with pings 16 ms late, before Java had compiled its code.
+  A broker now gets wider margins while it catches up, and for a minute after it was away. A replay of that run names it no more.
 - **That a slow broker stays in the metadata.** With short heartbeats Kafka fences it again and again, so its scores now outlast three seconds without an answer.
 - **That the newest timestamp of a batch would do** for the time before the ledger. On the saturated machine the three medians added up to 165 ms, against the 231 that the client measured.
   We now time a random record, and weigh each sample by its events (`7c32634`). The sum is still short, at 140 against 169, as it leaves out the result's way to the consumer.

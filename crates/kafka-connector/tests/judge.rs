@@ -101,6 +101,23 @@ fn mild_slowness_is_named_only_if_it_lasts() {
 }
 
 #[test]
+fn a_restarted_broker_gets_a_minute_to_warm_up_unless_it_is_grossly_slow() {
+    let restarted = || {
+        let mut cluster = Cluster::new(3, 3);
+        cluster.brokers = 2;
+        cluster.run(5 * SECOND, |_, _, _| {});
+        Cluster { brokers: 3, ..cluster }
+    };
+    let (mut cluster, cold) = (restarted(), |it: &mut Reading| it.ping_ms = 18.0);
+    assert_eq!(cluster.slow_after(55 * SECOND, &[2], cold), NOBODY);
+    assert_eq!(cluster.slow_after(10 * SECOND, &[2], cold), [(2, Cause::BusyHost)]);
+    assert_eq!(
+        restarted().slow_after(SECOND, &[2], |it| it.ping_ms = 50.0),
+        [(2, Cause::BusyHost)]
+    );
+}
+
+#[test]
 fn pauses_of_half_a_second_now_and_then_name_nobody() {
     let mut cluster = Cluster::new(3, 3);
     for _ in 0..10 {

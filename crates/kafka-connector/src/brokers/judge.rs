@@ -19,11 +19,13 @@ const PEERS_TIMES: f64 = 2.0;
 /// Before that, this share of the quickest broker's slow pings is taken off all, as the node's own
 /// stalls. With all of it off, a small difference between very slow brokers would count.
 const COMMON_SHARE: f64 = 0.75;
-const FLOOR_MARGIN_MS: f64 = 4.0;
-const PING_MARGIN_MS: f64 = 5.0;
-const DISK_MARGIN_MS: f64 = 15.0;
-/// A broker that is catching up fsyncs megabytes at once, however good its disk.
-const CATCH_UP_MARGIN_MS: f64 = 100.0;
+/// The margins for the floor, the pings and the disk.
+const MARGINS_MS: [f64; 3] = [4.0, 5.0, 15.0];
+/// The same for a broker that is catching up or has just started. However good its machine, it
+/// fsyncs megabytes at once, and Java has yet to compile its code.
+const LENIENT_MARGINS_MS: [f64; 3] = [4.0, 20.0, 100.0];
+/// A broker that has been away gets those for a minute.
+const WARM_UP_SLICES: u32 = 300;
 /// A slice adds 1 at most. The broker is slow from this score on, until its score is 0 again.
 /// A pause of half a second can touch four slices.
 const SLOW_SCORE: f64 = 4.5;
@@ -65,6 +67,8 @@ struct Record {
     /// For each of those, how much slower it was in the slices that have raised the present scores.
     excesses_ms: [Mean; 3],
     missed_slices: u32,
+    /// How much of its warm-up is left.
+    cold_slices: u32,
     slowness: Option<Slowness>,
 }
 
@@ -85,6 +89,7 @@ struct Mean {
 impl Judge {
     /// Takes the next slice's readings, and returns an opinion of each broker in them.
     pub fn add(&mut self, readings: &BTreeMap<BrokerId, Reading>) -> BTreeMap<BrokerId, Opinion> {
+        let cold_slices = if self.distances_ms.is_empty() { 0 } else { WARM_UP_SLICES };
         self.records.retain(|broker, record| {
             let missed = &mut record.missed_slices;
             *missed = if readings.contains_key(broker) { 0 } else { *missed + 1 };
@@ -105,7 +110,10 @@ impl Judge {
             * yardsticks.iter().map(|(_, it)| ping(it)).min_by(f64::total_cmp).unwrap_or(0.0);
         let mut opinions = BTreeMap::new();
         for (&broker, reading) in readings {
-            let record = self.records.entry(broker).or_default();
+            let record = self
+                .records
+                .entry(broker)
+                .or_insert_with(|| Record { cold_slices, ..Record::default() });
             let judged = (broker, reading);
             let times_ms = [
                 compare(judged, &yardsticks, floor),
@@ -166,9 +174,14 @@ impl Score {
 impl Record {
     /// Takes the broker's time and its peers' for each score.
     fn add(&mut self, reading: &Reading, times_ms: [Option<(f64, f64)>; 3]) {
-        let is_serving = reading.standing == Standing::Serving;
-        let disk_margin_ms = if is_serving { DISK_MARGIN_MS } else { CATCH_UP_MARGIN_MS };
-        let margins_ms = [FLOOR_MARGIN_MS, PING_MARGIN_MS, disk_margin_ms];
+        self.cold_slices = self.cold_slices.saturating_sub(1);
+        let margins_ms = match reading.standing {
+            _ if self.cold_slices > 0 => LENIENT_MARGINS_MS,
+            Standing::Serving => MARGINS_MS,
+            Standing::Joining => LENIENT_MARGINS_MS,
+            // It may be catching up. But its pings must tell whether it is fit to come back.
+            Standing::Out => [MARGINS_MS[0], MARGINS_MS[1], LENIENT_MARGINS_MS[2]],
+        };
         let counts = [0, 1, 2].map(|kind| self.scores[kind].add(times_ms[kind], margins_ms[kind]));
         if counts.contains(&true) {
             for (excess_ms, times_ms) in self.excesses_ms.iter_mut().zip(times_ms) {

@@ -24,13 +24,15 @@ func settings() []kgo.Opt {
 		kgo.ProducerLinger(5 * time.Millisecond),
 		// A full buffer would hold up the partitions of healthy brokers too.
 		kgo.MaxBufferedRecords(1_000_000),
-		kgo.FetchMaxWait(20 * time.Millisecond),
 		// A power cut can take the last results from Kafka. Ledgerline writes them again at the same
 		// offsets, so a consumer whose offset is out of range should wait there.
 		kgo.ConsumeResetOffset(kgo.NoResetOffset()),
 
-		// Give up on a silent broker, and find its successor at once.
-		kgo.ProduceRequestTimeout(100 * time.Millisecond),
+		// Give up on a silent broker by the time that Kafka fences it, and find its successor at once.
+		// Each request gets the overhead on top of its own time. With much less in all, a large one
+		// to a slow broker would time out every time that it is sent.
+		kgo.ProduceRequestTimeout(400 * time.Millisecond),
+		kgo.FetchMaxWait(400 * time.Millisecond),
 		kgo.RequestTimeoutOverhead(100 * time.Millisecond),
 		kgo.DialTimeout(150 * time.Millisecond),
 		kgo.MetadataMinAge(20 * time.Millisecond),

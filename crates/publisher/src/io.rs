@@ -270,6 +270,8 @@ impl Hold {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// How long a replica that is not leading gives its sibling to report a result as published.
+    /// A late result is nearly always a slow broker's, which a hedge only burdens. If the sibling has
+    /// failed, this replica soon leads the lane, and then does not wait for this.
     pub hedge_after: Duration,
     /// The least time between two writes of the results of posted events, unless they are behind.
     pub posted_linger: Duration,
@@ -295,7 +297,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
-            hedge_after: Duration::from_millis(30),
+            hedge_after: Duration::from_millis(100),
             posted_linger: Duration::from_millis(50),
             fresh_for: Duration::from_secs(3),
             check_interval: Duration::from_secs(1),

@@ -238,7 +238,7 @@ fn the_results_of_posted_events_are_gathered_for_a_linger() {
     assert_eq!(leader.wait(), ("write 0: 3..9".into(), 50));
 
     assert_eq!(sibling.handle(publish(1, 0..3, false)), "");
-    assert_eq!(sibling.wait(), ("read 0".into(), 50 + 30));
+    assert_eq!(sibling.wait(), ("read 0".into(), 50 + 100));
 }
 
 #[test]
@@ -254,7 +254,7 @@ fn a_sibling_that_reports_in_time_is_left_alone() {
 fn a_silent_sibling_is_covered_for_until_it_catches_up() {
     let mut story = Story::new();
     story.publish(1, 0..3, false);
-    assert_eq!(story.wait(), ("read 0".into(), 30));
+    assert_eq!(story.wait(), ("read 0".into(), 100));
     assert_eq!(story.ends(0, 0), "write 0: 0..3");
     story.commit(0);
     assert_eq!(story.publish(2, 3..4, false), "write 0: 3..4");

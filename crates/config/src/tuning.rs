@@ -54,7 +54,7 @@ pub struct Tuning {
     /// How many epochs may be begun and not yet done. By default 8.
     pub epochs_in_flight: Option<u64>,
     /// A payload of this size or more goes to one replica of a shard, and is only offered to the
-    /// rest. By default 8,192.
+    /// rest. By default 8,192. While epochs have under 5,000 events, it counts eightfold.
     pub offer_from_bytes: Option<usize>,
     /// After an epoch of this many events, the next are planned while they are being logged. By
     /// default 1,000.

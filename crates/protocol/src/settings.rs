@@ -46,7 +46,7 @@ pub struct Settings {
     /// How long an appended batch may take to show in the log before it is appended again.
     pub append_again_after: Duration,
     /// A payload of this size or more goes to one replica of its receiver, and is only offered to
-    /// the rest.
+    /// the rest. While epochs are small, it must be several times as large.
     pub offer_from_bytes: usize,
     /// After an epoch of this many events, the next are planned while they are being logged.
     pub speculate_from_events: u32,

@@ -319,7 +319,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         source_buffer_bytes: usual_or(dice, usual.source_buffer_bytes, &[1, 1_000]),
         takeover_after: usual_or(dice, usual.takeover_after, &[millis(2), millis(100)]),
         append_again_after: usual_or(dice, usual.append_again_after, &[millis(30)]),
-        offer_from_bytes: usual_or(dice, usual.offer_from_bytes, &[0, 40]),
+        offer_from_bytes: usual_or(dice, usual.offer_from_bytes, &[0, 5]),
         speculate_from_events: if epochs_in_flight == 2 { 3 } else { 0 },
         ask_after: usual_or(dice, usual.ask_after, &[millis(20)]),
         state_sync_after: dice.pick(&[millis(50), millis(400), usual.state_sync_after]),

@@ -5,6 +5,11 @@ use super::relay::{RELAYED_EPOCHS, by_shard};
 use crate::context::Context;
 use crate::{Bundle, Epoch, Hop, MeshCommand, Message, Name, NodeId, Payload, ShardId, Step, Stop};
 
+/// While epochs have fewer events than this, the network has room for second copies. Each hop then
+/// takes the faster of two replicas, also for payloads up to [`SMALL_EPOCH_FACTOR`] times as large.
+const SMALL_EPOCH_EVENTS: u32 = 5000;
+const SMALL_EPOCH_FACTOR: usize = 8;
+
 impl Exchange {
     /// Sends a payload straight to its receiver.
     pub fn send(&mut self, payload: Payload, context: &mut Context) -> Result<(), Stop> {
@@ -111,8 +116,9 @@ impl Exchange {
     }
 
     fn push(&mut self, payload: Payload, was_speculated: bool, context: &mut Context) {
+        let factor = if context.done_events < SMALL_EPOCH_EVENTS { SMALL_EPOCH_FACTOR } else { 1 };
         // The next epoch waits for what is forwarded, so that takes the better of two copies.
-        let is_large = payload.body.len() >= context.settings().offer_from_bytes
+        let is_large = payload.body.len() / factor >= context.settings().offer_from_bytes
             && payload.name.step != Step::Forward;
         for node in context.layout().nodes_of(payload.name.receiver(context.layout())) {
             let has_another_source = match node.replica == context.setup.node.replica {

@@ -277,6 +277,10 @@ pub struct Settings {
     pub posted_linger: Duration,
     /// How long a partition's end is trusted. Far less than a broker takes to forget a producer.
     pub fresh_for: Duration,
+    /// How long a broker is sure to remember a batch, so that sending it again cannot double it.
+    pub remembered_for: Duration,
+    /// How long the high watermark may stand below a batch before that is first sent again.
+    pub repeat_after: Duration,
     /// How often an idle partition is checked for a lost tail.
     pub check_interval: Duration,
     /// How soon to look again at a partition that failed, or has a batch under way.
@@ -300,6 +304,8 @@ impl Default for Settings {
             hedge_after: Duration::from_millis(100),
             posted_linger: Duration::from_millis(50),
             fresh_for: Duration::from_secs(3),
+            remembered_for: Duration::from_secs(50),
+            repeat_after: Duration::from_millis(100),
             check_interval: Duration::from_secs(1),
             retry_after: Duration::from_millis(10),
             find_leaders_interval: Duration::from_millis(100),

@@ -8,7 +8,7 @@ use ledgerline_protocol::{Epoch, Partition, Results};
 
 use crate::io::{Batch, Broker, Doubt, End, Hold, Leader, Look, Settings};
 use crate::survey::{Finding, Survey};
-use crate::{Mark, Marks, Published};
+use crate::{Mark, Marks, Published, Sequence};
 
 /// The most that Kafka's framing adds to a record of a batch.
 const RECORD_OVERHEAD_BYTES: usize = 16;
@@ -36,6 +36,9 @@ struct Kept {
 struct Sighting {
     mark: Mark,
     since: Duration,
+    /// Unless it is followed by a batch of so many results that is stuck above the high watermark.
+    /// Only that batch may then be written, and only until this time.
+    stuck: Option<(usize, Duration)>,
 }
 
 #[derive(Default)]
@@ -72,6 +75,10 @@ pub(crate) struct Outlet {
     /// to reach it. With another writer active, the high watermark may never reach the current log
     /// end, but it does reach an earlier one.
     awaited: Option<(u64, Duration)>,
+    /// When the end was last known under this leader. Any batch above the high watermark is younger.
+    sighted_at: Option<Duration>,
+    /// Whether the last read found that the high watermark has been below `awaited` for long.
+    is_stuck: bool,
     /// When to read the end even if there is nothing to write.
     check_at: Duration,
     /// The earliest time to read the end for the sake of writing.
@@ -156,7 +163,8 @@ impl Outlet {
         if self.leader.is_none_or(|known| leader.epoch > known.epoch) {
             (self.leader, self.is_lost) = (Some(leader), false);
             (self.end, self.awaited, self.aging, self.refusals) = (None, None, None, (0, 0));
-            (self.check_at, self.retry_at) = (Duration::ZERO, Duration::ZERO);
+            (self.check_at, self.retry_at, self.sighted_at) =
+                (Duration::ZERO, Duration::ZERO, None);
         }
     }
 
@@ -165,7 +173,7 @@ impl Outlet {
             partition,
             leader,
             from: self.survey.begin_read(),
-            wants_producer: self.hold.is_some(),
+            wants_producer: self.hold.is_some() || self.is_stuck,
         }
     }
 
@@ -183,6 +191,7 @@ impl Outlet {
             }
             Finding::Counted(mark) => {
                 self.counted(mark, (end.appended, asked_at), now, settings);
+                self.repeat_if_stuck(mark, (end.producer, asked_at), settings);
                 None
             }
         };
@@ -206,11 +215,38 @@ impl Outlet {
         if let Some((_, since)) = Some(log_end).filter(is_passed).or(self.awaited.filter(is_passed))
         {
             (self.hinted, self.awaited) = (self.hinted.min(mark.count), Some(log_end));
-            self.sighted(Sighting { mark, since }, now, settings);
+            self.sighted(Sighting { mark, since, stuck: None }, now, settings);
         }
         self.awaited.get_or_insert(log_end);
         self.end.take_if(|end| (end.mark.count, end.mark.next) != (mark.count, mark.next));
         self.retry_at = now + settings.retry_after * u32::from(!is_passed(&log_end));
+    }
+
+    /// A leader also waits for a replica that is about to rejoin. If that one stops fetching, the
+    /// leader looks at its high watermark again only when it is sent a batch. So the ledger's batch
+    /// above it is sent again, which the broker knows by its sequence and does not append.
+    fn repeat_if_stuck(
+        &mut self,
+        mark: Mark,
+        (producer, asked_at): (Option<Sequence>, Duration),
+        settings: &Settings,
+    ) {
+        self.is_stuck = false;
+        let awaited = self.awaited.filter(|&(offset, _)| offset > mark.place.offset);
+        let Some(((_, since), sighted_at)) = awaited.zip(self.sighted_at) else { return };
+        // Each repeat holds up the broker's other partitions, so they become rarer.
+        let patience = settings.check_interval.min(since.saturating_sub(sighted_at) / 2);
+        let until = sighted_at + settings.remembered_for;
+        self.is_stuck = (since + patience.max(settings.repeat_after)..until).contains(&asked_at);
+        let Some(next) = producer.filter(|it| self.is_stuck && it.epoch == mark.next.epoch) else {
+            return;
+        };
+        let count = next.number.wrapping_sub(mark.next.number) & i32::MAX;
+        let in_hand = self.in_hand_from(mark.count).last().map_or(0, Results::end);
+        if count > 0 && mark.count + count as u64 <= in_hand {
+            self.end =
+                Some(Sighting { mark, since: asked_at, stuck: Some((count as usize, until)) });
+        }
     }
 
     fn hold_for(&mut self, doubt: Doubt, end: &End) {
@@ -242,11 +278,11 @@ impl Outlet {
         self.covering = !self.leading && self.hinted < mark.count;
         (self.committed, self.check_at) = (mark.count, now + settings.check_interval);
         self.survey.resume_from(mark);
-        self.sighted(Sighting { mark, since: sent_at }, now, settings);
+        self.sighted(Sighting { mark, since: sent_at, stuck: None }, now, settings);
     }
 
     fn sighted(&mut self, end: Sighting, now: Duration, settings: &Settings) {
-        self.end = Some(end);
+        (self.end, self.sighted_at, self.is_stuck) = (Some(end), Some(end.since), false);
         if self.settled.is_none() {
             self.settle(end.mark);
         }
@@ -354,7 +390,8 @@ impl Outlet {
     }
 
     pub fn fresh_until(&self, settings: &Settings) -> Duration {
-        self.usable_end(settings).map_or(Duration::ZERO, |end| end.since + settings.fresh_for)
+        let Some(end) = self.usable_end(settings) else { return Duration::ZERO };
+        (end.since + settings.fresh_for).min(end.stuck.map_or(Duration::MAX, |(_, until)| until))
     }
 
     pub fn need(&self, now: Duration, settings: &Settings) -> Need {
@@ -373,8 +410,13 @@ impl Outlet {
 
     /// The next results after the end. Call it only when the need is to write.
     pub fn batch(&self, partition: Partition, limit_bytes: usize) -> Batch {
-        let Mark { count: first, next, .. } = self.end.expect("a write needs a known end").mark;
+        let Sighting { mark, stuck, .. } = self.end.expect("a write needs a known end");
+        let Mark { count: first, next, .. } = mark;
         let mut batch = Batch { partition, first, count: 0, sequence: next, parts: Vec::new() };
+        if let Some((count, _)) = stuck {
+            let parts = self.in_hand_from(first).take_while(|it| it.first < first + count as u64);
+            return Batch { count, parts: parts.cloned().collect(), ..batch };
+        }
         let mut bytes = 0;
         for results in self.in_hand_from(first) {
             batch.parts.push(results.clone());

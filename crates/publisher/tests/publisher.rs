@@ -288,6 +288,47 @@ fn every_kind_of_failure_is_followed_by_a_read_and_never_by_a_write() {
     }
 }
 
+/// Answers reads as a leader does whose high watermark waited for a replica that then stopped
+/// fetching. It looks again only when it is sent a batch. Returns the first write, or that none came.
+fn stuck_below_own_batch(story: &mut Story, for_how_long: Duration) -> String {
+    let (until, mut asked) = (story.now + for_how_long, story.wait().0);
+    while asked == "read 0" && story.now < until {
+        let wants_producer = |output: &Output| matches!(output, Output::Send(_, Request::ReadEnds(looks)) if looks[0].wants_producer);
+        let producer = story.said(wants_producer).then_some(mark(3).next);
+        asked = story.finds(0..3, Found::Batches(Vec::new()), producer);
+        if asked.is_empty() {
+            asked = story.wait().0;
+        }
+    }
+    if asked == "read 0" { "no write".into() } else { asked }
+}
+
+#[test]
+fn a_batch_that_is_stuck_above_the_high_watermark_is_sent_again_exactly_by_either_replica() {
+    let (mut leader, mut sibling) = (Story::new(), Story::new());
+    assert_eq!(leader.publish(1, 0..3, true), "write 0: 0..3");
+    sibling.publish(1, 0..3, false);
+    leader.publish(2, 3..5, true);
+    sibling.publish(2, 3..5, false);
+    for _timeout in 0..2 {
+        leader.handle(Input::Produced(BROKER, BTreeMap::new()));
+        assert_eq!(stuck_below_own_batch(&mut leader, Duration::from_millis(300)), "write 0: 0..3");
+    }
+    assert_eq!(leader.answer(Outcome::Unconfirmed), "read 0");
+    assert_eq!(leader.ends(3, 3), "write 0: 3..5");
+    assert_eq!(stuck_below_own_batch(&mut sibling, Duration::from_secs(1)), "write 0: 0..3");
+}
+
+#[test]
+fn a_stuck_batch_is_not_sent_again_once_the_broker_may_be_about_to_forget_it() {
+    let mut story = Story::new();
+    story.publish(1, 0..3, true);
+    story.now += Settings::default().remembered_for;
+    story.handle(Input::Produced(BROKER, BTreeMap::new()));
+    story.ends(0, 3);
+    assert_eq!(stuck_below_own_batch(&mut story, Duration::from_secs(5)), "no write");
+}
+
 #[test]
 fn nothing_is_written_or_forgotten_while_a_batch_is_above_the_high_watermark() {
     let mut story = Story::new();

@@ -345,6 +345,7 @@ fn draw_posting_settings(dice: &mut Dice, forgets_soon: bool, settings: &mut Set
 fn usual_publisher_settings() -> publisher::Settings {
     publisher::Settings {
         fresh_for: world::PRODUCER_EXPIRY - world::LONGEST_DELAY * 2,
+        remembered_for: world::PRODUCER_EXPIRY - world::LONGEST_DELAY * 2,
         flushed_after: world::FLUSH_TIME,
         ..publisher::Settings::default()
     }

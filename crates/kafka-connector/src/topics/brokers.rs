@@ -17,6 +17,8 @@ const IDLE: &str = "connections.max.idle.ms";
 /// Kafka's default producer id expiry, and the least that is accepted of a broker that never closes
 /// idle connections.
 const DAY_MS: i64 = 86_400_000;
+/// A publisher may send a batch again for nearly this long, and may then be paused.
+const REPEATS_MS: i64 = 60_000;
 /// A paused broker must not hold up a node's start. It is checked at a later one.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -37,7 +39,8 @@ pub async fn problems(client: &Client) -> Vec<String> {
 pub(super) fn problem(broker: i32, settings: &BTreeMap<String, String>) -> Option<String> {
     let number = |name| settings.get(name)?.parse::<i64>().ok();
     let (expiry_ms, idle_ms) = (number(EXPIRY)?, number(IDLE)?);
-    let least_ms = if idle_ms > 0 { idle_ms.saturating_mul(2).min(DAY_MS) } else { DAY_MS };
+    let least_ms = idle_ms.saturating_add(idle_ms.max(REPEATS_MS));
+    let least_ms = if idle_ms > 0 { least_ms.min(DAY_MS) } else { DAY_MS };
     (expiry_ms < least_ms).then(|| {
         format!(
             "broker {broker} has {EXPIRY}={expiry_ms} and {IDLE}={idle_ms}, so a paused node can \

@@ -271,6 +271,19 @@ impl World<'_> {
                 return None;
             }
             let Some(stored) = stored else { return Some((partition, Outcome::OutOfSequence)) };
+            // A high watermark can stand for long, unless the leader is sent a batch.
+            if self.in_storm(self.scenario.late_percent) && self.dice.one_in(3) {
+                self.coverage.note("result batches stuck");
+                let longest = self.storm_ends_at.saturating_sub(self.now).min(PRODUCER_EXPIRY * 2);
+                let (delay, end) = (self.dice.up_to(longest), stored.offsets.end);
+                self.after(delay, move |world| {
+                    if world.results.log(partition).leader == leader {
+                        world.commit_results(partition, end);
+                    }
+                    Ok(())
+                });
+                return None;
+            }
             self.commit_results(partition, stored.offsets.end);
             // The shell notices the repeat of an old batch by its time, and doubts some others too.
             let is_own = matches!(stored.author, Author::Ledger { first: Some(_), .. });

@@ -156,6 +156,8 @@ impl OwnCluster {
             unsynced_sources,
             tuning: self.tune.clone(),
             reconfigure,
+            slowable: brokers >= 3
+                && (self.faults.is_empty() || self.faults.iter().any(|it| it.slows_a_broker())),
         }
     }
 

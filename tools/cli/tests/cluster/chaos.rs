@@ -27,6 +27,18 @@ fn every_promise_holds_through_faults_of_nodes_disks_links_brokers_and_power() {
 }
 
 #[test]
+fn every_promise_holds_while_a_broker_is_slow_or_sidelined_and_others_fail() {
+    let faults =
+        "slow-broker-network,sideline-broker,sideline-and-wipe-another,kill-broker,power-loss";
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 1 --wallets 2000 --rate 500 --patience 300".split(' '));
+    let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.stdout.starts_with(b"chaos passed"));
+}
+
+#[test]
 fn every_promise_holds_through_faults_of_log_servers() {
     let faults = "kill-log,pause-log,wipe-log,old-log-disk,corrupt-log-disk,full-log-disk,slow-log,\
                   isolate-log,mute-log,deafen-log,cut-log,kill-log-majority,kill-logs-and-wipe-one";

@@ -27,6 +27,7 @@ pub(super) struct Play<'a> {
 
 impl Play<'_> {
     pub fn all(&mut self, steps: &[Step]) -> Result<()> {
+        let at_first = self.stage.sidelining_traces()?;
         self.wait(WARMUP)?;
         let (mut recovered, mut number) = (true, 0);
         for step in steps {
@@ -57,7 +58,17 @@ impl Play<'_> {
         }
         self.recover()?;
         self.clients.end_load()?;
-        self.expect_results("after the load")
+        self.expect_results("after the load")?;
+        if !steps.iter().flat_map(Step::faults).any(|it| it.opens_a_round()) {
+            return Ok(());
+        }
+        // A topic that has been replaced is placed anew.
+        let may_move = steps.iter().any(|it| matches!(it, Step::Operation(..)));
+        self.stage.wait_while(|stage| {
+            let now = stage.sidelining_traces()?;
+            let left = now.difference(&at_first).find(|it| !(may_move && it.ends_with(']')));
+            Ok(left.map(|trace| format!("sidelining has left {trace}")))
+        })
     }
 
     fn operate(&mut self, operation: Operation, seed: u64) -> Result<()> {
@@ -69,7 +80,7 @@ impl Play<'_> {
         Ok(())
     }
 
-    /// A fault need be masked only if it is alone, and finds the cluster `recovered`.
+    /// A fault need be masked only if it is alone, but for a slow broker, and finds the cluster `recovered`.
     fn round(&mut self, round: &Round, recovered: bool) -> Result<()> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(round.seed);
         if self.shape.reconfigure {
@@ -81,7 +92,8 @@ impl Play<'_> {
             let victim = self.stage.strike(fault, &mut random)?;
             self.tell(format!("{fault}: {victim}"));
             self.wait(round.hold)?;
-            if recovered && index == 0 && fault.is_masked(self.shape) {
+            let is_alone = index == 0 || round.faults[0].leaves_a_straggler();
+            if recovered && is_alone && fault.is_masked(self.shape) {
                 self.expect_results(&format!("during {fault} of {victim}"))?;
             }
         }

@@ -97,12 +97,33 @@ pub enum Fault {
     ForeignWriter,
     /// Every node gets dozens of the largest reads at once.
     HugeReads,
+    /// All that a broker sends and receives is delayed, replication included.
+    SlowBrokerNetwork,
+    /// A broker is frozen half of the time, for moments.
+    SlowBrokerHost,
+    /// A broker's fsyncs are slow.
+    SlowBrokerDisk,
+    /// An operator runs `kafka sideline`, and `kafka restore` when the round ends.
+    SidelineBroker,
+    /// The same, and another broker, which is in sync, is killed and loses its disk.
+    SidelineAndWipeAnother,
 }
 
 impl Fault {
     /// Whether the ledger promises to survive it. A lone broker's disk has no second copy.
     pub fn suits(self, shape: &Shape) -> bool {
-        self != Fault::WipeBroker || shape.brokers >= 3
+        let needs_three = matches!(self, Fault::WipeBroker | Fault::SidelineAndWipeAnother);
+        shape.brokers >= 3 || !(needs_three || self.leaves_a_straggler())
+    }
+
+    /// Whether it needs a [slowable](Shape::slowable) cluster.
+    pub fn slows_a_broker(self) -> bool {
+        matches!(self, Fault::SlowBrokerNetwork | Fault::SlowBrokerHost | Fault::SlowBrokerDisk)
+    }
+
+    /// A broker that is slow or sidelined is no failure, so the ledger must still mask another fault.
+    pub(super) fn leaves_a_straggler(self) -> bool {
+        self.slows_a_broker() || self == Fault::SidelineBroker
     }
 
     /// Whether results must go on flowing while it lasts.
@@ -116,6 +137,11 @@ impl Fault {
             KillBroker | PauseBroker | WipeBroker => shape.brokers >= 3,
             KillLog | PauseLog | WipeLog | OldLogDisk | CorruptLogDisk | FullLogDisk | SlowLog
             | IsolateLog | MuteLog | DeafenLog | StoreOutage | ForeignWriter | HugeReads => true,
+            SlowBrokerNetwork
+            | SlowBrokerHost
+            | SlowBrokerDisk
+            | SidelineBroker
+            | SidelineAndWipeAnother => true,
             KillLogMajority | KillLogsAndWipeOne => false,
             Split | CutLinks | KillShard | WipeShard | KillNodes | WipeNodes | KillEverything
             | PowerLoss | KafkaPowerLoss => false,
@@ -126,6 +152,11 @@ impl Fault {
     fn strikes_kafka(self) -> bool {
         use Fault::*;
         matches!(self, KillBroker | PauseBroker | WipeBroker | KillEverything) || self.cuts_power()
+    }
+
+    /// Whether it must come first in its round, while every broker is well.
+    pub(super) fn opens_a_round(self) -> bool {
+        self.leaves_a_straggler() || self == Fault::SidelineAndWipeAnother
     }
 
     /// Likewise for the order log.
@@ -212,23 +243,29 @@ pub fn interleave(seed: u64, rounds: Vec<Round>, operations: &[Operation]) -> Ve
 /// are any rounds.
 pub fn schedule(seed: u64, faults: &[Fault], rounds: usize) -> Vec<Round> {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-    let extras: Vec<_> = faults
-        .iter()
-        .copied()
-        .filter(|fault| !fault.strikes_kafka() && !fault.strikes_log())
-        .collect();
+    let seconds = |is_it: fn(Fault) -> bool| -> Vec<_> {
+        faults.iter().copied().filter(|fault| !fault.opens_a_round() && is_it(*fault)).collect()
+    };
+    let extras = seconds(|fault| !fault.strikes_kafka() && !fault.strikes_log());
+    let (of_kafka, of_any_kind) = (seconds(Fault::strikes_kafka), seconds(|_| true));
     let mut deck = Vec::new();
     let deal = |_| {
         if deck.is_empty() {
             deck = faults.to_vec();
             deck.shuffle(&mut random);
         }
-        let extra = extras.choose(&mut random).copied().filter(|_| random.random_bool(0.3));
+        let first = deck.pop();
+        let extra = if first.is_some_and(Fault::leaves_a_straggler) {
+            let of_kafka = of_kafka.choose(&mut random).filter(|_| random.random_bool(0.6));
+            of_kafka.or(of_any_kind.choose(&mut random)).copied()
+        } else {
+            extras.choose(&mut random).copied().filter(|_| random.random_bool(0.3))
+        };
         // Most faults are short. Some outlast the checkpoints and messages that peers keep.
         let longest_ms = if random.random_bool(0.2) { 12_000 } else { 3_000 };
         let respite = Duration::from_millis(random.random_range(0..1_500));
         Round {
-            faults: deck.pop().into_iter().chain(extra).collect(),
+            faults: first.into_iter().chain(extra).collect(),
             seed: random.random(),
             hold: Duration::from_millis(random.random_range(200..longest_ms)),
             respite: random.random_bool(0.3).then_some(respite),

@@ -52,6 +52,16 @@ impl Stage {
             }
             StoreOutage => return Ok(stop_server(&self.servers.s3, random.random())),
             KillBroker | PauseBroker | WipeBroker => return self.strike_broker(fault, random),
+            SlowBrokerNetwork | SlowBrokerHost | SlowBrokerDisk => {
+                return self.slow_broker(fault, random);
+            }
+            SidelineBroker => return self.sideline_broker(random),
+            SidelineAndWipeAnother => {
+                let sidelined = self.sideline_broker(random)?;
+                // Meanwhile events are acknowledged that only two brokers have.
+                std::thread::sleep(Duration::from_millis(random.random_range(0..4_000)));
+                return Ok(format!("{sidelined}, and {}", self.strike_broker(WipeBroker, random)?));
+            }
             ForeignWriter => {
                 let writing = self.runtime.spawn(write_steadily(self.servers.bootstrap()));
                 self.stranger = Some(AbortOnDropHandle::new(writing));
@@ -137,16 +147,6 @@ impl Stage {
         servers.iter().for_each(|server| server.kill());
     }
 
-    fn strike_broker(&self, fault: Fault, random: &mut impl Rng) -> Result<String> {
-        let broker = &self.servers.brokers[random.random_range(0..self.servers.brokers.len())];
-        if fault == Fault::WipeBroker {
-            self.await_brokers()?;
-            find(broker).inspect(|process| process.kill());
-            return disks::remove(&broker.data_dir()).map(|()| broker.name());
-        }
-        Ok(stop_server(broker, fault == Fault::PauseBroker))
-    }
-
     /// Notes what each broker would keep in a power cut that came when this returns. Each is noted
     /// so many milliseconds before the next, and so loses a last moment of its own length.
     pub(super) fn note_synced(
@@ -192,7 +192,7 @@ pub(super) fn strike_process(
     Ok(())
 }
 
-fn stop_server(server: &Server, only_pause: bool) -> String {
+pub(super) fn stop_server(server: &Server, only_pause: bool) -> String {
     find(server).inspect(|process| if only_pause { process.pause() } else { process.kill() });
     server.name()
 }

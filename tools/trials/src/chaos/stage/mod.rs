@@ -3,6 +3,7 @@
 //! Each node has a configuration file of its own, in which every other address is that of a
 //! relay. No process outlives the stage, however the trial ends.
 
+mod brokers;
 mod commands;
 mod config;
 mod disks;
@@ -21,8 +22,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_kafka::Client;
-use ledgerline_local::{Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, shut_down};
+use ledgerline_local::{Brakes, Jars, Lifetime, Ports, Reaper, Servers, Size, bring_up, shut_down};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -31,7 +31,6 @@ pub(super) use self::network::Condition;
 pub(super) use self::orders::Act;
 pub(super) use self::process::Process;
 use super::{Ledger, Trial};
-use crate::Stream;
 use crate::verify::Promise;
 
 pub(super) const LANES: usize = 8;
@@ -57,6 +56,8 @@ pub struct Shape {
     pub tuning: Vec<String>,
     /// Whether each round of faults strikes during a reconfiguration.
     pub reconfigure: bool,
+    /// Whether its brokers are fitted with [`Brakes`], which puts a relay in front of each.
+    pub slowable: bool,
 }
 
 pub(super) struct Stage {
@@ -74,6 +75,9 @@ pub(super) struct Stage {
     /// no longer lists those servers calls them there, so these stay open.
     former_links: Vec<network::Link>,
     twin: Option<Process>,
+    brakes: Option<Brakes>,
+    straggler: Option<brokers::Straggler>,
+    has_had_a_slow_broker: bool,
     stranger: Option<AbortOnDropHandle<()>>,
     /// The `layout apply` of an unfinished reconfiguration.
     applying: Option<Running>,
@@ -91,6 +95,8 @@ impl Stage {
         let size = if trial.rate > SMALL_SERVERS_RATE { Size::Full } else { Size::Small };
         let mut servers = Servers::new(&trial.dir, shape.brokers, ports.base(), size);
         servers.keep_controllers(1);
+        let fit = || Brakes::fit(&mut servers.brokers, &trial.dir);
+        let brakes = shape.slowable.then(fit).transpose()?;
         let mut stage = Stage {
             trial: trial.clone(),
             shape: shape.clone(),
@@ -102,6 +108,9 @@ impl Stage {
             retired: Vec::new(),
             former_links: Vec::new(),
             twin: None,
+            brakes,
+            straggler: None,
+            has_had_a_slow_broker: false,
             stranger: None,
             applying: None,
             may_bypass_relays: false,
@@ -149,7 +158,8 @@ impl Stage {
         for process in self.log_servers.iter_mut().chain(&mut self.nodes).chain(&mut self.leaving) {
             process.repair(&self.launcher)?;
         }
-        self.repair_servers()
+        self.repair_servers()?;
+        self.release_straggler()
     }
 
     /// Restarts a node that has stopped over a damaged disk. Fails if one stops for no reason.
@@ -235,33 +245,6 @@ impl Stage {
         let process = Process::new(&name, shard, self.trial.dir.join(&name))?;
         fs::write(process.log_file(), "")?;
         Ok(process)
-    }
-
-    fn await_brokers(&self) -> Result<()> {
-        if self.shape.brokers == 0 {
-            return Ok(());
-        }
-        let streams = Stream::ALL
-            .into_iter()
-            .flat_map(|it| [it.name(), it.results_topic(), it.posted_topic()]);
-        let topics: Vec<_> = streams.collect();
-        let wait = async {
-            let client = Client::new([self.servers.bootstrap()]);
-            let is_whole = async |name: &str| {
-                let topic = client.topic(name).await;
-                topic.is_ok_and(|it| {
-                    it.partitions.iter().all(|it| it.in_sync.len() == it.replicas.len())
-                })
-            };
-            for topic in topics {
-                while !is_whole(topic).await {
-                    tokio::time::sleep(POLL_INTERVAL).await;
-                }
-            }
-        };
-        let waited =
-            self.runtime.block_on(async { tokio::time::timeout(SERVER_PATIENCE, wait).await });
-        waited.context("Kafka's replicas did not get back in sync; see the brokers' logs")
     }
 
     fn repair_servers(&self) -> Result<()> {

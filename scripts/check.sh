@@ -22,7 +22,7 @@ fi
 quick=(checkpointing state_store tables mesh forgery publisher batches transactions versions
   config backpressure hand_over embedded_order_log hosts contract parser tutorial reference model load verify)
 # These take longest, and so start first.
-longest=(cluster real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
+longest=(cluster sidelining real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
   kafka_log divergence log results)
 
 # Cargo runs one test binary at a time, and most spend their time waiting for a last test or two.

@@ -14,14 +14,14 @@ use crate::{Jars, Lifetime, Ports, Process, Reaper, Server, Servers, Service, Si
 
 /// Long enough for many tests to share two cores.
 const START_PATIENCE: Duration = Duration::from_secs(300);
-/// A controller's setting, and longer than any test.
-const STEADY_SESSION: &str = "broker.session.timeout.ms=3600000";
+/// Longer than any test.
+const STEADY_SESSION: Duration = Duration::from_secs(3600);
 
 /// Chooses what a [`TestCluster`] runs.
 #[derive(Debug, Default)]
 pub struct TestClusterBuilder {
     brokers: u16,
-    is_steady: bool,
+    session: Option<Duration>,
     is_slowable: bool,
     has_acls: bool,
     s3: bool,
@@ -38,7 +38,12 @@ impl TestClusterBuilder {
     /// Runs one broker that is never fenced, for a test that does it no harm. The usual session is
     /// so short that a busy machine can end it. Once killed, this broker cannot come back.
     pub fn steady_broker(self) -> Self {
-        Self { brokers: 1, is_steady: true, ..self }
+        self.brokers(1).session(STEADY_SESSION)
+    }
+
+    /// Has the controller fence a broker only once it has been silent for this long.
+    pub fn session(self, session: Duration) -> Self {
+        Self { session: Some(session), ..self }
     }
 
     /// Fits the brokers with [`Brakes`], which [`TestCluster::slow_broker`] needs.
@@ -78,7 +83,9 @@ impl TestClusterBuilder {
             broker.settings.clone_from(&self.settings);
         }
         for controller in &mut servers.controllers {
-            controller.settings.extend(self.is_steady.then(|| STEADY_SESSION.into()));
+            controller.settings.extend(
+                self.session.map(|it| format!("broker.session.timeout.ms={}", it.as_millis())),
+            );
         }
         self.secured.as_ref().inspect(|files| servers.secure(files));
         if let Some(files) = self.secured.as_ref().filter(|_| self.has_acls) {
@@ -104,7 +111,7 @@ impl TestClusterBuilder {
 #[derive(Debug)]
 pub struct TestCluster {
     servers: Servers,
-    has_s3: bool,
+    pub(crate) has_s3: bool,
     brakes: Option<Brakes>,
     reaper: Reaper,
     dir: TempDir,

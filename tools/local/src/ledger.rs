@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use crate::{Lifetime, Ports, Service, TestCluster, bring_up, find, log_tail, shut_down};
+use crate::{BUCKET, Lifetime, Ports, Service, TestCluster, bring_up, find, log_tail, shut_down};
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -22,7 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const TUNING: &str =
     "memory_mib = 256\nallow_exceeding_memory = true\ncores = 2\ncheckpoint_interval_ms = 1000";
 
-/// A ledger whose processes live no longer than this value. Its object store is a folder.
+/// A ledger whose processes live no longer than this value. Its object store is a folder, unless
+/// its cluster has an S3 server.
 #[derive(Debug)]
 pub struct TestLedger {
     /// The nodes, shard by shard.
@@ -61,8 +62,15 @@ impl TestLedger {
     ) -> Self {
         let copies = kafka.bootstrap().split(',').count().min(3);
         let ports = Ports::reserve(2 * (shards * replicas + 1)).expect("free ports");
+        let store = match kafka.has_s3 {
+            true => format!(
+                "url = 's3://{BUCKET}/ledger'\nendpoint = '{}'\nanonymous = true",
+                kafka.s3_endpoint()
+            ),
+            false => "url = 'store'".to_owned(),
+        };
         let mut config = format!(
-            "[checkpoints]\nurl = 'store'\n[kafka]\nbrokers = ['{}']\nreplication = {copies}\n[tuning]\n{TUNING}\n",
+            "[checkpoints]\n{store}\n[kafka]\nbrokers = ['{}']\nreplication = {copies}\n[tuning]\n{TUNING}\n",
             kafka.bootstrap()
         );
         let node = |index| {

@@ -11,15 +11,15 @@ use std::fmt;
 
 use ledgerline_kafka::{BrokerId, BrokerSettings, Edit};
 
+use super::fetchers::Fetchers;
+
 pub const LEADER_LIST: &str = "leader.replication.throttled.replicas";
 pub const FOLLOWER_LIST: &str = "follower.replication.throttled.replicas";
 pub const LEADER_RATE: &str = "leader.replication.throttled.rate";
 pub const FOLLOWER_RATE: &str = "follower.replication.throttled.rate";
 pub const FETCHERS: &str = "num.replica.fetchers";
 
-const OURS: &str = "00";
-/// Marks a count of fetchers that stands in for one that an operator had set on the same broker.
-const OURS_OVER_THEIRS: &str = "000";
+pub const OURS: &str = "00";
 
 const DROPPED: i32 = 900_000_000;
 const LED: i32 = 1_000_000_000;
@@ -131,18 +131,11 @@ pub fn ours(settings: &BrokerSettings, key: &str) -> Option<u64> {
     settings.overrides.get(key)?.strip_prefix(OURS)?.parse().ok()
 }
 
-/// The edit that undoes ours to a broker's setting, if we have made one.
+/// The next edit that undoes ours to a broker's setting, if we have made one.
 pub fn undo(settings: &BrokerSettings, key: &str) -> Option<Edit> {
-    let value = ours(settings, key)?;
-    Some(match key == FETCHERS && settings.overrides[key].starts_with(OURS_OVER_THEIRS) {
-        true => Edit::Set(value.saturating_sub(1).to_string()),
-        false => Edit::Delete,
-    })
-}
-
-/// Gives a broker one more fetcher thread, or takes that thread away again.
-pub fn toggle_fetchers(settings: &BrokerSettings) -> Option<Edit> {
-    let count: u64 = settings.effective.get(FETCHERS)?.parse().ok()?;
-    let mark = if settings.overrides.contains_key(FETCHERS) { OURS_OVER_THEIRS } else { OURS };
-    undo(settings, FETCHERS).or(Some(Edit::Set(format!("{mark}{}", count + 1))))
+    ours(settings, key)?;
+    if key != FETCHERS {
+        return Some(Edit::Delete);
+    }
+    Fetchers::of(settings).map(Fetchers::lower)
 }

@@ -14,14 +14,16 @@ use ledgerline_kafka::{BrokerId, BrokerSettings, Edit, Partition, TopicPartition
 use tokio::time::Instant;
 
 use super::entries::{self, Claim, Entry, FETCHERS, FOLLOWER_RATE, Fact, LEADER_RATE};
+use super::fetchers::Fetchers;
 use super::link::{Change, Link};
 use super::rations::{self, Growth, NO_RATE, Ration};
 use super::view::{self, View};
 use super::watermarks::Watermarks;
 
-/// A partition that takes a record only now and then may escape every kick, so kicks back off.
+/// A partition may escape several kicks, so they back off.
 const FIRST_KICK_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_KICK_PAUSE: Duration = Duration::from_secs(32);
+const ESCAPES_SHOW_WITHIN: Duration = Duration::from_secs(3);
 
 /// What we have seen of one claim. Every node sees the others' kicks and rations, and times its own
 /// from those, so that together they make no more than one node would.
@@ -36,7 +38,9 @@ pub struct Hold {
     pub needs_kick: bool,
     /// When the last kick was seen, and how long the next must wait.
     kick: (Instant, Duration),
-    has_extra_fetcher: bool,
+    added_fetchers: u32,
+    /// The partitions that it has gone on fetching since.
+    escaped: BTreeSet<TopicPartition>,
     /// Its logs' ends at the last look, where it was in sync.
     ends: BTreeMap<TopicPartition, i64>,
     ration: (Ration, Instant),
@@ -54,7 +58,8 @@ impl Hold {
             lag_bytes: 0,
             needs_kick: true,
             kick: (now, Duration::ZERO),
-            has_extra_fetcher: false,
+            added_fetchers: 0,
+            escaped: BTreeSet::new(),
             ends: BTreeMap::new(),
             ration: (Ration::NONE, now),
             growth: Growth::default(),
@@ -108,12 +113,17 @@ impl Hold {
         self.observe(view, broker, own, &ends, Ration { partitions: fed, bytes_per_second });
 
         if self.needs_kick && self.kick.0.elapsed() >= self.kick.1 {
-            return match self.ration.0 == Ration::NONE {
-                true => Vec::from_iter(
-                    entries::toggle_fetchers(own).map(|it| edit(broker, FETCHERS, it)),
-                ),
-                false => self.serve(view, broker, &Ration::NONE),
-            };
+            if self.ration.0 != Ration::NONE {
+                return self.serve(view, broker, &Ration::NONE);
+            }
+            let aims =
+                self.ends.keys().filter(|it| self.escaped.is_empty() || self.escaped.contains(it));
+            let kick = Fetchers::of(own).and_then(|it| it.moving(aims));
+            return Vec::from_iter(kick.map(|it| edit(broker, FETCHERS, it)));
+        }
+        let is_settled = !self.needs_kick && self.kick.0.elapsed() >= ESCAPES_SHOW_WITHIN;
+        if let Some(fetchers) = Fetchers::of(own).filter(|it| is_settled && it.is_over_double()) {
+            return vec![edit(broker, FETCHERS, fetchers.lower())];
         }
         if self.ration.1.elapsed() < rations::window(&own.effective) {
             return Vec::new();
@@ -134,18 +144,21 @@ impl Hold {
         if ration != self.ration.0 {
             self.ration = (ration, Instant::now());
         }
-        if self.has_extra_fetcher != entries::ours(own, FETCHERS).is_some() {
+        let added_fetchers = Fetchers::of(own).map_or(0, Fetchers::added);
+        if self.added_fetchers != added_fetchers {
             let (last, pause) = self.kick;
             let pause = if last.elapsed() > pause * 3 { FIRST_KICK_PAUSE } else { pause * 2 };
             self.kick = (Instant::now(), pause.min(LONGEST_KICK_PAUSE));
-            (self.has_extra_fetcher, self.needs_kick) = (!self.has_extra_fetcher, false);
+            (self.added_fetchers, self.needs_kick) = (added_fetchers, false);
+            self.escaped.clear();
             self.ends.clear();
         }
         let mut ends = ends.clone();
         ends.retain(|name, _| view.partitions[name].in_sync.contains(&broker));
-        self.needs_kick |=
-            ends.iter().any(|(it, end)| self.ends.get(it).is_some_and(|it| it != end));
-        self.needs_kick &= !ends.is_empty();
+        let grown = ends.iter().filter(|(it, end)| self.ends.get(it).is_some_and(|it| it != *end));
+        self.escaped.extend(grown.map(|(name, _)| name.clone()));
+        self.escaped.retain(|name| ends.contains_key(name));
+        self.needs_kick = (self.needs_kick || !self.escaped.is_empty()) && !ends.is_empty();
         self.ends = ends;
     }
 

@@ -1,9 +1,11 @@
 //! Demoting a broker, and giving it back exactly the partitions that it led.
 //!
 //! A demotion rotates a partition's replicas, so that the first comes last. Rotating them back restores
-//! their order, and the last broker to be demoted is the first that can be promoted.
+//! their order. A partition's records are a stack: the last broker to be demoted is promoted first.
 
-use ledgerline_kafka::{BrokerId, LeaderChanges, TopicPartition};
+use std::collections::BTreeMap;
+
+use ledgerline_kafka::{BrokerId, LeaderChanges, Partition, TopicPartition};
 
 use super::entries::{Entry, Fact, stamp};
 use super::link::Change;
@@ -35,27 +37,45 @@ pub fn demote(view: &View, broker: BrokerId) -> Option<Change> {
 
 /// The next change that undoes the demotion of a broker that is in sync, if one can be made now.
 pub fn promote(view: &View, broker: BrokerId) -> Option<Change> {
-    let led = |entry: &Entry| match entry.fact {
-        Fact::Led(index, _) => Some((entry.broker, TopicPartition::new(&*entry.topic, index))),
-        _ => None,
-    };
-    let all: Vec<_> = view.entries.iter().filter_map(led).collect();
-    let (mut changes, mut must_wait) = (LeaderChanges::new(), false);
-    for (_, name) in all.iter().filter(|(it, _)| *it == broker) {
-        let Some(partition) = view.partitions.get(name) else { continue };
-        let (mut order, last) = (partition.replicas.clone(), *partition.replicas.last()?);
-        order.rotate_right((last == broker).into());
-        if order[0] != broker {
-            // Unless a later demotion explains this order, an operator has chosen it.
-            must_wait |= order.contains(&broker) && all.contains(&(last, name.clone()));
-        } else if order != partition.replicas || partition.leader != Some(broker) {
-            changes.insert(name.clone(), (partition.leader_epoch, order));
+    let (mut last_records, mut has_led) = (BTreeMap::new(), false);
+    for entry in &view.entries {
+        if let Fact::Led(index, stamp) = entry.fact {
+            last_records.insert(TopicPartition::new(&*entry.topic, index), (entry, stamp));
+            has_led |= entry.broker == broker;
+        }
+    }
+    let (mut changes, mut spent) = (LeaderChanges::new(), Vec::new());
+    for (name, (record, stamp)) in last_records.into_iter().filter(|it| it.1.0.broker == broker) {
+        match view.partitions.get(&name).and_then(|it| way_back(it, broker, stamp)) {
+            Some(change) => drop(changes.insert(name, change)),
+            None => spent.push(record.clone()),
         }
     }
     if !changes.is_empty() {
         return Some(Change::Lead(changes));
     }
-    let records: Vec<_> =
-        view.entries.iter().filter(|it| it.is_demotion_of(broker)).cloned().collect();
-    (!must_wait && !records.is_empty()).then_some(Change::Remove(records))
+    spent.extend(view.entries.iter().filter(|it| !has_led && it.is_demotion_of(broker)).cloned());
+    (!spent.is_empty()).then_some(Change::Remove(spent))
+}
+
+/// The next order of a partition that the broker led, unless it leads again or an operator has chosen
+/// another order.
+fn way_back(
+    partition: &Partition,
+    broker: BrokerId,
+    recorded: i32,
+) -> Option<(i32, Vec<BrokerId>)> {
+    let mut order = partition.replicas.clone();
+    let is_due = if order[0] == broker && partition.leader == Some(broker) {
+        // Somebody may be about to make a demotion that was only recorded. An election voids that plan,
+        // so we make the demotion ourselves, and then undo it.
+        order.rotate_left(1);
+        let can_lead = order[0] != broker && partition.in_sync.contains(&order[0]);
+        can_lead && recorded == stamp(partition.leader_epoch)
+    } else {
+        let is_last = order.last() == Some(&broker);
+        order.rotate_right(is_last.into());
+        order[0] == broker
+    };
+    is_due.then_some((partition.leader_epoch, order))
 }

@@ -14,6 +14,7 @@
 mod checks;
 pub mod dropping;
 mod entries;
+mod fetchers;
 mod hold;
 mod keeper;
 mod leaders;

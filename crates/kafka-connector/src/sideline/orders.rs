@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_kafka::{BrokerId, Client};
+use ledgerline_kafka::{BrokerId, Client, Error, ErrorCode};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::keeper::SPREADING;
@@ -115,7 +115,7 @@ pub(super) async fn start(client: &Client, names: &TopicNames) -> Result<Sidelin
     Ok(sideliner)
 }
 
-/// Makes changes until none is left and `is_over` says so, given how long ago the last was made.
+/// Makes changes until none is left and `is_over` says so, given how long ago anything last changed.
 async fn pursue(
     sideliner: &mut Sideliner,
     goal: Goal<'_>,
@@ -124,7 +124,12 @@ async fn pursue(
     let (began, mut changed_at) = (Instant::now(), Instant::now());
     loop {
         let step = async {
+            let earlier = sideliner.view.partitions.clone();
             let changes = sideliner.next(goal).await?;
+            // A producer that writes to one partition at a time has them dropped one after another.
+            if sideliner.view.partitions != earlier {
+                changed_at = Instant::now();
+            }
             for change in &changes {
                 sideliner.apply(change).await?;
             }
@@ -148,5 +153,7 @@ async fn pursue(
 }
 
 fn may_pass(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(ledgerline_kafka::Error::is_retriable)
+    // A broker refuses a count of fetchers that is too far from one that a node has just given it.
+    let has_lost_a_race = |it: &Error| it.code() == Some(ErrorCode::InvalidRequest);
+    error.downcast_ref().is_some_and(|it: &Error| it.is_retriable() || has_lost_a_race(it))
 }

@@ -66,7 +66,9 @@ impl Growth {
         if first.0 != leader || first.1 > end || first.2 > size {
             *first = now;
         }
-        let per_offset = (size - first.2).checked_div(end - first.1).unwrap_or(0);
+        // A log that has not grown since may lag too. Its average is too low after deletions, which is safe.
+        let recent = (size - first.2).checked_div(end - first.1);
+        let per_offset = recent.or(size.checked_div(end)).unwrap_or(0);
         per_offset.saturating_mul(offsets).max(0) as u64
     }
 }

@@ -77,6 +77,47 @@ A session of 300 ms gave waits of 430 to 613 ms for a paused broker, and 732 for
 
 Our own client gives a broker up only once the cluster has fenced it, but began to ask only after 400 ms. It now asks after 100.
 
+### Why a failed controller still fenced brokers
+
+We paused the active controller on one machine, with five idle brokers, and logged when each broker's first heartbeat reached the successor. A broker first
+waits out a fetch from the old controller, sometimes twice, and then up to two heartbeat intervals. That left a session of 300 ms no margin.
+We also found that **Kafka 4.4 gives up on a heartbeat's answer after one interval,** and not after half the session, as we had thought. At 30 ms, every hiccup
+cost a broker its connection, and one that was over 30 ms away from the controller could not keep any.
+
+| heartbeat interval; session, in ms | the last of five brokers found the new controller after | changes that stalled a triple, of ten | longest wait with a paused broker |
+| --- | --- | --- | --- |
+| 30; 300 | 102 to 278 | one, for 560 | 517, 583 and 615 |
+| **75; 450** (`e0bc90a`) | 157 to 373 | none: no partition waited over 130 | 647, 656 and 659 |
+| 75, with a backoff of 40 ms and a fetch timeout of 400 on the brokers | 189 to 481 | | |
+
+The last two columns are from one triple on separate machines, at 62,500 events/s through franz-go, fsynced and not verified, with 8% stolen in the second row and 18% in the first.
+An S3 server that was paused for 40 s in the second row's run made no partition wait over 130 ms.
+
+### Timeouts that were too short
+
+Our client settings gave a request 120 to 200 ms. With a leader 25 to 65 ms away and nobody to demote it, franz-go and Java soon **got no more results for some of its partitions,** for as long as the
+runs lasted. We infer the cause from the cure: a backlog makes a request too large to finish in time on a new connection, and it is then sent again. With 500 ms (`99d057f`), all three clients had every result, at p99s of 0.8 to 1.0 s.
+Those were runs of 12 s at 35,000 events/s, on brokers of two cores, not verified. Smaller batches might also have helped, but they limit the size of an event.
+
+A longer timeout costs nothing when a broker fails, since Kafka takes as long to fence it. With a paused broker the longest waits were then 596, 681 and 721 ms with franz-go, 637 with Java, and 411 with librdkafka.
+
+## Where a broker's time goes
+
+One triple of 4-core VMs took its share of the main job, 62,500 events/s over 16 partitions, and wrote straight to the machines' disks (`e0bc90a`). A broker was about 60% busy. Request handlers
+and network threads took 0.6 to 0.9 cores, fetchers 0.55, and the VM's network tunnel 0.9, each with some 10,000 wake-ups a second. It made about 1,400 fsyncs a second, and paused for garbage collection for 8 to 19 ms every 6 s.
+
+Nothing that we changed showed above the stolen time, so the settings stayed. Each figure is the floor's p50 / p99 in one run of 11 s, with the worst-off broker's stolen percentage.
+
+| brokers | linger of 5 ms | linger of 12 ms | busiest broker |
+| --- | --- | --- | --- |
+| 13 fetchers | 43 / 80 (11) | 41 / 76 (11) | 62% |
+| 3 fetchers | 39 / 67 (4) | 36 / 63 (4) | 56% |
+| 61 fetchers, so that few partitions share one | 34 / 59 (0) | 35 / 82 (8) | 65% |
+| 5 fetchers, and a heap of 3 GB for rarer pauses | 42 / 132 (19) | 42 / 75 (22) | 53% |
+
+With the ledger running, lingers of 0, 5 and 10 ms, and 2, 4 and 8 producers, all had events acknowledged in 15 to 20 ms at the median. **What does matter is a warm Java machine:** a new broker needs
+about 45 s of load, and until then the p99 is 1.5 to 2 times as high.
+
 ## The minute of silence after a power cut
 
 After power cuts of all servers, the independent check's librdkafka producers once had nothing acknowledged for a minute. We guessed at dead connections.

@@ -21,7 +21,6 @@ pub const FETCHERS: &str = "num.replica.fetchers";
 
 pub const OURS: &str = "00";
 
-const DROPPED: i32 = 900_000_000;
 const LED: i32 = 1_000_000_000;
 const DEMOTED: i32 = 2_000_000_000;
 const ORDERED_OUT: i32 = DEMOTED + STAMPS;
@@ -47,8 +46,6 @@ pub enum Fact {
     Throttled(i32),
     /// As this partition's leader, it sends nothing to a replica that is out of sync.
     Withholds(i32),
-    /// Its replica of this partition was taken away.
-    Dropped(i32),
 }
 
 /// Who wants a broker out of sync.
@@ -90,8 +87,7 @@ impl Entry {
         let (number, broker) = item.strip_prefix(OURS)?.split_once(':')?;
         let fact = match number.parse().ok()? {
             index if list == LEADER_LIST => Fact::Withholds(index),
-            index @ ..DROPPED => Fact::Throttled(index),
-            number @ DROPPED..LED => Fact::Dropped(number - DROPPED),
+            index @ ..LED => Fact::Throttled(index),
             number @ LED..DEMOTED => Fact::Led((number - LED) / STAMPS, number % STAMPS),
             number @ DEMOTED..ORDERED_OUT => Fact::Demoted(number - DEMOTED),
             ORDERED_OUT => Fact::Claim(Claim::Ordered),
@@ -105,7 +101,6 @@ impl fmt::Display for Entry {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let number = match self.fact {
             Fact::Throttled(index) | Fact::Withholds(index) => index,
-            Fact::Dropped(index) => DROPPED + index,
             Fact::Led(index, stamp) => LED + index * STAMPS + stamp,
             Fact::Demoted(stamp) => DEMOTED + stamp,
             Fact::Claim(Claim::Ordered) => ORDERED_OUT,

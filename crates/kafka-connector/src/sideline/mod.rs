@@ -12,7 +12,6 @@
 //! removes a claim and its throttles, and Kafka then takes the broker back by itself.
 
 mod checks;
-pub mod dropping;
 mod entries;
 mod fetchers;
 mod hold;
@@ -202,7 +201,7 @@ impl Sideliner {
             }
         }
         let is_withdrawn = |entry: &&Entry| match entry.fact {
-            Fact::Demoted(_) | Fact::Led(..) | Fact::Dropped(_) => false,
+            Fact::Demoted(_) | Fact::Led(..) => false,
             Fact::Claim(_) | Fact::Throttled(_) => !standing.contains(&entry.broker),
             Fact::Withholds(index) => !self.view.partition(&entry.topic, index).is_some_and(|it| {
                 it.replicas.iter().any(|it| *it != entry.broker && standing.contains(it))

@@ -92,7 +92,7 @@ fn is_back(sideliner: &Sideliner, broker: BrokerId) -> bool {
         || must_wait && view.is_in_sync(broker)
 }
 
-pub(super) async fn start(client: &Client, names: &TopicNames) -> Result<Sideliner> {
+async fn start(client: &Client, names: &TopicNames) -> Result<Sideliner> {
     client.describe(&[""; 0]).await.context(crate::topics::UNREACHABLE)?;
     let mut sideliner = Sideliner::new(client, names);
     sideliner.link.patience = 4;

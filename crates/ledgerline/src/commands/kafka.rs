@@ -20,8 +20,6 @@ pub enum Kafka {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        #[arg(long, hide = true)]
-        by_reassignment: bool,
     },
     /// Brings a sidelined broker back, and returns once it is in sync and leads again. It needs
     /// neither a node nor the checkpoint store, and is safe to interrupt and repeat.
@@ -31,8 +29,6 @@ pub enum Kafka {
         /// The ledger's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        #[arg(long, hide = true)]
-        by_reassignment: bool,
     },
 }
 
@@ -42,12 +38,6 @@ impl Kafka {
         let kafka = Config::load(config)?.kafka.context("this ledger has no section [kafka]")?;
         let (client, names) = (kafka.client()?, TopicNames::new(&kafka, application));
         let report = match self {
-            Self::Sideline { broker, by_reassignment: true, .. } => {
-                sideline::dropping::drop_replicas(&client, &names, broker).await?
-            }
-            Self::Restore { by_reassignment: true, .. } => {
-                sideline::dropping::add_replicas(&client, &names).await?
-            }
             Self::Sideline { broker, .. } => sideline::sideline(&client, &names, broker).await?,
             Self::Restore { broker, .. } => sideline::restore(&client, &names, broker).await?,
         };

@@ -35,8 +35,9 @@ socket.send.buffer.bytes=-1
 socket.receive.buffer.bytes=-1
 replica.socket.receive.buffer.bytes=-1
 
-# A sidelined broker gets its records once in this many seconds, and so lags by about twice that.
-replication.quota.window.num=4
+# A sidelined broker makes one fetch in this many seconds, which must bring that time's records.
+replication.quota.window.num=2
+replica.fetch.max.bytes=2097152
 
 # Results rely on the broker remembering one producer for good.
 producer.id.expiration.ms=2147483647

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::entries::{self, Claim, Entry, FETCHERS, FOLLOWER_RATE, Fact, LEADER_RATE};
 use super::fetchers::Fetchers;
 use super::link::{Change, Link};
-use super::rations::{self, Growth, NO_RATE, Ration};
+use super::rations::{self, Growth, NO_RATE, ROUND, Ration};
 use super::view::{self, View};
 use super::watermarks::Watermarks;
 
@@ -44,6 +44,8 @@ pub struct Hold {
     /// Its logs' ends at the last look, where it was in sync.
     ends: BTreeMap<TopicPartition, i64>,
     ration: (Ration, Instant),
+    /// The sum of its logs' ends where it is out of sync, and when that last changed.
+    fetched: (i64, Instant),
     growth: Growth,
     watermarks: Watermarks,
 }
@@ -62,6 +64,7 @@ impl Hold {
             escaped: BTreeSet::new(),
             ends: BTreeMap::new(),
             ration: (Ration::NONE, now),
+            fetched: (0, now),
             growth: Growth::default(),
             watermarks: Watermarks::default(),
         }
@@ -125,12 +128,20 @@ impl Hold {
         if let Some(fetchers) = Fetchers::of(own).filter(|it| is_settled && it.is_over_double()) {
             return vec![edit(broker, FETCHERS, fetchers.lower())];
         }
-        if self.ration.1.elapsed() < rations::window(&own.effective) {
+        let ((ration, since), window) = (&self.ration, rations::window(&own.effective));
+        let is_due = match (ration.is_one_fetch(), ration.partitions.is_empty()) {
+            (true, true) => {
+                self.fetched.1.elapsed() > window + ROUND && since.elapsed() > ROUND * 4
+            }
+            (true, false) => since.elapsed() > ROUND,
+            (false, _) => since.elapsed() > window,
+        };
+        if !is_due {
             return Vec::new();
         }
         let lags = self.lags(link, view, broker, &ends).await;
         (self.lag_bytes, self.ration.1) = (lags.values().sum(), Instant::now());
-        self.serve(view, broker, &Ration::of(&lags, &own.effective))
+        self.serve(view, broker, &self.ration.0.then(&lags, view, &own.effective))
     }
 
     fn observe(
@@ -153,8 +164,13 @@ impl Hold {
             self.escaped.clear();
             self.ends.clear();
         }
-        let mut ends = ends.clone();
-        ends.retain(|name, _| view.partitions[name].in_sync.contains(&broker));
+        let is_in_sync =
+            |(name, _): &(TopicPartition, i64)| view.partitions[name].in_sync.contains(&broker);
+        let (ends, out): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            ends.clone().into_iter().partition(is_in_sync);
+        if self.fetched.0 != out.values().sum::<i64>() {
+            self.fetched = (out.values().sum(), Instant::now());
+        }
         let grown = ends.iter().filter(|(it, end)| self.ends.get(it).is_some_and(|it| it != *end));
         self.escaped.extend(grown.map(|(name, _)| name.clone()));
         self.escaped.retain(|name| ends.contains_key(name));

@@ -1,18 +1,25 @@
 //! Keeps a sidelined broker a few seconds behind: near enough to return quickly, and never so near
 //! that Kafka takes it back into sync, which it does as soon as one fetch reaches a log's end.
 //!
-//! Once in each window of Kafka's replication quota, the partitions that lag most are released by
-//! their leaders, and the broker gets a rate that covers about a quarter of their lag.
+//! The usual ration is one *round.* When the broker's quota is clear, all its fetcher threads are waiting
+//! at the leaders, which then release the partitions that lag by more than a fetch. Each thread gets one
+//! answer, which uses up the quota for another window. So no partition can overshoot.
+//!
+//! Partitions that take more than one fetch in a window are fed in *bulk,* at a rate that covers a quarter
+//! of their lag. They share that rate, so one may overshoot if it is far quicker than the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_kafka::{BrokerId, Settings, TopicPartition};
 
-use super::view::{FETCH_BYTES, WINDOW_SECONDS, WINDOWS, number};
+use super::view::{FETCH_BYTES, View, WINDOW_SECONDS, WINDOWS, number};
 
 /// A rate that one batch uses up for a whole window.
 pub const NO_RATE: u64 = 1;
+/// How long a round's partitions stay released, and how long after a window the next round begins.
+pub const ROUND: Duration = Duration::from_millis(200);
+const BULK_FROM_FETCHES: u64 = 8;
 
 /// What a sidelined broker may fetch for now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,20 +31,35 @@ pub struct Ration {
 impl Ration {
     pub const NONE: Ration = Ration { partitions: BTreeSet::new(), bytes_per_second: NO_RATE };
 
-    /// The ration of a broker with these settings, whose partitions lag by so many bytes.
-    pub fn of(lags: &BTreeMap<TopicPartition, u64>, settings: &Settings) -> Ration {
-        // The quota is checked between fetches, and all partitions draw on it. So one that is quick
-        // may take three shares and three fetches, and must still be behind.
-        let fetch_bytes = number(settings, FETCH_BYTES);
-        let margin = 3 * fetch_bytes;
-        let share = lags.values().max().map_or(0, |worst| worst.saturating_sub(margin) / 4);
-        if share <= fetch_bytes / 8 {
-            return Ration::NONE;
+    /// Whether this is a round, or nothing.
+    pub fn is_one_fetch(&self) -> bool {
+        self.bytes_per_second == NO_RATE
+    }
+
+    /// The ration that follows this one, for a broker whose partitions lag by so many bytes.
+    pub fn then(
+        &self,
+        lags: &BTreeMap<TopicPartition, u64>,
+        view: &View,
+        own: &Settings,
+    ) -> Ration {
+        let fetch_bytes = number(own, FETCH_BYTES);
+        let lagging = |bytes| lags.iter().filter(move |it| *it.1 >= bytes).map(|it| it.0.clone());
+        match lags.iter().max_by_key(|(_, lag)| **lag) {
+            Some((worst, lag)) if *lag >= BULK_FROM_FETCHES * fetch_bytes => {
+                // One that takes three shares and three fetches is still behind. On a slow disk, those
+                // that are not fsynced would take far more, so the two kinds are fed in turn.
+                let share = (lag - 3 * fetch_bytes) / 4;
+                let is_alike = |it: &TopicPartition| view.is_synced(it) == view.is_synced(worst);
+                let partitions = BTreeSet::from_iter(lagging(lag - share).filter(is_alike));
+                let bytes = partitions.len() as u64 * share;
+                Ration { partitions, bytes_per_second: bytes / window(own).as_secs().max(1) }
+            }
+            _ if *self == Ration::NONE => {
+                Ration { partitions: lagging(fetch_bytes * 3 / 2).collect(), ..Ration::NONE }
+            }
+            _ => Ration::NONE,
         }
-        let fed = lags.iter().filter(|(_, lag)| **lag >= margin + 3 * share);
-        let partitions: BTreeSet<_> = fed.map(|(name, _)| name.clone()).collect();
-        let bytes_per_second = partitions.len() as u64 * share / window(settings).as_secs().max(1);
-        Ration { partitions, bytes_per_second }
     }
 }
 

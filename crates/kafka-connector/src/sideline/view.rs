@@ -9,6 +9,7 @@ use super::entries::{
 };
 
 pub const MIN_IN_SYNC: &str = "min.insync.replicas";
+pub const FLUSH: &str = "flush.messages";
 pub const LAG_TIME: &str = "replica.lag.time.max.ms";
 pub const FETCH_BYTES: &str = "replica.fetch.max.bytes";
 pub const WINDOWS: &str = "replication.quota.window.num";
@@ -72,6 +73,11 @@ impl View {
             }
         }
         led
+    }
+
+    /// Whether brokers fsync each batch of a partition.
+    pub fn is_synced(&self, partition: &TopicPartition) -> bool {
+        number(&self.settings[&*partition.topic], FLUSH) == 1
     }
 
     pub fn is_in_sync(&self, broker: BrokerId) -> bool {
@@ -161,8 +167,8 @@ fn operators_rate(broker: BrokerId, settings: &BrokerSettings) -> Option<String>
 pub fn unfit_settings(broker: BrokerId, settings: &Settings) -> Option<String> {
     let limits = [
         (LAG_TIME, 2000, 200, "writes would wait that long for a broker that is being sidelined"),
-        (FETCH_BYTES, 8 << 20, 1 << 20, "a sidelined broker would lag too far to return quickly"),
-        (WINDOWS, 11, 4, "a sidelined broker would lag too far to return quickly"),
+        (FETCH_BYTES, 8 << 20, 2 << 20, "a sidelined broker would lag too far to return quickly"),
+        (WINDOWS, 11, 2, "a sidelined broker would lag too far to return quickly"),
         (WINDOW_SECONDS, 2, 1, "a sidelined broker would lag too far to return quickly"),
     ];
     let (key, _, advised, harm) = limits.into_iter().find(|it| number(settings, it.0) > it.1)?;

@@ -43,7 +43,7 @@ pub struct Opinion {
     pub ping_ms: f64,
     /// Of [`Reading::disk_ms`].
     pub disk_ms: Option<f64>,
-    /// Whether its pings are slow.
+    /// Whether its pings are slow, or its disk is while it is out of sync.
     pub probes_slow: bool,
     /// How it delays writes, if it does.
     pub slow: Option<Slowness>,
@@ -69,6 +69,7 @@ struct Record {
     missed_slices: u32,
     /// How much of its warm-up is left.
     cold_slices: u32,
+    is_out: bool,
     slowness: Option<Slowness>,
 }
 
@@ -121,11 +122,11 @@ impl Judge {
                 compare(judged, &yardsticks, |it| it.disk_ms),
             ];
             record.add(reading, times_ms);
-            let [floor, pings, _] = &record.scores;
+            let [floor, pings, disk] = &record.scores;
             let opinion = Opinion {
                 ping_ms: record.ping_ms.add(reading.ping_ms),
                 disk_ms: reading.disk_ms.map(|ms| record.disk_ms.add(ms)),
-                probes_slow: floor.is_slow || pings.is_slow,
+                probes_slow: floor.is_slow || pings.is_slow || record.is_out && disk.is_slow,
                 slow: record.slowness.filter(|_| reading.standing != Standing::Out),
             };
             opinions.insert(broker, opinion);
@@ -175,6 +176,10 @@ impl Record {
     /// Takes the broker's time and its peers' for each score.
     fn add(&mut self, reading: &Reading, times_ms: [Option<(f64, f64)>; 3]) {
         self.cold_slices = self.cold_slices.saturating_sub(1);
+        // Any disk is slow while it takes a long backlog, so that is not held against it afterwards.
+        if std::mem::replace(&mut self.is_out, reading.standing == Standing::Out) && !self.is_out {
+            self.scores[2] = Score::default();
+        }
         let margins_ms = match reading.standing {
             _ if self.cold_slices > 0 => LENIENT_MARGINS_MS,
             Standing::Serving => MARGINS_MS,

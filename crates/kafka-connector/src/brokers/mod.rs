@@ -40,8 +40,8 @@ pub type Opinions = BTreeMap<BrokerId, Opinion>;
 pub struct Verdicts {
     /// The brokers that delay the partitions that they hold. One that is out of sync delays none.
     pub slow: BTreeMap<BrokerId, Slowness>,
-    /// The brokers that answer far more slowly than their peers even when they need no disk, whether
-    /// or not they are in sync.
+    /// The brokers that answer far more slowly than their peers, even if they are out of sync and so
+    /// delay nobody.
     pub probes_slow: BTreeSet<BrokerId>,
 }
 

@@ -86,7 +86,7 @@ struct Target {
 struct Place {
     leads: bool,
     out_of_sync: BTreeSet<TopicPartition>,
-    sources_in_sync: Vec<TopicPartition>,
+    sources: Vec<TopicPartition>,
     partners: BTreeSet<BrokerId>,
 }
 
@@ -159,9 +159,15 @@ impl Prober {
     }
 
     fn send(&mut self, kind: usize) {
-        for (&broker, Target { series, place, .. }) in &mut self.targets {
-            let series = &mut series[kind];
-            let partitions = if kind == DISK { &place.sources_in_sync[..] } else { &[] };
+        for (&broker, target) in &mut self.targets {
+            // Appends to a partition that is catching up delay nobody, but they show whether a broker
+            // that is out is fit to come back.
+            let is_out = target.standing() == Standing::Out;
+            let Target { series, place, .. } = target;
+            let counts =
+                |it: &&TopicPartition| kind == DISK && (is_out || !place.out_of_sync.contains(it));
+            let (series, partitions) =
+                (&mut series[kind], Vec::from_iter(place.sources.iter().filter(counts)));
             let is_paused = series.pauses > 0;
             series.pauses = series.pauses.saturating_sub(1);
             if is_paused || series.sent_at.is_some() || kind == DISK && partitions.is_empty() {
@@ -171,7 +177,7 @@ impl Prober {
                 continue;
             };
             let step = partitions.len().div_ceil(MOST_PARTITIONS).max(1);
-            let asked = partitions.iter().skip(rand::random_range(0..step)).step_by(step);
+            let asked = partitions.iter().skip(rand::random_range(0..step)).step_by(step).copied();
             series.sent_at = Some(Instant::now());
             let answer = connection.count_producers(&Vec::from_iter(asked));
             self.under_way.push(answer.map(move |it| (broker, kind, it.ok())).boxed());
@@ -214,21 +220,24 @@ impl Series {
 }
 
 impl Target {
-    fn read(&mut self, rack: Option<&str>) -> Option<Reading> {
-        let [pings, disk_probes] = self.series.each_mut().map(Series::summarize);
-        let (floor_ms, ping_ms) = pings?;
-        let standing = if self.place.leads || self.place.out_of_sync.is_empty() {
+    fn standing(&self) -> Standing {
+        if self.place.leads || self.place.out_of_sync.is_empty() {
             Standing::Serving
         } else if self.joined_at.is_some_and(|at| at.elapsed() < JOINING) {
             Standing::Joining
         } else {
             Standing::Out
-        };
+        }
+    }
+
+    fn read(&mut self, rack: Option<&str>) -> Option<Reading> {
+        let [pings, disk_probes] = self.series.each_mut().map(Series::summarize);
+        let (floor_ms, ping_ms) = pings?;
         Some(Reading {
             floor_ms,
             ping_ms,
             disk_ms: disk_probes.map(|(_, slowest_ms)| (slowest_ms - ping_ms).max(0.0)),
-            standing,
+            standing: self.standing(),
             partners: self.place.partners.clone(),
             rack: rack.map(str::to_owned),
         })
@@ -248,10 +257,9 @@ fn places(metadata: &Metadata, names: &TopicNames) -> BTreeMap<BrokerId, Place> 
                     (places.entry(broker).or_default(), TopicPartition::new(name.clone(), index));
                 place.leads |= partition.leader == Some(broker);
                 place.partners.extend(partition.replicas.iter().filter(|it| **it != broker));
+                place.sources.extend(is_source.then(|| name.clone()));
                 if !partition.in_sync.contains(&broker) || !metadata.is_alive(broker) {
                     place.out_of_sync.insert(name);
-                } else if is_source {
-                    place.sources_in_sync.push(name);
                 }
             }
         }

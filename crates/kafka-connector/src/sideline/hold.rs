@@ -30,6 +30,8 @@ const ESCAPES_SHOW_WITHIN: Duration = Duration::from_secs(3);
 pub struct Hold {
     pub claim: Claim,
     pub since: Instant,
+    /// When its probes were last slow. A slow disk shows only while it takes a ration.
+    pub seemed_slow_at: Option<Instant>,
     /// A setting that we have found since, and that ends the claim.
     pub obstacle: Option<String>,
     /// The bytes that the broker lacked at the last ration.
@@ -56,6 +58,7 @@ impl Hold {
         Hold {
             claim,
             since: now,
+            seemed_slow_at: None,
             obstacle: None,
             lag_bytes: 0,
             needs_kick: true,

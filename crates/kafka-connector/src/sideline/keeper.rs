@@ -38,6 +38,7 @@ impl Keeper {
         mut verdicts: watch::Receiver<Verdicts>,
         (is_dedicated, nodes): (bool, usize),
     ) -> Result<()> {
+        sideliner.is_dedicated = is_dedicated;
         let mut metadata = sideliner.link.client.watch_metadata();
         let (mut last, mut retry) = (Vec::new(), SPREADING);
         loop {

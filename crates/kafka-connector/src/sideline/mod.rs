@@ -49,6 +49,8 @@ use crate::brokers::Verdicts;
 /// A broker that the nodes sideline is first tried again after this long, and then after twice as long
 /// each time. It leads again once it has been in sync for this long.
 const PROBATION: Duration = Duration::from_secs(30);
+/// A broker on trial has this long to get back in sync, and as long again for each trial before.
+const CATCHING_UP: Duration = Duration::from_secs(4);
 const MOST_DOUBLINGS: u8 = 6;
 /// A broker's past is forgotten after this many probations without a claim, which is an hour.
 const FORGIVEN_AFTER: u32 = 120;
@@ -78,6 +80,11 @@ pub struct Sideliner {
     holds: BTreeMap<BrokerId, Hold>,
     /// When each demoted broker was last out of sync or slow.
     doubted_at: BTreeMap<BrokerId, Instant>,
+    /// Whether it may sideline a broker that no verdict names at the moment.
+    is_dedicated: bool,
+    /// When each broker that was slow, or is on trial, must be in sync everywhere or be sidelined.
+    /// Until it is, it goes in and out of sync, which stalls its triple but may escape a verdict.
+    deadlines: BTreeMap<BrokerId, Instant>,
     /// How often each broker has been sidelined of late, and when it last was.
     past: BTreeMap<BrokerId, (u8, Instant)>,
     fitness: BTreeMap<BrokerId, (Fitness, Instant)>,
@@ -96,6 +103,8 @@ impl Sideliner {
             view: View::default(),
             holds: BTreeMap::new(),
             doubted_at: BTreeMap::new(),
+            is_dedicated: false,
+            deadlines: BTreeMap::new(),
             past: BTreeMap::new(),
             fitness: BTreeMap::new(),
             refusals: BTreeMap::new(),
@@ -145,7 +154,7 @@ impl Sideliner {
 
     /// Takes a new view, and returns the brokers that should be out, with the claim to make on each.
     async fn look(&mut self, goal: Goal<'_>) -> Result<BTreeMap<BrokerId, Claim>> {
-        let suspects: Vec<_> = match goal {
+        let mut suspects: Vec<_> = match goal {
             Goal::Sideline(broker) => vec![broker],
             Goal::Restore(_) | Goal::Guard => Vec::new(),
             Goal::Keep(verdicts) => {
@@ -163,8 +172,22 @@ impl Sideliner {
         self.past.retain(|_, (_, at)| at.elapsed() < self.probation * FORGIVEN_AFTER);
         for (&broker, &claim) in &claims {
             self.holds.entry(broker).or_insert_with(|| Hold::new(claim)).claim = claim;
+            self.deadlines.remove(&broker);
             if let Claim::Judged(times) = claim {
                 self.past.insert(broker, ((times + 1).min(MOST_DOUBLINGS), now));
+                self.deadlines.insert(broker, now + CATCHING_UP * (u32::from(times) + 1));
+            }
+        }
+        if self.is_dedicated {
+            let view = &self.view;
+            self.deadlines.retain(|it, _| view.live.contains(it) && !view.is_in_sync(*it));
+            self.deadlines
+                .extend(suspects.iter().filter(|it| !claims.contains_key(it)).map(|it| (*it, now)));
+            suspects.extend(self.deadlines.iter().filter(|(_, at)| **at < now).map(|(it, _)| *it));
+        }
+        for (broker, hold) in &mut self.holds {
+            if matches!(goal, Goal::Keep(verdicts) if verdicts.probes_slow.contains(broker)) {
+                hold.seemed_slow_at = Some(now);
             }
         }
         self.doubted_at.retain(|broker, _| demoted.contains(broker));
@@ -221,7 +244,10 @@ impl Sideliner {
                     self.view.peers(broker).iter().any(|it| verdicts.slow.contains_key(it));
                 // A trial costs the triple a second or two, so it is put off while it is sure to fail.
                 hold.since.elapsed()
-                    >= match (verdicts.probes_slow.contains(&broker), peer_is_slow) {
+                    >= match (
+                        hold.seemed_slow_at.is_some_and(|at| at.elapsed() < self.probation / 2),
+                        peer_is_slow,
+                    ) {
                         (true, _) => wait * 8,
                         (false, true) => wait / 4,
                         (false, false) => wait,

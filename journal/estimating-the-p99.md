@@ -30,8 +30,20 @@ The rates are far below the model's, as three cores allow no more. The cluster's
 The last row is a miss. Eleven processes shared three cores, and the model assumes spare CPU, which `doctor` does not measure. It did say that
 Kafka's acknowledgements were too slow, as the first thing to change.
 
+On separate AMD EPYC VMs about 2 ms apart, with one triple of 4-core brokers, `doctor` ran once after each set of 20 s runs through Kafka. **It wrote to all 64 partitions, and the
+runs to only 16, at 62,500 events/s,** so it described four times their load. Stolen time was not recorded for it. The clients had the documented settings.
+
+| brokers' settings | sources | estimate | p99 of franz-go; Java; librdkafka | verified |
+| --- | --- | --- | --- | --- |
+| ours | fsynced | 155 to 445 | 84; 90; 266 | yes |
+| Kafka's defaults | fsynced | 210 to 640 | 377; 500; 385 | yes |
+| ours | unsynced | 90 to 250 | 65 with franz-go | no |
+
+It ranks the three rightly, and is too high for a load that is lighter than the one it assumes.
+
 ## Wrong guesses
 
+- **With Kafka's defaults it first advised more brokers,** and only then `num.replica.fetchers`, which costs nothing. Settings now come before hardware.
 - **Percentiles do not show a host that stalls.** A probe that waits holds back the next, so a broker that is stopped for half of the time has one slow sample in
   dozens. `doctor` also compares the share of the time that went to very slow answers: 50% against its peers' 1%.
 - **A slow broker raised the estimate for posted events** to 1,900 ms, because brokers stand in for the network while no node runs. Outliers are now left out of that.

@@ -127,7 +127,7 @@ fn it_names_slow_brokers_and_unsafe_settings_and_leaves_kafka_and_s3_as_they_wer
     let fresh = site.doctor();
     fresh.assert_ready();
     fresh.assert_finds("warning", "no log server is running");
-    fresh.assert_finds("warning", "num.replica.fetchers=1");
+    fresh.assert_finds("slow", "num.replica.fetchers=1");
     fresh.assert_measured("broker", 3, &["round_trip", "fsync", "ack", "clock_ms"]);
     fresh.assert_measured("store", 1, &["round_trip", "fsync", "clock_ms"]);
     fresh.assert_measured("local_disk", 1, &["fsync"]);

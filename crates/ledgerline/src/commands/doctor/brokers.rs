@@ -115,7 +115,7 @@ async fn check_broker(
         let connection = client.connect(id)?;
         let pings = sample(async || Ok(connection.count_producers(&[]).await?)).await?;
         let settings = patiently(checkup.broker(client, config, id)).await?;
-        checkup.warnings.extend(settings.iter().flat_map(|it| slow_settings(config, it)));
+        settings.inspect(|it| check_speed_settings(exam, config, it));
         Ok(Timing::of(pings.iter().map(|it| it.ms)))
     };
     let checked = checked.await.inspect_err(|error| exam.fail(&format!("broker {id}"), error));
@@ -126,22 +126,23 @@ async fn check_broker(
 }
 
 /// Only the settings whose defaults cost the most. The page that is named has all the values.
-fn slow_settings(config: &KafkaConfig, settings: &Settings) -> impl Iterator<Item = String> {
+fn check_speed_settings(exam: &Exam, config: &KafkaConfig, settings: &Settings) {
     let number = |name| settings.get(name).and_then(|it| it.parse::<u64>().ok());
     let is_synced = !config.allow_event_loss_on_power_cut && config.replication > 1;
-    let fetchers = number("num.replica.fetchers").filter(|count| is_synced && *count < 8).map(|count| {
-        format!(
+    if let Some(count) = number("num.replica.fetchers").filter(|count| is_synced && *count < 3) {
+        let message = format!(
             "brokers have num.replica.fetchers={count}, so followers fsync many partitions in turn. \
              Fix: see \"Which brokers hold what\" in docs/kafka.md"
-        )
-    });
-    let heartbeat = number("broker.heartbeat.interval.ms").filter(|ms| *ms >= 1000).map(|ms| {
-        format!(
+        );
+        exam.find(Severity::Slow, message);
+    }
+    if let Some(ms) = number("broker.heartbeat.interval.ms").filter(|ms| *ms >= 1000) {
+        let message = format!(
             "brokers have broker.heartbeat.interval.ms={ms}, so one that fails stalls its partitions \
              for seconds. Fix: see \"When a broker fails\" in docs/kafka.md"
-        )
-    });
-    fetchers.into_iter().chain(heartbeat)
+        );
+        exam.find(Severity::Warning, message);
+    }
 }
 
 /// Times each leader's own fsync, and then acknowledgements while every partition is written to.

@@ -33,7 +33,10 @@ pub(super) fn conclude(report: &mut Report, config: &Config, file: &Path) {
         true => &[Kind::LogServer, Kind::LocalDisk],
         false => &[Kind::Node, Kind::LocalDisk],
     };
+    // One slow server comes first, then settings, and then what takes new hardware.
+    let found = std::mem::take(&mut report.findings);
     name_outliers(report, file);
+    report.findings.extend(found);
     name_slow_groups(report, log);
     name_wrong_clocks(report);
     let posted = posted_p99(report, log, config.is_cluster());

@@ -22,26 +22,20 @@
 //!    `saving`.
 //! 5. `replica`, which routes each input to one of them.
 
-mod address;
 mod cadence;
 mod context;
 mod exchange;
-mod fetch;
 mod gateway;
-mod generation;
 mod groups;
 mod guard;
 mod in_flight;
-mod index;
 mod io;
 mod jobs;
 mod lane;
-pub mod packed;
 mod part;
 mod replica;
 mod report;
 mod request_keys;
-mod resident;
 mod rows;
 mod saving;
 mod setup;
@@ -49,11 +43,9 @@ mod shard;
 mod spill;
 mod threads;
 mod transaction;
-mod write_log;
 
 use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results, source};
 
-pub use fetch::{Fetch, Fetched};
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
 pub use jobs::{Finished, Job};
@@ -76,12 +68,13 @@ pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};
 pub use ledgerline_protocol::results::Results;
 pub use ledgerline_protocol::settings::Settings;
 pub use ledgerline_protocol::source::{Chunk, ChunkBuilder, Position};
-pub use part::{Changes, Part};
+pub use part::Part;
 pub use replica::Replica;
 pub use report::{Report, Trace, Wait};
 pub use request_keys::{KeyRecords, RestoredKeys};
-pub use resident::{
-    EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
+pub use rows::{
+    Changes, EvictedTable, Fetch, Fetched, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES,
+    ResidentTable, packed,
 };
 pub use setup::Setup;
 pub use spill::Spill;

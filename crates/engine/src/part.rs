@@ -1,12 +1,8 @@
 //! What a replica hands over when the order log names a checkpoint.
 
-use std::sync::Arc;
-
 use ledgerline_api::erased::LedgerTime;
 
-use crate::generation::{Generation, Overflow};
-use crate::index::NextIndex;
-use crate::{Epoch, KeyRecords, LaneState, Results, Spill};
+use crate::{Changes, Epoch, KeyRecords, LaneState, Results};
 
 /// One shard's share of a checkpoint. Its content is the same on all of the shard's replicas.
 ///
@@ -33,49 +29,4 @@ pub struct Part {
     pub silent_replicas: Vec<u8>,
     /// The rows written since `previous`, or since the last [flush](crate::Output::Flush) after it.
     pub rows: Changes,
-}
-
-/// The rows that a shard has written over some stretch of time. Cloning is cheap.
-#[derive(Clone)]
-pub struct Changes {
-    /// One for each range of slots.
-    pub(crate) generations: Vec<Arc<Generation>>,
-    /// Where to keep a copy that is too large for memory.
-    pub spill: Spill,
-}
-
-impl Changes {
-    /// Changes that belong to no replica, for testing a checkpointer. Their keys must be distinct.
-    pub fn of<'a>(changes: impl IntoIterator<Item = (&'a [u8], Option<&'a [u8]>)>) -> Changes {
-        let mut rows = Generation::new(NextIndex::default().take(0), Overflow::default());
-        for (key, row) in changes {
-            let cell = rows.add(xxhash_rust::xxh3::xxh3_64(key), key);
-            rows.set(cell, row);
-        }
-        Changes { generations: vec![Arc::new(rows)], spill: Spill::default() }
-    }
-
-    /// Whether they are too large for memory.
-    pub fn have_spilled(&self) -> bool {
-        self.generations.iter().any(|rows| rows.has_spilled())
-    }
-
-    /// No more rows than this were written.
-    pub fn most_rows(&self) -> usize {
-        self.generations.iter().map(|rows| rows.cells() + rows.log.writes).sum()
-    }
-
-    /// The rows; `None` if one was deleted. A key may come several times, and then its last value
-    /// counts. The order and the repeats differ from replica to replica.
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        self.by_range().flatten()
-    }
-
-    /// The same, in ranges of slots that don't overlap.
-    pub fn by_range(
-        &self,
-    ) -> impl Iterator<Item = impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone + Send> + Clone + Send
-    {
-        self.generations.iter().map(|rows| rows.changes())
-    }
 }

@@ -7,7 +7,7 @@ use ledgerline_api::erased::LedgerTime;
 
 use crate::context::Context;
 use crate::shard::Shard;
-use crate::{Changes, Epoch, KeyRecords, LaneState, MeshCommand, Output, Part, Results};
+use crate::{Epoch, KeyRecords, LaneState, MeshCommand, Output, Part, Results};
 
 pub(crate) struct Saving {
     /// The checkpoint in the state store.
@@ -54,8 +54,7 @@ impl Saving {
         self.results.extend(results);
         self.keys.extend(keys);
         shard.rows.prepare_for_checkpoint();
-        if let Some(generations) = shard.rows.sealed_at(epoch) {
-            let rows = Changes { generations, spill: shard.context.setup.spill.clone() };
+        if let Some(rows) = shard.rows.sealed_at(epoch, &shard.context) {
             let previous = std::mem::replace(&mut self.passed, epoch);
             let (results, keys) =
                 (std::mem::take(&mut self.results), std::mem::take(&mut self.keys));

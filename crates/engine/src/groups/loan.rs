@@ -11,12 +11,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::erased::{LedgerTime, slot_of, table_of};
 
-use crate::address::Addresses;
 use crate::codec::{Malformed, Put, Reader};
 use crate::jobs::forwarding::Redirected;
 use crate::jobs::lending::{Ask, Lent, Request};
 use crate::jobs::plan;
 use crate::limits::KEY_OVERHEAD_BYTES;
+use crate::rows::Addresses;
 use crate::rows::Rows;
 use crate::shard::Shard;
 use crate::{Epoch, ShardId, Threads};

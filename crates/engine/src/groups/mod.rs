@@ -185,8 +185,7 @@ impl Groups {
 
     /// Takes one step as an owner, and says whether there was one to take.
     pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        let owner = &mut self.owner;
-        Ok(owner.lend(shard)? || owner.take_back(shard)? || owner.reserve(shard)?)
+        self.owner.step(shard)
     }
 
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.

@@ -1,4 +1,5 @@
-//! An owner's part in each epoch: fetch rows ahead, lend them, and take them back.
+//! An owner's part in each epoch: reserve rows ahead, lend them, and take them back once their
+//! executors have run.
 //!
 //! This is where epochs wait for each other. An epoch lends only when the one before has had its
 //! rows returned, or with [row forwarding](crate::jobs::forwarding), the one before that. An
@@ -86,8 +87,33 @@ impl Owner {
         self.speculated.insert(epoch, plan.loans.into_iter().map(Loan::new).collect());
     }
 
+    /// Takes the most pressing of the three steps, and says whether there was one to take.
+    pub fn step(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        Ok(self.lend(shard)? || self.take_back(shard)? || self.reserve(shard)?)
+    }
+
+    /// Goes on reserving the next epoch's or slice's rows, and says whether it could.
+    fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+        let newest = match self.reserved.back_mut() {
+            Some(newest) if newest.stage == Stage::Reserving => newest,
+            Some(only) if only.stage == Stage::BetweenSlices => {
+                if shard.rows.need_room(&shard.context) {
+                    return Ok(shard.rows.make_room(&mut shard.context));
+                }
+                only.stage = Stage::Reserving;
+                only
+            }
+            _ => return self.begin_next_epoch(shard),
+        };
+        if !newest.reserve_more(shard)? {
+            newest.fetch_and_redirect(self.away.take(), shard)?;
+            self.away = newest.away(shard.context.setup.ledger);
+        }
+        Ok(true)
+    }
+
     /// Goes on lending the next epoch's or slice's rows, and says whether it could.
-    pub fn lend(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+    fn lend(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let is_ahead =
             self.reserved.front().is_some_and(|it| it.forwards_rows && it.stage == Stage::Lent);
         let Some(next) = self.reserved.get_mut(usize::from(is_ahead)) else { return Ok(false) };
@@ -99,7 +125,7 @@ impl Owner {
     }
 
     /// Takes a slice of the oldest epoch's rows back, and says whether it could.
-    pub fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+    fn take_back(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         let oldest = self.reserved.front_mut().filter(|oldest| oldest.stage == Stage::Lent);
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
@@ -125,24 +151,8 @@ impl Owner {
         Ok(true)
     }
 
-    /// Finds cells for the next planned epoch, and starts fetching. Says whether it could.
-    pub fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        if let Some(only) = self.reserved.back_mut().filter(|it| it.stage == Stage::BetweenSlices) {
-            if shard.rows.need_room(&shard.context) {
-                return Ok(shard.rows.make_room(&mut shard.context));
-            }
-            only.stage = Stage::Reserving;
-        }
-        if let Some(newest) = self.reserved.back_mut().filter(|it| it.stage == Stage::Reserving) {
-            if !newest.reserve_more(shard)? {
-                newest.fetch_and_redirect(self.away.take(), shard)?;
-                let writing = newest.loans.iter().filter(|loan| loan.writes);
-                let holders = writing.map(|loan| (loan.executor, loan.planned.clone()));
-                let seed = shard.context.setup.ledger;
-                self.away = newest.forwards_rows.then(|| Away::new(holders.collect(), seed));
-            }
-            return Ok(true);
-        }
+    /// Lets the next epoch begin to reserve, and says whether there was anything to do for that.
+    fn begin_next_epoch(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         // An address is good only for as long as its table and its generation stay where they are.
         if shard.rows.need_room(&shard.context) {
             return Ok(self.reserved.is_empty() && shard.rows.make_room(&mut shard.context));
@@ -203,6 +213,13 @@ impl Lending {
         let (redirected, requests) = away.redirect((self.epoch, owner), &loans, threads);
         self.loans.iter_mut().zip(redirected).for_each(|(loan, rows)| loan.redirected = rows);
         requests.into_iter().try_for_each(|request| shard.send(request))
+    }
+
+    /// The rows that the next epoch gets from this one's executors, if any are forwarded.
+    fn away(&self, seed: u64) -> Option<Away> {
+        let writing = self.loans.iter().filter(|loan| loan.writes);
+        let holders = writing.map(|loan| (loan.executor, loan.planned.clone()));
+        self.forwards_rows.then(|| Away::new(holders.collect(), seed))
     }
 
     /// Even an executor that only reads answers, as it may need another slice.

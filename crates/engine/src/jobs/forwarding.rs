@@ -21,8 +21,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lending::Lent;
 use super::worked::Worked;
-use crate::address::Addresses;
 use crate::codec::{Malformed, Put, Reader};
+use crate::rows::Addresses;
 use crate::{Epoch, Layout, Name, Payload, Setup, ShardId, Step, Threads};
 
 /// Smaller epochs come back soon enough, and are spared the messages.

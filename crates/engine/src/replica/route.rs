@@ -76,7 +76,7 @@ impl Replica {
                 self.saving.stored = self.saving.stored.max(epoch);
                 self.shard.rows.forget_stored(epoch);
             }
-            Input::Flushed => self.shard.rows.is_flushing = false,
+            Input::Flushed => self.shard.rows.handle_flushed(),
             Input::Published(counts) => {
                 context.tell(context.siblings(), Message::Published(counts.clone()));
                 self.note_published(&counts);

@@ -1,22 +1,13 @@
-//! A shard's rows in the replica: all those of its [resident](crate::resident) tables, and of the
-//! others those that it has touched since the checkpoint in its state store.
+//! A shard's rows, behind one interface. An owner [reserves](Rows::reserve) an epoch's rows,
+//! [reads](Rows::get_each) them to lend them, and [writes](Rows::set_all) those that come back.
 //!
-//! The latter live in *generations*, one for each stretch between two checkpoints. Only the newest is
-//! open. A row gets a cell there when an epoch first needs it, and its value comes from an older
-//! generation or else from the state store. A checkpoint seals the generation, which then *is* that
-//! checkpoint's changes; once the state store has taken them in, it is dropped whole. So nothing is
-//! ever pinned, copied out or evicted row by row, and a fetched value cannot be stale: no
-//! generation held the key, and nothing can write it before it has been lent.
+//! Each table has one home, which no result and no payload depends on.
 //!
-//! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
-//! *closing*: it takes no new cells, and what the open one needs of it is copied at the seal.
+//! - A [resident] table is all here, and changes in place.
+//! - Any other is in the state store. The rows that epochs have touched since its last checkpoint
+//!   are in [generations], which are also what a checkpoint saves.
 //!
-//! A checkpoint can only follow a whole epoch, and an epoch may touch any number of rows. So a
-//! generation that outgrows the memory is *flushed*: it goes into the state store ahead of its
-//! checkpoint, and an empty one takes its place.
-//!
-//! An epoch prefetches only so many bytes. A cell that is left over says that its row is in the
-//! state store, and a large one is fetched again for each loan that needs it, until it is written.
+//! A table [moves] between the two under load.
 //!
 //! Rows of expiring tables get their deadlines here, and lose them as they are lent. An expired
 //! one is lent as absent, so nobody can tell whether this replica's state store has dropped it yet.
@@ -25,8 +16,17 @@
 //! generations of its own. This file deals keys out to the ranges, and puts their answers back in
 //! order.
 
+mod address;
+mod changes;
+mod fetch;
+mod generation;
+mod generations;
+mod index;
 mod moves;
+pub mod packed;
 mod range;
+mod resident;
+mod write_log;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -35,14 +35,19 @@ use std::sync::Arc;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, SLOTS, slot_of, table_of};
 
+pub(crate) use self::address::{Address, Addresses};
+pub use self::changes::Changes;
+pub use self::fetch::{Fetch, Fetched};
+use self::generations::{Generations, Reserved};
+use self::index::CellId;
 use self::moves::Moves;
-use self::range::{Reserved, SlotRange, schema_of};
-use crate::address::{Address, Addresses};
+use self::packed::{PackedRows, WARMED_TOGETHER};
+use self::range::{SlotRange, schema_of};
+pub use self::resident::{
+    EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
+};
 use crate::context::Context;
-use crate::generation::Generation;
-use crate::index::CellId;
-use crate::packed::{PackedRows, WARMED_TOGETHER};
-use crate::{Changes, Epoch, Fetch, Fetched, Output, Setup, Threads};
+use crate::{Epoch, Output, Setup, Threads};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
 const KEYS_PER_FETCH: usize = 1024;
@@ -59,7 +64,7 @@ pub(crate) struct Rows {
     threads: Threads,
     moves: Moves,
     /// Whether the state store is taking in a flush, so that it must not be read.
-    pub is_flushing: bool,
+    is_flushing: bool,
     /// The last epoch that has written any row.
     written: Epoch,
     /// Keys that have a cell and are not yet asked for.
@@ -100,6 +105,14 @@ impl Rows {
         self.range_numbers[usize::from(slot_of(key))]
     }
 
+    fn generations(&self) -> impl Iterator<Item = &Generations> {
+        self.ranges.iter().map(|range| &range.generations)
+    }
+
+    fn generations_mut(&mut self) -> impl Iterator<Item = &mut Generations> {
+        self.ranges.iter_mut().map(|range| &mut range.generations)
+    }
+
     /// An empty list for each range, with room for its share of so many items.
     fn shares<T>(&self, items: usize) -> Vec<Vec<T>> {
         let share = items / self.ranges.len();
@@ -122,7 +135,7 @@ impl Rows {
         let ranges = self.ranges.iter_mut().zip(shares);
         let mut tasks: Vec<_> = ranges.map(|(range, keys)| (range, keys, Vec::new())).collect();
         let reserve = |(range, keys, reserved): &mut (&mut SlotRange, Vec<&[u8]>, _)| {
-            *reserved = range.reserve(keys);
+            *reserved = range.generations.reserve(keys);
         };
         self.threads.for_each(threads, &mut tasks, reserve);
 
@@ -181,7 +194,7 @@ impl Rows {
             && row.is_none_or(|row| row.len() <= MOST_KEPT_ROW_BYTES)
         {
             let range = usize::from(self.range_number(address.key));
-            self.ranges[range].keep(cell, row);
+            self.ranges[range].generations.keep(cell, row);
         }
     }
 
@@ -195,7 +208,8 @@ impl Rows {
         }
         let mut rows = fetched.rows();
         for &(range, cell) in &fetched.cells {
-            let generation = self.ranges[usize::from(range)].generation_of(fetched.epoch);
+            let generation =
+                self.ranges[usize::from(range)].generations.generation_of(fetched.epoch);
             match rows.next() {
                 Some(row) => generation.fill(cell, row),
                 None => generation.leave_in_store(cell),
@@ -281,25 +295,26 @@ impl Rows {
 
     /// Does a little of what the next checkpoint will need. It is called once an epoch.
     pub fn prepare_for_checkpoint(&mut self) {
-        self.ranges.iter_mut().for_each(SlotRange::prepare_for_checkpoint);
+        self.generations_mut().for_each(Generations::prepare_for_checkpoint);
     }
 
     /// A checkpoint's epoch has all its cells. Says whether later epochs may now reserve, which
     /// they can't while an earlier checkpoint is still closing.
     pub fn close(&mut self, checkpoint: Epoch) -> bool {
-        self.ranges.iter_mut().all(|range| range.close(checkpoint))
+        self.generations_mut().all(|range| range.close(checkpoint))
     }
 
     /// A checkpoint's rows have all come back.
     pub fn seal(&mut self, checkpoint: Epoch) {
         assert!(self.are_fetched(checkpoint));
-        self.ranges.iter_mut().for_each(|range| range.seal(checkpoint));
+        self.generations_mut().for_each(|range| range.seal(checkpoint));
     }
 
-    /// The generations that ended at this epoch, by range, if it was a checkpoint.
-    pub fn sealed_at(&self, epoch: Epoch) -> Option<Vec<Arc<Generation>>> {
-        let sealed = |range: &SlotRange| Some(range.sealed().find(|it| it.0 == epoch)?.1.clone());
-        self.ranges.iter().map(sealed).collect()
+    /// The changes that ended at this epoch, if it was a checkpoint.
+    pub fn sealed_at(&self, epoch: Epoch, context: &Context) -> Option<Changes> {
+        let sealed = |range: &Generations| Some(range.sealed().find(|it| it.0 == epoch)?.1.clone());
+        let generations = self.generations().map(sealed).collect::<Option<_>>()?;
+        Some(Changes { generations, spill: context.setup.spill.clone() })
     }
 
     /// Drops the generations that the state store has taken in, unless tables are about to move.
@@ -307,14 +322,14 @@ impl Rows {
     pub fn forget_stored(&mut self, stored: Epoch) {
         self.moves.stored = self.moves.stored.max(stored);
         if !self.has_tables_to_move() {
-            self.ranges.iter_mut().for_each(|range| range.forget_stored(stored));
+            self.generations_mut().for_each(|range| range.forget_stored(stored));
         }
     }
 
     /// While this holds, no further epoch may reserve, and one without a plan gets no further slice.
     /// Backpressure keeps steady traffic well below it.
     pub fn need_room(&self, context: &Context) -> bool {
-        let memory_bytes: u64 = self.ranges.iter().map(SlotRange::memory_bytes).sum();
+        let memory_bytes: u64 = self.generations().map(Generations::memory_bytes).sum();
         self.is_flushing
             || self.has_tables_to_move()
             || memory_bytes / 2 > context.settings().unsaved_bytes
@@ -331,24 +346,29 @@ impl Rows {
             return true;
         }
         // The state store takes changes in order, and an earlier checkpoint may free enough.
-        self.is_flushing = self.ranges[0].sealed().next().is_none();
+        self.is_flushing = self.ranges[0].generations.sealed().next().is_none();
         if self.is_flushing {
-            let generations = self.ranges.iter_mut().map(SlotRange::flush).collect();
+            let generations = self.generations_mut().map(Generations::flush).collect();
             let spill = context.setup.spill.clone();
             context.output(Output::Flush(Changes { generations, spill }));
         }
         self.is_flushing
     }
 
+    pub fn handle_flushed(&mut self) {
+        self.is_flushing = false;
+    }
+
     /// The size of the generations after a checkpoint.
     pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
-        self.ranges.iter().map(|range| range.bytes_after(checkpoint)).sum()
+        self.generations().map(|range| range.bytes_after(checkpoint)).sum()
     }
 
     /// Whether the state store is so far behind the complete checkpoints that no more epochs may
     /// reserve. That is this node's own trouble, so it only falls behind, and holds up nobody else.
     pub fn must_await_store(&self, context: &Context) -> bool {
-        let unstored = self.ranges[0].sealed().filter(|(at, _)| *at <= context.complete).count();
+        let unstored =
+            self.ranges[0].generations.sealed().filter(|(at, _)| *at <= context.complete).count();
         unstored >= MOST_UNSTORED
             || (unstored > 0 && self.bytes_after(Epoch(0)) > context.settings().unsaved_bytes)
     }

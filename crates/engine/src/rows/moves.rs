@@ -11,8 +11,8 @@ use ledgerline_api::erased::TableId;
 
 use super::Rows;
 use super::range::SlotRange;
+use super::resident::Resident;
 use crate::context::Context;
-use crate::resident::Resident;
 use crate::{Epoch, EvictedTable, Output, ResidentTable};
 
 pub(super) struct Moves {

@@ -7,9 +7,9 @@ use std::hint::black_box;
 
 use bytes::Bytes;
 
+use super::index::{CellId, Index};
+use super::write_log::WriteLog;
 use crate::Spill;
-use crate::index::{CellId, Index};
-use crate::write_log::WriteLog;
 
 /// With its share of the index.
 const CELL_BYTES: usize = size_of::<Cell>() + 16;
@@ -17,7 +17,7 @@ const CELLS_PER_BLOCK: usize = 8192;
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
 const LARGEST_BLOCK_BYTES: usize = 1 << 20;
 
-pub(crate) struct Generation {
+pub(super) struct Generation {
     index: Index,
     cells: Vec<Vec<Cell>>,
     count: usize,
@@ -236,7 +236,7 @@ struct Arena {
 
 /// What a generation does with its blocks once it is large.
 #[derive(Clone, Default)]
-pub(crate) struct Overflow {
+pub(super) struct Overflow {
     pub after_bytes: u64,
     pub spill: Spill,
 }

@@ -7,8 +7,8 @@
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of};
 
+use super::packed::{Aim, PackedRows};
 use crate::Epoch;
-use crate::packed::{Aim, PackedRows};
 
 /// A slot is copied whole when it grows, and an epoch waits for that.
 pub const MOST_RESIDENT_SLOT_BYTES: usize = 8 << 20;

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
+use super::index::CellId;
 use crate::codec::{Malformed, Reader};
-use crate::index::CellId;
 
 const NO_CELL: CellId = CellId::MAX;
 

@@ -1,0 +1,240 @@
+//! The generations of one range of slots: the rows that it has touched since the checkpoint in the
+//! state store, with one generation for each stretch between two checkpoints.
+//!
+//! Only the newest is open. A row gets a cell there when an epoch first needs it, and its value
+//! comes from an older generation or else from the state store. A checkpoint seals the generation,
+//! which then *is* that checkpoint's changes; once the state store has taken them in, it is dropped
+//! whole. So nothing is ever pinned, copied out or evicted row by row, and a fetched value cannot be
+//! stale: no generation held the key, and nothing can write it before it has been lent.
+//!
+//! Later epochs may reserve while a checkpoint's rows are still lent. Its generation is then
+//! *closing*: it takes no new cells, and what the open one needs of it is copied at the seal.
+//!
+//! A checkpoint can only follow a whole epoch, and an epoch may touch any number of rows. So a
+//! generation that outgrows the memory is *flushed*: it goes into the state store ahead of its
+//! checkpoint, and an empty one takes its place.
+//!
+//! An epoch prefetches only so many bytes. A cell that is left over says that its row is in the
+//! state store, and a large one is fetched again for each loan that needs it, until it is written.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ledgerline_api::erased::{TableId, table_of};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::address::Address;
+use super::generation::{Generation, Overflow};
+use super::index::{CellId, NextIndex};
+use super::packed::WARMED_TOGETHER;
+use crate::{Epoch, Setup};
+
+pub(super) struct Generations {
+    /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
+    seed: u64,
+    open: Generation,
+    closing: Option<Closing>,
+    /// Oldest first, each with its checkpoint.
+    sealed: VecDeque<(Epoch, Arc<Generation>)>,
+    next_index: NextIndex,
+    /// How many cells the last generation came to, and so about how many the next will.
+    usual_cells: usize,
+    pub overflow: Overflow,
+}
+
+struct Closing {
+    checkpoint: Epoch,
+    rows: Generation,
+    /// Its cells that the open generation needs, each with its cell there.
+    carried: Vec<(CellId, CellId)>,
+}
+
+/// A key's cell.
+#[derive(Clone, Copy)]
+pub(super) struct Reserved {
+    pub cell: CellId,
+    /// Whether no generation had the row, so that the cell waits for the state store.
+    pub is_unfilled: bool,
+}
+
+impl Generations {
+    /// Those of one of so many ranges, which share the memory.
+    pub fn new(setup: &Setup, ranges: usize) -> Generations {
+        let after_bytes = setup.settings.unsaved_bytes / 2 / ranges as u64;
+        let overflow = Overflow { after_bytes, spill: setup.spill.clone() };
+        Generations {
+            seed: setup.ledger,
+            open: Generation::new(NextIndex::default().take(0), overflow.clone()),
+            closing: None,
+            sealed: VecDeque::new(),
+            next_index: NextIndex::default(),
+            usual_cells: 0,
+            overflow,
+        }
+    }
+
+    /// Finds or makes each key's cell in the open generation.
+    pub fn reserve(&mut self, keys: &[&[u8]]) -> Vec<Reserved> {
+        let mut reserved = Vec::with_capacity(keys.len());
+        let (mut hashes, mut found) = (Vec::new(), Vec::new());
+        for keys in keys.chunks(WARMED_TOGETHER) {
+            hashes.clear();
+            hashes.extend(keys.iter().map(|key| xxh3_64_with_seed(key, self.seed)));
+            self.open.warm(&hashes, &mut found);
+            self.closing.iter().for_each(|closing| closing.rows.warm(&hashes, &mut found));
+            self.sealed.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
+            reserved.extend(keys.iter().zip(&hashes).map(|(key, &it)| self.reserve_one(key, it)));
+        }
+        reserved
+    }
+
+    #[inline]
+    fn reserve_one(&mut self, key: &[u8], hash: u64) -> Reserved {
+        if let Some(cell) = self.open.find(hash, key) {
+            return Reserved { cell, is_unfilled: false };
+        }
+        let cell = self.open.add(hash, key);
+        if let Some(closing) = &mut self.closing
+            && let Some(found) = closing.rows.find(hash, key)
+        {
+            closing.carried.push((found, cell));
+            return Reserved { cell, is_unfilled: false };
+        }
+        let row = find_sealed(&self.sealed, hash, key);
+        row.inspect(|&row| self.open.fill(cell, row));
+        Reserved { cell, is_unfilled: row.is_none() }
+    }
+
+    /// The generation that has an epoch's cells.
+    #[inline]
+    pub fn generation_of(&mut self, epoch: Epoch) -> &mut Generation {
+        let closing = self.closing.as_mut().filter(|closing| epoch <= closing.checkpoint);
+        closing.map_or(&mut self.open, |closing| &mut closing.rows)
+    }
+
+    /// Rows are lent from the oldest generation that is not sealed, and come back to it.
+    #[inline]
+    fn lending(&self) -> &Generation {
+        self.closing.as_ref().map_or(&self.open, |closing| &closing.rows)
+    }
+
+    #[inline]
+    pub fn lending_mut(&mut self) -> &mut Generation {
+        self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows)
+    }
+
+    /// Gives a cell its row, unless it has one.
+    pub fn keep(&mut self, cell: CellId, row: Option<&[u8]>) {
+        if self.lending().get(cell).is_none() {
+            self.lending_mut().fill(cell, row);
+        }
+    }
+
+    /// A row or its absence, if a generation knows it.
+    #[inline]
+    pub fn get(&self, Address { key, cell }: Address) -> Option<Option<&[u8]>> {
+        let hash = || xxh3_64_with_seed(key, self.seed);
+        match cell.or_else(|| self.lending().find(hash(), key)) {
+            Some(cell) => self.lending().get(cell),
+            None => find_sealed(&self.sealed, hash(), key),
+        }
+    }
+
+    #[inline]
+    pub fn set(&mut self, Address { key, cell }: Address, row: Option<&[u8]>) {
+        let (seed, rows) = (self.seed, self.lending_mut());
+        let cell = cell.unwrap_or_else(|| rows.find_or_add(xxh3_64_with_seed(key, seed), key));
+        rows.set(cell, row);
+    }
+
+    /// What the cells know of a table, oldest first. No rows may be lent.
+    pub fn known_rows(&self, table: TableId) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        assert!(self.closing.is_none(), "tables arrive only while no rows are lent");
+        let generations = self.sealed.iter().map(|(_, rows)| &**rows).chain([&self.open]);
+        generations.flat_map(Generation::known_rows).filter(move |(key, _)| table_of(key) == table)
+    }
+
+    /// Gives a cell to each of a table's rows that has been written in place since the stored
+    /// checkpoint. The writes stay in their logs, for their checkpoints.
+    #[cold]
+    pub fn index_logged_writes(&mut self, table: TableId) {
+        let rows = self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows);
+        let log = std::mem::take(&mut rows.log);
+        // An older generation's cells may have overwritten its log, if the table had left before.
+        let older = self.sealed.iter().flat_map(|(_, older)| older.changes());
+        let writes = older.chain(log.iter());
+        for (key, row) in writes.filter(|(key, _)| table_of(key) == table) {
+            let cell = rows.find_or_add(xxh3_64_with_seed(key, self.seed), key);
+            rows.fill(cell, row);
+        }
+        rows.log = log;
+    }
+
+    pub fn prepare_for_checkpoint(&mut self) {
+        if self.open.cells() > self.usual_cells / 2 && self.usual_cells > 0 {
+            self.next_index.prepare(self.usual_cells.max(self.open.cells()));
+        }
+    }
+
+    pub fn close(&mut self, checkpoint: Epoch) -> bool {
+        let closing = self.closing.get_or_insert_with(|| {
+            self.usual_cells = self.open.cells();
+            let next =
+                Generation::new(self.next_index.take(self.usual_cells), self.overflow.clone());
+            let rows = std::mem::replace(&mut self.open, next);
+            Closing { checkpoint, rows, carried: Vec::new() }
+        });
+        closing.checkpoint == checkpoint
+    }
+
+    pub fn seal(&mut self, checkpoint: Epoch) {
+        assert!(self.close(checkpoint));
+        let Closing { rows, carried, .. } = self.closing.take().expect("it has just been closed");
+        for (from, to) in carried {
+            match rows.get(from) {
+                Some(row) => self.open.fill(to, row),
+                None => self.open.leave_in_store(to),
+            }
+        }
+        self.sealed.push_back((checkpoint, Arc::new(rows)));
+    }
+
+    /// The checkpoints that the state store has yet to take in, oldest first.
+    pub fn sealed(&self) -> impl Iterator<Item = &(Epoch, Arc<Generation>)> {
+        self.sealed.iter()
+    }
+
+    pub fn forget_stored(&mut self, stored: Epoch) {
+        self.sealed.retain(|(checkpoint, _)| *checkpoint > stored);
+    }
+
+    /// Gives up the open generation, which must be the only one, and begins an empty one.
+    pub fn flush(&mut self) -> Arc<Generation> {
+        assert!(self.closing.is_none() && self.sealed.is_empty());
+        let mut next = Generation::new(NextIndex::default().take(0), self.overflow.clone());
+        next.flushed_bytes = self.open.bytes();
+        Arc::new(std::mem::replace(&mut self.open, next))
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        let older = self.sealed.iter().map(|(_, rows)| &**rows);
+        let all = older.chain(self.closing.iter().map(|it| &it.rows)).chain([&self.open]);
+        all.map(Generation::memory_bytes).sum()
+    }
+
+    pub fn bytes_after(&self, checkpoint: Epoch) -> u64 {
+        let sealed = self.sealed.iter().filter(|(at, _)| *at > checkpoint);
+        let closing = self.closing.as_ref().map_or(0, |closing| closing.rows.bytes());
+        self.open.bytes() + closing + sealed.map(|(_, rows)| rows.bytes()).sum::<u64>()
+    }
+}
+
+/// A key's row or absence, if a sealed generation knows it.
+#[inline]
+fn find_sealed<'a>(
+    sealed: &'a VecDeque<(Epoch, Arc<Generation>)>,
+    hash: u64,
+    key: &[u8],
+) -> Option<Option<&'a [u8]>> {
+    sealed.iter().rev().find_map(|(_, older)| older.get(older.find(hash, key)?))
+}

@@ -130,6 +130,20 @@ impl Delta {
         self.tables.get(usize::from(table.0)).into_iter().flatten().flat_map(|slot| rows_in(slot))
     }
 
+    /// One table's encoded rows in key order, in at most so many shares of about `least_bytes` or
+    /// more.
+    pub fn shares_of(
+        &self,
+        table: TableId,
+        most: usize,
+        least_bytes: usize,
+    ) -> impl Iterator<Item = &[Bytes]> {
+        let pieces = self.tables.get(usize::from(table.0)).map_or(&[][..], Vec::as_slice);
+        let bytes: usize = pieces.iter().map(Bytes::len).sum();
+        let shares = (bytes / least_bytes).min(most).max(1);
+        pieces.chunks(pieces.len().div_ceil(shares).max(1))
+    }
+
     /// The number of rows.
     pub fn len(&self) -> usize {
         self.rows

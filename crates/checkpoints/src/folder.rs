@@ -1,11 +1,12 @@
 //! A local folder as an object store, with the same durability that S3 gives.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use ledgerline_support::disk::{BackgroundFile, in_turn};
 use ledgerline_support::folders::create_durably;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
@@ -15,6 +16,30 @@ use object_store::local::LocalFileSystem;
 pub(super) fn open(root: &Path) -> anyhow::Result<Arc<dyn ObjectStore>> {
     create_durably(root)?;
     Ok(Arc::new(LocalFileSystem::new_with_prefix(root)?.with_fsync(true)))
+}
+
+/// Writes a large object as `LocalFileSystem` would, but yields to the order log.
+pub(super) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let folder = path.parent().expect("an object is in a folder");
+    create_durably(folder)?;
+    let mut unfinished = path.as_os_str().to_owned();
+    unfinished.push(format!("#{}", rand::random::<u64>()));
+    let write = || {
+        let mut file = BackgroundFile::new(File::create_new(&unfinished)?);
+        file.write_all(bytes)?;
+        file.sync()?;
+        fs::rename(&unfinished, path)
+    };
+    write().inspect_err(|_| drop(fs::remove_file(&unfinished)))?;
+    sync(folder)
+}
+
+/// Deletes an object if it is there. Freeing a file's blocks can keep the disk as busy as writing.
+pub(super) fn delete(path: &Path) -> io::Result<()> {
+    match in_turn(|| fs::remove_file(path)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome,
+    }
 }
 
 pub(super) fn sync(folder: &Path) -> io::Result<()> {

@@ -176,7 +176,7 @@ impl LayerWriter {
         self.uploads.finish().map(|()| files)
     }
 
-    fn end_file(&mut self) -> Result<()> {
+    pub(super) fn end_file(&mut self) -> Result<()> {
         let file = self.writer.take_file(|checksum| self.name.file_path(checksum, ROWS));
         let Some((file, bytes)) = file else { return Ok(()) };
         self.uploads.send(file.path.clone(), bytes)?;

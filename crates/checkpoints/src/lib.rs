@@ -138,7 +138,7 @@ impl CheckpointStore {
     }
 
     /// This checkpoint store, slowed so that [`CheckpointStore::upload_part`] keeps a pace on
-    /// each of so many threads. A result counts as a row.
+    /// each of so many threads. A result counts as a row. Merges use those threads too.
     pub fn paced(&self, pace: Pace, threads: usize) -> Self {
         Self { pace, threads, ..self.clone() }
     }

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 use ledgerline_api::erased::TableId;
 use ledgerline_engine::NodeId;
+use ledgerline_support::background;
+use parking_lot::Mutex;
 
 use super::layer::{Catalog, LayerName, LayerWriter, overlap};
 use super::objects::block_on;
@@ -28,8 +30,10 @@ const DELTAS_PER_REPLICA: usize = 4;
 /// Deltas of this size or more count as large. Merging saves a reader requests, which matters
 /// little when each request carries this much.
 const LARGE_DELTA_BYTES: u64 = 2 << 20;
-/// Large deltas are merged only when there are this many times the usual number of them.
-const LARGE_DELTAS_FACTOR: usize = 4;
+/// Large deltas are merged only when there are this many times the usual number of them. That
+/// spares their rows a level of merging. A further replica waits twice as long again, as such a
+/// merge is spread over many checkpoints.
+const LARGE_DELTAS_FACTOR: usize = 16;
 /// A base is rewritten sooner, because its overwritten rows are most of the wasted space.
 const USUAL: Growth = Growth { layer: 5.0, base: 1.75 };
 /// For layers whose merging would drop few rows, and so only save a reader requests.
@@ -43,7 +47,8 @@ const MOST_SAMPLED_ROWS: u64 = 200_000;
 const SMALL_BYTES: u64 = 1 << 20;
 /// Another replica's merge is taken to be running if it wrote a file this recently.
 const RUNNING_WITHIN: Duration = Duration::from_secs(30);
-const PACE_BYTES: u64 = 64 << 10;
+/// So a slow merge ends a file this often.
+const LONGEST_FILE: Duration = Duration::from_secs(10);
 
 /// A layer is merged once the newer ones are so many times its size.
 #[derive(Clone, Copy)]
@@ -77,25 +82,25 @@ impl CheckpointStore {
     /// Writes the bases and other layers that are due for a node's shard, up to the checkpoint
     /// `newest`. Any replica may call it after any checkpoint; most calls find nothing due.
     ///
-    /// It blocks, and works on the calling thread. After each 64 KiB or so of rows it calls `pace`
-    /// with their size, which can sleep to spread the work, or give it up.
+    /// It blocks, and works on [some threads](Self::paced). Each layer gets a clone of `pace`, which
+    /// can sleep to spread the work, or give it up. That is called with the size of each block that
+    /// was read, and about how much its thread must read in all.
     pub fn merge_layers(
         &self,
         node: NodeId,
         newest: &Manifest,
-        mut pace: impl FnMut(u64) -> ControlFlow<()>,
+        pace: impl FnMut(u64, u64) -> ControlFlow<()> + Clone + Sync,
     ) -> Result<Merged> {
         if !newest.layout.contains(node) {
             return Ok(Merged::default());
         }
         let slots = newest.layout.slots_of(node.shard);
         let due = DELTAS_PER_MERGE + DELTAS_PER_REPLICA * usize::from(node.replica);
-        let mut merged = Merged::default();
         let catalog = block_on(self.objects.catalog(&slots))?;
         let asked = self.bases_asked.load(Relaxed);
-        let mut wants_bases = asked > 0;
+        let wants_bases = asked > 0;
         if !wants_bases && !block_on(self.is_merge_due(&catalog, newest, due))? {
-            return Ok(merged);
+            return Ok(Merged::default());
         }
         let running = block_on(self.running_merges(&catalog, newest, node))?;
         let (chains, pin) = block_on(self.chains(slots, None, newest))?;
@@ -104,20 +109,29 @@ impl CheckpointStore {
             false => self.choose(chain, &running, due),
         });
         let mut merges: Vec<_> = merges.filter_map(Result::transpose).collect::<Result<_>>()?;
-        merges.sort_by_key(|chain| chain.layers.iter().map(|layer| layer.bytes).sum::<u64>());
-        for chain in merges {
-            let table = &newest.tables[usize::from(chain.table.0)];
-            if self.merge(&chain, table, &mut pace, &mut merged)?.is_break() {
-                wants_bases = false;
-                break;
-            }
-        }
-        // A request for new bases stays pending until a merge that began after it has succeeded.
-        if wants_bases {
-            let _ = self.bases_asked.compare_exchange(asked, 0, Relaxed, Relaxed);
-        }
+        // A pin would keep the order log for as long as the merge takes. Without one, a layer goes
+        // only once somebody else has merged it.
         block_on(pin.release());
-        Ok(merged)
+        let bytes = |chain: &Chain| chain.layers.iter().map(|layer| layer.bytes).sum::<u64>();
+        merges.sort_by_key(bytes);
+        let share_bytes = merges.iter().map(bytes).sum::<u64>() / self.threads as u64;
+        let merged = Mutex::new(Merged::default());
+        let outcome = background::share(self.threads.min(merges.len()), merges, |chain| {
+            let all_bytes = if wants_bases { u64::MAX } else { share_bytes.max(bytes(&chain)) };
+            let (table, mut pace) = (&newest.tables[usize::from(chain.table.0)], pace.clone());
+            match self.merge(&chain, table, |bytes| pace(bytes, all_bytes), &merged) {
+                Ok(ControlFlow::Continue(())) => Ok(()),
+                Ok(ControlFlow::Break(())) => Err(None),
+                Err(error) => Err(Some(error)),
+            }
+        });
+        match outcome {
+            Err(Some(error)) => return Err(error),
+            // A request for new bases stays pending until a merge that began after it has succeeded.
+            Ok(()) => _ = self.bases_asked.compare_exchange(asked, 0, Relaxed, Relaxed),
+            Err(None) => {}
+        }
+        Ok(merged.into_inner())
     }
 
     /// Whether a merge may be due, judging by names and by the newest delta's size.
@@ -133,7 +147,8 @@ impl CheckpointStore {
         let Some(last) = last else { return Ok(false) };
         let files = self.objects.files_of(last).await?;
         let bytes: u64 = files.iter().map(|(_, file)| file.bytes).sum();
-        Ok(bytes < LARGE_DELTA_BYTES || unmerged >= due * LARGE_DELTAS_FACTOR)
+        Ok(bytes < LARGE_DELTA_BYTES
+            || unmerged >= (2 * due - DELTAS_PER_MERGE) * LARGE_DELTAS_FACTOR)
     }
 
     /// Layers that have fresh files and no index yet.
@@ -190,8 +205,8 @@ impl CheckpointStore {
         &self,
         chain: &Chain,
         table: &str,
-        pace: &mut impl FnMut(u64) -> ControlFlow<()>,
-        merged: &mut Merged,
+        mut pace: impl FnMut(u64) -> ControlFlow<()>,
+        merged: &Mutex<Merged>,
     ) -> Result<ControlFlow<()>> {
         let name = LayerName {
             from: chain.layers[0].name.from,
@@ -202,16 +217,18 @@ impl CheckpointStore {
         };
         let mut writer = LayerWriter::new(&self.objects, name.clone());
         writer.uploads.spreads = true;
-        let (started, mut unpaced_bytes) = (Instant::now(), 0);
-        for piece in chain.pieces() {
-            let mut rows = self.read(&piece);
-            while let Some((key, value)) = rows.next_row()? {
-                writer.push(key, value)?;
-                unpaced_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
-                if unpaced_bytes >= PACE_BYTES
-                    && pace(std::mem::take(&mut unpaced_bytes)).is_break()
+        let (started, mut paced_bytes) = (Instant::now(), 0);
+        let mut rows = self.read(&chain.piece(chain.slots.clone()));
+        while let Some((key, value)) = rows.next_row()? {
+            writer.push(key, value)?;
+            if rows.read_bytes > paced_bytes {
+                if pace(rows.read_bytes - std::mem::replace(&mut paced_bytes, rows.read_bytes))
+                    .is_break()
                 {
                     return Ok(ControlFlow::Break(()));
+                }
+                if writer.uploads.begun_at.elapsed() > LONGEST_FILE {
+                    writer.end_file()?;
                 }
             }
         }
@@ -221,6 +238,7 @@ impl CheckpointStore {
         // deleted its files.
         if !index.is_empty() {
             let bytes = files.iter().map(|file| file.bytes).sum::<u64>();
+            let merged = &mut *merged.lock();
             merged.layers += 1;
             merged.bytes += bytes;
             if name.from.is_none() {

@@ -158,6 +158,10 @@ impl Objects {
     /// As [`Self::put`], taking turns with other large files.
     pub async fn upload(&self, path: &str, bytes: Bytes, spread: Option<Spread>) -> Result<()> {
         let _turn = self.uploads.acquire().await;
+        if let Some(file) = self.in_a_folder(path) {
+            let written = spawn_blocking(move || folder::write(&file, &bytes)).await;
+            return written.map_err(|error| self.unavailable("write", path, error));
+        }
         let mut options = PutOptions::default();
         if let Some(spread) = spread {
             options.extensions.insert(spread);
@@ -222,6 +226,10 @@ impl Objects {
     /// Deletes those of these objects that are there.
     pub async fn delete(&self, paths: Vec<String>) -> Result<()> {
         let deletions = stream::iter(paths).map(|path| async move {
+            if let Some(file) = self.in_a_folder(&path) {
+                let deleted = spawn_blocking(move || folder::delete(&file)).await;
+                return deleted.map_err(|error| self.unavailable("delete", &path, error));
+            }
             match self.request(&path, |store, at| async move { store.delete(&at).await }).await {
                 Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
                 Err(error) => Err(self.unavailable("delete", &path, error)),
@@ -252,6 +260,11 @@ impl Objects {
     /// An object's full address, for people.
     pub fn locate(&self, path: &str) -> String {
         location::holding(&self.locations, path).locate(path)
+    }
+
+    /// An object's file, if its location is a folder.
+    fn in_a_folder(&self, path: &str) -> Option<PathBuf> {
+        Some(location::holding(&self.locations, path).folder.as_ref()?.join(path))
     }
 
     fn unavailable(

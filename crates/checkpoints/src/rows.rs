@@ -36,7 +36,16 @@ impl CheckpointStore {
         });
         let Piece { replaces, time, .. } = *piece;
         let cursors = cursors.collect();
-        Rows { cursors, heap: None, key: Vec::new(), leading: 0, replaces, time, passed: 0 }
+        Rows {
+            cursors,
+            heap: None,
+            key: Vec::new(),
+            leading: 0,
+            replaces,
+            time,
+            passed: 0,
+            read_bytes: 0,
+        }
     }
 }
 
@@ -53,6 +62,8 @@ pub struct Rows {
     time: Option<LedgerTime>,
     /// How many of the layers' rows lie behind, whether or not they were given out.
     pub(super) passed: u64,
+    /// The stored size of the blocks that those were in.
+    pub(super) read_bytes: u64,
 }
 
 /// A cursor, and the leading bytes of its key. Those decide most comparisons.
@@ -87,6 +98,7 @@ impl Rows {
                 }
             }
             self.passed += 1;
+            self.read_bytes += std::mem::take(&mut cursor.uncounted_bytes);
             if !cursor.advance()? {
                 heap.swap_remove(0);
             } else if cursor.leading.cmp(leading).then_with(|| cursor.key().cmp(key)).is_le() {
@@ -151,6 +163,7 @@ struct Cursor {
     key: Range<usize>,
     value: Option<Range<usize>>,
     row_end: usize,
+    uncounted_bytes: u64,
     leading: u64,
     /// Whether the current row is the reader's last key, which saves comparing them.
     is_taken: bool,
@@ -168,6 +181,7 @@ impl Cursor {
             key: 0..0,
             value: None,
             row_end: 0,
+            uncounted_bytes: 0,
             leading: 0,
             is_taken: false,
         }
@@ -212,6 +226,7 @@ impl Cursor {
             if let Some((block, stored)) = self.fetched.blocks.pop_front() {
                 block.decode(&stored, &mut self.raw).map_err(|problem| self.corrupt(problem))?;
                 self.row_end = 0;
+                self.uncounted_bytes += stored.len() as u64;
                 return Ok(true);
             }
             let Some(ahead) = self.ahead.take() else { return Ok(false) };

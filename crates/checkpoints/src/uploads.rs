@@ -36,7 +36,7 @@ pub(super) struct Uploads {
     /// Each with its size, oldest first.
     sending: VecDeque<(usize, Task<Result<()>>)>,
     /// When the writer began its next file.
-    begun_at: Instant,
+    pub begun_at: Instant,
     /// Whether the files are spread.
     pub spreads: bool,
 }

@@ -45,6 +45,7 @@ impl Bench {
             settings,
             spill: Default::default(),
             threads: Default::default(),
+            filter: Default::default(),
         };
         let (now, unread, appended, is_reading, answered, published, saved) = Default::default();
         let keys = ledgerline_engine::RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);

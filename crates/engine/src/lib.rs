@@ -73,8 +73,8 @@ pub use replica::Replica;
 pub use report::{Report, Trace, Wait};
 pub use request_keys::{KeyRecords, RestoredKeys};
 pub use rows::{
-    Changes, EvictedTable, Fetch, Fetched, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES,
-    ResidentTable, packed,
+    Changes, EvictedTable, Fetch, Fetched, KeyFilter, MOST_RESIDENT_ROW_BYTES,
+    MOST_RESIDENT_SLOT_BYTES, ResidentTable, packed,
 };
 pub use setup::Setup;
 pub use spill::Spill;

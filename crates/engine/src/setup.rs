@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::Application;
 
-use crate::{Layout, NodeId, Settings, Spill, Threads};
+use crate::{KeyFilter, Layout, NodeId, Settings, Spill, Threads};
 
 /// What a replica is told once, at its start.
 #[derive(Clone)]
@@ -27,6 +27,8 @@ pub struct Setup {
     pub spill: Spill,
     /// The threads that share the work on the shard's rows. Results never depend on them.
     pub threads: Threads,
+    /// Tells which keys the state store has no row under.
+    pub filter: KeyFilter,
 }
 
 impl Setup {

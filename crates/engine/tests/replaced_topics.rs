@@ -46,6 +46,7 @@ fn after_a_batch_cut_in(configuration: u32) -> (Option<Position>, bool) {
         settings: Default::default(),
         spill: Default::default(),
         threads: Default::default(),
+        filter: Default::default(),
     };
     let header = Header {
         configuration,

@@ -42,6 +42,7 @@ impl Bench<'_> {
             settings,
             spill: Default::default(),
             threads: Default::default(),
+            filter: Default::default(),
         };
         let keys = ledgerline_engine::RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);
         let replica = Replica::resume(setup, &genesis, keys, Duration::ZERO);

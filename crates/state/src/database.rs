@@ -10,24 +10,25 @@ use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ColumnFamily, CompactionDecision, DB,
     DBCompactionStyle, DBCompressionType, DBPinnableSlice, DBRawIterator,
     DEFAULT_COLUMN_FAMILY_NAME, Env, Error, InfoLogger, IngestExternalFileOptions, LogLevel,
-    Options, ReadOptions, UniversalCompactOptions, properties,
+    Options, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions, UniversalCompactOptions,
+    properties,
 };
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::cache::Size;
 use super::expiry::Expiry;
-use super::folder::{Damage, Folder};
+use super::folder::{Damage, Folder, Mark};
 use super::overlay::Overlay;
 
-/// While the cache answers its lookups, a table may have this many sorted runs, and is rewritten
-/// seldom. Each state store draws its own number, so that a shard's replicas don't compact
-/// together.
-const LATE_SORTED_RUNS: Range<u32> = 17..21;
-/// For a table whose lookups reach RocksDB, where each asks every run.
+/// For a table that is mostly inserted into, whose filter spares most lookups the sorted runs.
+/// Merging those frees next to nothing, so a row is rewritten about once in its life.
+const LATE: Compaction = Compaction { sorted_runs: 256, least_merged: 32, waste_percent: 10_000 };
+/// For any other table. Its lookups reach RocksDB, where each may ask every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
 /// An overlay's runs cost a reader little, as each has only one key for a slot.
 const OVERLAY_SORTED_RUNS: Range<u32> = 40..48;
 /// A sorted run of several files needs a level of its own, also while compaction lags.
-const LEVELS: i32 = 48;
+const LEVELS: i32 = 400;
 /// The size at which files are cut.
 pub(super) const FILE_BYTES: u64 = 128 << 20;
 /// RocksDB takes between a twentieth of this and all of it, as its backlog demands.
@@ -36,6 +37,8 @@ const COMPACTION_BYTES_PER_SECOND: i64 = 256 << 20;
 const WRITE_BACK_BYTES: u64 = 1 << 20;
 /// RocksDB's cache cannot be made with no room at all.
 const LEAST_CACHE_BYTES: usize = 1 << 20;
+const AMPLE_CACHE_BYTES: usize = 512 << 20;
+const CACHE_BYTES_PER_ROW: usize = 2;
 /// What RocksDB adds to each key that it counts.
 const KEY_TRAILER_BYTES: usize = 8;
 /// RocksDB cannot count an overlay's rows. Few take less than this.
@@ -73,11 +76,12 @@ pub(super) struct Database {
     families: Vec<String>,
     overlay_families: Vec<String>,
     overlays: Vec<Overlay>,
+    cache: rocksdb::Cache,
+    most_cache_bytes: usize,
     file_options: Options,
     overlay_file_options: Options,
-    late: Compaction,
-    /// Whether each table follows [`EARLY`] instead.
-    is_compacted_early: Box<[AtomicBool]>,
+    /// Whether each table follows [`LATE`].
+    is_compacted_late: Box<[AtomicBool]>,
 }
 
 /// The stored keys of some slots of a table: from the first bound up to the second.
@@ -86,21 +90,24 @@ fn key_bounds(table: TableId, slots: &Range<u16>) -> [[u8; KEY_PREFIX_BYTES]; 2]
 }
 
 impl Database {
-    /// Opens the tables with these names, or with `create` makes them. Those that a later version
+    /// Opens the tables with these names, or without a mark makes them. Those that a later version
     /// of the application adds are made if missing, and left alone by a binary that lacks it.
     pub fn open(
         folder: &Folder,
         tables: &[&str],
         expiry: &Expiry,
-        create: bool,
+        mark: Option<&Mark>,
         cache_bytes: usize,
         cores: usize,
     ) -> Result<Database, Error> {
-        let path = &folder.tables();
+        let (path, create) = (&folder.tables(), mark.is_none());
         let mut environment = Env::new()?;
         environment.lower_thread_pool_cpu_priority();
         environment.lower_thread_pool_io_priority();
-        let mut options = Options::default();
+        raise_file_limit();
+        // Compaction waits until each piece is on the disk, before it hands over the next.
+        let mut options =
+            Options::default().get_options_from_string("strict_bytes_per_sync=true")?;
         options.set_env(&environment);
         options.create_if_missing(create);
         // A quarter of the jobs, and at least one, is set aside for flushes, of which there are none.
@@ -114,7 +121,9 @@ impl Database {
         options.set_stats_dump_period_sec(0);
         options.set_stats_persist_period_sec(0);
 
-        let file_options = file_options(cache_bytes);
+        let most_cache_bytes = cache_bytes.max(LEAST_CACHE_BYTES);
+        let cache = rocksdb::Cache::new_hyper_clock_cache(most_cache_bytes, 0);
+        let file_options = file_options(&cache);
         let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
         let overlay_families: Vec<_> =
             tables.iter().map(|name| format!("{OVERLAY_PREFIX}{name}")).collect();
@@ -124,18 +133,23 @@ impl Database {
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
         found.retain(|name| !overlay_families.contains(name));
-        let sorted_runs = rand::random_range(LATE_SORTED_RUNS);
-        let late = Compaction { sorted_runs, least_merged: 12, waste_percent: 200 };
-        let table_options = || table_options(&file_options, late);
+        let is_late = |table: TableId| {
+            let filter = mark.and_then(|mark| mark.filters.get(usize::from(table.0)));
+            filter.is_some_and(|it| it.is_mostly_inserted) && !expiry.applies_to(table)
+        };
+        let table_options =
+            |is_late| table_options(&file_options, if is_late { LATE } else { EARLY });
         let found_options = |name: &str| match name.starts_with(OVERLAY_PREFIX) {
             true => overlay_options(&Overlay::default()),
-            false => table_options(),
+            false => table_options(true),
         };
         let described = || {
             (0..=u8::MAX)
                 .map(TableId)
                 .zip(&families)
-                .map(|(table, name)| (name, with_expiry(table_options(), table, expiry)))
+                .map(|(table, name)| {
+                    (name, with_expiry(table_options(is_late(table)), table, expiry))
+                })
                 .chain(overlay_families.iter().zip(overlays.iter().map(overlay_options)))
                 .chain(found.iter().map(|name| (name, found_options(name))))
         };
@@ -144,16 +158,18 @@ impl Database {
         drop(DB::open_cf_with_opts(&options, path, described())?);
         options.set_paranoid_checks(false);
         let database = DB::open_cf_with_opts(&options, path, described())?;
-        let is_compacted_early = families.iter().map(|_| AtomicBool::new(false)).collect();
+        let ids = (0..=u8::MAX).map(TableId).take(families.len());
+        let is_compacted_late = ids.map(|table| is_late(table).into()).collect();
         let database = Database {
             database,
             families,
             overlay_families,
             overlays,
+            cache,
+            most_cache_bytes,
             file_options,
             overlay_file_options: overlay_file_options(),
-            late,
-            is_compacted_early,
+            is_compacted_late,
         };
         for table in database.tables() {
             if database.file_bytes(Family::Overlay(table))? > 0 {
@@ -189,17 +205,28 @@ impl Database {
         self.database.compact_range_cf(overlay, None::<&[u8]>, None::<&[u8]>);
     }
 
+    /// Lets RocksDB's cache grow with the indexes and filters of so many rows. It would fill any
+    /// further room with blocks that were read once.
+    pub fn size_cache(&self, rows: u64) {
+        let bytes = AMPLE_CACHE_BYTES.max(rows as usize * CACHE_BYTES_PER_ROW);
+        self.cache.clone().set_capacity(bytes.min(self.most_cache_bytes));
+    }
+
     pub fn sequence(&self) -> u64 {
         self.database.latest_sequence_number()
     }
 
-    /// Looks up plain rows.
+    /// Looks up plain rows. It also says how often a sorted run was asked for one in vain.
     pub fn get<'a>(
         &self,
         table: TableId,
         keys: impl Iterator<Item = &'a [u8]>,
-    ) -> Vec<Result<Option<DBPinnableSlice<'_>>, Error>> {
-        self.database.batched_multi_get_cf(self.family(table), keys, false)
+    ) -> (Vec<Result<Option<DBPinnableSlice<'_>>, Error>>, u64) {
+        let probes = || PerfContext::default().metric(PerfMetric::BloomSstMissCount);
+        rocksdb::perf::set_perf_stats(PerfStatsLevel::EnableCount);
+        let before = probes();
+        let values = self.database.batched_multi_get_cf(self.family(table), keys, false);
+        (values, probes().saturating_sub(before))
     }
 
     /// A cursor on the first plain row of these slots, which leaves RocksDB's cache alone.
@@ -223,12 +250,12 @@ impl Database {
         self.database.ingest_external_file_cf_opts(self.handle(family), &options, files.into())
     }
 
-    /// Sets whether a table is kept to few sorted runs.
-    pub fn compact_early(&self, table: TableId, is_early: bool) -> Result<(), Error> {
-        let was_early = &self.is_compacted_early[usize::from(table.0)];
-        if was_early.load(Relaxed) != is_early {
+    /// Sets whether a table may have many sorted runs.
+    pub fn compact_late(&self, table: TableId, is_late: bool) -> Result<(), Error> {
+        let was_late = &self.is_compacted_late[usize::from(table.0)];
+        if was_late.load(Relaxed) != is_late {
             let Compaction { sorted_runs, least_merged, waste_percent } =
-                if is_early { EARLY } else { self.late };
+                if is_late { LATE } else { EARLY };
             let universal = format!(
                 "{{min_merge_width={least_merged};max_size_amplification_percent={waste_percent};}}"
             );
@@ -237,7 +264,7 @@ impl Database {
                 ("compaction_options_universal", &universal),
             ];
             self.database.set_options_cf(self.family(table), &options)?;
-            was_early.store(is_early, Relaxed);
+            was_late.store(is_late, Relaxed);
         }
         Ok(())
     }
@@ -267,6 +294,10 @@ impl Database {
         self.file_bytes(Family::Rows(table)).unwrap_or(0) + self.overlay_bytes(table)
     }
 
+    pub fn files(&self, table: TableId) -> u64 {
+        self.database.get_column_family_metadata_cf(self.family(table)).file_count as u64
+    }
+
     pub fn overlay_bytes(&self, table: TableId) -> u64 {
         self.file_bytes(Family::Overlay(table)).unwrap_or(0)
     }
@@ -291,6 +322,14 @@ impl Database {
     }
 }
 
+/// RocksDB keeps every file open, and a shell's usual limit of 1,024 is soon reached.
+fn raise_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "the limit on open files stays as it is");
+    }
+}
+
 /// Passes RocksDB's errors on. Its log is the only place where a compaction reports corruption.
 fn logger(damage: Arc<Damage>) -> InfoLogger {
     InfoLogger::new_callback_logger(LogLevel::Error, move |level, line| {
@@ -305,12 +344,9 @@ fn logger(damage: Arc<Damage>) -> InfoLogger {
 
 /// Indexes and filters are cut into blocks and compete with rows for one cache, so that RocksDB's
 /// memory does not grow with the tables. That cache takes no locks.
-fn file_options(cache_bytes: usize) -> Options {
+fn file_options(cache: &rocksdb::Cache) -> Options {
     let mut blocks = BlockBasedOptions::default();
-    blocks.set_block_cache(&rocksdb::Cache::new_hyper_clock_cache(
-        cache_bytes.max(LEAST_CACHE_BYTES),
-        4 << 10,
-    ));
+    blocks.set_block_cache(cache);
     blocks.set_bloom_filter(10.0, false);
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     blocks.set_partition_filters(true);
@@ -350,6 +386,9 @@ fn table_options(file_options: &Options, compaction: Compaction) -> Options {
     options.set_universal_compaction_options(&universal);
     options.set_num_levels(LEVELS);
     options.set_level_zero_file_num_compaction_trigger(compaction.sorted_runs as i32);
+    // With a backlog, RocksDB would take more threads and more of the disk.
+    options.set_level_zero_slowdown_writes_trigger(4 * LEVELS);
+    options.set_level_zero_stop_writes_trigger(8 * LEVELS);
     options.set_target_file_size_base(FILE_BYTES);
     // Nothing goes through the memtable, whose size also sets how much free disk RocksDB waits for
     // before it resumes after a full disk.

@@ -10,6 +10,7 @@ use ledgerline_checkpoints::put_row;
 
 use super::database::{FILE_BYTES, Family, slot_key};
 use super::error::{Result, StateStoreError};
+use super::filter::Adder;
 use super::folder::Folder;
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
@@ -24,6 +25,8 @@ pub(super) fn staging_path(folder: &Folder) -> PathBuf {
 pub(super) struct Files<'a> {
     tables: &'a Tables,
     family: Family,
+    /// For plain rows.
+    adder: Option<Adder<'a>>,
     paths: Vec<PathBuf>,
     /// Writes to the last of the paths.
     open: Option<SortedFile<'a>>,
@@ -34,13 +37,24 @@ pub(super) struct Files<'a> {
 
 impl<'a> Files<'a> {
     pub fn new(tables: &'a Tables, family: Family) -> Files<'a> {
-        Files { tables, family, paths: Vec::new(), open: None, slot: 0, slot_rows: Vec::new() }
+        let adder =
+            if let Family::Rows(table) = family { Some(tables.filters.adder(table)) } else { None };
+        Files {
+            tables,
+            family,
+            adder,
+            paths: Vec::new(),
+            open: None,
+            slot: 0,
+            slot_rows: Vec::new(),
+        }
     }
 
     /// Adds the next row in key order. `None` deletes it.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        if !matches!(self.family, Family::Overlay(_)) {
+        if let Some(adder) = &mut self.adder {
+            adder.push(key, value.is_some());
             return self.write(|file| file.push(key, value));
         }
         if slot_of(key) != self.slot {
@@ -58,6 +72,7 @@ impl<'a> Files<'a> {
 
     /// Ends and syncs the last file.
     pub fn finish(&mut self) -> Result<()> {
+        self.adder.iter_mut().for_each(Adder::flush);
         self.end_slot()?;
         self.end_file()
     }

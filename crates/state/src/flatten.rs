@@ -50,6 +50,7 @@ impl Tables {
         staged.into_inner().ingest()?;
         self.clear_overlay(table, self.slots.clone())?;
         overlay.end_use();
+        self.filters.set_stored(table, true);
         drop(alone);
         // An overlay that has any file is taken to be in use at the next start.
         self.database.compact_overlay(table);

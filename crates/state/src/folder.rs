@@ -5,6 +5,7 @@
 //! lock        held for as long as the state store is open
 //! label       a line of JSON and a line with its checksum; replaced atomically
 //! tables/     RocksDB
+//! filters/    for each table, the hashes of its keys
 //! staging/    files on their way into RocksDB; emptied at every start
 //! set-aside/  the last tables that were found corrupt
 //! ```
@@ -23,20 +24,22 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::{Result, StateStoreError};
+use super::filter::SavedFilter;
 
 /// Covers the label and the way that rows lie in RocksDB.
-pub(super) const FORMAT: u32 = 2;
+pub(super) const FORMAT: u32 = 3;
 
 const LOCK: &str = "lock";
 const LABEL: &str = "label";
 const NEXT_LABEL: &str = "label.next";
 const TABLES: &str = "tables";
+const FILTERS: &str = "filters";
 const STAGING: &str = "staging";
 const SET_ASIDE: &str = "set-aside";
 /// Holds the problem that a running state store found, for the next start to act on.
 const DAMAGE: &str = "damage";
-const KNOWN_NAMES: [&str; 8] =
-    [LOCK, LABEL, NEXT_LABEL, TABLES, STAGING, SET_ASIDE, DAMAGE, "lost+found"];
+const KNOWN_NAMES: [&str; 9] =
+    [LOCK, LABEL, NEXT_LABEL, TABLES, FILTERS, STAGING, SET_ASIDE, DAMAGE, "lost+found"];
 
 /// Whose tables a folder holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +66,7 @@ impl Owner {
 }
 
 /// How far the tables have come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Mark {
     /// Every row is as of this checkpoint, or of a later complete one that was being taken in.
     pub epoch: Epoch,
@@ -71,6 +74,8 @@ pub(super) struct Mark {
     pub sequence: u64,
     /// The newest checkpoint that any row may be from.
     pub newest: Stamp,
+    /// By table. Each has at least the keys of the rows as of `epoch`.
+    pub filters: Vec<SavedFilter>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -136,12 +141,17 @@ impl Folder {
         };
         let folder = Folder::lock(path, owner)?;
         folder.write_mark(None)?;
-        let removed = [TABLES, STAGING, SET_ASIDE].iter().try_for_each(|it| remove(&path.join(it)));
+        let removed =
+            [TABLES, FILTERS, STAGING, SET_ASIDE].iter().try_for_each(|it| remove(&path.join(it)));
         removed.and_then(|()| remove(path)).map_err(|it| folder.disk_error("delete the tables", it))
     }
 
     pub fn tables(&self) -> PathBuf {
         self.path.join(TABLES)
+    }
+
+    pub fn filters(&self) -> PathBuf {
+        self.path.join(FILTERS)
     }
 
     pub fn staging(&self) -> PathBuf {
@@ -157,9 +167,10 @@ impl Folder {
         let failed = |error| self.disk_error("clear away unfinished files", error);
         remove(&self.staging()).and_then(|()| fs::create_dir(self.staging())).map_err(failed)?;
         if mark.is_none() {
-            remove(&self.tables()).map_err(failed)?;
+            remove(&self.tables()).and_then(|()| remove(&self.filters())).map_err(failed)?;
             self.write_mark(None)?;
         }
+        fs::create_dir_all(self.filters()).map_err(failed)?;
         Ok(mark)
     }
 

@@ -10,6 +10,7 @@ mod database;
 mod error;
 mod expiry;
 mod files;
+mod filter;
 mod flatten;
 mod folder;
 mod manifest;
@@ -30,13 +31,14 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::Stamp;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, Fetch, Fetched, ShardId};
+use ledgerline_engine::{Epoch, Fetch, Fetched, KeyFilter, ShardId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use self::database::Database;
 pub use self::error::{Result, StateStoreError};
 use self::expiry::Expiry;
+use self::filter::{Filters, SavedFilter, Scanner};
 use self::folder::{Folder, Mark, Owner};
 use self::tables::Tables;
 use self::warmer::Warmer;
@@ -58,6 +60,7 @@ pub struct Resources {
 /// One shard's tables. All threads share one.
 pub struct StateStore {
     warmer: Warmer,
+    scanner: Scanner,
     tables: Arc<Tables>,
     names: Vec<String>,
     resources: Resources,
@@ -104,15 +107,24 @@ impl StateStore {
             opened => opened?,
         };
         let cache_bytes = memory_bytes - database_bytes;
-        let tables = Arc::new(Tables::new(folder, database, expiry, slots, cache_bytes));
+        // A table that a later version of the application adds is not in the label.
+        let mut saved = mark.as_ref().map(|mark| mark.filters.clone()).unwrap_or_default();
+        let unknown =
+            if mark.is_some() { SavedFilter::default() } else { SavedFilter::of_empty_table() };
+        saved.resize(names.len(), unknown);
+        let filters = Filters::new(&folder.filters(), identity.ledger, &saved);
+        let tables =
+            Tables::new(folder, database, filters, expiry, slots, (cache_bytes, resources.cores));
+        let tables = Arc::new(tables);
         Ok(Arc::new(StateStore {
             warmer: Warmer::start(tables.clone(), resources.cores),
+            scanner: Scanner::start(tables.clone()),
             tables,
             cached_ahead: Mutex::new(vec![Epoch(0); names.len()]),
             names: names.into_iter().map(String::from).collect(),
             resources,
+            newest: Mutex::new(mark.as_ref().map(|mark| mark.newest).unwrap_or_default()),
             mark: Mutex::new(mark),
-            newest: Mutex::new(mark.map(|mark| mark.newest).unwrap_or_default()),
             newest_writer: RwLock::new(0),
         }))
     }
@@ -132,19 +144,27 @@ impl StateStore {
 
     /// Shrinks the cache to its share now. This blocks.
     pub fn trim_cache(&self) {
+        self.tables.fit_filters();
         self.tables.rebalance();
         self.warmer.wake_to_flatten();
     }
 
-    /// What the cache takes.
+    /// What the cache and the filters take.
     pub fn cache_bytes(&self) -> u64 {
-        let Tables { cache, database, .. } = &*self.tables;
-        database.tables().map(|table| cache.used_bytes(table) as u64).sum()
+        let Tables { cache, database, filters, .. } = &*self.tables;
+        filters.all_memory_bytes()
+            + database.tables().map(|it| cache.used_bytes(it) as u64).sum::<u64>()
+    }
+
+    /// What tells a replica, without a fetch, that a key has no row here.
+    pub fn key_filter(&self) -> KeyFilter {
+        let blooms = self.tables.filters.blooms.clone();
+        KeyFilter::new(move |keys| blooms.rule_out(keys))
     }
 
     /// The checkpoint that the state store holds; `None` until its first restore is over.
     pub fn epoch(&self) -> Option<Epoch> {
-        self.mark.lock().map(|mark| mark.epoch)
+        self.mark.lock().as_ref().map(|mark| mark.epoch)
     }
 
     /// The newest checkpoint that any of its rows may be from.
@@ -182,6 +202,9 @@ impl StateStore {
     /// Blocks until the cache holds all that it is going to load. Fetches need not wait for this.
     pub fn wait_until_warm(&self) {
         self.warmer.wait_until_idle();
+        while self.scanner.is_busy() {
+            std::thread::sleep(WARMING_POLL);
+        }
     }
 
     /// Whether the cache is loading tables that it can hold much of, which is soon over.
@@ -191,18 +214,21 @@ impl StateStore {
 
     /// Describes the state store.
     pub fn report(&self) -> StateStoreReport {
-        let Tables { cache, database, fetched_keys, missed_keys, .. } = &*self.tables;
+        let Tables { cache, database, filters, fetched_keys, missed_keys, .. } = &*self.tables;
         let describe = |(table, name): (TableId, &String)| TableReport {
             name: name.clone(),
             disk_bytes: database.disk_bytes(table),
+            sorted_files: database.files(table),
             overlay_bytes: database.overlay_bytes(table),
             cache_bytes: cache.used_bytes(table) as u64,
+            filter_bytes: filters.memory_bytes(table),
+            mostly_inserted: filters.is_mostly_inserted(table),
             whole: cache.is_whole(table),
             resident: cache.is_resident(table),
         };
         StateStoreReport {
             epoch: self.epoch(),
-            warming: self.warmer.is_busy(),
+            warming: self.warmer.is_busy() || self.scanner.is_busy(),
             fetched_keys: fetched_keys.load(Relaxed),
             missed_keys: missed_keys.load(Relaxed),
             tables: database.tables().zip(&self.names).map(describe).collect(),
@@ -221,7 +247,7 @@ fn open_database(
     if manifest::has_foreign_record(&folder.tables()) {
         return Err(folder.corrupt("RocksDB's manifest is garbled"));
     }
-    let opened = Database::open(folder, names, expiry, mark.is_none(), cache_bytes, cores);
+    let opened = Database::open(folder, names, expiry, mark.as_ref(), cache_bytes, cores);
     let database = opened.map_err(|error| match error.kind() {
         // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.
         rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {
@@ -229,7 +255,7 @@ fn open_database(
         }
         _ => folder.corrupt(error),
     })?;
-    if mark.is_some_and(|mark| database.sequence() < mark.sequence) {
+    if mark.as_ref().is_some_and(|mark| database.sequence() < mark.sequence) {
         return Err(folder.corrupt("they are older than their label"));
     }
     Ok((database, mark))
@@ -257,10 +283,16 @@ pub struct TableReport {
     pub name: String,
     /// The size of its files.
     pub disk_bytes: u64,
-    /// How much of that is changes that are stored slot by slot, as a resident table's are.
+    /// How many of those files there are.
+    pub sorted_files: u64,
+    /// How much of their size is changes that are stored slot by slot, as a resident table's are.
     pub overlay_bytes: u64,
-    /// The memory of its cached rows and filters.
+    /// The memory of its cached rows.
     pub cache_bytes: u64,
+    /// The memory of the filter that tells which keys it lacks.
+    pub filter_bytes: u64,
+    /// Whether it mostly gets new rows. Those are not cached, and are seldom compacted.
+    pub mostly_inserted: bool,
     /// Whether all its rows are in memory.
     pub whole: bool,
     /// Whether the engine holds them, and changes them in place. `cache_bytes` is then what they

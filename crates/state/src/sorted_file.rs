@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
+use ledgerline_support::disk::BackgroundFile;
 use rocksdb::{Options, SstFileWriter};
 
 /// RocksDB writes a MiB at a time. Looking after this much of rows moves each piece by itself.
@@ -24,7 +25,7 @@ pub(super) struct SortedFile<'a> {
 
 struct Relay {
     memory: File,
-    disk: File,
+    disk: BackgroundFile,
     moved_bytes: u64,
     piece: Vec<u8>,
 }
@@ -33,7 +34,7 @@ impl<'a> SortedFile<'a> {
     pub fn create(path: &Path, options: &'a Options) -> io::Result<SortedFile<'a>> {
         let (relay, written_path) = match system::file_in_memory() {
             Some((memory, name)) => {
-                let disk = File::create(path)?;
+                let disk = BackgroundFile::new(File::create(path)?);
                 (Some(Relay { memory, disk, moved_bytes: 0, piece: Vec::new() }), name)
             }
             None => (None, PathBuf::from(path)),
@@ -79,19 +80,17 @@ impl<'a> SortedFile<'a> {
         self.writer.finish().map_err(io::Error::other)?;
         let Some(relay) = &mut self.relay else { return Ok(()) };
         relay.move_on()?;
-        relay.disk.sync_all()
+        relay.disk.sync()
     }
 }
 
 impl Relay {
     /// RocksDB only appends, so what it has written is final.
     fn move_on(&mut self) -> io::Result<()> {
-        let from = self.moved_bytes;
         self.piece.clear();
         self.moved_bytes += self.memory.read_to_end(&mut self.piece)? as u64;
         self.disk.write_all(&self.piece)?;
         system::free(&self.memory, self.moved_bytes);
-        system::start_writing(&self.disk, from..self.moved_bytes);
         Ok(())
     }
 }
@@ -100,12 +99,10 @@ impl Relay {
 #[cfg(target_os = "linux")]
 mod system {
     use std::fs::File;
-    use std::num::NonZeroU64;
-    use std::ops::Range;
     use std::os::fd::AsRawFd;
     use std::path::PathBuf;
 
-    use rustix::fs::{Advice, FallocateFlags, MemfdFlags, fadvise, fallocate, memfd_create};
+    use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
     /// An empty file, and a path that opens it.
     pub fn file_in_memory() -> Option<(File, PathBuf)> {
@@ -118,19 +115,11 @@ mod system {
     pub fn free(file: &File, bytes: u64) {
         let _ = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, bytes);
     }
-
-    /// This advice starts writing dirty pages, and leaves them cached as they are being written.
-    pub fn start_writing(file: &File, range: Range<u64>) {
-        if let Some(bytes) = NonZeroU64::new(range.end - range.start) {
-            let _ = fadvise(file, range.start, Some(bytes), Advice::DontNeed);
-        }
-    }
 }
 
 #[cfg(not(target_os = "linux"))]
 mod system {
     use std::fs::File;
-    use std::ops::Range;
     use std::path::PathBuf;
 
     pub fn file_in_memory() -> Option<(File, PathBuf)> {
@@ -138,6 +127,4 @@ mod system {
     }
 
     pub fn free(_: &File, _: u64) {}
-
-    pub fn start_writing(_: &File, _: Range<u64>) {}
 }

@@ -5,7 +5,7 @@
 //! a stale copy is either refused, or overwritten by the change that made it stale.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use ledgerline_api::erased::{TableId, slot_of, table_of};
 use ledgerline_checkpoints::rows_in;
@@ -16,13 +16,16 @@ use super::cache::{Cache, Lookup, Miss};
 use super::database::{Database, Family};
 use super::error::Result;
 use super::expiry::Expiry;
+use super::filter::Filters;
 use super::folder::Folder;
 
-/// Asking a few more sorted runs for one key costs about as much as compacting this many rows.
-const ROWS_PER_MISS: u64 = 8;
-/// Less work than this is not worth a change of mind.
-const LEAST_WEIGHED_ROWS: u64 = 50_000;
+/// Compacting a row early costs about as much as asking this many sorted runs for a key in vain.
+const PROBES_PER_ROW: i64 = 4;
+/// So many probes take a second or two. Less work is not worth a change of mind.
+const WEIGHED_PROBES: i64 = 4_000_000;
 
+/// A table up to this size is cached, however few of its lookups find a row.
+const SMALL_TABLE_BYTES: usize = 1 << 20;
 /// How many keys to look up together once a fetch has shown that its rows are large.
 const LARGE_ROWS_AT_ONCE: usize = 8;
 
@@ -30,13 +33,16 @@ pub(super) struct Tables {
     pub slots: Range<u16>,
     pub cache: Cache,
     pub database: Database,
+    pub filters: Filters,
+    pub cores: usize,
     /// After the database, so that the lock outlasts it.
     pub folder: Folder,
     pub expiry: Expiry,
     pub fetched_keys: AtomicU64,
     pub missed_keys: AtomicU64,
-    /// How many keys of each table were missed since it last changed.
-    recent_misses: Box<[AtomicU64]>,
+    /// For each table, how much more its lookups have cost of late than compacting it early would
+    /// have, as a number of sorted runs that were asked in vain.
+    excess_probes: Box<[AtomicI64]>,
     /// Two threads that shared the memory at once could each hand out the same bytes.
     rebalancing: Mutex<()>,
 }
@@ -45,13 +51,19 @@ impl Tables {
     pub fn new(
         folder: Folder,
         database: Database,
+        filters: Filters,
         expiry: Expiry,
         slots: Range<u16>,
-        cache_bytes: usize,
+        (cache_bytes, cores): (usize, usize),
     ) -> Tables {
+        for table in database.tables() {
+            filters.set_stored(table, !database.overlay(table).is_in_use());
+        }
         Tables {
+            filters,
+            cores,
             cache: Cache::new(database.tables().count(), slots.clone(), cache_bytes),
-            recent_misses: database.tables().map(|_| AtomicU64::new(0)).collect(),
+            excess_probes: database.tables().map(|_| AtomicI64::new(0)).collect(),
             slots,
             database,
             folder,
@@ -85,11 +97,12 @@ impl Tables {
     fn find(&self, keys: &[&[u8]], most_bytes: usize) -> Result<Option<FoundRows>> {
         let mut rows = FoundRows::for_keys(keys.len(), most_bytes);
         let mut misses = Vec::new();
-        let mut index = 0;
+        let (mut index, is_absent) = (0, self.filters.blooms.rule_out(keys));
         self.cache.look_up(keys, |lookup| {
             match lookup {
                 Lookup::Hit(Some(value)) => rows.set(index, value),
                 Lookup::Hit(None) => {}
+                Lookup::Miss(_) if is_absent[index] => {}
                 Lookup::Miss(miss) => misses.push((table_of(keys[index]), index, miss)),
             }
             index += 1;
@@ -103,6 +116,8 @@ impl Tables {
         if rows.is_over_bound {
             return Ok(None);
         }
+        let lookups = keys.iter().zip(&rows.ranges).zip(is_absent).filter(|it| !it.1);
+        self.filters.blooms.count(lookups.map(|((&key, row), _)| (key, row.is_some())));
         let is_found = rows.ranges.iter().map(Option::is_some);
         self.cache.count_lookups(keys.iter().copied().zip(is_found));
         Ok(Some(rows))
@@ -114,7 +129,6 @@ impl Tables {
         misses: &[(TableId, usize, Miss)],
         rows: &mut FoundRows,
     ) -> Result<()> {
-        self.recent_misses[usize::from(misses[0].0.0)].fetch_add(misses.len() as u64, Relaxed);
         if self.database.overlay(misses[0].0).is_in_use() {
             return self.read_overlaid(keys, misses, rows);
         }
@@ -159,7 +173,9 @@ impl Tables {
             if rows.is_over_bound {
                 break;
             }
-            let values = self.database.get(misses[0].0, misses.iter().map(|miss| keys[miss.1]));
+            let table = misses[0].0;
+            let (values, probes) = self.database.get(table, misses.iter().map(|miss| keys[miss.1]));
+            self.excess_probes[usize::from(table.0)].fetch_add(probes as i64, Relaxed);
             for (&(_, index, miss), value) in misses.iter().zip(values) {
                 let value = value.map_err(|error| self.folder.tables_error("read a row", error))?;
                 if let Some(value) = value {
@@ -175,20 +191,33 @@ impl Tables {
     pub fn family_for_changes(&self, table: TableId) -> Family {
         let overlay = self.database.overlay(table);
         if self.cache.is_resident(table) {
+            self.filters.set_stored(table, false);
             overlay.begin_use();
         }
         if overlay.is_in_use() { Family::Overlay(table) } else { Family::Rows(table) }
     }
 
-    /// Lets a table that has just had so many rows changed be compacted late, unless its readers
-    /// would lose more by that than compaction gains, or would after a restart.
+    /// Leaves a table that is mostly inserted into uncompacted, unless its readers have lost more by
+    /// that than compacting its last so many changed rows would have cost.
     pub fn weigh_compaction(&self, table: TableId, changed_rows: u64) {
-        let misses = self.recent_misses[usize::from(table.0)].swap(0, Relaxed);
-        let is_much_read = misses * ROWS_PER_MISS > changed_rows.max(LEAST_WEIGHED_ROWS);
-        if let Err(error) = self.database.compact_early(table, is_much_read || self.is_huge(table))
-        {
+        let earn = |probes: i64| {
+            let probes = probes - PROBES_PER_ROW * changed_rows as i64;
+            probes.clamp(-2 * WEIGHED_PROBES, 2 * WEIGHED_PROBES)
+        };
+        let excess = &self.excess_probes[usize::from(table.0)];
+        let (Ok(before) | Err(before)) = excess.fetch_update(Relaxed, Relaxed, |it| Some(earn(it)));
+        let is_much_read = earn(before) > WEIGHED_PROBES;
+        // Only compaction drops expired rows.
+        let may_wait = self.filters.is_mostly_inserted(table) && !self.expiry.applies_to(table);
+        if let Err(error) = self.database.compact_late(table, may_wait && !is_much_read) {
             tracing::debug!(%error, "a table is compacted as often as before");
         }
+    }
+
+    /// Brings the filters to their sizes. They may take half of the memory. This blocks.
+    pub fn fit_filters(&self) {
+        self.filters.fit(self.cache.whole_share_bytes() as u64 / 2, self.cores);
+        self.cache.set_aside(self.filters.all_memory_bytes() as usize);
     }
 
     /// Whether a table is far larger than the whole cache. A restart does not wait for its filters.
@@ -231,7 +260,9 @@ impl Tables {
     pub fn rebalance(&self) -> Vec<TableId> {
         let _alone = self.rebalancing.lock();
         let sizes: Vec<_> = self.database.tables().map(|table| self.database.size(table)).collect();
-        self.cache.rebalance(&sizes)
+        let is_large =
+            |table: TableId| sizes[usize::from(table.0)].record_bytes > SMALL_TABLE_BYTES;
+        self.cache.rebalance(&sizes, |it| self.filters.is_mostly_inserted(it) && is_large(it))
     }
 }
 

@@ -72,7 +72,7 @@ impl Writer {
     /// Records, durably, that the rows to come are from this checkpoint or its ancestors.
     pub fn begin(&self, newest: Stamp) -> Result<()> {
         let _turn = self.turn()?;
-        let mark = *self.store.mark.lock();
+        let mark = self.store.mark.lock().clone();
         self.write_mark(mark.map(|mark| Mark { newest, ..mark }))?;
         *self.store.newest.lock() = newest;
         Ok(())
@@ -104,6 +104,8 @@ impl Writer {
         let mut pacer = self.pace.pass(1.0 - FILE_SHARE);
         tables.cache.change(rows().inspect(|_| pacer.count(1)));
         tables.weigh_compaction(table, extent.rows as u64);
+        drop(_overlay);
+        tables.fit_filters();
         Ok(())
     }
 
@@ -131,13 +133,20 @@ impl Writer {
 
     /// Records, durably, that every table is now as of this checkpoint, and warms the cache.
     pub fn commit(&self, epoch: Epoch) -> Result<()> {
-        let mark = *self.store.mark.lock();
+        let mark = self.store.mark.lock().clone();
         let sequence = match mark.filter(|mark| mark.epoch == epoch) {
             Some(mark) => mark.sequence,
             None => self.seal()?,
         };
         let newest = self.store.newest();
-        self.set_mark(Some(Mark { epoch, sequence, newest }))?;
+        let filters = self.turn().map(|_turn| self.store.tables.filters.save())?;
+        let rows = filters.iter().map(|filter| filter.keys).sum();
+        self.set_mark(Some(Mark { epoch, sequence, newest, filters }))?;
+        self.store.tables.fit_filters();
+        self.store.scanner.wake();
+        let tables = &self.store.tables;
+        tables.database.tables().for_each(|table| tables.weigh_compaction(table, 0));
+        tables.database.size_cache(rows);
         self.store.tables.rebalance();
         self.store.warmer.wake();
         Ok(())
@@ -182,7 +191,7 @@ impl Writer {
 
     fn write_mark(&self, new: Option<Mark>) -> Result<()> {
         if *self.store.mark.lock() != new {
-            self.store.tables.folder.write_mark(new)?;
+            self.store.tables.folder.write_mark(new.clone())?;
             *self.store.mark.lock() = new;
         }
         Ok(())

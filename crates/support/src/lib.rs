@@ -1,11 +1,12 @@
 //! What the parts around the engine share, so that none of them has to import another.
 //!
 //! They hand the engine its inputs through [`Inputs`], and report trouble as an [`Alert`]. Work that
-//! no event waits for runs on [`background`] threads, at a [`Pace`].
+//! no event waits for runs on [`background`] threads, at a [`Pace`], and takes turns at the [`disk`].
 
 mod alert;
 pub mod background;
 mod caught_up;
+pub mod disk;
 pub mod folders;
 mod inputs;
 pub mod pace;

@@ -116,6 +116,7 @@ impl Rig {
             settings,
             spill: Default::default(),
             threads: Default::default(),
+            filter: Default::default(),
         };
         let keys =
             ledgerline_engine::RestoredKeys::new(&checkpoint, &setup.layout, setup.node.shard);

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
@@ -29,14 +30,15 @@ fn data_files(ledger: &Ledger) -> Vec<PathBuf> {
 /// lists yet.
 fn merge_with_pause(
     ledger: &Ledger,
-    midway: impl FnOnce(Vec<PathBuf>) -> ControlFlow<()>,
+    midway: impl FnOnce(Vec<PathBuf>) -> ControlFlow<()> + Send,
 ) -> Result<Merged> {
     let newest = wait(ledger.checkpoint_store.newest_manifest()).unwrap();
-    let (mut midway, mut merged_bytes) = (Some(midway), 0);
-    let merged = ledger.checkpoint_store.merge_layers(NODE, &newest, |bytes| {
-        merged_bytes += bytes;
+    let progress = Mutex::new((Some(midway), 0));
+    let merged = ledger.checkpoint_store.merge_layers(NODE, &newest, |bytes, _| {
+        let (midway, merged_bytes) = &mut *progress.lock().unwrap();
+        *merged_bytes += bytes;
         // Files hold 16 MiB, and a writer finishes one before it hands over the next.
-        let Some(midway) = midway.take_if(|_| merged_bytes > 35 << 20) else {
+        let Some(midway) = midway.take_if(|_| *merged_bytes > 35 << 20) else {
             return ControlFlow::Continue(());
         };
         loop {
@@ -48,7 +50,7 @@ fn merge_with_pause(
             std::thread::yield_now();
         }
     });
-    assert!(midway.is_none());
+    assert!(progress.lock().unwrap().0.is_none());
     merged
 }
 
@@ -160,7 +162,7 @@ fn a_node_that_wakes_with_an_old_part_or_manifest_does_no_harm() {
     let files = data_files(&ledger);
     assert!(wait(ledger.checkpoint_store.upload_part(shard, &old_part)).unwrap());
     let merged =
-        ledger.checkpoint_store.merge_layers(NODE, &old_manifest, |_| ControlFlow::Continue(()));
+        ledger.checkpoint_store.merge_layers(NODE, &old_manifest, |_, _| ControlFlow::Continue(()));
     assert!(merged.is_ok() || merged.is_err_and(|error| error.is_missing()));
     assert_eq!(data_files(&ledger), files);
     ledger.assert_kept_checkpoints_restore();
@@ -233,7 +235,7 @@ fn racing_mergers_and_impatient_collectors_never_lose_a_row() {
             let merge = move || {
                 let newest = wait(checkpoint_store.newest_manifest())?;
                 checkpoint_store
-                    .merge_layers(node, &newest, |_| ControlFlow::Continue(()))
+                    .merge_layers(node, &newest, |_, _| ControlFlow::Continue(()))
                     .map(drop)
             };
             let collect =

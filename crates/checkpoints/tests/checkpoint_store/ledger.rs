@@ -201,7 +201,7 @@ impl Ledger {
     pub fn merge(&self, shard: ShardId) -> Merged {
         let newest = wait(self.checkpoint_store.newest_manifest()).unwrap();
         let node = NodeId { shard, replica: 0 };
-        self.checkpoint_store.merge_layers(node, &newest, |_| ControlFlow::Continue(())).unwrap()
+        self.checkpoint_store.merge_layers(node, &newest, |_, _| ControlFlow::Continue(())).unwrap()
     }
 
     /// Does what every shard does after a checkpoint, with all results published.

@@ -54,9 +54,9 @@ fn short_rows_take_little_more_than_their_random_bytes() {
 }
 
 #[test]
-fn large_deltas_are_merged_after_32_checkpoints_and_not_before() {
+fn large_deltas_are_merged_after_128_checkpoints_and_not_before() {
     let mut ledger = Ledger::in_folder(1, 3);
-    for _ in 0..32 {
+    for _ in 0..128 {
         assert_eq!(ledger.merge(ShardId(0)), Merged::default());
         let (changes, previous) = (ledger.random_changes(200, 16 << 10), ledger.newest());
         ledger.checkpoint(changes);

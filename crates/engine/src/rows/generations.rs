@@ -27,11 +27,12 @@ use super::address::Address;
 use super::generation::{Generation, Overflow};
 use super::index::{CellId, NextIndex};
 use super::packed::WARMED_TOGETHER;
-use crate::{Epoch, Setup};
+use crate::{Epoch, KeyFilter, Setup};
 
 pub(super) struct Generations {
     /// Clients choose keys; a seed that they don't know keeps them from choosing collisions.
     seed: u64,
+    filter: KeyFilter,
     open: Generation,
     closing: Option<Closing>,
     /// Oldest first, each with its checkpoint.
@@ -64,6 +65,7 @@ impl Generations {
         let overflow = Overflow { after_bytes, spill: setup.spill.clone() };
         Generations {
             seed: setup.ledger,
+            filter: setup.filter.clone(),
             open: Generation::new(NextIndex::default().take(0), overflow.clone()),
             closing: None,
             sealed: VecDeque::new(),
@@ -84,6 +86,14 @@ impl Generations {
             self.closing.iter().for_each(|closing| closing.rows.warm(&hashes, &mut found));
             self.sealed.iter().for_each(|(_, older)| older.warm(&hashes, &mut found));
             reserved.extend(keys.iter().zip(&hashes).map(|(key, &it)| self.reserve_one(key, it)));
+        }
+        // The filter knows only the state store, so it is asked only about what no generation has.
+        let unfilled = keys.iter().zip(&reserved).filter(|(_, it)| it.is_unfilled);
+        let are_absent = self.filter.rule_out(&unfilled.map(|(&key, _)| key).collect::<Vec<_>>());
+        let unfilled = reserved.iter_mut().filter(|it| it.is_unfilled);
+        for (reserved, _) in unfilled.zip(are_absent).filter(|&(_, is_absent)| is_absent) {
+            self.open.fill(reserved.cell, None);
+            reserved.is_unfilled = false;
         }
         reserved
     }

@@ -5,7 +5,8 @@
 //!
 //! - A [resident] table is all here, and changes in place.
 //! - Any other is in the state store. The rows that epochs have touched since its last checkpoint
-//!   are in [generations], which are also what a checkpoint saves.
+//!   are in [generations], which are also what a checkpoint saves. A new row needs no fetch, as a
+//!   [filter](key_filter) knows that the state store lacks it.
 //!
 //! A table [moves] between the two under load.
 //!
@@ -22,6 +23,7 @@ mod fetch;
 mod generation;
 mod generations;
 mod index;
+mod key_filter;
 mod moves;
 pub mod packed;
 mod range;
@@ -40,6 +42,7 @@ pub use self::changes::Changes;
 pub use self::fetch::{Fetch, Fetched};
 use self::generations::{Generations, Reserved};
 use self::index::CellId;
+pub use self::key_filter::KeyFilter;
 use self::moves::Moves;
 use self::packed::{PackedRows, WARMED_TOGETHER};
 use self::range::{SlotRange, schema_of};
@@ -50,7 +53,7 @@ use crate::context::Context;
 use crate::{Epoch, Output, Setup, Threads};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
-const KEYS_PER_FETCH: usize = 1024;
+const KEYS_PER_FETCH: usize = 256;
 
 const MOST_KEPT_ROW_BYTES: usize = 128;
 

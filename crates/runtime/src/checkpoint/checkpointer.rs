@@ -5,6 +5,7 @@
 //! each step is [paced](Pace) to fill a share of the time between checkpoints, and of a shard's
 //! replicas only one begins at once.
 
+use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::FutureExt;
 use ledgerline_checkpoints::{
-    CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp,
+    CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp, rows_in,
 };
 use ledgerline_engine::{Changes, Epoch, Input, Layout, NodeId, Part};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
@@ -24,7 +25,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::compaction::{self, Retire, Stored, Turns};
+use super::compaction::{self, Retire, Turns};
 use super::failure::{Failure, persist};
 
 const STORING: &str = "storing a checkpoint";
@@ -49,6 +50,9 @@ const INGESTING: Step = Step { share: 0.5, most_per_row: Duration::from_micros(5
 const WORK_PER_ROW: Duration = Duration::from_nanos(100);
 /// Fewer rows than this are not worth another thread, nor its buffers.
 const LEAST_ROWS_PER_THREAD: usize = 250_000;
+/// Threads share the ingesting of a large table. Each share is a file, which RocksDB keeps open.
+const MOST_SHARES: usize = 4;
+const LEAST_SHARE_BYTES: usize = 16 << 20;
 /// Bounds the wait for a large checkpoint that follows a quiet time.
 const LONGEST_GAP: Duration = Duration::from_secs(10);
 /// A node that must stop does not wait out an outage first.
@@ -119,7 +123,7 @@ impl Checkpointer {
         let (parts, unsaved) = mpsc::unbounded_channel();
         let (complete, completions) = watch::channel(epoch);
         let (to_ingest, uploaded) = mpsc::unbounded_channel();
-        let (stored, last_stored) = watch::channel(Stored::default());
+        let (stored, last_stored) = watch::channel(Duration::ZERO);
         let mut tasks = JoinSet::new();
         tasks.spawn(follow_store(checkpoint_store.clone(), completions.clone(), inputs.clone()));
         let writer = state_store.writer();
@@ -138,7 +142,12 @@ impl Checkpointer {
         let ingest = ingest_all(writer, uploaded, stored, inputs.clone());
         tasks.spawn(supervise(ingest, checkpoint_store.clone(), inputs.clone()));
         let turns = Turns::new(last_stored, node, layout.shards);
-        let merge = compaction::merge(checkpoint_store.clone(), node, turns.clone());
+        let merge = compaction::merge(
+            checkpoint_store.clone(),
+            node,
+            state_store.resources().cores,
+            turns.clone(),
+        );
         tasks.spawn(supervise(merge, checkpoint_store.clone(), inputs.clone()));
         let collect = compaction::collect(checkpoint_store.clone(), node, retention, retire, turns);
         tasks.spawn(supervise(collect, checkpoint_store, inputs));
@@ -364,7 +373,7 @@ impl Uploader {
 async fn ingest_all(
     writer: Writer,
     mut parts: mpsc::UnboundedReceiver<Uploaded>,
-    stored: watch::Sender<Stored>,
+    stored: watch::Sender<Duration>,
     inputs: Inputs,
 ) -> Result<(), Failure> {
     let mut last_stored_at = Instant::now();
@@ -383,7 +392,7 @@ async fn ingest_all(
         tracing::debug!(%epoch, rows = delta.len(), bytes, "stored a checkpoint");
         inputs.send(Input::CheckpointStored(part.epoch));
         let interval = std::mem::replace(&mut last_stored_at, Instant::now()).elapsed();
-        stored.send_replace(Stored { bytes, interval });
+        stored.send_replace(interval);
         background::spawn("free", move || {
             drop(delta);
             std::thread::sleep(HOLD_STORED_PART);
@@ -395,17 +404,21 @@ async fn ingest_all(
 
 /// Puts rows into the state store, which are from the checkpoint that `stamp` names.
 async fn store(writer: &Writer, delta: &Arc<Delta>, stamp: Stamp) -> Result<(), Failure> {
-    // Only the tables that are still to do are tried again, so that a full disk gets no fuller.
-    let left = Arc::new(Mutex::new(delta.tables().collect::<Vec<_>>()));
+    let threads = (writer.store().resources().cores / 4).max(1);
+    let shares = delta.tables().flat_map(|table| {
+        let shares = delta.shares_of(table, threads.min(MOST_SHARES), LEAST_SHARE_BYTES);
+        shares.map(move |pieces| (table, pieces.to_vec()))
+    });
+    // Only the shares that are still to do are tried again, so that a full disk gets no fuller.
+    let left = Arc::new(Mutex::new(BTreeMap::from_iter(shares.enumerate())));
     let attempt = || {
-        let (writer, delta, left) = (writer.clone(), delta.clone(), left.clone());
+        let (writer, left) = (writer.clone(), left.clone());
         background::run("ingest", move || {
             writer.begin(stamp)?;
-            let tables = left.lock().clone();
-            let threads = tables.len().min(writer.store().resources().cores / 4);
-            background::share(threads, tables, |table| {
-                writer.change(table, || delta.rows_of(table))?;
-                left.lock().retain(|&other| other != table);
+            let shares = left.lock().clone();
+            background::share(threads.min(shares.len()), shares, |(number, (table, pieces))| {
+                writer.change(table, || pieces.iter().flat_map(|piece| rows_in(piece)))?;
+                left.lock().remove(&number);
                 Ok::<(), StateStoreError>(())
             })
         })

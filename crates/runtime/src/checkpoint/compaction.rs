@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention};
 use ledgerline_engine::{Checkpoint, NodeId};
-use ledgerline_support::background;
+use ledgerline_support::{Pace, background};
 use tokio::sync::watch::{self, error::RecvError};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -17,9 +17,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::failure::Failure;
 
-/// A row is merged a few times in its life, so merging may run this much faster than rows change.
-const MERGE_SPEED_FACTOR: f64 = 4.0;
-const LEAST_MERGE_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+/// A merge is spread over this many checkpoints, which is nearly all the time until the next one
+/// of large deltas. So its cost is even.
+const MERGE_CHECKPOINTS: f64 = 110.0;
+const LEAST_MERGE_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+/// One thread merges the rows of about a million events a second, and takes up to 100 MiB.
+const CORES_PER_MERGE_THREAD: usize = 8;
+const MOST_MERGE_THREADS: usize = 4;
 const LONGEST_SPREAD: Duration = Duration::from_secs(5);
 /// About how many shards compact and collect garbage after one checkpoint.
 const SHARDS_AT_ONCE: u16 = 8;
@@ -31,19 +35,13 @@ const MOST_CHECKPOINTS_PER_TURN: u16 = 16;
 /// on the runtime, and must not block.
 pub type Retire = Box<dyn Fn(&Checkpoint) + Send>;
 
-/// The last checkpoint that was stored: its rows' size, and the time since the one before.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Stored {
-    pub bytes: u64,
-    pub interval: Duration,
-}
-
 /// Schedules a node's compaction and garbage collection. A turn lists what every shard has written,
 /// so the turns are staggered across nodes and, with many shards, across checkpoints. Otherwise the
 /// listings would swamp the checkpoint store.
 #[derive(Clone)]
 pub(super) struct Turns {
-    last_stored: watch::Receiver<Stored>,
+    /// The time between the last two checkpoints that were stored.
+    last_stored: watch::Receiver<Duration>,
     checkpoints_per_turn: u16,
     checkpoints_left: u16,
     /// How long after a checkpoint the turn comes, in 256ths of the spread.
@@ -51,7 +49,7 @@ pub(super) struct Turns {
 }
 
 impl Turns {
-    pub fn new(last_stored: watch::Receiver<Stored>, node: NodeId, shards: u16) -> Turns {
+    pub fn new(last_stored: watch::Receiver<Duration>, node: NodeId, shards: u16) -> Turns {
         let checkpoints_per_turn = shards.div_ceil(SHARDS_AT_ONCE).min(MOST_CHECKPOINTS_PER_TURN);
         let checkpoints_left = node.shard.0 % checkpoints_per_turn;
         let place = xxh3_64(node.to_string().as_bytes()) as u8;
@@ -66,7 +64,7 @@ impl Turns {
             self.last_stored.changed().await?;
         }
         self.checkpoints_left = self.checkpoints_per_turn - 1;
-        let spread = (self.last_stored.borrow().interval / 2).min(LONGEST_SPREAD);
+        let spread = (*self.last_stored.borrow() / 2).min(LONGEST_SPREAD);
         sleep(spread * u32::from(self.place) / 256).await;
         Ok(())
     }
@@ -75,8 +73,11 @@ impl Turns {
 pub(super) async fn merge(
     checkpoint_store: CheckpointStore,
     node: NodeId,
+    cores: usize,
     mut turns: Turns,
 ) -> Result<(), Failure> {
+    let threads = (cores / CORES_PER_MERGE_THREAD).clamp(1, MOST_MERGE_THREADS);
+    let checkpoint_store = checkpoint_store.paced(Pace::default(), threads);
     let stopped = CancellationToken::new();
     let _stop_on_drop = stopped.clone().drop_guard();
     while turns.next(|| checkpoint_store.wants_bases()).await.is_ok() {
@@ -96,14 +97,13 @@ pub(super) async fn merge(
 
 /// Spreads a merge over time, so that it floods neither the network nor the disk.
 fn pace(
-    last_stored: watch::Receiver<Stored>,
+    last_stored: watch::Receiver<Duration>,
     stopped: CancellationToken,
-) -> impl FnMut(u64) -> ControlFlow<()> {
+) -> impl FnMut(u64, u64) -> ControlFlow<()> + Clone + Sync {
     let mut resumed_at = Instant::now();
-    move |bytes| {
-        let stored = *last_stored.borrow();
-        let changing = stored.bytes as f64 / stored.interval.as_secs_f64().max(0.001);
-        let bytes_per_second = LEAST_MERGE_BYTES_PER_SECOND.max(changing * MERGE_SPEED_FACTOR);
+    move |bytes, all_bytes| {
+        let seconds = MERGE_CHECKPOINTS * last_stored.borrow().as_secs_f64().max(0.001);
+        let bytes_per_second = LEAST_MERGE_BYTES_PER_SECOND.max(all_bytes as f64 / seconds);
         let due = Duration::from_secs_f64(bytes as f64 / bytes_per_second);
         std::thread::sleep(due.saturating_sub(resumed_at.elapsed()));
         resumed_at = Instant::now();

@@ -103,6 +103,7 @@ impl Node {
                 self.memory(),
             ),
             threads: start_threads(self.config.cores())?,
+            filter: state_store.key_filter(),
         };
         if self.only_replays {
             setup.settings.source_buffer_bytes = 0;

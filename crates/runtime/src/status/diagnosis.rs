@@ -8,6 +8,8 @@ use super::{NodeOverview, Preparation};
 
 /// Longer than an election in a tuned Kafka, and than any epoch of a ledger that is merely busy.
 const STALL_MS: u64 = 5000;
+/// Background work that waits for the disk so much of the time will soon fall behind.
+const DISK_LIMIT_PERCENT: u8 = 80;
 const MOST_NAMES: usize = 4;
 
 /// What a replica has waited for too long, if anything.
@@ -100,6 +102,13 @@ fn remarks(node: &NodeOverview) -> Vec<String> {
     remarks.extend(status.alerts.iter().map(|alert| alert.message.clone()));
     if let Some(Preparation { stage, .. }) = &status.preparation {
         remarks.push(format!("a reconfiguration is proposed: {stage}"));
+    }
+    if status.disk_busy_percent >= DISK_LIMIT_PERCENT {
+        remarks.push(format!(
+            "its disk is the limit: checkpoints and restores wait for it over \
+             {DISK_LIMIT_PERCENT}% of the time. Give the node a faster disk, or one that it shares \
+             with no log server, broker or checkpoint store"
+        ));
     }
     if status.engine.as_ref().is_some_and(|engine| engine.backpressure) {
         let age_seconds = status.activity.checkpoint_age_ms / 1000;

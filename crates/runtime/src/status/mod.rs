@@ -64,6 +64,9 @@ pub struct Status {
     /// Why its last look at the checkpoint store failed. It stays ready, as events do not wait for
     /// that.
     pub checkpoint_store_error: Option<String>,
+    /// How much of the last 10 s or so its checkpoints, restores and deletions spent waiting for
+    /// their disk. Near 100, that disk is the limit.
+    pub disk_busy_percent: u8,
     /// The replica's progress, while there is one.
     #[schema(value_type = Option<Object>)]
     pub engine: Option<Report>,
@@ -96,6 +99,7 @@ impl Status {
             alerts: Vec::new(),
             held_results: Vec::new(),
             checkpoint_store_error: None,
+            disk_busy_percent: ledgerline_support::disk::busy_percent(),
             engine: None,
             state_store: None,
             mesh: None,

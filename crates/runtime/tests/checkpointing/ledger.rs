@@ -100,7 +100,7 @@ impl Ledger {
             (self.checkpoint_store.clone(), NodeId { shard: ShardId(0), replica: 0 });
         let newest = checkpoint_store.newest_manifest().await.unwrap();
         let merge =
-            move || checkpoint_store.merge_layers(node, &newest, |_| ControlFlow::Continue(()));
+            move || checkpoint_store.merge_layers(node, &newest, |_, _| ControlFlow::Continue(()));
         tokio::task::spawn_blocking(merge).await.unwrap().unwrap();
     }
 

@@ -1,12 +1,10 @@
 //! Shares the cache's memory among the tables. Nobody names a table: the smallest are served first.
 //!
 //! A small table answers the most lookups per byte. So each table in turn may take whatever is
-//! left, except for a reserve that keeps a filter and some recent rows for each later one. A table
+//! left, except for a reserve that keeps some recent rows for each later one. A table
 //! that is mostly asked for rows it lacks goes last, as its filter answers those.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
-use super::filter::Filter;
 
 /// Fewer lookups than this say nothing about a table.
 const LEAST_LOOKUPS: u64 = 10_000;
@@ -40,7 +38,6 @@ impl Lookups {
 /// What a table would need in order to be whole, and what it has.
 #[derive(Clone, Copy)]
 pub(super) struct Demand {
-    pub rows: usize,
     pub whole_bytes: usize,
     pub used_bytes: usize,
     pub mostly_absent: bool,
@@ -54,8 +51,7 @@ impl Demand {
     }
 
     fn reserve_bytes(self, memory_bytes: usize) -> usize {
-        let filter_bytes = Filter::bytes_for(self.rows, memory_bytes).unwrap_or(0);
-        self.whole_bytes.min(filter_bytes + filter_bytes / 3 + memory_bytes / 32)
+        self.whole_bytes.min(memory_bytes / 32)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The read cache: clean copies of stored rows, kept by table and slot.
 //!
 //! A slot is *whole* if all its rows are here, and then it also answers that a row is absent. One
-//! that does not fit keeps a filter of its keys and its recent rows. Memory goes to the smallest
+//! that does not fit keeps its recent rows. Memory goes to the smallest
 //! tables first, and every slot is built, grown and shrunk on its own, so nothing pauses them all.
 //!
 //! A table that is whole may be handed to the engine, which then changes it in place. Its memory
@@ -11,7 +11,6 @@
 //! they hold one, so a key whose slot is busy is simply a miss.
 
 mod budget;
-mod filter;
 mod residence;
 mod slot;
 
@@ -26,7 +25,7 @@ use ledgerline_engine::packed::{MAX_BYTES, key_hash};
 use parking_lot::{Mutex, RwLock};
 
 use self::budget::{Demand, Lookups};
-use self::residence::Residence;
+use self::residence::{MOST_OVERCOUNT, Residence};
 use self::slot::{Answer, Limit, Scan, Slot};
 
 /// How many lookups advance in step, so that their waits for memory overlap.
@@ -53,6 +52,8 @@ pub(super) struct Cache {
     sharing_slots: AtomicUsize,
     /// How much of it they may use at the moment.
     usable_bytes: AtomicUsize,
+    /// How much of this cache's share the filters take.
+    filter_bytes: AtomicUsize,
     /// Whether the memory of any resident table is needed.
     has_recalls: AtomicBool,
 }
@@ -117,6 +118,7 @@ impl Cache {
             memory_bytes,
             sharing_slots,
             usable_bytes: memory_bytes.into(),
+            filter_bytes: AtomicUsize::new(0),
             has_recalls: AtomicBool::new(false),
         }
     }
@@ -221,9 +223,12 @@ impl Cache {
 
     /// Shares the memory anew, given each table's size in RocksDB, and shrinks the tables that have
     /// too much. Returns the tables that may be worth scanning, the most deserving first.
-    pub fn rebalance(&self, stored: &[Size]) -> Vec<TableId> {
+    pub fn rebalance(
+        &self,
+        stored: &[Size],
+        is_uncached: impl Fn(TableId) -> bool,
+    ) -> Vec<TableId> {
         let demand = |(table, stored): (&Table, &Size)| Demand {
-            rows: stored.rows,
             used_bytes: table.used_bytes.load(Relaxed),
             mostly_absent: table.lookups.are_mostly_absent(),
             whole_bytes: match table.is_whole() {
@@ -234,11 +239,12 @@ impl Cache {
         let demands: Vec<_> = self.tables.iter().zip(stored).map(demand).collect();
         let mut worth_scanning = Vec::new();
         for (index, allowance_bytes) in budget::allowances(&demands, self.share_bytes()) {
-            let table = &self.tables[index];
+            let (table, is_uncached) = (&self.tables[index], is_uncached(TableId(index as u8)));
+            let allowance_bytes = if is_uncached { 0 } else { allowance_bytes };
             *table.stored.lock() = stored[index];
             table.allowance_bytes.store(allowance_bytes, Relaxed);
             table.fits.store(demands[index].whole_bytes <= allowance_bytes, Relaxed);
-            table.is_mostly_absent.store(demands[index].mostly_absent, Relaxed);
+            table.is_mostly_absent.store(demands[index].mostly_absent || is_uncached, Relaxed);
             if demands[index].whole_bytes > allowance_bytes {
                 self.recall(table);
             }
@@ -246,8 +252,8 @@ impl Cache {
                 table.fits.store(false, Relaxed);
                 table.slots.iter().for_each(|slot| table.edit(&mut slot.write(), Slot::trim));
             }
-            let can_filter = stored[index].rows * filter::LEAST_BITS_PER_ROW / 8 <= allowance_bytes;
-            if can_filter && !table.is_whole() {
+            // RocksDB counts overwritten rows too, so only a scan tells whether a table fits.
+            if stored[index].snug_bytes() / MOST_OVERCOUNT <= allowance_bytes && !table.is_whole() {
                 worth_scanning.push(TableId(index as u8));
             }
         }
@@ -285,6 +291,15 @@ impl Cache {
 
     /// What this cache may take at the moment.
     fn share_bytes(&self) -> usize {
+        self.whole_share_bytes().saturating_sub(self.filter_bytes.load(Relaxed))
+    }
+
+    pub fn set_aside(&self, filter_bytes: usize) {
+        self.filter_bytes.store(filter_bytes, Relaxed);
+    }
+
+    /// What this cache and the filters may take at the moment.
+    pub fn whole_share_bytes(&self) -> usize {
         self.usable_bytes.load(Relaxed) / self.sharing_slots.load(Relaxed) * self.slots.len()
     }
 

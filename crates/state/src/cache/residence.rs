@@ -21,7 +21,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(2);
 /// A table that was evicted sits out twice as many checkpoints each time, up to this many.
 const LONGEST_REST: u32 = 256;
 /// RocksDB counts overwritten rows too, which seldom makes a large table seem this much larger.
-const MOST_OVERCOUNT: usize = 8;
+pub(super) const MOST_OVERCOUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Residence {
@@ -161,7 +161,7 @@ mod tests {
     #[test]
     fn a_slot_follows_checkpoints_from_the_moment_that_it_is_back() {
         let cache = Cache::new(1, 0..2, 1 << 20);
-        cache.rebalance(&[Size::default()]);
+        cache.rebalance(&[Size::default()], |_| false);
         (0..2).for_each(|slot| scan(&cache, slot, b"old"));
         drop(cache.hand_over(TABLE).unwrap());
         std::thread::scope(|threads| {

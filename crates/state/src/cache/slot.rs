@@ -6,10 +6,6 @@ use std::ops::BitXor;
 use ledgerline_engine::packed::{PackedRows, ROOM_PERCENT, Records, Size, key_hash};
 
 use super::GROUP_KEYS;
-use super::filter::{Filter, LEAST_BITS_PER_ROW};
-
-/// Bounds the hashes that a scan holds before it can size a filter.
-const MAX_FILTERED_ROWS: usize = 16 << 20;
 
 /// The memory that a slot may take now.
 #[derive(Clone, Copy)]
@@ -25,10 +21,6 @@ impl Limit {
     /// share dips.
     fn evicting_bytes(self) -> usize {
         self.share_bytes - self.share_bytes / 16
-    }
-
-    fn filter_bytes(self) -> usize {
-        self.share_bytes / 4 * 3
     }
 
     /// What to give a whole slot that is loaded or rebuilt.
@@ -47,8 +39,6 @@ enum Coverage {
     /// Nothing.
     #[default]
     Unknown,
-    /// The row is absent if the filter says so.
-    Filtered(Filter),
     /// The row is absent.
     Whole,
     /// Nothing: the engine has all the rows, which took this much when it got them.
@@ -95,7 +85,7 @@ impl Slot {
     pub fn memory_bytes(&self) -> usize {
         match self.coverage {
             Coverage::Resident { bytes } => bytes,
-            _ => self.rows.memory_bytes() + self.filter_bytes(),
+            _ => self.rows.memory_bytes(),
         }
     }
 
@@ -120,23 +110,16 @@ impl Slot {
         }
     }
 
-    fn filter_bytes(&self) -> usize {
-        if let Coverage::Filtered(filter) = &self.coverage { filter.memory_bytes() } else { 0 }
-    }
-
     /// Loads the first thing that [`Slot::get`] will need.
     #[inline]
     pub fn touch(&self, hash: u64) -> u32 {
-        match &self.coverage {
-            Coverage::Filtered(filter) => filter.touch(hash),
-            _ => self.rows.touch_cell(hash),
-        }
+        self.rows.touch_cell(hash)
     }
 
     /// Where the record that [`Slot::get`] will need most likely is.
     #[inline]
     pub fn likely_offset(&self, hash: u64) -> Option<usize> {
-        if self.excludes(hash) { None } else { self.rows.likely_offset(hash) }
+        self.rows.likely_offset(hash)
     }
 
     #[inline]
@@ -146,9 +129,6 @@ impl Slot {
 
     #[inline]
     pub fn get(&self, hash: u64, key: &[u8]) -> Answer<'_> {
-        if self.excludes(hash) {
-            return Answer::Absent;
-        }
         match self.rows.get(hash, key, !self.is_whole()) {
             Some(value) => Answer::Present(value),
             None if matches!(self.coverage, Coverage::Whole) => Answer::Absent,
@@ -156,14 +136,9 @@ impl Slot {
         }
     }
 
-    #[inline]
-    fn excludes(&self, hash: u64) -> bool {
-        matches!(&self.coverage, Coverage::Filtered(filter) if !filter.may_hold(hash))
-    }
-
     /// Loads what changing these keys will need, with all the waits for memory overlapping.
     pub fn touch_all(&self, hashes: impl Iterator<Item = u64> + Clone) {
-        let cells = hashes.clone().map(|hash| self.touch(hash) ^ self.rows.touch_cell(hash));
+        let cells = hashes.clone().map(|hash| self.touch(hash));
         black_box(cells.fold(0, BitXor::bitxor));
         let mut offsets = [None; GROUP_KEYS];
         offsets
@@ -182,12 +157,6 @@ impl Slot {
         }
         let Some(value) = value else { return self.rows.remove(hash, key) };
         self.keep(hash, key, value, limit);
-        if let Coverage::Filtered(filter) = &mut self.coverage
-            && !filter.may_hold(hash)
-        {
-            filter.insert(hash);
-            self.stored = self.stored.plus(Size::of_row(key, value));
-        }
     }
 
     /// Caches a row, making room if it can.
@@ -197,7 +166,7 @@ impl Slot {
         }
         let row = Size::of_row(key, value);
         // One large row must not cost a rebuild that evicts all the others.
-        if !self.is_whole() && row.packed_bytes() > self.evicting_room_bytes(limit) / 4 {
+        if !self.is_whole() && row.packed_bytes() > limit.evicting_bytes() / 4 {
             return;
         }
         self.rebuild(row, limit);
@@ -209,9 +178,6 @@ impl Slot {
     pub fn trim(&mut self, limit: Limit) {
         let most_bytes = if self.is_whole() { limit.whole_bytes } else { limit.share_bytes };
         if self.memory_bytes() > most_bytes && !self.is_resident() {
-            if self.filter_bytes() > limit.evicting_bytes() {
-                self.coverage = Coverage::Unknown;
-            }
             self.rebuild(Size::default(), limit);
         }
     }
@@ -220,22 +186,18 @@ impl Slot {
         *self = Slot { version: self.version + 1, ..Slot::default() };
     }
 
-    fn evicting_room_bytes(&self, limit: Limit) -> usize {
-        limit.evicting_bytes().saturating_sub(self.filter_bytes())
-    }
-
     /// Moves the rows to a table with room for `extra` and about a third more.
     fn rebuild(&mut self, extra: Size, limit: Limit) {
         let needed = self.rows.live().plus(extra);
         if self.is_whole() && needed.snug_bytes() > limit.whole_bytes {
             self.stored = needed;
-            self.coverage = filtered(needed.rows, self.rows.hashes(), limit);
+            self.coverage = Coverage::Unknown;
         }
         let (bytes, evict_bytes) = if self.is_whole() {
             (limit.whole_slot_bytes(needed), 0)
         } else {
             let roomy_bytes = roomy_bytes(needed);
-            let bytes = roomy_bytes.min(self.evicting_room_bytes(limit));
+            let bytes = roomy_bytes.min(limit.evicting_bytes());
             (bytes, needed.record_bytes * (roomy_bytes - bytes) / roomy_bytes.max(1))
         };
         let mut rows = PackedRows::with_bytes(bytes, needed);
@@ -245,20 +207,11 @@ impl Slot {
         self.rows = rows;
     }
 
-    /// Whether a scan would make the slot whole, or give it a much better filter.
+    /// Whether a scan would make the slot whole.
     pub fn gains_from_scan(&self, limit: Limit, table: Size) -> bool {
         // Deletions don't show in `stored`, but no slot is larger than its table.
         let whole_bytes = self.stored.snug_bytes().min(table.snug_bytes());
-        let fits = whole_bytes + whole_bytes / 4 <= limit.whole_bytes;
-        let filter_bytes = Filter::bytes_for(self.stored.rows, limit.filter_bytes());
-        match &self.coverage {
-            Coverage::Whole | Coverage::Resident { .. } => false,
-            Coverage::Unknown => fits || filter_bytes.is_some(),
-            Coverage::Filtered(filter) => {
-                let can_grow = filter_bytes >= Some(filter.memory_bytes() * 3 / 2);
-                fits || (can_grow && filter.is_full_with(self.stored.rows))
-            }
-        }
+        !self.is_whole() && whole_bytes + whole_bytes / 4 <= limit.whole_bytes
     }
 
     /// Takes what a scan found, and returns what that replaces.
@@ -270,11 +223,6 @@ impl Slot {
         scanned.version = self.version;
         std::mem::replace(self, scanned)
     }
-}
-
-fn filtered(rows: usize, hashes: impl Iterator<Item = u64>, limit: Limit) -> Coverage {
-    Filter::bytes_for(rows, limit.filter_bytes())
-        .map_or(Coverage::Unknown, |bytes| Coverage::Filtered(Filter::new(bytes, hashes)))
 }
 
 /// Builds a slot from all its stored rows, outside any lock.
@@ -291,37 +239,29 @@ impl Scan {
         Scan { limit, records: Records::default(), hashes: Vec::new(), seen: Size::default() }
     }
 
-    /// Takes the next row. Returns false once the slot is too large even for a filter.
+    /// Takes the next row. Returns false once the slot is too large.
     pub fn push(&mut self, key: &[u8], value: &[u8]) -> bool {
         self.seen = self.seen.plus(Size::of_row(key, value));
         self.hashes.push(key_hash(key));
         if self.fits() {
             self.records.push(key, value);
         }
-        !self.is_hopeless()
+        self.fits()
     }
 
     fn fits(&self) -> bool {
         self.seen.snug_bytes() <= self.limit.whole_bytes
     }
 
-    fn is_hopeless(&self) -> bool {
-        let most_rows = self.limit.filter_bytes() * 8 / LEAST_BITS_PER_ROW;
-        !self.fits() && self.seen.rows > most_rows.min(MAX_FILTERED_ROWS)
-    }
-
     pub fn finish(self) -> Slot {
         let mut slot = Slot { stored: self.seen, ..Slot::default() };
-        if self.is_hopeless() {
-            // The size is unknown, so the slot waits for much more memory before another try.
-            slot.stored = self.seen.plus(self.seen);
-            slot.stored.rows = slot.stored.rows.max(self.limit.filter_bytes() * 2);
-        } else if self.fits() {
+        if self.fits() {
             slot.coverage = Coverage::Whole;
         } else {
-            slot.coverage = filtered(self.seen.rows, self.hashes.iter().copied(), self.limit);
+            // The size is unknown, so the slot waits for much more memory before another try.
+            slot.stored = self.seen.plus(self.seen);
         }
-        let room_bytes = slot.evicting_room_bytes(self.limit);
+        let room_bytes = self.limit.evicting_bytes();
         let bytes = match slot.coverage {
             Coverage::Whole => self.limit.whole_slot_bytes(self.seen),
             // So few arbitrary rows would answer almost nothing. Recent ones take the room in time.

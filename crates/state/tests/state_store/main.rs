@@ -1,6 +1,7 @@
 //! The state store against a model.
 
 mod cache;
+mod filter;
 mod fixture;
 mod folder;
 mod overlay;

@@ -261,7 +261,7 @@ fn a_folder_in_another_format_is_refused_and_left_as_it_is() {
     rig.write(&random_changes(0, NUMBERS, 2000));
     let label = rig.folder.path().join("label");
     let new = fs::read_to_string(&label).unwrap();
-    let json = new.lines().next().unwrap().replace(r#""format":2"#, r#""format":1"#);
+    let json = new.lines().next().unwrap().replace(r#""format":3"#, r#""format":1"#);
     let old = format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()));
     assert_ne!(old, new);
     let folder = { rig }.folder;

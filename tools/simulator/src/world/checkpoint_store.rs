@@ -152,6 +152,7 @@ impl World<'_> {
         let (rows, delay) = (copy_of(rows), self.delay(self.scenario.latencies.fetch));
         self.later(id, delay, move |world| {
             world.process(id).residence.follow(&rows);
+            world.process(id).filter.add(rows.keys());
             world.process(id).checkpointer.flushed.extend(rows);
             world.give_later(id, delay, Input::Flushed);
             Ok(())
@@ -317,6 +318,7 @@ impl World<'_> {
             let process = world.processes[id].as_mut().expect("only a live process has tasks");
             let saved = &world.checkpoint_store.parts[&(epoch, process.node.shard)];
             process.residence.follow(&saved.content.changes);
+            process.filter.add(saved.content.changes.keys());
             process.checkpointer.flushed.clear();
             world.later(id, telling, move |world| {
                 world.process(id).checkpointer.is_storing = false;

@@ -12,6 +12,7 @@ mod configurations;
 mod expiry;
 mod fan_out;
 mod faults;
+mod filter;
 mod forgery;
 mod liveness;
 mod machine;

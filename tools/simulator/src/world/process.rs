@@ -11,6 +11,7 @@ use ledgerline_publisher::{self as publisher, Publisher};
 use super::World;
 use super::agenda::Action;
 use super::checkpoint_store::Checkpointer;
+use super::filter::Filter;
 use super::machine::{Machine, MachineId};
 use super::network::Kept;
 use super::residence::Residence;
@@ -51,6 +52,7 @@ pub struct Process {
     pub connections: Vec<Option<u64>>,
     pub checkpointer: Checkpointer,
     pub residence: Residence,
+    pub filter: Filter,
     pub done: Epoch,
 }
 
@@ -135,6 +137,8 @@ impl World<'_> {
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
         let keys = self.checkpoint_store.keys_at(checkpoint, &layout, node.shard)?;
+        let filter = Filter::new(scenario.seed, id);
+        filter.add(self.checkpoint_store.tables(checkpoint.epoch).keys());
         let setup = Setup {
             application,
             ledger: LEDGER,
@@ -144,6 +148,7 @@ impl World<'_> {
             settings,
             spill: Spill::default(),
             threads: threads_of(scenario.seed, id),
+            filter: filter.for_replica(),
         };
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
@@ -164,6 +169,7 @@ impl World<'_> {
             connections: vec![None; scenario.brokers],
             checkpointer: Checkpointer::new(checkpoint.epoch),
             residence: Residence::new(scenario.seed, id),
+            filter,
             done: checkpoint.epoch,
         })));
         self.machines[machine].process = Some(id);
@@ -297,6 +303,9 @@ impl World<'_> {
                 }
                 if trace.strands_gave_up {
                     self.coverage.note("strands gave up");
+                }
+                if self.process(id).filter.has_ruled_out() {
+                    self.coverage.note("keys ruled out");
                 }
                 if trace.unplanned {
                     self.coverage.note("epochs without a plan");

@@ -273,11 +273,6 @@ impl PackedRows {
         }
     }
 
-    /// The hash of every row.
-    pub fn hashes(&self) -> impl Iterator<Item = u64> {
-        self.live_rows().map(|(_, key, _)| key_hash(key))
-    }
-
     /// Copies the rows to an empty `target`, leaving out `evict_bytes` of records: the oldest that
     /// are unread.
     pub fn copy_to(&self, target: &mut PackedRows, mut evict_bytes: usize) {

@@ -1,0 +1,67 @@
+//! A Bloom filter that says "absent" in one cache line, and that is read while it is added to.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// The size of what is kept of a key's hash.
+pub(super) const FINGERPRINT_BYTES: usize = 5;
+
+/// A key sets one bit in each half of each word of one block.
+#[derive(Default)]
+#[repr(align(32))]
+struct Block([AtomicU64; 4]);
+
+pub(super) struct Bloom {
+    blocks: Box<[Block]>,
+}
+
+impl Bloom {
+    pub fn with_bits(bits: u64) -> Bloom {
+        let blocks = (bits as usize / (8 * size_of::<Block>())).max(1);
+        Bloom { blocks: (0..blocks).map(|_| Block::default()).collect() }
+    }
+
+    pub fn bits(&self) -> u64 {
+        8 * size_of_val(&*self.blocks) as u64
+    }
+
+    /// Returns how many of the keys were new. Only one thread may insert at a time.
+    pub fn insert_all(&self, fingerprints: &[u64]) -> u64 {
+        let mut new = 0;
+        for fingerprints in fingerprints.chunks(super::TOUCHED_TOGETHER) {
+            std::hint::black_box(fingerprints.iter().fold(0, |all, &it| all ^ self.touch(it)));
+            for &fingerprint in fingerprints {
+                new += u64::from(!self.may_hold(fingerprint));
+                for (word, bits) in self.block(fingerprint).iter().zip(bits_of(fingerprint)) {
+                    word.store(word.load(Relaxed) | bits, Relaxed);
+                }
+            }
+        }
+        new
+    }
+
+    #[inline]
+    pub fn may_hold(&self, fingerprint: u64) -> bool {
+        let words = self.block(fingerprint).iter().zip(bits_of(fingerprint));
+        words.fold(0, |unset, (word, bits)| unset | (bits & !word.load(Relaxed))) == 0
+    }
+
+    /// Loads a key's block, so that it is in the CPU's cache later.
+    #[inline]
+    pub fn touch(&self, fingerprint: u64) -> u64 {
+        self.block(fingerprint)[0].load(Relaxed)
+    }
+
+    #[inline]
+    fn block(&self, fingerprint: u64) -> &[AtomicU64; 4] {
+        let scaled = u128::from(fingerprint) * self.blocks.len() as u128;
+        &self.blocks[(scaled >> (8 * FINGERPRINT_BYTES)) as usize].0
+    }
+}
+
+/// The keys of one block share their fingerprints' top bits, so the others are spread out first.
+#[inline]
+fn bits_of(fingerprint: u64) -> [u64; 4] {
+    let mixed = fingerprint.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
+    let bit = |half: usize| 1 << ((mixed >> (5 * half)) & 31);
+    std::array::from_fn(|word| bit(2 * word) | bit(2 * word + 1) << 32)
+}

@@ -80,7 +80,7 @@ class Coverage:
         status, body = request(node["http"], "GET", "/v1/status", timeout_s=0.5)
         for table in (json.loads(body).get("state_store") or {}).get("tables", []) if status == 200 else ():
             state = "resident" if table["resident"] else "whole" if table["whole"] else "partly cached"
-            state += " with an overlay" * bool(table["overlay_bytes"])
+            state += " with an image" * bool(table["image_bytes"])
             if state != (before := self.states.get((node["name"], table["name"]), "new")):
                 self.moves[table["name"], before, state] += 1
             self.states[node["name"], table["name"]] = state

@@ -7,7 +7,7 @@ use crate::mark::Published;
 use crate::{
     Changes, Chunk, Decision, Epoch, EvictedTable, Fetch, Fetched, Finished, Job, LaneId, Message,
     Name, NodeId, Part, Partition, Payload, Position, Post, PostReply, Proposal, Read, Reply,
-    ResidentTable, Results, Trace,
+    Results, Trace,
 };
 
 /// Something that happened.
@@ -33,11 +33,11 @@ pub enum Input {
     Finished(Finished),
     /// Rows from the state store.
     Fetched(Fetched),
-    /// A table that is not resident is to become so. It must come before the state store's next
-    /// [`Input::CheckpointStored`]. It goes back by [`Output::Evicted`], or when the replica ends.
-    Resident(ResidentTable),
-    /// The state store needs this table's memory. It is ignored unless the table is resident.
-    Evict(TableId),
+    /// The state store has tables that could be resident. [`Output::ReadyForTables`] answers it.
+    TablesOffered,
+    /// By how many bytes a resident table may grow from now on; `None` if its memory is needed. It
+    /// is ignored unless the table is resident.
+    Room(TableId, Option<usize>),
     /// A client of this node wants to read. The reply may never come; then ask with a new ticket.
     Read(Read),
     /// A client of this node has posted events. The replica sees to it that they run once, and
@@ -81,8 +81,10 @@ pub enum Output {
     Job(Job),
     /// Read these rows from the state store on any thread, and answer with [`Input::Fetched`].
     Fetch(Fetch),
-    /// A table is resident no longer. If the state store keeps its rows, it must have them before
-    /// the replica is polled again, so that it misses no checkpoint.
+    /// Tables may be [adopted](crate::Replica::adopt), before the replica is next polled.
+    ReadyForTables,
+    /// A table is resident no longer. The state store must have its rows before the replica is
+    /// polled again, so that it answers fetches from them and they miss no checkpoint.
     Evicted(EvictedTable),
     /// Answers to this node's reads and proposals. One may come twice, or be meant for an earlier
     /// process.

@@ -54,6 +54,12 @@ impl MemoryGauge {
         self.has_large_rows.store(true, Relaxed);
     }
 
+    /// Shrinks the resident tables and the caches to this size, from which they grow back with later
+    /// reports. This blocks.
+    pub fn limit_caches(&self, most_bytes: u64) {
+        self.state_stores.get().and_then(Weak::upgrade).inspect(|it| it.limit_caches(most_bytes));
+    }
+
     /// Blocks while room is being made, if it is urgent.
     pub(crate) fn wait_for_room(&self) {
         drop(self.brake.lock());
@@ -70,11 +76,9 @@ impl MemoryGauge {
     pub fn report(&self, resident_bytes: u64, mut give_back: impl FnMut() -> u64) {
         let (high_bytes, state_stores) =
             (self.high_bytes(), self.state_stores.get().and_then(Weak::upgrade));
-        if let Some(state_stores) =
-            state_stores.as_ref().filter(|_| self.has_large_rows.swap(false, Relaxed))
-        {
+        if self.has_large_rows.swap(false, Relaxed) {
             let most_bytes = (self.bound_bytes / 2).saturating_sub(LARGE_ROWS_BYTES);
-            state_stores.limit_caches(most_bytes.max(self.bound_bytes / LEAST_CACHE_PARTS));
+            self.limit_caches(most_bytes.max(self.bound_bytes / LEAST_CACHE_PARTS));
         }
         if resident_bytes <= high_bytes {
             return state_stores.map_or((), |it| it.grow_caches(self.bound_bytes / GROWTH_PARTS));

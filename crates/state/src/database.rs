@@ -18,15 +18,12 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::cache::Size;
 use super::expiry::Expiry;
 use super::folder::{Damage, Folder, Mark};
-use super::overlay::Overlay;
 
 /// For a table that is mostly inserted into, whose filter spares most lookups the sorted runs.
 /// Merging those frees next to nothing, so a row is rewritten about once in its life.
 const LATE: Compaction = Compaction { sorted_runs: 256, least_merged: 32, waste_percent: 10_000 };
 /// For any other table. Its lookups reach RocksDB, where each may ask every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
-/// An overlay's runs cost a reader little, as each has only one key for a slot.
-const OVERLAY_SORTED_RUNS: Range<u32> = 40..48;
 /// A sorted run of several files needs a level of its own, also while compaction lags.
 const LEVELS: i32 = 400;
 /// The size at which files are cut.
@@ -41,23 +38,13 @@ const AMPLE_CACHE_BYTES: usize = 512 << 20;
 const CACHE_BYTES_PER_ROW: usize = 2;
 /// What RocksDB adds to each key that it counts.
 const KEY_TRAILER_BYTES: usize = 8;
-/// RocksDB cannot count an overlay's rows. Few take less than this.
-const OVERLAY_ROW_BYTES: usize = 16;
-const OVERLAY_PREFIX: &str = "overlay ";
 
 /// A column family.
 #[derive(Clone, Copy)]
 pub(super) enum Family {
-    /// A table's plain rows.
     Rows(TableId),
-    Overlay(TableId),
     /// It belongs to no table.
     Seal,
-}
-
-/// A slot's key in an overlay.
-pub(super) fn slot_key(slot: u16) -> [u8; 2] {
-    slot.to_be_bytes()
 }
 
 /// When a table is compacted.
@@ -72,14 +59,12 @@ struct Compaction {
 
 pub(super) struct Database {
     database: DB,
-    /// The names of each table's column families.
+    /// The name of each table's column family.
     families: Vec<String>,
-    overlay_families: Vec<String>,
-    overlays: Vec<Overlay>,
     cache: rocksdb::Cache,
     most_cache_bytes: usize,
-    file_options: Options,
-    overlay_file_options: Options,
+    /// How to write a file that will be ingested.
+    pub file_options: Options,
     /// Whether each table follows [`LATE`].
     is_compacted_late: Box<[AtomicBool]>,
 }
@@ -125,24 +110,16 @@ impl Database {
         let cache = rocksdb::Cache::new_hyper_clock_cache(most_cache_bytes, 0);
         let file_options = file_options(&cache);
         let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
-        let overlay_families: Vec<_> =
-            tables.iter().map(|name| format!("{OVERLAY_PREFIX}{name}")).collect();
-        let overlays: Vec<_> = tables.iter().map(|_| Overlay::default()).collect();
         let mut found = DB::list_cf(&options, path).unwrap_or_default();
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
-        found.retain(|name| !overlay_families.contains(name));
         let is_late = |table: TableId| {
             let filter = mark.and_then(|mark| mark.filters.get(usize::from(table.0)));
             filter.is_some_and(|it| it.is_mostly_inserted) && !expiry.applies_to(table)
         };
         let table_options =
             |is_late| table_options(&file_options, if is_late { LATE } else { EARLY });
-        let found_options = |name: &str| match name.starts_with(OVERLAY_PREFIX) {
-            true => overlay_options(&Overlay::default()),
-            false => table_options(true),
-        };
         let described = || {
             (0..=u8::MAX)
                 .map(TableId)
@@ -150,8 +127,7 @@ impl Database {
                 .map(|(table, name)| {
                     (name, with_expiry(table_options(is_late(table)), table, expiry))
                 })
-                .chain(overlay_families.iter().zip(overlays.iter().map(overlay_options)))
-                .chain(found.iter().map(|name| (name, found_options(name))))
+                .chain(found.iter().map(|name| (name, table_options(true))))
         };
         // Only with paranoid checks does RocksDB refuse missing and truncated files. But with them
         // one failed compaction fails every later ingestion; without, it is just tried again.
@@ -160,49 +136,23 @@ impl Database {
         let database = DB::open_cf_with_opts(&options, path, described())?;
         let ids = (0..=u8::MAX).map(TableId).take(families.len());
         let is_compacted_late = ids.map(|table| is_late(table).into()).collect();
-        let database = Database {
+        Ok(Database {
             database,
             families,
-            overlay_families,
-            overlays,
             cache,
             most_cache_bytes,
             file_options,
-            overlay_file_options: overlay_file_options(),
             is_compacted_late,
-        };
-        for table in database.tables() {
-            if database.file_bytes(Family::Overlay(table))? > 0 {
-                database.overlay(table).begin_use();
-            }
-        }
-        Ok(database)
+        })
     }
 
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
         (0..=u8::MAX).map(TableId).take(self.families.len())
     }
 
-    /// How to write a file that will be ingested.
-    pub fn file_options(&self, family: Family) -> &Options {
-        match family {
-            Family::Overlay(_) => &self.overlay_file_options,
-            _ => &self.file_options,
-        }
-    }
-
-    pub fn overlay(&self, table: TableId) -> &Overlay {
-        &self.overlays[usize::from(table.0)]
-    }
-
-    pub fn get_overlay(&self, table: TableId, slot: u16) -> Result<Option<Vec<u8>>, Error> {
-        self.database.get_cf(self.handle(Family::Overlay(table)), slot_key(slot))
-    }
-
-    /// Merges all of an overlay's files, if it can.
-    pub fn compact_overlay(&self, table: TableId) {
-        let overlay = self.handle(Family::Overlay(table));
-        self.database.compact_range_cf(overlay, None::<&[u8]>, None::<&[u8]>);
+    /// Merges all of a table's files, if it can.
+    pub fn compact(&self, table: TableId) {
+        self.database.compact_range_cf(self.family(table), None::<&[u8]>, None::<&[u8]>);
     }
 
     /// Lets RocksDB's cache grow with the indexes and filters of so many rows. It would fill any
@@ -216,7 +166,7 @@ impl Database {
         self.database.latest_sequence_number()
     }
 
-    /// Looks up plain rows. It also says how often a sorted run was asked for one in vain.
+    /// Looks up rows. It also says how often a sorted run was asked for one in vain.
     pub fn get<'a>(
         &self,
         table: TableId,
@@ -229,7 +179,7 @@ impl Database {
         (values, probes().saturating_sub(before))
     }
 
-    /// A cursor on the first plain row of these slots, which leaves RocksDB's cache alone.
+    /// A cursor on the first row of these slots, which leaves RocksDB's cache alone.
     pub fn scan(&self, table: TableId, slots: &Range<u16>) -> DBRawIterator<'_> {
         let [start, end] = key_bounds(table, slots);
         let mut options = ReadOptions::default();
@@ -244,9 +194,6 @@ impl Database {
     pub fn ingest(&self, family: Family, files: &[PathBuf]) -> Result<(), Error> {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        // RocksDB could compact the new operands before readers may see them. Merged into those,
-        // all of a slot's older changes would be out of sight too. A snapshot keeps them apart.
-        let _apart = matches!(family, Family::Overlay(_)).then(|| self.database.snapshot());
         self.database.ingest_external_file_cf_opts(self.handle(family), &options, files.into())
     }
 
@@ -271,41 +218,30 @@ impl Database {
 
     /// What a table would take in the cache if none of its files overwrote another's rows.
     pub fn size(&self, table: TableId) -> Size {
-        let (rows, bytes) = self.count(Family::Rows(table));
-        let bytes = bytes.saturating_sub(rows * (KEY_TRAILER_BYTES + KEY_PREFIX_BYTES));
-        let (_, overlay_bytes) = self.count(Family::Overlay(table));
-        Size::of_rows(rows + overlay_bytes / OVERLAY_ROW_BYTES, bytes + overlay_bytes)
-    }
-
-    /// The keys in a column family's files, and their bytes with those of their values.
-    fn count(&self, family: Family) -> (usize, usize) {
         let property = properties::AGGREGATED_TABLE_PROPERTIES;
-        let text = self.database.property_value_cf(self.handle(family), property);
+        let text = self.database.property_value_cf(self.family(table), property);
         let text = text.ok().flatten().unwrap_or_default();
         let number = |name: &str| -> usize {
             let value = |field: &str| field.trim().strip_prefix(name)?.parse().ok();
             text.split(';').find_map(value).unwrap_or(0)
         };
-        (number("# entries="), number("raw key size=") + number("raw value size="))
+        let (rows, bytes) =
+            (number("# entries="), number("raw key size=") + number("raw value size="));
+        Size::of_rows(rows, bytes.saturating_sub(rows * (KEY_TRAILER_BYTES + KEY_PREFIX_BYTES)))
     }
 
-    /// The size of a table's files, with its overlay's.
+    /// The size of a table's files. If RocksDB cannot tell, it is taken to have some.
     pub fn disk_bytes(&self, table: TableId) -> u64 {
-        self.file_bytes(Family::Rows(table)).unwrap_or(0) + self.overlay_bytes(table)
+        let property = properties::LIVE_SST_FILES_SIZE;
+        self.database
+            .property_int_value_cf(self.family(table), property)
+            .ok()
+            .flatten()
+            .unwrap_or(1)
     }
 
     pub fn files(&self, table: TableId) -> u64 {
         self.database.get_column_family_metadata_cf(self.family(table)).file_count as u64
-    }
-
-    pub fn overlay_bytes(&self, table: TableId) -> u64 {
-        self.file_bytes(Family::Overlay(table)).unwrap_or(0)
-    }
-
-    fn file_bytes(&self, family: Family) -> Result<u64, Error> {
-        let property = properties::LIVE_SST_FILES_SIZE;
-        let bytes = self.database.property_int_value_cf(self.handle(family), property)?;
-        Ok(bytes.expect("RocksDB has this property"))
     }
 
     fn family(&self, table: TableId) -> &ColumnFamily {
@@ -315,7 +251,6 @@ impl Database {
     fn handle(&self, family: Family) -> &ColumnFamily {
         let name = match family {
             Family::Rows(table) => &self.families[usize::from(table.0)],
-            Family::Overlay(table) => &self.overlay_families[usize::from(table.0)],
             Family::Seal => DEFAULT_COLUMN_FAMILY_NAME,
         };
         self.database.cf_handle(name).expect("every column family was opened")
@@ -356,24 +291,6 @@ fn file_options(cache: &rocksdb::Cache) -> Options {
     options.set_block_based_table_factory(&blocks);
     // RocksDB gives each row a dozen bytes that are nearly always the same.
     options.set_compression_type(DBCompressionType::Lz4);
-    options
-}
-
-/// An overlay has few keys, each of which is in every file, and its slots are read once.
-fn overlay_file_options() -> Options {
-    let mut blocks = BlockBasedOptions::default();
-    blocks.disable_cache();
-    let mut options = Options::default();
-    options.set_block_based_table_factory(&blocks);
-    options.set_compression_type(DBCompressionType::Lz4);
-    options
-}
-
-fn overlay_options(overlay: &Overlay) -> Options {
-    let sorted_runs = rand::random_range(OVERLAY_SORTED_RUNS);
-    let compaction = Compaction { sorted_runs, least_merged: 24, waste_percent: 200 };
-    let mut options = table_options(&overlay_file_options(), compaction);
-    overlay.add_merge_operator(&mut options);
     options
 }
 

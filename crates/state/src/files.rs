@@ -5,10 +5,9 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledgerline_api::erased::slot_of;
-use ledgerline_checkpoints::put_row;
+use ledgerline_api::erased::TableId;
 
-use super::database::{FILE_BYTES, Family, slot_key};
+use super::database::{FILE_BYTES, Family};
 use super::error::{Result, StateStoreError};
 use super::filter::Adder;
 use super::folder::Folder;
@@ -24,80 +23,51 @@ pub(super) fn staging_path(folder: &Folder) -> PathBuf {
 /// Sorted files in the staging folder, which are deleted with this.
 pub(super) struct Files<'a> {
     tables: &'a Tables,
-    family: Family,
-    /// For plain rows.
-    adder: Option<Adder<'a>>,
+    table: TableId,
+    adder: Adder<'a>,
     paths: Vec<PathBuf>,
     /// Writes to the last of the paths.
     open: Option<SortedFile<'a>>,
-    /// For an overlay: the last row's slot, and that slot's rows so far.
-    slot: u16,
-    slot_rows: Vec<u8>,
+}
+
+impl Tables {
+    /// Deletes all of a table's rows from RocksDB, and frees their disk if it can.
+    pub fn clear_stored(&self, table: TableId) -> Result<()> {
+        if self.database.disk_bytes(table) > 0 {
+            let mut files = Files::new(self, table);
+            files.write(|file| file.delete_range([&[table.0], &[table.0, u8::MAX]]))?;
+            files.finish()?;
+            files.ingest()?;
+            self.database.compact(table);
+        }
+        Ok(())
+    }
 }
 
 impl<'a> Files<'a> {
-    pub fn new(tables: &'a Tables, family: Family) -> Files<'a> {
-        let adder =
-            if let Family::Rows(table) = family { Some(tables.filters.adder(table)) } else { None };
-        Files {
-            tables,
-            family,
-            adder,
-            paths: Vec::new(),
-            open: None,
-            slot: 0,
-            slot_rows: Vec::new(),
-        }
+    pub fn new(tables: &'a Tables, table: TableId) -> Files<'a> {
+        Files { tables, table, adder: tables.filters.adder(table), paths: Vec::new(), open: None }
     }
 
     /// Adds the next row in key order. `None` deletes it.
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
-        if let Some(adder) = &mut self.adder {
-            adder.push(key, value.is_some());
-            return self.write(|file| file.push(key, value));
-        }
-        if slot_of(key) != self.slot {
-            self.end_slot()?;
-            self.slot = slot_of(key);
-        }
-        put_row(&mut self.slot_rows, key, value);
-        Ok(())
-    }
-
-    /// Empties the next slot of an overlay.
-    pub fn clear_slot(&mut self, slot: u16) -> Result<()> {
-        self.write(|file| file.push(&slot_key(slot), None))
+        self.adder.push(key, value.is_some());
+        self.write(|file| file.push(key, value))
     }
 
     /// Ends and syncs the last file.
     pub fn finish(&mut self) -> Result<()> {
-        self.adder.iter_mut().for_each(Adder::flush);
-        self.end_slot()?;
+        self.adder.flush();
         self.end_file()
-    }
-
-    /// Takes over finished files that overlap none of these.
-    pub fn append(&mut self, mut other: Files) {
-        self.paths.append(&mut other.paths);
     }
 
     pub fn ingest(&self) -> Result<()> {
         if self.paths.is_empty() {
             return Ok(());
         }
-        let ingested = self.tables.database.ingest(self.family, &self.paths);
+        let ingested = self.tables.database.ingest(Family::Rows(self.table), &self.paths);
         ingested.map_err(|error| self.tables.folder.ingestion_error(error))
-    }
-
-    fn end_slot(&mut self) -> Result<()> {
-        let (key, mut rows) = (slot_key(self.slot), std::mem::take(&mut self.slot_rows));
-        if !rows.is_empty() {
-            self.write(|file| file.merge(&key, &rows))?;
-        }
-        rows.clear();
-        self.slot_rows = rows;
-        Ok(())
     }
 
     #[inline]
@@ -114,7 +84,7 @@ impl<'a> Files<'a> {
         self.end_file()?;
         let path = staging_path(&self.tables.folder);
         self.paths.push(path.clone());
-        let file = SortedFile::create(&path, self.tables.database.file_options(self.family));
+        let file = SortedFile::create(&path, &self.tables.database.file_options);
         let file = file.map_err(|error| self.failed(error))?;
         Ok(self.open.insert(file))
     }

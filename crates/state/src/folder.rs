@@ -6,10 +6,12 @@
 //! label       a line of JSON and a line with its checksum; replaced atomically
 //! tables/     RocksDB
 //! filters/    for each table, the hashes of its keys
+//! images/     for each resident table, a copy of its rows
 //! staging/    files on their way into RocksDB; emptied at every start
 //! set-aside/  the last tables that were found corrupt
 //! ```
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -17,6 +19,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
+use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::Stamp;
 use ledgerline_engine::Epoch;
 use ledgerline_support::folders::lock_patiently;
@@ -34,12 +37,13 @@ const LABEL: &str = "label";
 const NEXT_LABEL: &str = "label.next";
 const TABLES: &str = "tables";
 const FILTERS: &str = "filters";
+const IMAGES: &str = "images";
 const STAGING: &str = "staging";
 const SET_ASIDE: &str = "set-aside";
 /// Holds the problem that a running state store found, for the next start to act on.
 const DAMAGE: &str = "damage";
-const KNOWN_NAMES: [&str; 9] =
-    [LOCK, LABEL, NEXT_LABEL, TABLES, FILTERS, STAGING, SET_ASIDE, DAMAGE, "lost+found"];
+const KNOWN_NAMES: [&str; 10] =
+    [LOCK, LABEL, NEXT_LABEL, TABLES, FILTERS, IMAGES, STAGING, SET_ASIDE, DAMAGE, "lost+found"];
 
 /// Whose tables a folder holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +80,8 @@ pub(super) struct Mark {
     pub newest: Stamp,
     /// By table. Each has at least the keys of the rows as of `epoch`.
     pub filters: Vec<SavedFilter>,
+    /// The tables that RocksDB lacks. Whatever it has of them does not count.
+    pub lacking: BTreeSet<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,7 +92,7 @@ struct Label {
 
 pub(super) struct Folder {
     path: PathBuf,
-    owner: Owner,
+    pub owner: Owner,
     damage: Arc<Damage>,
     _lock: File,
 }
@@ -141,8 +147,9 @@ impl Folder {
         };
         let folder = Folder::lock(path, owner)?;
         folder.write_mark(None)?;
-        let removed =
-            [TABLES, FILTERS, STAGING, SET_ASIDE].iter().try_for_each(|it| remove(&path.join(it)));
+        let removed = [TABLES, FILTERS, IMAGES, STAGING, SET_ASIDE]
+            .iter()
+            .try_for_each(|it| remove(&path.join(it)));
         removed.and_then(|()| remove(path)).map_err(|it| folder.disk_error("delete the tables", it))
     }
 
@@ -152,6 +159,10 @@ impl Folder {
 
     pub fn filters(&self) -> PathBuf {
         self.path.join(FILTERS)
+    }
+
+    pub fn image(&self, table: TableId) -> PathBuf {
+        self.path.join(IMAGES).join(table.0.to_string())
     }
 
     pub fn staging(&self) -> PathBuf {
@@ -167,10 +178,16 @@ impl Folder {
         let failed = |error| self.disk_error("clear away unfinished files", error);
         remove(&self.staging()).and_then(|()| fs::create_dir(self.staging())).map_err(failed)?;
         if mark.is_none() {
-            remove(&self.tables()).and_then(|()| remove(&self.filters())).map_err(failed)?;
+            [TABLES, FILTERS, IMAGES]
+                .iter()
+                .try_for_each(|it| remove(&self.path.join(it)))
+                .map_err(failed)?;
             self.write_mark(None)?;
         }
-        fs::create_dir_all(self.filters()).map_err(failed)?;
+        [FILTERS, IMAGES]
+            .iter()
+            .try_for_each(|it| fs::create_dir_all(self.path.join(it)))
+            .map_err(failed)?;
         Ok(mark)
     }
 

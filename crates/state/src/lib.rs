@@ -2,8 +2,8 @@
 //!
 //! The tables lie in RocksDB under a read cache. They change only through a [`Writer`], by whole
 //! sorted files; what is newer than the last stored checkpoint is the engine's to hold. A table
-//! that fits in memory is handed to the engine whole, and is then not in the cache. The folder
-//! is only a copy of the checkpoint store, and can be lost at any time.
+//! that fits in memory is handed to the engine whole, and leaves RocksDB. The folder is only
+//! a copy of the checkpoint store, and can be lost at any time.
 
 mod cache;
 mod database;
@@ -11,14 +11,12 @@ mod error;
 mod expiry;
 mod files;
 mod filter;
-mod flatten;
 mod folder;
 mod manifest;
-mod overlay;
 mod resident;
 mod sorted_file;
 mod tables;
-mod warmer;
+mod worker;
 mod writer;
 
 use std::ops::Range;
@@ -40,8 +38,9 @@ pub use self::error::{Result, StateStoreError};
 use self::expiry::Expiry;
 use self::filter::{Filters, SavedFilter, Scanner};
 use self::folder::{Folder, Mark, Owner};
+pub use self::resident::Image;
 use self::tables::Tables;
-use self::warmer::Warmer;
+use self::worker::Worker;
 pub use self::writer::{Load, Writer};
 
 /// RocksDB's cache gets one part in this many of the memory. It mostly holds indexes and filters.
@@ -51,7 +50,7 @@ const WARMING_POLL: Duration = Duration::from_millis(5);
 /// What a state store may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
-    /// Bounds the read cache and RocksDB's cache together.
+    /// Bounds the resident tables, the filters and both caches together.
     pub memory_bytes: u64,
     /// Bounds the threads of a restore, of warming and of compaction.
     pub cores: usize,
@@ -59,7 +58,8 @@ pub struct Resources {
 
 /// One shard's tables. All threads share one.
 pub struct StateStore {
-    warmer: Warmer,
+    /// Moves tables into memory and out of it.
+    mover: Worker,
     scanner: Scanner,
     tables: Arc<Tables>,
     names: Vec<String>,
@@ -68,8 +68,8 @@ pub struct StateStore {
     /// As in the mark, but also kept while there is none.
     newest: Mutex<Stamp>,
     newest_writer: RwLock<u64>,
-    /// By table, the last epoch that any cached row may be from, if the engine has written it.
-    cached_ahead: Mutex<Vec<Epoch>>,
+    /// Held while the label is replaced.
+    labelling: Mutex<()>,
 }
 
 impl StateStore {
@@ -115,12 +115,15 @@ impl StateStore {
         let filters = Filters::new(&folder.filters(), identity.ledger, &saved);
         let tables =
             Tables::new(folder, database, filters, expiry, slots, (cache_bytes, resources.cores));
+        let lacks = |it: &TableId| mark.as_ref().is_some_and(|mark| mark.lacking.contains(&it.0));
+        tables.database.tables().filter(lacks).for_each(|table| tables.forget(table, true));
         let tables = Arc::new(tables);
+        let moved = tables.clone();
         Ok(Arc::new(StateStore {
-            warmer: Warmer::start(tables.clone(), resources.cores),
+            mover: Worker::start("move", move |is_stopped| moved.move_tables(is_stopped)),
             scanner: Scanner::start(tables.clone()),
             tables,
-            cached_ahead: Mutex::new(vec![Epoch(0); names.len()]),
+            labelling: Mutex::new(()),
             names: names.into_iter().map(String::from).collect(),
             resources,
             newest: Mutex::new(mark.as_ref().map(|mark| mark.newest).unwrap_or_default()),
@@ -137,22 +140,27 @@ impl StateStore {
     /// Limits the cache to its own slots' share, where the node's state stores have `all_slots` and
     /// at most `all_bytes` together.
     pub fn share_cache(&self, all_slots: usize, all_bytes: u64) {
-        if self.tables.cache.share(all_slots, usize::try_from(all_bytes).unwrap_or(usize::MAX)) {
-            self.warmer.wake();
+        if self.tables.cache.share(all_slots, usize::try_from(all_bytes).unwrap_or(usize::MAX))
+            && self.epoch().is_some()
+        {
+            self.mover.wake();
         }
     }
 
-    /// Shrinks the cache to its share now. This blocks.
+    /// Shrinks the cache to its share now, and has resident tables leave if need be. This blocks.
     pub fn trim_cache(&self) {
         self.tables.fit_filters();
         self.tables.rebalance();
-        self.warmer.wake_to_flatten();
+        if self.tables.residents.is_any_leaving() {
+            self.mover.wake();
+        }
     }
 
-    /// What the cache and the filters take.
+    /// What the resident tables, the cache and the filters take.
     pub fn cache_bytes(&self) -> u64 {
-        let Tables { cache, database, filters, .. } = &*self.tables;
-        filters.all_memory_bytes()
+        let Tables { residents, cache, database, filters, .. } = &*self.tables;
+        residents.bytes() as u64
+            + filters.all_memory_bytes()
             + database.tables().map(|it| cache.used_bytes(it) as u64).sum::<u64>()
     }
 
@@ -189,46 +197,47 @@ impl StateStore {
 
     /// Reads rows of this shard. It blocks on the disk for rows that are not cached. After an error
     /// the node must stop.
-    ///
-    /// A fetch that would read much of an overlay first waits while that table is being loaded or
-    /// flattened. It would take about as long itself, and starve the threads that do so once for all.
     pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
-        while self.tables.would_read_much_overlay(fetch) && self.is_worth_waiting_for() {
-            std::thread::sleep(WARMING_POLL);
-        }
         self.tables.fetch(fetch)
     }
 
-    /// Blocks until the cache holds all that it is going to load. Fetches need not wait for this.
+    /// Blocks until no table moves and no filter is being built. Fetches need not wait for this.
     pub fn wait_until_warm(&self) {
-        self.warmer.wait_until_idle();
-        while self.scanner.is_busy() {
+        while self.mover.is_busy() || self.scanner.is_busy() {
             std::thread::sleep(WARMING_POLL);
         }
     }
 
-    /// Whether the cache is loading tables that it can hold much of, which is soon over.
+    /// Whether tables are being loaded into memory or written out, which is soon over.
     pub fn is_worth_waiting_for(&self) -> bool {
-        self.warmer.is_busy_with_small_tables()
+        self.mover.is_busy()
+    }
+
+    fn name_of(&self, table: TableId) -> &str {
+        &self.names[usize::from(table.0)]
     }
 
     /// Describes the state store.
     pub fn report(&self) -> StateStoreReport {
-        let Tables { cache, database, filters, fetched_keys, missed_keys, .. } = &*self.tables;
-        let describe = |(table, name): (TableId, &String)| TableReport {
-            name: name.clone(),
-            disk_bytes: database.disk_bytes(table),
-            sorted_files: database.files(table),
-            overlay_bytes: database.overlay_bytes(table),
-            cache_bytes: cache.used_bytes(table) as u64,
-            filter_bytes: filters.memory_bytes(table),
-            mostly_inserted: filters.is_mostly_inserted(table),
-            whole: cache.is_whole(table),
-            resident: cache.is_resident(table),
+        let Tables { residents, cache, database, filters, fetched_keys, missed_keys, .. } =
+            &*self.tables;
+        let describe = |(table, name): (TableId, &String)| {
+            let status = *residents.of(table).status.lock();
+            TableReport {
+                name: name.clone(),
+                disk_bytes: database.disk_bytes(table) + status.image_bytes,
+                sorted_files: database.files(table),
+                image_bytes: status.image_bytes,
+                cache_bytes: (cache.used_bytes(table) + residents.of(table).bytes()) as u64,
+                filter_bytes: filters.memory_bytes(table),
+                mostly_inserted: filters.is_mostly_inserted(table),
+                whole: residents.of(table).is_whole(),
+                resident: status.is_in_engine,
+            }
         };
         StateStoreReport {
             epoch: self.epoch(),
-            warming: self.warmer.is_busy() || self.scanner.is_busy(),
+            warming: self.mover.is_busy() || self.scanner.is_busy(),
             fetched_keys: fetched_keys.load(Relaxed),
             missed_keys: missed_keys.load(Relaxed),
             tables: database.tables().zip(&self.names).map(describe).collect(),
@@ -266,7 +275,7 @@ fn open_database(
 pub struct StateStoreReport {
     /// The checkpoint that it holds.
     pub epoch: Option<Epoch>,
-    /// Whether the cache is being loaded.
+    /// Whether tables or their filters are being loaded.
     pub warming: bool,
     /// How many keys were fetched since the state store was opened.
     pub fetched_keys: u64,
@@ -283,11 +292,11 @@ pub struct TableReport {
     pub name: String,
     /// The size of its files.
     pub disk_bytes: u64,
-    /// How many of those files there are.
+    /// How much of that is its image, which it has instead of RocksDB's files while it is resident.
+    pub image_bytes: u64,
+    /// How many files RocksDB has of it.
     pub sorted_files: u64,
-    /// How much of their size is changes that are stored slot by slot, as a resident table's are.
-    pub overlay_bytes: u64,
-    /// The memory of its cached rows.
+    /// The memory of its resident or cached rows.
     pub cache_bytes: u64,
     /// The memory of the filter that tells which keys it lacks.
     pub filter_bytes: u64,
@@ -295,7 +304,6 @@ pub struct TableReport {
     pub mostly_inserted: bool,
     /// Whether all its rows are in memory.
     pub whole: bool,
-    /// Whether the engine holds them, and changes them in place. `cache_bytes` is then what they
-    /// took when it got them.
+    /// Whether the engine holds them, and changes them in place.
     pub resident: bool,
 }

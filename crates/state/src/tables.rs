@@ -7,17 +7,17 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
-use ledgerline_api::erased::{TableId, slot_of, table_of};
-use ledgerline_checkpoints::rows_in;
+use ledgerline_api::erased::{TableId, table_of};
 use ledgerline_engine::{Fetch, Fetched};
 use parking_lot::Mutex;
 
-use super::cache::{Cache, Lookup, Miss};
-use super::database::{Database, Family};
+use super::cache::{Cache, Lookup, Miss, Size};
+use super::database::Database;
 use super::error::Result;
 use super::expiry::Expiry;
 use super::filter::Filters;
 use super::folder::Folder;
+use super::resident::Residents;
 
 /// Compacting a row early costs about as much as asking this many sorted runs for a key in vain.
 const PROBES_PER_ROW: i64 = 4;
@@ -31,6 +31,7 @@ const LARGE_ROWS_AT_ONCE: usize = 8;
 
 pub(super) struct Tables {
     pub slots: Range<u16>,
+    pub residents: Residents,
     pub cache: Cache,
     pub database: Database,
     pub filters: Filters,
@@ -56,13 +57,14 @@ impl Tables {
         slots: Range<u16>,
         (cache_bytes, cores): (usize, usize),
     ) -> Tables {
-        for table in database.tables() {
-            filters.set_stored(table, !database.overlay(table).is_in_use());
-        }
+        let tables = database.tables().count();
+        let cache_bytes =
+            cache_bytes.saturating_sub(tables * slots.len() * Residents::BYTES_PER_SLOT);
         Tables {
+            residents: Residents::new(tables, &slots),
+            cache: Cache::new(tables, slots.clone(), cache_bytes),
             filters,
             cores,
-            cache: Cache::new(database.tables().count(), slots.clone(), cache_bytes),
             excess_probes: database.tables().map(|_| AtomicI64::new(0)).collect(),
             slots,
             database,
@@ -99,9 +101,10 @@ impl Tables {
         let mut misses = Vec::new();
         let (mut index, is_absent) = (0, self.filters.blooms.rule_out(keys));
         self.cache.look_up(keys, |lookup| {
+            let found = |row: Option<&[u8]>| row.into_iter().for_each(|row| rows.set(index, row));
             match lookup {
-                Lookup::Hit(Some(value)) => rows.set(index, value),
-                Lookup::Hit(None) => {}
+                _ if self.residents.look_up(keys[index], found) => {}
+                Lookup::Hit(value) => rows.set(index, value),
                 Lookup::Miss(_) if is_absent[index] => {}
                 Lookup::Miss(miss) => misses.push((table_of(keys[index]), index, miss)),
             }
@@ -118,51 +121,10 @@ impl Tables {
         }
         let lookups = keys.iter().zip(&rows.ranges).zip(is_absent).filter(|it| !it.1);
         self.filters.blooms.count(lookups.map(|((&key, row), _)| (key, row.is_some())));
-        let is_found = rows.ranges.iter().map(Option::is_some);
-        self.cache.count_lookups(keys.iter().copied().zip(is_found));
         Ok(Some(rows))
     }
 
     fn read_missed(
-        &self,
-        keys: &[&[u8]],
-        misses: &[(TableId, usize, Miss)],
-        rows: &mut FoundRows,
-    ) -> Result<()> {
-        if self.database.overlay(misses[0].0).is_in_use() {
-            return self.read_overlaid(keys, misses, rows);
-        }
-        self.read_plain(keys, misses, rows)
-    }
-
-    fn read_overlaid(
-        &self,
-        keys: &[&[u8]],
-        misses: &[(TableId, usize, Miss)],
-        rows: &mut FoundRows,
-    ) -> Result<()> {
-        let (mut misses, mut plain) = (misses.to_vec(), Vec::new());
-        misses.sort_unstable_by_key(|miss| keys[miss.1]);
-        for misses in misses.chunk_by(|left, right| slot_of(keys[left.1]) == slot_of(keys[right.1]))
-        {
-            let overlay = self.read_overlay(misses[0].0, slot_of(keys[misses[0].1]))?;
-            let mut overlay = rows_in(&overlay).peekable();
-            for &(table, index, miss) in misses {
-                while overlay.next_if(|(key, _)| *key < keys[index]).is_some() {}
-                match overlay.peek().filter(|(key, _)| *key == keys[index]) {
-                    Some((key, Some(value))) => {
-                        rows.set(index, value);
-                        self.cache.fill(miss, key, value);
-                    }
-                    Some((_, None)) => {}
-                    None => plain.push((table, index, miss)),
-                }
-            }
-        }
-        self.read_plain(keys, &plain, rows)
-    }
-
-    fn read_plain(
         &self,
         keys: &[&[u8]],
         misses: &[(TableId, usize, Miss)],
@@ -187,16 +149,6 @@ impl Tables {
         Ok(())
     }
 
-    /// Where a table's changes must go, for as long as its overlay is held.
-    pub fn family_for_changes(&self, table: TableId) -> Family {
-        let overlay = self.database.overlay(table);
-        if self.cache.is_resident(table) {
-            self.filters.set_stored(table, false);
-            overlay.begin_use();
-        }
-        if overlay.is_in_use() { Family::Overlay(table) } else { Family::Rows(table) }
-    }
-
     /// Leaves a table that is mostly inserted into uncompacted, unless its readers have lost more by
     /// that than compacting its last so many changed rows would have cost.
     pub fn weigh_compaction(&self, table: TableId, changed_rows: u64) {
@@ -216,53 +168,30 @@ impl Tables {
 
     /// Brings the filters to their sizes. They may take half of the memory. This blocks.
     pub fn fit_filters(&self) {
-        self.filters.fit(self.cache.whole_share_bytes() as u64 / 2, self.cores);
-        self.cache.set_aside(self.filters.all_memory_bytes() as usize);
+        self.filters.fit(self.cache.share_bytes() as u64 / 2, self.cores);
     }
 
-    /// Whether a table is far larger than the whole cache. A restart does not wait for its filters.
-    pub fn is_huge(&self, table: TableId) -> bool {
-        self.database.disk_bytes(table) > 2 * self.cache.memory_bytes() as u64
+    /// What resident tables and the cache may take at the moment.
+    pub fn memory_for_rows(&self) -> usize {
+        self.cache.share_bytes().saturating_sub(self.filters.all_memory_bytes() as usize)
     }
 
-    /// Gives the live rows of a slot to `each` in key order, until it returns false.
-    fn scan(
-        &self,
-        table: TableId,
-        slot: u16,
-        mut each: impl FnMut(&[u8], &[u8]) -> bool,
-    ) -> Result<()> {
-        let overlay = self.read_overlay(table, slot)?;
-        let mut overlay = rows_in(&overlay).peekable();
-        let mut cursor = self.database.scan(table, &(slot..slot + 1));
-        loop {
-            let plain = cursor.item();
-            let newer = overlay.next_if(|(key, _)| plain.is_none_or(|(plain, _)| *key <= plain));
-            let Some((key, row)) = newer.or(plain.map(|(key, row)| (key, Some(row)))) else {
-                break;
-            };
-            if row.is_some_and(|row| !self.expiry.may_drop(table, row) && !each(key, row)) {
-                break;
-            }
-            if newer.is_none() || plain.is_some_and(|(plain, _)| plain == key) {
-                cursor.next();
-            }
-        }
-        cursor.status().map_err(|error| self.folder.tables_error("scan a table", error))
+    /// Whether so few of a table's lookups find a row that its rows are not worth any memory.
+    pub fn is_only_filtered(&self, table: TableId) -> bool {
+        self.filters.is_mostly_inserted(table)
+            && self.database.size(table).record_bytes > SMALL_TABLE_BYTES
     }
 
-    /// With `sweeps`, the slot is rebuilt even if it is warm, to be rid of its expired rows.
-    pub fn warm(&self, table: TableId, slot: u16, sweeps: bool) -> Result<()> {
-        self.cache.warm(table, slot, sweeps, |each| self.scan(table, slot, each))
-    }
-
-    /// Shares the cache's memory anew. Returns the tables worth warming, in order.
-    pub fn rebalance(&self) -> Vec<TableId> {
-        let _alone = self.rebalancing.lock();
-        let sizes: Vec<_> = self.database.tables().map(|table| self.database.size(table)).collect();
-        let is_large =
-            |table: TableId| sizes[usize::from(table.0)].record_bytes > SMALL_TABLE_BYTES;
-        self.cache.rebalance(&sizes, |it| self.filters.is_mostly_inserted(it) && is_large(it))
+    /// Shares the memory anew. The cache gets what the resident tables leave.
+    pub fn rebalance(&self) {
+        let (_alone, memory_bytes) = (self.rebalancing.lock(), self.memory_for_rows());
+        self.residents.shed(memory_bytes);
+        let cached_size = |table| {
+            let is_uncached = self.is_only_filtered(table) || self.residents.of(table).is_whole();
+            if is_uncached { Size::default() } else { self.database.size(table) }
+        };
+        let sizes: Vec<_> = self.database.tables().map(cached_size).collect();
+        self.cache.rebalance(&sizes, memory_bytes.saturating_sub(self.residents.reserved_bytes()));
     }
 }
 

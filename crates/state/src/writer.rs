@@ -11,9 +11,10 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
-use ledgerline_api::erased::{LedgerTime, TableId};
-use ledgerline_checkpoints::Stamp;
+use ledgerline_api::erased::{LedgerTime, TableId, slot_of};
+use ledgerline_checkpoints::{Lineage, Stamp, put_row, rows_in};
 use ledgerline_engine::Epoch;
 use ledgerline_support::Pace;
 use parking_lot::RwLockReadGuard;
@@ -24,12 +25,15 @@ use super::database::Family;
 use super::error::{Result, StateStoreError};
 use super::files::{Files, staging_path};
 use super::folder::Mark;
-use super::overlay::{Extent, MOST_OPERAND_BYTES};
+use super::resident::Lag;
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
 
 /// Writing a row to a file takes this share of its time, and putting it in the cache the rest.
 const FILE_SHARE: f64 = 0.65;
+
+/// A load into memory passes its rows on at the first slot that begins after so many bytes.
+const CHUNK_BYTES: usize = 2 << 20;
 
 /// The right to change a state store. Only the newest has it, so work that outlives a state sync
 /// does no harm.
@@ -72,8 +76,7 @@ impl Writer {
     /// Records, durably, that the rows to come are from this checkpoint or its ancestors.
     pub fn begin(&self, newest: Stamp) -> Result<()> {
         let _turn = self.turn()?;
-        let mark = self.store.mark.lock().clone();
-        self.write_mark(mark.map(|mark| Mark { newest, ..mark }))?;
+        self.edit_mark(|mark| mark.map(|mark| Mark { newest, ..mark }))?;
         *self.store.newest.lock() = newest;
         Ok(())
     }
@@ -84,16 +87,36 @@ impl Writer {
     where
         I: Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     {
-        let tables = &self.store.tables;
-        let extent = Extent::of(rows());
-        let is_too_large = extent.largest_slot_bytes > MOST_OPERAND_BYTES;
-        if is_too_large {
-            tables.flatten_slots(table, extent.slots.clone())?;
+        let (tables, count) = (&self.store.tables, rows().count());
+        let resident = tables.residents.of(table);
+        let follow = || tables.residents.follow(resident, rows(), tables.memory_for_rows());
+        loop {
+            tables.write_out(table, &AtomicBool::new(false))?;
+            let _unmoved = resident.moving.read();
+            let status = resident.count_changes(count);
+            if status.is_leaving {
+                continue;
+            }
+            if resident.is_stored() && !status.has_settled() {
+                return self.change_stored(table, &rows, count);
+            }
+            let _turn = self.turn()?;
+            // The engine made these changes, so a table that it holds has them already.
+            if status.is_in_engine {
+                return self.give_up_stored(table);
+            }
+            if follow() {
+                return Ok(());
+            }
         }
-        let _overlay = tables.database.overlay(table).hold();
-        let family =
-            if is_too_large { Family::Rows(table) } else { tables.family_for_changes(table) };
-        let (mut files, mut pacer) = (Files::new(tables, family), self.pace.pass(FILE_SHARE));
+    }
+
+    fn change_stored<'a, I>(&self, table: TableId, rows: impl Fn() -> I, count: usize) -> Result<()>
+    where
+        I: Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    {
+        let tables = &self.store.tables;
+        let (mut files, mut pacer) = (Files::new(tables, table), self.pace.pass(FILE_SHARE));
         for (key, value) in rows() {
             files.push(key, value)?;
             pacer.count(1);
@@ -101,26 +124,90 @@ impl Writer {
         files.finish()?;
         let _turn = self.turn()?;
         files.ingest()?;
+        let resident = tables.residents.of(table);
+        if !tables.residents.follow(resident, rows(), tables.memory_for_rows()) {
+            resident.clear(tables.slots.clone());
+        }
         let mut pacer = self.pace.pass(1.0 - FILE_SHARE);
         tables.cache.change(rows().inspect(|_| pacer.count(1)));
-        tables.weigh_compaction(table, extent.rows as u64);
-        drop(_overlay);
+        tables.weigh_compaction(table, count as u64);
         tables.fit_filters();
+        Ok(())
+    }
+
+    /// Ends RocksDB's part in a table that the engine holds. Its files are deleted later.
+    fn give_up_stored(&self, table: TableId) -> Result<()> {
+        if self.store.tables.residents.of(table).is_stored() {
+            self.edit_mark(|mut mark| {
+                mark.iter_mut().for_each(|mark| _ = mark.lacking.insert(table.0));
+                mark
+            })?;
+            self.store.tables.set_stored(table, false);
+            tracing::debug!(table = self.store.name_of(table), "a resident table leaves RocksDB");
+        }
         Ok(())
     }
 
     /// Begins to change some slots of a table by more rows than memory need hold. With `replace`,
     /// the rows that they have now are deleted.
     pub fn load(&self, table: TableId, slots: Range<u16>, replace: bool) -> Result<Load<'_>> {
-        drop(self.turn()?);
-        let tables = &self.store.tables;
-        if !replace {
-            tables.flatten_slots(table, slots.clone())?;
+        let (tables, resident) = (&self.store.tables, self.store.tables.residents.of(table));
+        let (_unmoved, _turn) = loop {
+            tables.write_out(table, &AtomicBool::new(false))?;
+            let unmoved = resident.moving.read();
+            if !resident.status.lock().is_leaving {
+                break (unmoved, self.turn()?);
+            }
+        };
+        let files = resident.is_stored().then(|| Files::new(tables, table));
+        let replaced = (replace && files.is_some()).then(|| tables.database.scan(table, &slots));
+        if replace && files.is_none() {
+            resident.clear(slots.clone());
         }
-        let _overlay = tables.database.overlay(table).hold();
-        let files = Files::new(tables, Family::Rows(table));
-        let replaced = replace.then(|| tables.database.scan(table, &slots));
-        Ok(Load { writer: self, files, table, slots, replace, replaced, _overlay })
+        Ok(Load { writer: self, files, chunk: Vec::new(), slot: 0, table, slots, replaced })
+    }
+
+    /// Forgets each table that came back from a replica with rows from after `checkpoint`, and says
+    /// whether there was one. Rows from before it can stay, since restoring it sets each of them
+    /// again. So a replica that has fallen behind, or has finished its configuration, hands its
+    /// tables on to the next.
+    pub fn forget_rows_after(&self, checkpoint: Epoch) -> Result<bool> {
+        let tables = &self.store.tables;
+        let is_ahead = |&it: &TableId| tables.residents.of(it).status.lock().ahead > checkpoint;
+        let ahead: Vec<_> = tables.database.tables().filter(is_ahead).collect();
+        for &table in &ahead {
+            tracing::debug!(%checkpoint, "forgetting rows from after a checkpoint");
+            self.forget(table)?;
+        }
+        Ok(!ahead.is_empty())
+    }
+
+    fn forget(&self, table: TableId) -> Result<()> {
+        let (tables, resident) = (&self.store.tables, self.store.tables.residents.of(table));
+        let (_alone, _turn) = (resident.moving.write(), self.turn()?);
+        let lacks = self.store.mark.lock().as_ref().is_some_and(|it| it.lacking.contains(&table.0));
+        tables.forget(table, lacks || !resident.is_stored());
+        Ok(())
+    }
+
+    /// Says for each table after which checkpoint it needs changes, to reach the one with this
+    /// lineage; `None` if it needs all its rows. Resident tables are loaded from their images first.
+    pub fn resume_tables(&self, lineage: &Lineage) -> Result<Vec<Option<Epoch>>> {
+        let tables = &self.store.tables;
+        let resume = |table| {
+            let resident = tables.residents.of(table);
+            let (_alone, _turn) = (resident.moving.write(), self.turn()?);
+            let status = *resident.status.lock();
+            let from = match status.lag {
+                Lag::None => return Ok(self.store.epoch()),
+                Lag::From(from) => from,
+                Lag::Missing if status.is_leaving || resident.is_stored() => None,
+                Lag::Missing => tables.load_image(table, lineage),
+            };
+            resident.status.lock().lag = Lag::From(from);
+            Ok(from)
+        };
+        tables.database.tables().map(resume).collect()
     }
 
     /// Lets rows be dropped that have expired by the time of a complete checkpoint. No replica may
@@ -131,24 +218,44 @@ impl Writer {
         Ok(())
     }
 
-    /// Records, durably, that every table is now as of this checkpoint, and warms the cache.
+    /// Records, durably, that every table is now as of this checkpoint, and lets tables move.
     pub fn commit(&self, epoch: Epoch) -> Result<()> {
-        let mark = self.store.mark.lock().clone();
-        let sequence = match mark.filter(|mark| mark.epoch == epoch) {
-            Some(mark) => mark.sequence,
+        let tables = &self.store.tables;
+        for table in tables.database.tables() {
+            let resident = tables.residents.of(table);
+            if resident.is_stored() && resident.status.lock().has_settled() {
+                self.change(table, std::iter::empty)?;
+            }
+        }
+        let old = self.store.mark.lock().clone();
+        // A table that a later version of the application adds stays as the label has it.
+        let mut lacking = old.as_ref().map(|old| old.lacking.clone()).unwrap_or_default();
+        for table in tables.database.tables() {
+            let resident = tables.residents.of(table);
+            let (is_stored, status) = (resident.is_stored(), *resident.status.lock());
+            assert!(status.lag != Lag::Missing, "a table is restored before it is committed");
+            if !is_stored {
+                lacking.insert(table.0);
+            } else if status.ahead == Epoch(0) {
+                lacking.remove(&table.0);
+            }
+        }
+        let sequence = match old.filter(|old| old.epoch == epoch && old.lacking == lacking) {
+            Some(old) => old.sequence,
             None => self.seal()?,
         };
-        let newest = self.store.newest();
-        let filters = self.turn().map(|_turn| self.store.tables.filters.save())?;
+        let (newest, turn) = (self.store.newest(), self.turn()?);
+        let filters = tables.filters.save();
         let rows = filters.iter().map(|filter| filter.keys).sum();
-        self.set_mark(Some(Mark { epoch, sequence, newest, filters }))?;
-        self.store.tables.fit_filters();
-        self.store.scanner.wake();
-        let tables = &self.store.tables;
+        self.edit_mark(|_| Some(Mark { epoch, sequence, newest, filters, lacking }))?;
+        tables.residents.handle_commit();
+        drop(turn);
+        tables.fit_filters();
         tables.database.tables().for_each(|table| tables.weigh_compaction(table, 0));
         tables.database.size_cache(rows);
-        self.store.tables.rebalance();
-        self.store.warmer.wake();
+        tables.rebalance();
+        self.store.scanner.wake();
+        self.store.mover.wake();
         Ok(())
     }
 
@@ -160,7 +267,7 @@ impl Writer {
         let _turn = self.turn()?;
         let Tables { database, folder, .. } = &*self.store.tables;
         let write = |path: &Path| {
-            let mut file = SortedFile::create(path, database.file_options(Family::Seal))?;
+            let mut file = SortedFile::create(path, &database.file_options)?;
             file.push(b"seal", Some(b""))?;
             file.finish()
         };
@@ -181,16 +288,17 @@ impl Writer {
     /// Records, durably, that the tables are as of no checkpoint. Every slot must then be replaced.
     pub fn disown(&self) -> Result<()> {
         self.expire(LedgerTime::START)?;
-        self.set_mark(None)
-    }
-
-    fn set_mark(&self, new: Option<Mark>) -> Result<()> {
+        self.store.tables.database.tables().try_for_each(|table| self.forget(table))?;
         let _turn = self.turn()?;
-        self.write_mark(new)
+        self.edit_mark(|_| None)
     }
 
-    fn write_mark(&self, new: Option<Mark>) -> Result<()> {
-        if *self.store.mark.lock() != new {
+    /// It must be this writer's turn.
+    fn edit_mark(&self, edit: impl FnOnce(Option<Mark>) -> Option<Mark>) -> Result<()> {
+        let _alone = self.store.labelling.lock();
+        let old = self.store.mark.lock().clone();
+        let new = edit(old.clone());
+        if new != old {
             self.store.tables.folder.write_mark(new.clone())?;
             *self.store.mark.lock() = new;
         }
@@ -205,17 +313,18 @@ impl Writer {
     }
 }
 
-/// A change to some slots of one table, which takes effect at [`Load::finish`].
+/// A change to some slots of one table, which is complete at [`Load::finish`].
 pub struct Load<'a> {
     writer: &'a Writer,
-    files: Files<'a>,
+    /// `None` if RocksDB lacks the table. Rows then go through `chunk`, whose last is in `slot`.
+    files: Option<Files<'a>>,
+    chunk: Vec<u8>,
+    slot: u16,
     table: TableId,
     slots: Range<u16>,
-    replace: bool,
-    /// The old plain rows that the new ones have yet to pass. They are deleted one by one, because
+    /// The old rows that the new ones have yet to pass. They are deleted one by one, because
     /// lookups that raced with an ingested range deletion missed the rows that came with it.
     replaced: Option<DBRawIterator<'a>>,
-    _overlay: RwLockReadGuard<'a, ()>,
 }
 
 impl Load<'_> {
@@ -223,20 +332,30 @@ impl Load<'_> {
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         self.delete_replaced(Some(key))?;
-        self.files.push(key, value)
+        if let Some(files) = &mut self.files {
+            return files.push(key, value);
+        }
+        let is_new_slot = std::mem::replace(&mut self.slot, slot_of(key)) != self.slot;
+        if self.chunk.len() > if is_new_slot { CHUNK_BYTES } else { 4 * CHUNK_BYTES } {
+            self.writer.change(self.table, || rows_in(&self.chunk))?;
+            self.chunk.clear();
+        }
+        put_row(&mut self.chunk, key, value);
+        Ok(())
     }
 
     /// Puts the rows into the state store.
     pub fn finish(mut self) -> Result<()> {
         self.delete_replaced(None)?;
-        self.files.finish()?;
-        let _turn = self.writer.turn()?;
+        let Some(mut files) = self.files else {
+            return self.writer.change(self.table, || rows_in(&self.chunk));
+        };
+        files.finish()?;
         let tables = &self.writer.store.tables;
-        let mut ingested = self.files.ingest();
-        // In the other order, a crash could uncover plain rows that are older than the label.
-        if self.replace && tables.database.overlay(self.table).is_in_use() {
-            ingested = ingested.and_then(|()| tables.clear_overlay(self.table, self.slots.clone()));
-        }
+        let resident = tables.residents.of(self.table);
+        let (_unmoved, _turn) = (resident.moving.read(), self.writer.turn()?);
+        let ingested = files.ingest();
+        resident.clear(self.slots.clone());
         tables.cache.forget(self.table, self.slots);
         ingested
     }
@@ -244,10 +363,12 @@ impl Load<'_> {
     /// Deletes the old rows before `next_key`, or all that are left, and passes the one under it.
     #[inline]
     fn delete_replaced(&mut self, next_key: Option<&[u8]>) -> Result<()> {
-        let Some(cursor) = &mut self.replaced else { return Ok(()) };
+        let (Some(cursor), Some(files)) = (&mut self.replaced, &mut self.files) else {
+            return Ok(());
+        };
         while let Some(old_key) = cursor.key() {
             match next_key.map_or(Ordering::Less, |next_key| old_key.cmp(next_key)) {
-                Ordering::Less => self.files.push(old_key, None)?,
+                Ordering::Less => files.push(old_key, None)?,
                 Ordering::Equal => {}
                 Ordering::Greater => return Ok(()),
             }

@@ -9,7 +9,6 @@ mod fixture;
 use crate::fixture::*;
 
 const MEMORY_BYTES: u64 = 128 << 20;
-/// One fewer than may start a compaction of the overlay.
 const CHECKPOINTS: u64 = 39;
 
 fn peak_bytes() -> u64 {
@@ -19,20 +18,24 @@ fn peak_bytes() -> u64 {
 }
 
 #[test]
-fn a_slot_that_every_checkpoint_rewrites_is_loaded_within_the_memory() {
-    // The first changes are small enough for the overlay, and the second are not.
+fn a_slot_that_every_checkpoint_rewrites_is_written_out_and_loaded_within_the_memory() {
     for rows in [40_000, 120_000] {
         let folder = tempfile::tempdir().unwrap();
         let open = || open(folder.path(), &narrow_identity(), MEMORY_BYTES).unwrap();
         let mut changes: Changes = (0..rows).map(|row| (key_in_slot(0, 0, row), None)).collect();
-        let store = open();
+        let (store, mut engine) = (open(), Engine::default());
         for epoch in 0..=CHECKPOINTS {
             changes.values_mut().for_each(|row| *row = Some(vec![epoch as u8; 10]));
+            engine.run(epoch, &changes);
             write(&store.writer(), epoch, &changes);
-            store.wait_until_warm();
-            drop(store.hand_over_tables());
-            assert!(store.report().tables[0].resident);
+            engine.adopt(&store);
+            // The first checkpoint only inserts.
+            assert!(epoch == 0 || store.report().tables[0].resident);
         }
+        engine.evict(&store);
+        engine.review(&store);
+        store.wait_until_warm();
+        store.writer().commit(store.epoch().unwrap()).unwrap();
         drop(store);
 
         let (store, mut model) = (open(), Model::new());

@@ -162,7 +162,7 @@ impl Loan {
         body: &Bytes,
         is_planned: bool,
         (epoch, time): (Epoch, LedgerTime),
-        rows: &mut Rows,
+        shard: &mut Shard,
     ) -> Result<bool, Malformed> {
         let mut reader = Reader(body);
         let request = Request::read(body, &mut reader)?;
@@ -175,7 +175,12 @@ impl Loan {
                 Ok((named.get(place), reader.optional()?))
             })
         });
-        rows.set_all::<Malformed>(returned, named.len(), (epoch, time))?;
+        shard.rows.set_all::<Malformed>(
+            returned,
+            named.len(),
+            (epoch, time),
+            &mut shard.context,
+        )?;
         let Some(Request { ask, addresses }) = request else { return Ok(false) };
         self.asked = Some(match is_planned {
             true => read_asked(&addresses, &self.planned)?,

@@ -131,7 +131,7 @@ impl Owner {
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
         for (mut loan, body) in std::mem::take(&mut oldest.loans).into_iter().zip(&bodies) {
-            if loan.take_back(body, oldest.is_planned, (epoch, oldest.time), &mut shard.rows)? {
+            if loan.take_back(body, oldest.is_planned, (epoch, oldest.time), shard)? {
                 oldest.loans.push(loan);
             }
         }

@@ -109,17 +109,16 @@ pub(crate) fn declare(
     let posted = batch.runs.iter().filter(|run| run.partition.is_posted());
     // If the keys took too much, the later events are `Transaction::Undeclared`.
     out.keys[keys_start - 1] = (out.event_bytes > out.most_bytes).into();
-    // Payloads may be kept until the next checkpoint, and are charged only for their length.
-    out.keys.shrink_to_fit();
-    out.transactions.shrink_to_fit();
+    // Payloads may be kept until the next checkpoint, and are charged only for their length. They are
+    // copied, because the allocator shrinks a large buffer by splitting the huge pages under it.
+    let (keys, transactions) = (out.keys.to_vec(), out.transactions.to_vec());
     let (from, to) = (lane.0, layout.planner_of(epoch).0);
-    let for_planner =
-        Payload::new(Name { epoch, slice: 0, step: Step::Declare, from, to }, out.keys);
+    let for_planner = Payload::new(Name { epoch, slice: 0, step: Step::Declare, from, to }, keys);
     Ok(Declared {
         count: out.count,
         keys: for_planner.body.slice(keys_start..),
         for_planner,
-        for_executor: out.transactions.into(),
+        for_executor: transactions.into(),
         event_keys: out.event_keys,
         event_bytes: out.event_bytes,
         batch_bytes: batch.bytes,

@@ -10,6 +10,8 @@ mod route;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_api::erased::TableId;
+
 use crate::cadence::Cadence;
 use crate::context::{Context, OpenEpoch};
 use crate::exchange::Exchange;
@@ -18,11 +20,12 @@ use crate::groups::Groups;
 use crate::in_flight::InFlight;
 use crate::lane::{Lane, Pace};
 use crate::rows::Rows;
+use crate::rows::packed::PackedRows;
 use crate::saving::Saving;
 use crate::shard::Shard;
 use crate::{
-    Checkpoint, Epoch, EvictedTable, Input, LaneId, Message, Output, Progress, RestoredKeys, Setup,
-    Stop, Trace,
+    Checkpoint, Epoch, EvictedTable, Input, LaneId, Message, Output, Progress, ResidentTable,
+    RestoredKeys, Setup, Stop, Trace,
 };
 
 /// One replica of one shard. Times are measured from any fixed moment, and never step back.
@@ -97,7 +100,7 @@ impl Replica {
     /// Takes in something that happened.
     pub fn handle(&mut self, input: Input, now: Duration) {
         self.shard.context.now = now;
-        if !self.ended || matches!(input, Input::Resident(_)) {
+        if !self.ended {
             self.route(input).unwrap_or_else(|stop| self.stop(stop));
         }
     }
@@ -114,6 +117,23 @@ impl Replica {
             }
         }
         self.shard.context.outputs.pop_front()
+    }
+
+    /// Makes a table resident, on [`Output::ReadyForTables`]. It is given back untouched if it has
+    /// no room for the latest writes. Otherwise the state store may skip its changes until it comes
+    /// back, by [`Output::Evicted`] or when the replica ends.
+    pub fn adopt(&mut self, table: ResidentTable) -> Result<(), ResidentTable> {
+        self.shard.rows.adopt(table)
+    }
+
+    /// What a table takes, if it is resident, and otherwise nothing.
+    pub fn resident_bytes(&self, table: TableId) -> usize {
+        self.shard.rows.resident_bytes(table)
+    }
+
+    /// One slot of a resident table, and the last epoch whose writes it may hold.
+    pub fn resident_slot(&self, table: TableId, slot: u16) -> Option<(&PackedRows, Epoch)> {
+        self.shard.rows.resident_slot(table, slot)
     }
 
     /// Ends the replica, and returns the tables that it was given. Their rows may be from an epoch

@@ -49,8 +49,8 @@ impl Replica {
                 context.trace(fetched.epoch).fetched = Some(context.now);
                 self.shard.rows.fill(fetched);
             }
-            Input::Resident(table) => self.shard.rows.expect_resident(table),
-            Input::Evict(table) => self.shard.rows.evict(table),
+            Input::TablesOffered => self.shard.rows.handle_offer(),
+            Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),
             Input::Read(read) => {
                 let sequencer = context.layout().sequencer_of(lane_for(&read, context.layout()));
                 context.tell(context.layout().nodes_of(sequencer), Message::Read(read.clone()));

@@ -53,17 +53,17 @@ enum State {
 
 impl Generation {
     pub fn new(index: Index, overflow: Overflow) -> Generation {
+        let log = WriteLog::new(overflow.clone());
         let overflow = Overflow { after_bytes: overflow.after_bytes / 2, ..overflow };
         let keys = Arena { overflow: overflow.clone(), ..Arena::default() };
         // A cell that has no row yet points into this empty block.
         let rows = Arena { blocks: vec![Vec::new()], overflow, ..Arena::default() };
-        let log = WriteLog::default();
         Generation { index, cells: Vec::new(), count: 0, keys, rows, log, flushed_bytes: 0 }
     }
 
-    /// Whether its keys or rows have outgrown their share of the memory.
+    /// Whether its keys, rows or log have outgrown their share of the memory.
     pub fn has_spilled(&self) -> bool {
-        !self.keys.spilled.is_empty() || !self.rows.spilled.is_empty()
+        !self.keys.spilled.is_empty() || !self.rows.spilled.is_empty() || self.log.has_spilled()
     }
 
     pub fn cells(&self) -> usize {
@@ -79,8 +79,8 @@ impl Generation {
     /// The memory that it takes, or would if its logged writes had to be given cells.
     pub fn memory_bytes(&self) -> u64 {
         let unspilled = |arena: &Arena| arena.overflow.after_bytes.min(arena.bytes as u64);
-        let bytes = (self.count + self.log.writes) * CELL_BYTES + self.log.bytes;
-        bytes as u64 + unspilled(&self.keys) + unspilled(&self.rows)
+        let bytes = (self.count + self.log.writes) * CELL_BYTES;
+        bytes as u64 + self.log.memory_bytes() + unspilled(&self.keys) + unspilled(&self.rows)
     }
 
     #[inline]
@@ -154,12 +154,6 @@ impl Generation {
     #[inline]
     pub fn set(&mut self, cell: CellId, row: Option<&[u8]>) {
         self.put(cell, row, true);
-    }
-
-    /// The rows that have a cell and a value, whether or not they were written.
-    pub fn known_rows(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        let is_known = |cell: &&Cell| matches!(cell.state, State::Present | State::Absent);
-        self.cells.iter().flatten().filter(is_known).map(|cell| (self.key(cell), self.row(cell)))
     }
 
     /// Moves the writes to some keys from their cells to the log, where later ones will follow them.

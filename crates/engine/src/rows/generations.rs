@@ -40,7 +40,7 @@ pub(super) struct Generations {
     next_index: NextIndex,
     /// How many cells the last generation came to, and so about how many the next will.
     usual_cells: usize,
-    pub overflow: Overflow,
+    overflow: Overflow,
 }
 
 struct Closing {
@@ -157,11 +157,11 @@ impl Generations {
         rows.set(cell, row);
     }
 
-    /// What the cells know of a table, oldest first. No rows may be lent.
-    pub fn known_rows(&self, table: TableId) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+    /// The writes to a table that the state store may lack, oldest first. No rows may be lent.
+    pub fn writes_to(&self, table: TableId) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         assert!(self.closing.is_none(), "tables arrive only while no rows are lent");
         let generations = self.sealed.iter().map(|(_, rows)| &**rows).chain([&self.open]);
-        generations.flat_map(Generation::known_rows).filter(move |(key, _)| table_of(key) == table)
+        generations.flat_map(Generation::changes).filter(move |(key, _)| table_of(key) == table)
     }
 
     /// Gives a cell to each of a table's rows that has been written in place since the stored

@@ -132,7 +132,7 @@ impl Rows {
         context: &mut Context,
     ) -> Vec<Option<CellId>> {
         let mut shares = self.shares(keys.len());
-        let stored = keys.iter().filter(|key| !self.moves.is_resident(table_of(key)));
+        let stored = keys.iter().filter(|key| self.moves.has_cells(table_of(key)));
         stored.for_each(|&key| shares[usize::from(self.range_number(key))].push(key));
         let threads = self.threads.worth(shares.iter().map(Vec::len).sum());
         let ranges = self.ranges.iter_mut().zip(shares);
@@ -144,7 +144,7 @@ impl Rows {
 
         let mut reserved: Vec<_> = tasks.into_iter().map(|(.., it)| it.into_iter()).collect();
         let cell_of = |&key: &&[u8]| {
-            if self.moves.is_resident(table_of(key)) {
+            if !self.moves.has_cells(table_of(key)) {
                 return None;
             }
             let range = self.range_number(key);
@@ -246,7 +246,7 @@ impl Rows {
             for place in places.clone() {
                 let address = addresses.get(place);
                 let range = &self.ranges[usize::from(self.range_number(address.key))];
-                if let Some(lookup) = range.locate(address) {
+                if let Some(lookup) = range.locate(address.key) {
                     lookups.push(lookup);
                     in_place |= 1 << (place - first);
                 }
@@ -282,17 +282,20 @@ impl Rows {
         rows: impl Iterator<Item = Result<(Address<'a>, Option<&'a [u8]>), E>>,
         most_rows: usize,
         (epoch, now): (Epoch, LedgerTime),
+        context: &mut Context,
     ) -> Result<(), E> {
-        let mut shares = self.shares(most_rows);
+        let (mut shares, mut bytes) = (self.shares(most_rows), [0; 256]);
         for row in rows {
             let (address, row) = row?;
             shares[usize::from(self.range_number(address.key))].push((address, row));
+            bytes[usize::from(table_of(address.key).0)] += row.map_or(0, <[u8]>::len);
         }
+        self.evict_unfit(&bytes, context);
         let threads = self.threads.worth(shares.iter().map(Vec::len).sum());
         let mut tasks: Vec<_> = self.ranges.iter_mut().zip(shares).collect();
         self.threads.for_each(threads, &mut tasks, |(range, rows)| range.set_all(rows, now));
         self.written = epoch;
-        self.judge_resident_tables();
+        self.evict_unfit(&[0; 256], context);
         Ok(())
     }
 
@@ -320,13 +323,9 @@ impl Rows {
         Some(Changes { generations, spill: context.setup.spill.clone() })
     }
 
-    /// Drops the generations that the state store has taken in, unless tables are about to move.
-    /// One that arrives has yet to catch up with them, and one that is stale is read through them.
+    /// Drops the generations that the state store has taken in.
     pub fn forget_stored(&mut self, stored: Epoch) {
-        self.moves.stored = self.moves.stored.max(stored);
-        if !self.has_tables_to_move() {
-            self.generations_mut().for_each(|range| range.forget_stored(stored));
-        }
+        self.generations_mut().for_each(|range| range.forget_stored(stored));
     }
 
     /// While this holds, no further epoch may reserve, and one without a plan gets no further slice.
@@ -334,7 +333,7 @@ impl Rows {
     pub fn need_room(&self, context: &Context) -> bool {
         let memory_bytes: u64 = self.generations().map(Generations::memory_bytes).sum();
         self.is_flushing
-            || self.has_tables_to_move()
+            || self.moves.are_due()
             || memory_bytes / 2 > context.settings().unsaved_bytes
     }
 
@@ -344,8 +343,8 @@ impl Rows {
         if self.is_flushing || !self.fetching.is_empty() {
             return false;
         }
-        if self.has_tables_to_move() {
-            self.move_tables(context);
+        if self.moves.are_due() {
+            self.moves.handle_idle(context);
             return true;
         }
         // The state store takes changes in order, and an earlier checkpoint may free enough.

@@ -1,5 +1,8 @@
 //! The writes to resident tables between two checkpoints, in the order in which they were made.
 
+use bytes::Bytes;
+
+use super::generation::Overflow;
 use crate::codec::{Put, Reader};
 
 const FIRST_BLOCK_BYTES: usize = 4 << 10;
@@ -9,21 +12,46 @@ const LENGTHS_BYTES: usize = 8;
 
 /// It grows by blocks, so nothing is ever copied.
 #[derive(Default)]
-pub(crate) struct WriteLog {
-    blocks: Vec<Vec<u8>>,
+pub(super) struct WriteLog {
+    full: Vec<Bytes>,
+    block: Vec<u8>,
+    overflow: Overflow,
     pub writes: usize,
     pub bytes: usize,
 }
 
 impl WriteLog {
+    pub fn new(overflow: Overflow) -> WriteLog {
+        WriteLog { overflow, ..WriteLog::default() }
+    }
+
+    /// Whether it has outgrown its share of the memory.
+    pub fn has_spilled(&self) -> bool {
+        self.bytes as u64 > self.overflow.after_bytes
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.overflow.after_bytes.min(self.bytes as u64)
+    }
+
+    #[cold]
+    fn add_block(&mut self, least_bytes: usize) {
+        let bytes = self.bytes.clamp(FIRST_BLOCK_BYTES, LARGEST_BLOCK_BYTES).max(least_bytes);
+        let full = std::mem::replace(&mut self.block, Vec::with_capacity(bytes));
+        self.full.push(if self.has_spilled() {
+            self.overflow.spill.keep(full)
+        } else {
+            full.into()
+        });
+    }
+
     #[inline]
     pub fn push(&mut self, key: &[u8], row: Option<&[u8]>) {
         let most_bytes = key.len() + row.map_or(0, <[u8]>::len) + LENGTHS_BYTES;
-        if self.blocks.last().is_none_or(|block| block.capacity() - block.len() < most_bytes) {
-            let block_bytes = self.bytes.clamp(FIRST_BLOCK_BYTES, LARGEST_BLOCK_BYTES);
-            self.blocks.push(Vec::with_capacity(block_bytes.max(most_bytes)));
+        if self.block.capacity() - self.block.len() < most_bytes {
+            self.add_block(most_bytes);
         }
-        let block = self.blocks.last_mut().expect("one has just been added");
+        let block = &mut self.block;
         let before = block.len();
         block.put_bytes(key);
         block.put_optional(row);
@@ -33,7 +61,7 @@ impl WriteLog {
 
     /// Oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> + Clone {
-        self.blocks.iter().flat_map(|block| {
+        self.full.iter().map(|block| &block[..]).chain([&self.block[..]]).flat_map(|block| {
             let mut reader = Reader(block);
             std::iter::from_fn(move || reader.bytes().ok().zip(reader.optional().ok()))
         })

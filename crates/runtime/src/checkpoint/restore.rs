@@ -1,6 +1,7 @@
 //! Bringing the state store to the newest complete checkpoint: one path for a restart, an old,
 //! empty or half-written disk, and a state sync.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -127,16 +128,17 @@ async fn reach(
         );
         persist(STEP, || write(writer, Writer::disown)).await?;
     }
+    let lineage = target.lineage.clone();
     let begin = move |writer: &Writer| {
-        writer.store().forget_rows_after(epoch);
-        writer.begin(stamp)
+        writer.forget_rows_after(epoch)?;
+        writer.begin(stamp)?;
+        writer.resume_tables(&lineage)
     };
-    persist(STEP, || write(writer, begin)).await?;
-    if state_store.epoch() != Some(epoch) {
-        let plan = persist(STEP, || {
-            checkpoint_store.plan(state_store.slots(), state_store.epoch(), target)
-        })
-        .await?;
+    let starts = persist(STEP, || write(writer, begin.clone())).await?;
+    for from in BTreeSet::from_iter(starts.clone()).into_iter().filter(|&it| it != Some(epoch)) {
+        let mut plan =
+            persist(STEP, || checkpoint_store.plan(state_store.slots(), from, target)).await?;
+        plan.pieces.retain(|piece| starts[usize::from(piece.table.0)] == from);
         let cancelled = CancellationToken::new();
         let _cancel_on_drop = cancelled.clone().drop_guard();
         let resources = state_store.resources();
@@ -155,10 +157,10 @@ async fn reach(
     persist(STEP, || write(writer, commit)).await
 }
 
-async fn write(
+async fn write<T: Send + 'static>(
     writer: &Writer,
-    write: impl FnOnce(&Writer) -> Result<(), StateStoreError> + Send + 'static,
-) -> Result<(), StateStoreError> {
+    write: impl FnOnce(&Writer) -> Result<T, StateStoreError> + Send + 'static,
+) -> Result<T, StateStoreError> {
     let writer = writer.clone();
     background::run("restore", move || write(&writer)).await
 }

@@ -3,6 +3,7 @@
 //! The thread sleeps only when the replica has nothing to do. Everything that it hands out goes
 //! into a queue, so no disk, socket or client can hold it up.
 
+mod imager;
 mod pool;
 mod threads;
 
@@ -12,12 +13,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, RecvError, select_biased};
-use ledgerline_engine::{Fetch, Input, Job, Output, Replica, Report, Stop};
+use ledgerline_engine::{Epoch, Fetch, Input, Job, Output, Replica, Report, Stop};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
 use tokio::sync::oneshot;
 
+pub(crate) use self::imager::Imager;
 use self::pool::Pool;
 pub(crate) use self::threads::start_threads;
 use crate::MemoryGauge;
@@ -46,6 +48,7 @@ pub(crate) struct Shell {
     pub workers: Workers,
     pub memory: MemoryGauge,
     pub state_store: Arc<StateStore>,
+    pub imager: Imager,
 }
 
 /// The threads for a replica's jobs and fetches.
@@ -96,6 +99,8 @@ pub(crate) enum Ending {
 /// One replica, and all that it is connected to.
 pub(crate) struct Driver {
     replica: Replica,
+    /// The last checkpoint that it knows to be stored.
+    stored: Epoch,
     started: Instant,
     inputs: Receiver<Result<Input>>,
     questions: Receiver<oneshot::Sender<Report>>,
@@ -106,11 +111,12 @@ impl Driver {
     /// The replica runs for as long as `questions` has a sender. Its time must start at zero.
     pub fn new(
         replica: Replica,
+        stored: Epoch,
         inputs: Receiver<Result<Input>>,
         questions: Receiver<oneshot::Sender<Report>>,
         shell: Shell,
     ) -> Driver {
-        Driver { replica, started: Instant::now(), inputs, questions, shell }
+        Driver { replica, stored, started: Instant::now(), inputs, questions, shell }
     }
 
     /// Drives the replica on a thread of its own. Once this returns, the shell has been dropped.
@@ -133,32 +139,38 @@ impl Driver {
         ending
     }
 
-    /// Gives the replica the tables that should be resident, and asks for those that should not.
-    fn move_tables(&mut self, may_hand_over: bool) {
-        let (state_store, now) = (&self.shell.state_store, self.started.elapsed());
-        let arriving = if may_hand_over { state_store.hand_over_tables() } else { Vec::new() };
-        let leaving = state_store.recalled_tables().into_iter().map(Input::Evict);
-        for input in arriving.into_iter().map(Input::Resident).chain(leaving) {
-            self.replica.handle(input, now);
+    /// Tells the replica which tables should be resident, and how much room they have.
+    fn review_tables(&mut self) {
+        let Shell { state_store, imager, .. } = &self.shell;
+        for input in state_store.review_tables(self.stored, |it| self.replica.resident_bytes(it)) {
+            self.replica.handle(input, self.started.elapsed());
         }
+        imager.note_stored(self.stored, state_store.newest());
     }
 
     fn drive_to_end(&mut self) -> Result<Ending> {
-        let (mut has_caught_up, mut may_hand_over) = (false, true);
+        let (mut has_caught_up, mut reviewed) = (false, None);
         let mut first = None;
         loop {
             self.shell.memory.wait_for_room();
             for input in
                 first.take().into_iter().chain(self.inputs.try_iter()).take(INPUTS_PER_POLL)
             {
-                may_hand_over |= matches!(input, Ok(Input::CheckpointStored(_)));
+                if let Ok(Input::CheckpointStored(epoch)) = input {
+                    self.stored = epoch;
+                }
                 self.replica.handle(input?, self.started.elapsed());
             }
-            self.move_tables(std::mem::take(&mut may_hand_over));
+            if reviewed.replace(self.stored) != Some(self.stored)
+                || self.shell.state_store.has_news_of_tables()
+            {
+                self.review_tables();
+            }
             while let Some(output) = self.replica.poll(self.started.elapsed()) {
                 // A fetch means that the replica is working ahead, and inputs may be more pressing.
                 let may_yield = matches!(output, Output::Fetch(_));
-                if let ControlFlow::Break(ending) = self.shell.carry_out(output) {
+                if let ControlFlow::Break(ending) = self.shell.carry_out(output, &mut self.replica)
+                {
                     return Ok(ending);
                 }
                 if may_yield && !self.inputs.is_empty() {
@@ -176,6 +188,7 @@ impl Driver {
                     Ok(asker) => drop(asker.send(self.replica.report())),
                     Err(RecvError) => return Ok(Ending::Dismissed),
                 },
+                recv(self.shell.imager.requests) -> request => request.into_iter().for_each(|it| it.answer(&self.replica)),
                 recv(self.inputs) -> input => first = input.ok(),
                 default(timeout.min(LONGEST_SLEEP)) => {}
             }
@@ -184,7 +197,7 @@ impl Driver {
 }
 
 impl Shell {
-    fn carry_out(&self, output: Output) -> ControlFlow<Ending> {
+    fn carry_out(&self, output: Output, replica: &mut Replica) -> ControlFlow<Ending> {
         match output {
             Output::Log(command) => self.log.handle(command),
             Output::Mesh(command) => {
@@ -195,6 +208,7 @@ impl Shell {
             Output::Job(job) if job.is_urgent() => self.workers.urgent_jobs.run(job),
             Output::Job(job) => self.workers.other_jobs.run(job),
             Output::Fetch(fetch) => self.workers.fetches.run(fetch),
+            Output::ReadyForTables => self.state_store.hand_over_tables(|it| replica.adopt(it)),
             Output::Evicted(table) => self.state_store.take_back(table),
             Output::Replies(replies) => self.gateway.tickets.deliver(replies),
             Output::Posted(replies) => self.gateway.posts.deliver(replies),

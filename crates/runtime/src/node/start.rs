@@ -10,7 +10,7 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::{CheckpointStore, Retention};
 use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Layout, NodeId, Partition, Replica, Setup};
+use ledgerline_engine::{Checkpoint, Epoch, Layout, NodeId, Partition, Replica, Setup};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
 use ledgerline_support::Inputs;
@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 
 use super::{KEPT_PAYLOADS_FOLDER, Node, ORDER_LOG_FOLDER};
 use crate::checkpoint::{self, Checkpointer};
-use crate::driver::{Driver, Shell, Workers, start_threads};
+use crate::driver::{Driver, Imager, Shell, Workers, start_threads};
 use crate::gateway::Running;
 use crate::log::Log;
 use crate::log::cluster::{self, ClusterLog};
@@ -40,7 +40,8 @@ pub(super) struct Role<'a> {
 
 impl Node {
     /// Restores the state store, and connects a new replica to everything around it. `None` if the
-    /// configuration has ended meanwhile, or the checkpoint is no longer kept.
+    /// configuration has ended meanwhile, the checkpoint is no longer kept, or a table must be
+    /// restored again.
     pub(super) async fn start_replica(
         &self,
         role: &Role<'_>,
@@ -69,7 +70,10 @@ impl Node {
         let sentry = self.gateway.quarantine.sentry(own, tenure, checkpoint.epoch).await?;
         // A replica that was not fenced in time may have run an event that has been rejected since.
         if sentry.cases != cases_before {
-            state_store.reload_returned_tables();
+            let store = state_store.clone();
+            if spawn_blocking(move || store.writer().forget_rows_after(Epoch(0))).await?? {
+                return Ok(None);
+            }
         }
 
         let (inputs, input_queue) = Inputs::new();
@@ -81,6 +85,7 @@ impl Node {
             mesh: mesh.clone(),
             memory: self.memory(),
             state_store: state_store.clone(),
+            imager: Imager::start(state_store.clone()),
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),
@@ -128,7 +133,11 @@ impl Node {
         });
         tracing::info!(node = self.own.name, epoch = %checkpoint.epoch, "running from a checkpoint");
         let replica = Replica::resume(setup, &checkpoint, keys, Duration::ZERO);
-        Ok(Some((Driver::new(replica, input_queue, question_queue, shell), own_inputs, sentry)))
+        Ok(Some((
+            Driver::new(replica, checkpoint.epoch, input_queue, question_queue, shell),
+            own_inputs,
+            sentry,
+        )))
     }
 
     fn budget(&self, role: &Role) -> Budget {

@@ -6,5 +6,6 @@ mod collected;
 #[path = "../../../state/tests/state_store/fixture.rs"]
 mod fixture;
 mod histories;
+mod images;
 mod ledger;
 mod restore;

@@ -6,9 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
-use ledgerline_engine::packed::key_hash;
-use ledgerline_engine::{Epoch, EvictedTable, ResidentTable};
+use ledgerline_api::erased::{TableId, table_of};
 use ledgerline_runtime::checkpoint::restore;
 use tempfile::tempdir;
 
@@ -40,22 +38,11 @@ async fn resident_tables_reach_the_checkpoint_whether_their_replica_ended_behind
         ledger.upload(1..=2).await;
         let state_store = ledger.store("own");
         ledger.restore(&state_store).await;
-        state_store.wait_until_warm();
-        let run = |ResidentTable { table, mut slots, .. }| {
-            let changes = (3..=last_written).flat_map(changes_at);
-            for (key, row) in changes.filter(|(key, _)| table_of(key) == table) {
-                let (slot, key) =
-                    (&mut slots[usize::from(slot_of(&key))], &key[KEY_PREFIX_BYTES..]);
-                match row {
-                    Some(row) => assert!(slot.set(key_hash(key), key, &row, 0)),
-                    None => slot.remove(key_hash(key), key),
-                }
-            }
-            EvictedTable { table, slots: Some(slots), epoch: Epoch(last_written) }
-        };
-        let tables: Vec<_> = state_store.hand_over_tables().into_iter().map(run).collect();
-        assert!(!tables.is_empty());
-        state_store.take_back_all(tables);
+        let mut engine = Engine::default();
+        engine.adopt(&state_store);
+        (3..=last_written).for_each(|epoch| engine.run(epoch, &changes_at(epoch)));
+        assert!(!engine.tables.is_empty());
+        state_store.take_back_all(engine.end());
         ledger.upload(3..=4).await;
         ledger.restore(&state_store).await;
         check_holds(&state_store, 4);

@@ -131,7 +131,7 @@ fn a_fetch_that_races_with_changes_and_warming_is_never_stale() {
 fn a_change_made_while_its_slot_is_being_scanned_is_not_lost() {
     let mut rig = Rig::new(AMPLE_BYTES);
     // One slot so large that scanning it takes longer than taking in a change.
-    let keys: Vec<_> = (0..600_000).map(|number| key_in_slot(0, 0, number)).collect();
+    let keys: Vec<_> = (0..160_000).map(|number| key_in_slot(0, 0, number)).collect();
     rig.put(&keys, 10);
     for value_bytes in 1..6 {
         rig = rig.reopen_cold();
@@ -196,7 +196,7 @@ fn a_table_that_outgrows_memory_gives_way_to_smaller_ones_and_still_knows_absenc
 #[test]
 fn of_two_equal_tables_with_room_for_one_the_same_one_stays_whole() {
     let mut rig = Rig::new(2 << 20);
-    rig.put(&[keys(0, 0..40_000), keys(1, 0..40_000)].concat(), 10);
+    rig.put(&[keys(0, 0..25_000), keys(1, 0..25_000)].concat(), 10);
     let mut rig = rig.restart();
     let whole = rig.whole();
     assert_ne!(whole[0], whole[1]);
@@ -208,9 +208,9 @@ fn of_two_equal_tables_with_room_for_one_the_same_one_stays_whole() {
 
 #[test]
 fn a_table_that_is_mostly_asked_for_absent_rows_leaves_its_memory_to_a_larger_one() {
-    let mut rig = Rig::new(2 << 20);
-    rig.put(&keys(0, 0..30_000), 10);
-    rig.put(&keys(1, 0..45_000), 10);
+    let mut rig = Rig::new(5 << 20);
+    rig.put(&keys(0, 0..60_000), 10);
+    rig.put(&keys(1, 0..80_000), 10);
     assert_eq!(rig.whole(), [true, false, true]);
     rig.misses(&keys(0, 100_000..120_000));
     rig.write(&Changes::new());

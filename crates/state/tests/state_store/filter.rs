@@ -145,6 +145,7 @@ fn a_filter_gives_way_when_memory_is_short_and_comes_back() {
     for (memory_bytes, most_let_through) in [(600_000, 300), (100_000, 10_000), (AMPLE_BYTES, 30)] {
         rig.store.share_cache(USED_SLOTS.into(), memory_bytes);
         rig.store.trim_cache();
+        rig.store.wait_until_warm();
         assert!(rig.store.cache_bytes() <= memory_bytes);
         assert!(let_through(&rig) <= most_let_through);
         rig.misses(&keys(0, 195_000..205_000));

@@ -5,10 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_api::erased::{TableId, table_of};
+use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId, slot_of, table_of};
 use ledgerline_api::{Application, Event, Keys, Rejection, Table, Transaction};
 use ledgerline_config::identity::{Identity, KafkaIdentity};
-use ledgerline_engine::{Epoch, Fetch, Layout, ShardId};
+use ledgerline_engine::packed::{PackedRows, key_hash};
+use ledgerline_engine::{Epoch, EvictedTable, Fetch, Input, Layout, ResidentTable, ShardId};
 use ledgerline_state::{Resources, StateStore, StateStoreError, Writer};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -163,4 +164,64 @@ pub async fn wait_until(holds: impl Fn() -> bool) {
         }
     };
     tokio::time::timeout(PATIENCE, poll).await.unwrap();
+}
+
+/// The engine's part in resident tables.
+#[derive(Default)]
+pub struct Engine {
+    pub tables: Vec<ResidentTable>,
+    /// The last epoch that it has written.
+    pub written: u64,
+}
+
+impl Engine {
+    /// Takes the tables that are on offer. The state store must have all that it has written.
+    pub fn adopt(&mut self, store: &StateStore) {
+        store.wait_until_warm();
+        store.hand_over_tables(|table| {
+            self.tables.push(table);
+            Ok(())
+        });
+    }
+
+    /// Writes those of an epoch's changes that are to its tables.
+    pub fn run(&mut self, epoch: u64, changes: &Changes) {
+        self.written = epoch;
+        for (key, row) in changes {
+            let Some(table) = self.tables.iter_mut().find(|it| it.table == table_of(key)) else {
+                continue;
+            };
+            let (slot, key) =
+                (&mut table.slots[usize::from(slot_of(key))], &key[KEY_PREFIX_BYTES..]);
+            match row {
+                Some(row) => assert!(slot.set(key_hash(key), key, row, 0)),
+                None => slot.remove(key_hash(key), key),
+            }
+        }
+    }
+
+    /// Tells the state store that this engine has stored its checkpoint. Returns the tables that
+    /// must leave.
+    pub fn review(&self, store: &StateStore) -> Vec<TableId> {
+        let slots =
+            |id| self.tables.iter().filter(move |it| it.table == id).flat_map(|it| &it.slots);
+        let bytes_of = |id| slots(id).map(PackedRows::memory_bytes).sum();
+        let inputs = store.review_tables(store.epoch().unwrap(), bytes_of).into_iter();
+        inputs
+            .filter_map(|it| if let Input::Room(id, None) = it { Some(id) } else { None })
+            .collect()
+    }
+
+    /// Gives up all its tables.
+    pub fn end(&mut self) -> Vec<EvictedTable> {
+        let epoch = Epoch(self.written);
+        self.tables
+            .drain(..)
+            .map(|it| EvictedTable { table: it.table, slots: it.slots, epoch })
+            .collect()
+    }
+
+    pub fn evict(&mut self, store: &StateStore) {
+        self.end().into_iter().for_each(|table| store.take_back(table));
+    }
 }

@@ -195,3 +195,19 @@ pub fn copy_of(folder: &Path) -> TempDir {
     }
     copy
 }
+
+#[test]
+fn a_folder_in_another_format_is_refused_and_left_as_it_is() {
+    let mut rig = crate::cache::Rig::new(AMPLE_BYTES);
+    rig.write(&random_changes(0, 3200, 2000));
+    let label = rig.folder.path().join("label");
+    let new = fs::read_to_string(&label).unwrap();
+    let json = new.lines().next().unwrap().replace(r#""format":3"#, r#""format":2"#);
+    let old = format!("{json}\n{:016x}\n", xxhash_rust::xxh3::xxh3_64(json.as_bytes()));
+    assert_ne!(old, new);
+    let folder = { rig }.folder;
+    fs::write(&label, &old).unwrap();
+    let error = open(folder.path(), &narrow_identity(), AMPLE_BYTES).err().unwrap().to_string();
+    assert!(error.contains("tables in format 2"), "{error}");
+    assert_eq!(fs::read_to_string(&label).unwrap(), old);
+}

@@ -4,5 +4,4 @@ mod cache;
 mod filter;
 mod fixture;
 mod folder;
-mod overlay;
 mod resident;

@@ -25,6 +25,7 @@ const FIRST_OWN: MachineId = 5;
 pub const MOST_MACHINES: usize = 100;
 const NO_ROOM: [&str; 2] = ["No space left", "File too large"];
 const MEMORY_INTERVAL: Duration = millis(100);
+const LONGEST_SQUEEZE_INTERVAL: Duration = millis(4_000);
 const SUPERVISOR_INTERVAL: Duration = millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,7 +190,21 @@ async fn serve(scenario: &'static Scenario, config: Config, role: Role) -> Resul
         let (gauge, dice) = (server.memory(), Dice::new(os::now().as_nanos() as u64));
         std::thread::spawn(move || report_sizes(&gauge, dice));
     }
+    if scenario.squeezes_tables {
+        let (gauge, dice) = (server.memory(), Dice::new(!(os::now().as_nanos() as u64)));
+        std::thread::spawn(move || squeeze_tables(&gauge, dice));
+    }
     server.run(shutdown).await
+}
+
+/// Takes the tables' memory away now and then, so that they move into RocksDB and back.
+fn squeeze_tables(gauge: &MemoryGauge, mut dice: Dice) {
+    loop {
+        std::thread::sleep(dice.up_to(LONGEST_SQUEEZE_INTERVAL));
+        gauge.limit_caches(dice.pick(&[0, 0, 8 << 10]));
+        std::thread::sleep(dice.up_to(MEMORY_INTERVAL * 5));
+        (0..64).for_each(|_| gauge.report(0, || 0));
+    }
 }
 
 /// Says now and then that the process is far too large, so that its caches must give way.

@@ -51,6 +51,8 @@ pub struct Scenario {
     pub has_large_rows: bool,
     /// Whether, beside the faults, one node's RocksDB cannot write its manifest for a while.
     pub jams_state_store: bool,
+    /// Whether nodes lose the memory for their resident tables now and then.
+    pub squeezes_tables: bool,
 
     pub faults: Vec<Fault>,
     pub storm: Duration,
@@ -139,6 +141,7 @@ impl Scenario {
             },
             has_large_rows: dice.one_in(10),
             jams_state_store: dice.one_in(5) && !is_calm,
+            squeezes_tables: seed.is_multiple_of(3),
         }
     }
 

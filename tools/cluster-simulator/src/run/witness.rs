@@ -20,10 +20,15 @@ use crate::seeds::{REPORT_FILE, Report};
 const EPOCH_FIELD: &str = "trace";
 const LINE_CHARACTERS: usize = 400;
 /// Lines of the log that show a rare path being taken, and the name that each is counted under.
-const RARE_PATHS: [(&str, &str); 19] = [
+const RARE_PATHS: [(&str, &str); 24] = [
     ("a table becomes resident", "tables made resident"),
     ("a resident table was evicted", "resident tables evicted"),
-    ("forgetting cached rows", "cached rows from after a checkpoint"),
+    ("forgetting rows from after", "rows from after a checkpoint"),
+    ("a resident table leaves RocksDB", "tables that left RocksDB"),
+    ("a table that left memory is in RocksDB", "tables written out"),
+    ("wrote an image", "images written"),
+    ("loaded an image", "images loaded"),
+    ("and not from its image", "images refused or missing"),
     ("beginning a state sync", "state syncs"),
     ("restored the tables", "restores"),
     ("restoring the tables is delayed", "restores delayed"),

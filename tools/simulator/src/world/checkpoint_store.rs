@@ -324,7 +324,7 @@ impl World<'_> {
                 world.process(id).checkpointer.is_storing = false;
                 world.store_next(id);
                 world.queue(id, Input::CheckpointStored(epoch), Duration::ZERO);
-                world.hand_over_tables(id);
+                world.offer_tables(id);
                 Ok(())
             });
             Ok(())

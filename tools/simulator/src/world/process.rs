@@ -173,7 +173,7 @@ impl World<'_> {
             done: checkpoint.epoch,
         })));
         self.machines[machine].process = Some(id);
-        self.hand_over_tables(id);
+        self.offer_tables(id);
         self.connect_to_all(machine);
         self.watch_configurations(id);
         self.watch_checkpoints(id);
@@ -284,6 +284,7 @@ impl World<'_> {
                 return self.save(id, &part);
             }
             Output::Flush(rows) => return self.flush(id, &rows),
+            Output::ReadyForTables => self.hand_over_tables(id),
             Output::Evicted(table) => return self.take_back_table(id, table),
             Output::Complete(epoch) => return self.learn_complete(id, epoch),
             Output::Job(job) => {
@@ -368,6 +369,7 @@ impl World<'_> {
         for key in fetch.keys() {
             let owns = self.layout_of(id).owner_of(key) == node.shard;
             check!(owns, Conduct, "{node} fetched another shard's row");
+            self.check_fetchable(id, key)?;
             let cached = self.process(id).residence.cached_row(key);
             let cached = cached.or(self.process(id).checkpointer.flushed.get(key).cloned());
             fetched.push(cached.unwrap_or_else(|| self.row_on_disk(disk, key)).as_deref());

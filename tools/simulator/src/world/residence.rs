@@ -16,7 +16,7 @@ use crate::verdict::{Verdict, check};
 
 pub struct Residence {
     dice: Dice,
-    /// The chance that a table is handed over at a start or a checkpoint, and then recalled.
+    /// The chance that tables are offered at a start or a checkpoint, and that one is recalled.
     hand_over_percent: u64,
     recall_percent: u64,
     resident: BTreeSet<u8>,
@@ -53,63 +53,87 @@ impl Residence {
 }
 
 impl World<'_> {
-    /// Hands a replica some tables, as its state store has them now. It is polled later.
+    /// Offers a replica tables, now and then. It is polled later.
+    pub(super) fn offer_tables(&mut self, id: ProcessId) {
+        let residence = &mut self.process(id).residence;
+        if residence.dice.percent(residence.hand_over_percent) {
+            self.queue(id, Input::TablesOffered, millis(0));
+        }
+    }
+
+    /// Hands a replica some tables, as its state store has them now.
     pub(super) fn hand_over_tables(&mut self, id: ProcessId) {
         let (node, machine) = (self.process(id).node, self.process(id).machine);
         let disk = self.machines[machine].disk.expect("a process starts on a full disk");
         let owned = self.layout_of(id).slots_of(node.shard);
         for table in (0..self.application.tables().len() as u8).map(TableId) {
-            let residence = &mut self.processes[id].as_mut().expect("it is live").residence;
-            if residence.resident.contains(&table.0)
-                || !residence.dice.percent(residence.hand_over_percent)
-            {
+            let process = self.processes[id].as_mut().expect("it is live");
+            let (residence, flushed) = (&mut process.residence, &process.checkpointer.flushed);
+            if residence.resident.contains(&table.0) || residence.dice.one_in(4) {
                 continue;
             }
-            let cached = residence.cached.remove(&table.0);
+            let cached = residence.cached.get(&table.0);
+            let stored = cached.unwrap_or(self.checkpoint_store.tables(disk));
+            let flushed = flushed.iter().filter(|_| cached.is_none());
+            let rows = stored.iter().map(|(key, row)| (key, Some(row)));
             let mut slots: Vec<_> = owned.clone().map(|_| PackedRows::default()).collect();
-            for (key, row) in cached.as_ref().unwrap_or(self.checkpoint_store.tables(disk)) {
+            for (key, row) in rows.chain(flushed.map(|(key, row)| (key, row.as_ref()))) {
                 if table_of(key) == table && owned.contains(&slot_of(key)) {
                     let slot = &mut slots[usize::from(slot_of(key) - owned.start)];
                     let key = &key[KEY_PREFIX_BYTES..];
-                    assert!(slot.set(key_hash(key), key, row, 0));
+                    match row {
+                        Some(row) => assert!(slot.set(key_hash(key), key, row, 0)),
+                        None => slot.remove(key_hash(key), key),
+                    }
                 }
             }
             let spare_bytes = residence.dice.pick(&[0, 300, 5_000, 1 << 30, 1 << 30]);
-            let is_recalled = residence.dice.percent(residence.recall_percent);
-            let recall_after = residence.dice.any_scale_up_to(millis(3_000));
+            let is_settled = residence.dice.one_in(2);
+            let offer = ResidentTable { table, slots, spare_bytes, is_settled };
+            if process.replica.adopt(offer).is_err() {
+                self.coverage.note("resident tables refused");
+                continue;
+            }
+            residence.cached.remove(&table.0);
             residence.resident.insert(table.0);
             residence.ever_resident.insert(table.0);
             self.coverage.note("tables made resident");
-            let input = Input::Resident(ResidentTable { table, slots, spare_bytes });
-            self.queue(id, input, millis(0));
-            if is_recalled {
-                self.give_later(id, recall_after, Input::Evict(table));
+            if residence.dice.percent(residence.recall_percent) {
+                let after = residence.dice.any_scale_up_to(millis(3_000));
+                let spare_bytes = residence.dice.pick(&[None, None, Some(0), Some(5_000)]);
+                self.give_later(id, after, Input::Room(table, spare_bytes));
             }
         }
     }
 
+    /// From now on the table is read from the rows that came back, and never from the disk's.
     pub(super) fn take_back_table(&mut self, id: ProcessId, evicted: EvictedTable) -> Verdict {
         let node = self.process(id).node;
         let was_resident = self.process(id).residence.resident.remove(&evicted.table.0);
         check!(was_resident, Conduct, "{node} gave back a table that it did not have");
-        let first_slot = self.layout_of(id).slots_of(node.shard).start;
-        let Some(rows) = rows_of(&evicted, first_slot) else {
-            self.coverage.note("resident tables overflowed");
-            return Ok(());
-        };
+        let rows = rows_of(&evicted, self.layout_of(id).slots_of(node.shard).start);
         self.coverage.note("resident tables evicted");
+        if evicted.epoch > self.process(id).done {
+            self.coverage.note("resident tables evicted within an epoch");
+        }
         self.process(id).residence.cached.insert(evicted.table.0, rows);
+        Ok(())
+    }
+
+    /// The state store has nothing of a resident table.
+    pub(super) fn check_fetchable(&mut self, id: ProcessId, key: &[u8]) -> Verdict {
+        let is_resident = self.process(id).residence.resident.contains(&table_of(key).0);
+        check!(!is_resident, Conduct, "{} fetched a resident row", self.process(id).node);
         Ok(())
     }
 }
 
-fn rows_of(EvictedTable { table, slots, .. }: &EvictedTable, first_slot: u16) -> Option<Tables> {
-    let slots = (first_slot..).zip(slots.as_ref()?);
-    let rows = slots.flat_map(|(slot, rows)| {
+fn rows_of(EvictedTable { table, slots, .. }: &EvictedTable, first_slot: u16) -> Tables {
+    let rows = (first_slot..).zip(slots).flat_map(|(slot, rows)| {
         rows.iter().map(move |(key, row)| {
             let key = [&[table.0][..], &slot.to_be_bytes(), key].concat();
             (key.into(), Bytes::copy_from_slice(row))
         })
     });
-    Some(rows.collect())
+    rows.collect()
 }

@@ -95,8 +95,8 @@ fn describe_input(input: &Input) -> String {
         Input::Connected(peer) => format!("Connected {peer}"),
         Input::Finished(_) => "Finished".into(),
         Input::Fetched(fetched) => format!("Fetched {} rows", fetched.rows().count()),
-        Input::Resident(resident) => format!("Resident table {}", resident.table.0),
-        Input::Evict(table) => format!("Evict table {}", table.0),
+        Input::TablesOffered => "TablesOffered".into(),
+        Input::Room(table, spare) => format!("Room for table {}: {spare:?}", table.0),
         Input::Read(read) => format!("Read, ticket {}", read.ticket.number),
         Input::WantCheckpoint(epoch) => format!("WantCheckpoint {epoch}"),
         Input::Post { post, is_new } => format!("Post, new {is_new}, {:?}", post.request),
@@ -125,8 +125,9 @@ fn describe_output(output: &Output) -> String {
         Output::Mesh(command) => format!("{command:?}"),
         Output::Job(_) => "Job".into(),
         Output::Fetch(fetch) => format!("Fetch {} rows", fetch.keys().len()),
+        Output::ReadyForTables => "ReadyForTables".into(),
         Output::Evicted(evicted) => {
-            format!("Evicted table {}, with rows {}", evicted.table.0, evicted.slots.is_some())
+            format!("Evicted table {}, as of {}", evicted.table.0, evicted.epoch)
         }
         Output::Replies(replies) => format!("{replies:?}"),
         Output::Posted(replies) => format!("{replies:?}"),

@@ -17,7 +17,7 @@ pub(crate) use self::aim::{Aim, WARMED_TOGETHER};
 /// The room that a load or a rebuild leaves. Slots fill evenly, so with the same room they would all need
 /// their next rebuild, and its fresh memory, at the same moment. In a resident table that would
 /// hold up every epoch for seconds.
-pub const ROOM_PERCENT: Range<usize> = 18..48;
+const ROOM_PERCENT: Range<usize> = 18..48;
 
 /// The most that one slot's rows may take. A cell must hold an offset and still have a tag.
 pub const MAX_BYTES: usize = 256 << 20;
@@ -79,6 +79,11 @@ impl Size {
         }
     }
 
+    /// What to give them so that they can grow. Neighbouring slots should differ in `stagger`.
+    pub fn roomy_bytes(self, stagger: usize) -> usize {
+        self.packed_bytes() * (100 + ROOM_PERCENT.start + stagger * 7 % ROOM_PERCENT.len()) / 100
+    }
+
     /// The least memory worth giving them: with less, every few writes would need a rebuild.
     pub fn snug_bytes(self) -> usize {
         self.packed_bytes() + self.packed_bytes() / 8
@@ -87,7 +92,7 @@ impl Size {
 
 /// Records laid end to end: the key's length, the key, the value's length, the value.
 #[derive(Default)]
-pub struct Records(Vec<u8>);
+pub struct Records(pub Vec<u8>);
 
 impl Records {
     /// Adds a record.
@@ -242,23 +247,37 @@ impl PackedRows {
     /// the rows would outgrow [`MAX_BYTES`]. Neighbouring slots should differ in `stagger`.
     #[inline]
     pub fn set(&mut self, hash: u64, key: &[u8], value: &[u8], stagger: usize) -> bool {
-        self.put(hash, key, value) || self.grow_and_add(hash, key, value, stagger)
+        self.put(hash, key, value)
+            || (self.grow(Size::of_row(key, value), stagger) && self.add(hash, key, value))
     }
 
+    /// Rebuilds the rows with room for `extra` and more, unless they would outgrow [`MAX_BYTES`].
     #[cold]
-    fn grow_and_add(&mut self, hash: u64, key: &[u8], value: &[u8], stagger: usize) -> bool {
-        let needed = self.live.plus(Size::of_row(key, value));
-        let room_percent = ROOM_PERCENT.start + stagger % ROOM_PERCENT.len();
-        let bytes = needed.packed_bytes() * (100 + room_percent) / 100;
-        if bytes > MAX_BYTES {
+    pub fn grow(&mut self, extra: Size, stagger: usize) -> bool {
+        let needed = self.live.plus(extra);
+        if needed.roomy_bytes(stagger) > MAX_BYTES {
             return false;
         }
-        let mut grown = PackedRows::with_bytes(bytes, needed);
+        let mut grown = PackedRows::with_bytes(needed.roomy_bytes(stagger), needed);
         self.copy_to(&mut grown, 0);
-        grown.add(hash, key, value);
-        assert_eq!(grown.live.rows, needed.rows, "a slot lost rows as it grew");
+        assert_eq!(grown.live.rows, self.live.rows, "a slot lost rows as it grew");
         *self = grown;
         true
+    }
+
+    /// Rows whose keys all differ, with room to grow. They must not come near [`MAX_BYTES`].
+    pub fn of(records: &Records, stagger: usize) -> PackedRows {
+        let size = Size { rows: records.iter().count(), record_bytes: records.0.len() };
+        let mut rows = PackedRows::with_bytes(size.roomy_bytes(stagger), size);
+        let is_whole = records.iter().all(|(_, key, value)| rows.add(key_hash(key), key, value));
+        assert!(is_whole, "a slot was built without room for its rows");
+        rows
+    }
+
+    /// A quick copy, with no room for more rows.
+    pub fn copy(&self) -> PackedRows {
+        let cells = self.cells.iter().map(|cell| AtomicU32::new(cell.load(Relaxed))).collect();
+        PackedRows { cells, records: Records(self.records.0.clone()), ..*self }
     }
 
     /// Every row's key and value, oldest first.

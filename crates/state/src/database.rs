@@ -21,11 +21,11 @@ use super::folder::{Damage, Folder, Mark};
 
 /// For a table that is mostly inserted into, whose filter spares most lookups the sorted runs.
 /// Merging those frees next to nothing, so a row is rewritten about once in its life.
-const LATE: Compaction = Compaction { sorted_runs: 256, least_merged: 32, waste_percent: 10_000 };
+const LATE: Compaction = Compaction { sorted_runs: 512, least_merged: 32, waste_percent: 10_000 };
 /// For any other table. Its lookups reach RocksDB, where each may ask every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
 /// A sorted run of several files needs a level of its own, also while compaction lags.
-const LEVELS: i32 = 400;
+const LEVELS: i32 = 700;
 /// The size at which files are cut.
 pub(super) const FILE_BYTES: u64 = 128 << 20;
 /// RocksDB takes between a twentieth of this and all of it, as its backlog demands.

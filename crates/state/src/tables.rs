@@ -19,10 +19,10 @@ use super::filter::Filters;
 use super::folder::Folder;
 use super::resident::Residents;
 
-/// Compacting a row early costs about as much as asking this many sorted runs for a key in vain.
-const PROBES_PER_ROW: i64 = 4;
+/// Asking one sorted run for a key in vain costs about as much as compacting this many rows earlier.
+const ROWS_PER_PROBE: i64 = 2;
 /// So many probes take a second or two. Less work is not worth a change of mind.
-const WEIGHED_PROBES: i64 = 4_000_000;
+const WEIGHED_PROBES: i64 = 1_500_000;
 
 /// A table up to this size is cached, however few of its lookups find a row.
 const SMALL_TABLE_BYTES: usize = 1 << 20;
@@ -153,7 +153,7 @@ impl Tables {
     /// that than compacting its last so many changed rows would have cost.
     pub fn weigh_compaction(&self, table: TableId, changed_rows: u64) {
         let earn = |probes: i64| {
-            let probes = probes - PROBES_PER_ROW * changed_rows as i64;
+            let probes = probes - changed_rows as i64 / ROWS_PER_PROBE;
             probes.clamp(-2 * WEIGHED_PROBES, 2 * WEIGHED_PROBES)
         };
         let excess = &self.excess_probes[usize::from(table.0)];

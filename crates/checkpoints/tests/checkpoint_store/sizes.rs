@@ -112,3 +112,22 @@ fn a_base_is_rewritten_late_only_if_its_rows_are_not_overwritten() {
     assert_eq!([bases(0), bases(1)], [4, 2]);
     ledger.assert_restores(0..SLOTS, None, ledger.newest());
 }
+
+#[test]
+fn keys_that_begin_alike_are_sorted_and_merged_by_all_their_bytes() {
+    let mut ledger = Ledger::in_folder(1, 7);
+    for checkpoint in 0..21 {
+        let random = &mut ledger.random;
+        let mut row = |_| {
+            // Each slot has its own length, and zeros must not pass for a key's end.
+            let slot = random.random_range(0..32);
+            let mut key = vec![0, 0, slot];
+            key.resize(3 + usize::from(slot), [0, 255][usize::from(slot % 2)]);
+            key.extend((0..random.random_range(0..11)).map(|_| u8::from(random.random_bool(0.2))));
+            (key, random.random_bool(0.8).then(|| vec![checkpoint]))
+        };
+        let changes = (0..2000).map(&mut row).collect();
+        let newest = ledger.checkpoint(changes);
+        ledger.assert_restores(0..SLOTS, None, newest);
+    }
+}

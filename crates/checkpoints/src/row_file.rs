@@ -101,13 +101,7 @@ pub(super) fn take_varint(input: &mut &[u8]) -> Option<usize> {
 pub(crate) fn leading_bytes(bytes: &[u8]) -> u64 {
     match bytes.first_chunk() {
         Some(chunk) => u64::from_be_bytes(*chunk),
-        None => match (bytes.first_chunk(), bytes.last_chunk()) {
-            (Some(first), Some(last)) => {
-                let [first, last] = [first, last].map(|it| u64::from(u32::from_be_bytes(*it)));
-                first << 32 | last << (64 - 8 * bytes.len())
-            }
-            _ => bytes.iter().zip([56, 48, 40]).fold(0, |all, (&it, at)| all | u64::from(it) << at),
-        },
+        None => bytes.iter().zip((0..8).rev()).map(|(&byte, at)| u64::from(byte) << (at * 8)).sum(),
     }
 }
 

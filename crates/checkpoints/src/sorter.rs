@@ -1,6 +1,11 @@
 //! Sorting the encoded rows of one table and slot, mostly by comparing integers.
 
+use ledgerline_api::erased::KEY_PREFIX_BYTES;
+
 use super::row_file::{leading_bytes, take_row};
+
+/// Keys up to this long are equal if their leading bytes and their lengths are.
+const SHORT_KEY_BYTES: u16 = (KEY_PREFIX_BYTES + size_of::<u64>()) as u16;
 
 /// Reusable buffers for sorting the rows of one table and slot.
 #[derive(Default)]
@@ -11,7 +16,6 @@ pub struct SlotSorter {
 
 #[derive(Clone, Copy)]
 struct Entry {
-    /// The first bytes after those that all keys have in common.
     leading: u64,
     offset: usize,
     key_offset: u8,
@@ -52,25 +56,18 @@ impl SlotSorter {
     /// Copies the last row of each key to `sorted`. Returns their number, and one that had repeats.
     fn copy_sorted(&mut self, rows: &[u8]) -> Option<(usize, Option<Entry>)> {
         self.entries.clear();
-        let (mut rest, mut common) = (rows, take_row(&mut { rows }).map_or(&[][..], |row| row.0));
+        let mut rest = rows;
         while !rest.is_empty() {
             let offset = rows.len() - rest.len();
             let (key, value) = take_row(&mut rest)?;
             let bytes = rows.len() - rest.len() - offset;
-            if !key.starts_with(common) {
-                common = &common[..common.iter().zip(key).take_while(|(a, b)| a == b).count()];
-            }
             self.entries.push(Entry {
-                leading: 0,
+                leading: leading_bytes(&key[KEY_PREFIX_BYTES..]),
                 offset,
                 key_offset: (bytes - key.len() - value.map_or(0, <[u8]>::len)) as u8,
                 key_bytes: key.len().try_into().ok()?,
                 bytes: bytes as u32,
             });
-        }
-        // Ids often begin alike, as those that count up do.
-        for entry in &mut self.entries {
-            entry.leading = leading_bytes(&entry.key(rows)[common.len()..]);
         }
         // Both sorts are stable, so each key's rows stay in their order.
         self.entries.sort_by_key(|entry| entry.leading);
@@ -85,7 +82,7 @@ impl SlotSorter {
         };
         for tie in self.entries.chunk_by_mut(|left, right| left.leading == right.leading) {
             let key_bytes = tie[0].key_bytes;
-            let is_short = usize::from(key_bytes) <= common.len() + size_of::<u64>();
+            let is_short = key_bytes <= SHORT_KEY_BYTES;
             if tie.len() == 1 || (is_short && tie.iter().all(|it| it.key_bytes == key_bytes)) {
                 keep_last(tie);
             } else {

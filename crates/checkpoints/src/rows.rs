@@ -18,6 +18,15 @@ use super::{CheckpointStore, Piece, Result};
 /// What the layers of one reader ask for at a time, all together.
 const READER_BYTES: u64 = 16 << 20;
 const MAX_REQUEST_BYTES: u64 = 4 << 20;
+/// A layer holds a block as rows, and as stored at least one more that is here or on its way.
+const LEAST_LAYER_BYTES: u64 = 384 << 10;
+
+impl Piece {
+    /// About how much memory reading it takes.
+    pub fn reader_bytes(&self) -> u64 {
+        READER_BYTES.max(self.layers.len() as u64 * LEAST_LAYER_BYTES)
+    }
+}
 
 impl CheckpointStore {
     /// Starts reading a piece of a plan. Pieces can be read in parallel, one per thread.

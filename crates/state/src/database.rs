@@ -25,7 +25,7 @@ const LATE: Compaction = Compaction { sorted_runs: 512, least_merged: 32, waste_
 /// For any other table. Its lookups reach RocksDB, where each may ask every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
 /// A sorted run of several files needs a level of its own, also while compaction lags.
-const LEVELS: i32 = 700;
+const LEVELS: i32 = 560;
 /// The size at which files are cut.
 pub(super) const FILE_BYTES: u64 = 128 << 20;
 /// RocksDB takes between a twentieth of this and all of it, as its backlog demands.

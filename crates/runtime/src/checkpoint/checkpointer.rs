@@ -52,7 +52,7 @@ const WORK_PER_ROW: Duration = Duration::from_nanos(100);
 const LEAST_ROWS_PER_THREAD: usize = 250_000;
 /// Threads share the ingesting of a large table. Each share is a file, which RocksDB keeps open.
 const MOST_SHARES: usize = 4;
-const LEAST_SHARE_BYTES: usize = 16 << 20;
+const LEAST_SHARE_BYTES: usize = 12 << 20;
 /// Bounds the wait for a large checkpoint that follows a quiet time.
 const LONGEST_GAP: Duration = Duration::from_secs(10);
 /// A node that must stop does not wait out an outage first.

@@ -19,6 +19,8 @@ use super::{CheckpointStore, CheckpointStoreError, Manifest, Result};
 const PIECE_BYTES: u64 = 48 << 20;
 /// Changes come in smaller pieces, which a reader can hold in memory and share among its threads.
 const CHANGES_PIECE_BYTES: u64 = 8 << 20;
+/// With less of each layer, a piece would share most of its blocks with its neighbours.
+const LEAST_BYTES_PER_LAYER: u64 = 384 << 10;
 /// The cost of opening one more layer, expressed in bytes read, for comparing chains.
 const LAYER_COST_BYTES: u64 = 64 << 10;
 
@@ -221,6 +223,7 @@ impl Chain {
         let bytes: u64 = self.layers.iter().map(|layer| layer.bytes).sum();
         let slot_count = self.slots.len() as u64;
         let piece_bytes = if self.replaces() { PIECE_BYTES } else { CHANGES_PIECE_BYTES };
+        let piece_bytes = piece_bytes.max(LEAST_BYTES_PER_LAYER * self.layers.len() as u64);
         let count = bytes.div_ceil(piece_bytes).clamp(self.replaces().into(), slot_count);
         let edge = |piece: u64| self.slots.start + (piece * slot_count / count) as u16;
         (0..count).map(|piece| self.piece(edge(piece)..edge(piece + 1))).collect()

@@ -197,19 +197,19 @@ impl Cache {
         }
     }
 
-    /// Shares so much memory anew, given each table's size in RocksDB, and shrinks the tables that
-    /// have too much. A table of no size is not cached.
-    pub fn rebalance(&self, stored: &[Size], mut left_bytes: usize) {
+    /// Shares so much memory anew, and shrinks the tables that have too much. It is given each
+    /// table's size in RocksDB, and the most that is worth spending on it.
+    pub fn rebalance(&self, demands: &[(Size, usize)], mut left_bytes: usize) {
+        let mut tables: Vec<_> = self.tables.iter().zip(demands).collect();
         // Room for a table to grow, and for slots that have just been rebuilt.
-        let wanted_bytes = |size: &Size| 2 * size.packed_bytes();
-        let mut tables: Vec<_> = self.tables.iter().zip(stored.iter().map(wanted_bytes)).collect();
-        tables.sort_by_key(|&(_, wanted_bytes)| wanted_bytes);
-        for (left_tables, (table, wanted_bytes)) in (1..=tables.len()).rev().zip(tables) {
-            let allowance_bytes = wanted_bytes.min(left_bytes / left_tables);
+        let whole_bytes = |size: Size| 2 * size.packed_bytes();
+        tables.sort_by_key(|&(_, &(size, most_bytes))| whole_bytes(size).min(most_bytes));
+        for (left_tables, (table, &(size, most_bytes))) in (1..=tables.len()).rev().zip(tables) {
+            let allowance_bytes = whole_bytes(size).min(most_bytes).min(left_bytes / left_tables);
             left_bytes -= allowance_bytes;
             let is_over = table.used_bytes.load(Relaxed) > allowance_bytes;
             table.allowance_bytes.store(allowance_bytes, Relaxed);
-            table.fits.store(allowance_bytes == wanted_bytes && !is_over, Relaxed);
+            table.fits.store(allowance_bytes == whole_bytes(size) && !is_over, Relaxed);
             for slot in table.slots.iter().filter(|_| is_over) {
                 let slot = &mut *slot.write();
                 let most_bytes = table.most_bytes(slot);

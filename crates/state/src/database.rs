@@ -34,8 +34,8 @@ const COMPACTION_BYTES_PER_SECOND: i64 = 256 << 20;
 const WRITE_BACK_BYTES: u64 = 1 << 20;
 /// RocksDB's cache cannot be made with no room at all.
 const LEAST_CACHE_BYTES: usize = 1 << 20;
-const AMPLE_CACHE_BYTES: usize = 512 << 20;
-const CACHE_BYTES_PER_ROW: usize = 2;
+/// It always may take this much, if the memory allows.
+const USUAL_CACHE_BYTES: usize = 64 << 20;
 /// What RocksDB adds to each key that it counts.
 const KEY_TRAILER_BYTES: usize = 8;
 
@@ -155,10 +155,9 @@ impl Database {
         self.database.compact_range_cf(self.family(table), None::<&[u8]>, None::<&[u8]>);
     }
 
-    /// Lets RocksDB's cache grow with the indexes and filters of so many rows. It would fill any
-    /// further room with blocks that were read once.
-    pub fn size_cache(&self, rows: u64) {
-        let bytes = AMPLE_CACHE_BYTES.max(rows as usize * CACHE_BYTES_PER_ROW);
+    /// Lets RocksDB's cache take so much, within its bounds.
+    pub fn size_cache(&self, bytes: usize) {
+        let bytes = bytes.max(USUAL_CACHE_BYTES);
         self.cache.clone().set_capacity(bytes.min(self.most_cache_bytes));
     }
 

@@ -300,7 +300,7 @@ pub struct TableReport {
     pub cache_bytes: u64,
     /// The memory of the filter that tells which keys it lacks.
     pub filter_bytes: u64,
-    /// Whether it mostly gets new rows. Those are not cached, and are seldom compacted.
+    /// Whether it mostly gets new rows. Only the newest are cached, and its files are seldom compacted.
     pub mostly_inserted: bool,
     /// Whether all its rows are in memory.
     pub whole: bool,

@@ -26,6 +26,11 @@ const WEIGHED_PROBES: i64 = 1_500_000;
 
 /// A table up to this size is cached, however few of its lookups find a row.
 const SMALL_TABLE_BYTES: usize = 1 << 20;
+/// Of a larger one that is mostly inserted into, this much of the newest rows are. Those are the ones
+/// that retries, refunds and the like come back to.
+const MOST_RECENT_BYTES: usize = 768 << 20;
+/// About what RocksDB's own filters and indexes take.
+const INDEX_BITS_PER_ROW: usize = 12;
 /// How many keys to look up together once a fetch has shown that its rows are large.
 const LARGE_ROWS_AT_ONCE: usize = 8;
 
@@ -176,7 +181,7 @@ impl Tables {
         self.cache.share_bytes().saturating_sub(self.filters.all_memory_bytes() as usize)
     }
 
-    /// Whether so few of a table's lookups find a row that its rows are not worth any memory.
+    /// Whether so few of a table's lookups find a row that only its newest are worth any memory.
     pub fn is_only_filtered(&self, table: TableId) -> bool {
         self.filters.is_mostly_inserted(table)
             && self.database.size(table).record_bytes > SMALL_TABLE_BYTES
@@ -186,12 +191,21 @@ impl Tables {
     pub fn rebalance(&self) {
         let (_alone, memory_bytes) = (self.rebalancing.lock(), self.memory_for_rows());
         self.residents.shed(memory_bytes);
-        let cached_size = |table| {
-            let is_uncached = self.is_only_filtered(table) || self.residents.of(table).is_whole();
-            if is_uncached { Size::default() } else { self.database.size(table) }
+        let demand = |table| match self.database.size(table) {
+            size if self.residents.of(table).is_whole() => (size, 0),
+            size if self.is_only_filtered(table) => (size, MOST_RECENT_BYTES.min(memory_bytes / 8)),
+            size => (size, usize::MAX),
         };
-        let sizes: Vec<_> = self.database.tables().map(cached_size).collect();
-        self.cache.rebalance(&sizes, memory_bytes.saturating_sub(self.residents.reserved_bytes()));
+        let demands: Vec<_> = self.database.tables().map(demand).collect();
+        self.cache
+            .rebalance(&demands, memory_bytes.saturating_sub(self.residents.reserved_bytes()));
+        // RocksDB would fill any further room with blocks that were read once.
+        let block_bytes =
+            |(table, (size, _)): (TableId, (Size, usize))| match self.is_only_filtered(table) {
+                true => size.rows * INDEX_BITS_PER_ROW / 8,
+                false => size.record_bytes,
+            };
+        self.database.size_cache(self.database.tables().zip(demands).map(block_bytes).sum());
     }
 }
 

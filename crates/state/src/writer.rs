@@ -246,13 +246,11 @@ impl Writer {
         };
         let (newest, turn) = (self.store.newest(), self.turn()?);
         let filters = tables.filters.save();
-        let rows = filters.iter().map(|filter| filter.keys).sum();
         self.edit_mark(|_| Some(Mark { epoch, sequence, newest, filters, lacking }))?;
         tables.residents.handle_commit();
         drop(turn);
         tables.fit_filters();
         tables.database.tables().for_each(|table| tables.weigh_compaction(table, 0));
-        tables.database.size_cache(rows);
         tables.rebalance();
         self.store.scanner.wake();
         self.store.mover.wake();

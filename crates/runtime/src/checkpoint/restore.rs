@@ -23,8 +23,8 @@ const LONG_ROUND: Duration = Duration::from_secs(5);
 /// Garbage collection may delete a file in mid-restore. Repeated misses on one checkpoint mean that
 /// the file is lost.
 const TRIES_WITH_FILES_MISSING: u32 = 4;
-/// About what one thread holds while it downloads a piece and writes its file.
-const THREAD_BYTES: u64 = 32 << 20;
+/// About what one thread holds while it writes a piece's file, on top of what reading it takes.
+const WRITER_BYTES: u64 = 16 << 20;
 /// The restoring threads together may use 1/N of the state store's memory. The share is small
 /// because the cache may already be full.
 const MEMORY_PARTS: u64 = 4;
@@ -142,8 +142,10 @@ async fn reach(
         let cancelled = CancellationToken::new();
         let _cancel_on_drop = cancelled.clone().drop_guard();
         let resources = state_store.resources();
+        let thread_bytes =
+            WRITER_BYTES + plan.pieces.iter().map(Piece::reader_bytes).max().unwrap_or(0);
         let threads =
-            resources.cores.min((resources.memory_bytes / MEMORY_PARTS / THREAD_BYTES) as usize);
+            resources.cores.min((resources.memory_bytes / MEMORY_PARTS / thread_bytes) as usize);
         let (writer, checkpoint_store) = (writer.clone(), checkpoint_store.clone());
         let load_all = move || {
             let plan = plan;

@@ -58,7 +58,7 @@ const INSERTS_PER_OTHER_USE: u64 = 4;
 pub(super) struct SavedFilter {
     /// `None` unless the log has every key.
     log: Option<Extent>,
-    pub keys: u64,
+    keys: u64,
     pub is_mostly_inserted: bool,
 }
 
@@ -249,7 +249,11 @@ impl Filters {
             if inserts + others
                 >= (saving.keys / KEYS_PER_JUDGED_ROW).clamp(LEAST_JUDGED_ROWS, MOST_JUDGED_ROWS)
             {
-                filter.is_mostly_inserted.store(inserts >= INSERTS_PER_OTHER_USE * others, Relaxed);
+                let is_inserted = inserts >= INSERTS_PER_OTHER_USE * others;
+                if filter.is_mostly_inserted.swap(is_inserted, Relaxed) != is_inserted {
+                    let news = if is_inserted { "now" } else { "no longer" };
+                    tracing::debug!(table = table.0, "a table is {news} mostly inserted into");
+                }
                 uses.iter().for_each(|it| it.store(0, Relaxed));
             }
             saving.log.sync().unwrap_or_else(|error| saving.give_up(table, error));

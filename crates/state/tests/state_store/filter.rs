@@ -172,11 +172,14 @@ fn keys_that_come_and_go_do_not_grow_the_filter_for_ever() {
 }
 
 #[test]
-fn a_table_that_is_mostly_inserted_into_is_neither_cached_nor_rewritten_until_it_is_much_read() {
-    let mut rig = with_rows(AMPLE_BYTES, 60, 2000);
+fn a_table_that_is_mostly_inserted_into_is_cached_in_part_and_not_rewritten_until_it_is_much_read()
+{
+    let mut rig = with_rows(4 << 20, 60, 2000);
     let table = |rig: &Rig| rig.store.report().tables.remove(0);
     assert!(table(&rig).mostly_inserted);
-    assert_eq!((table(&rig).cache_bytes, table(&rig).sorted_files), (0, 60));
+    assert!(table(&rig).cache_bytes < (4 << 20) / 8);
+    assert_eq!(rig.misses(&keys(0, 118_000..120_000)), 0, "the newest rows are cached");
+    assert_eq!(table(&rig).sorted_files, 60);
     rig = rig.restart();
     assert_eq!(table(&rig).sorted_files, 60);
     // Old rows are read, changed and deleted as in any other table.

@@ -20,7 +20,7 @@ use crate::seeds::{REPORT_FILE, Report};
 const EPOCH_FIELD: &str = "trace";
 const LINE_CHARACTERS: usize = 400;
 /// Lines of the log that show a rare path being taken, and the name that each is counted under.
-const RARE_PATHS: [(&str, &str); 24] = [
+const RARE_PATHS: [(&str, &str); 28] = [
     ("a table becomes resident", "tables made resident"),
     ("a resident table was evicted", "resident tables evicted"),
     ("forgetting rows from after", "rows from after a checkpoint"),
@@ -29,6 +29,10 @@ const RARE_PATHS: [(&str, &str); 24] = [
     ("wrote an image", "images written"),
     ("loaded an image", "images loaded"),
     ("and not from its image", "images refused or missing"),
+    ("now mostly inserted into", "tables that turned to inserts"),
+    ("no longer mostly inserted into", "tables that turned from inserts"),
+    ("saved filter is of no use", "saved filters refused"),
+    ("scanning a table for its filter", "filters rebuilt by a scan"),
     ("beginning a state sync", "state syncs"),
     ("restored the tables", "restores"),
     ("restoring the tables is delayed", "restores delayed"),

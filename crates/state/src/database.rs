@@ -21,11 +21,12 @@ use super::folder::{Damage, Folder, Mark};
 
 /// For a table that is mostly inserted into, whose filter spares most lookups the sorted runs.
 /// Merging those frees next to nothing, so a row is rewritten about once in its life.
-const LATE: Compaction = Compaction { sorted_runs: 512, least_merged: 32, waste_percent: 10_000 };
+const LATE: Compaction = Compaction { sorted_runs: 1024, least_merged: 32, waste_percent: 10_000 };
 /// For any other table. Its lookups reach RocksDB, where each may ask every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
-/// A sorted run of several files needs a level of its own, also while compaction lags.
-const LEVELS: i32 = 560;
+/// A sorted run takes a level while one is free, and after that each of its files counts as a run.
+/// There must not be hundreds: RocksDB describes them all in a buffer that it does not check.
+const LEVELS: i32 = 48;
 /// The size at which files are cut.
 pub(super) const FILE_BYTES: u64 = 128 << 20;
 /// RocksDB takes between a twentieth of this and all of it, as its backlog demands.
@@ -65,7 +66,9 @@ pub(super) struct Database {
     most_cache_bytes: usize,
     /// How to write a file that will be ingested.
     pub file_options: Options,
-    /// Whether each table follows [`LATE`].
+    /// [`LATE`], within the limit on open files.
+    late: Compaction,
+    /// Whether each table follows that.
     is_compacted_late: Box<[AtomicBool]>,
 }
 
@@ -89,7 +92,9 @@ impl Database {
         let mut environment = Env::new()?;
         environment.lower_thread_pool_cpu_priority();
         environment.lower_thread_pool_io_priority();
-        raise_file_limit();
+        let files_per_table = raise_file_limit() / 2 / tables.len().max(1) as u64;
+        let sorted_runs = files_per_table.clamp(LATE.least_merged.into(), LATE.sorted_runs.into());
+        let late = Compaction { sorted_runs: sorted_runs as u32, ..LATE };
         // Compaction waits until each piece is on the disk, before it hands over the next.
         let mut options =
             Options::default().get_options_from_string("strict_bytes_per_sync=true")?;
@@ -119,7 +124,7 @@ impl Database {
             filter.is_some_and(|it| it.is_mostly_inserted) && !expiry.applies_to(table)
         };
         let table_options =
-            |is_late| table_options(&file_options, if is_late { LATE } else { EARLY });
+            |is_late| table_options(&file_options, if is_late { late } else { EARLY });
         let described = || {
             (0..=u8::MAX)
                 .map(TableId)
@@ -142,6 +147,7 @@ impl Database {
             cache,
             most_cache_bytes,
             file_options,
+            late,
             is_compacted_late,
         })
     }
@@ -201,7 +207,7 @@ impl Database {
         let was_late = &self.is_compacted_late[usize::from(table.0)];
         if was_late.load(Relaxed) != is_late {
             let Compaction { sorted_runs, least_merged, waste_percent } =
-                if is_late { LATE } else { EARLY };
+                if is_late { self.late } else { EARLY };
             let universal = format!(
                 "{{min_merge_width={least_merged};max_size_amplification_percent={waste_percent};}}"
             );
@@ -256,12 +262,13 @@ impl Database {
     }
 }
 
-/// RocksDB keeps every file open, and a shell's usual limit of 1,024 is soon reached.
-fn raise_file_limit() {
+/// RocksDB keeps every file open, and a shell's usual limit of 1,024 is soon reached. Returns the new one.
+fn raise_file_limit() -> u64 {
     let limit = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::debug!(%error, "the limit on open files stays as it is");
     }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Passes RocksDB's errors on. Its log is the only place where a compaction reports corruption.
@@ -303,8 +310,8 @@ fn table_options(file_options: &Options, compaction: Compaction) -> Options {
     options.set_num_levels(LEVELS);
     options.set_level_zero_file_num_compaction_trigger(compaction.sorted_runs as i32);
     // With a backlog, RocksDB would take more threads and more of the disk.
-    options.set_level_zero_slowdown_writes_trigger(4 * LEVELS);
-    options.set_level_zero_stop_writes_trigger(8 * LEVELS);
+    options.set_level_zero_slowdown_writes_trigger(4 * LATE.sorted_runs as i32);
+    options.set_level_zero_stop_writes_trigger(8 * LATE.sorted_runs as i32);
     options.set_target_file_size_base(FILE_BYTES);
     // Nothing goes through the memtable, whose size also sets how much free disk RocksDB waits for
     // before it resumes after a full disk.

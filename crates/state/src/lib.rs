@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 use self::database::Database;
 pub use self::error::{Result, StateStoreError};
 use self::expiry::Expiry;
-use self::filter::{Filters, SavedFilter, Scanner};
+use self::filter::{Filters, SavedFilter};
 use self::folder::{Folder, Mark, Owner};
 pub use self::resident::Image;
 use self::tables::Tables;
@@ -60,7 +60,7 @@ pub struct Resources {
 pub struct StateStore {
     /// Moves tables into memory and out of it.
     mover: Worker,
-    scanner: Scanner,
+    scanner: Worker,
     tables: Arc<Tables>,
     names: Vec<String>,
     resources: Resources,
@@ -121,7 +121,10 @@ impl StateStore {
         let moved = tables.clone();
         Ok(Arc::new(StateStore {
             mover: Worker::start("move", move |is_stopped| moved.move_tables(is_stopped)),
-            scanner: Scanner::start(tables.clone()),
+            scanner: Worker::start("filter", {
+                let tables = tables.clone();
+                move |is_stopped| tables.renew_filters(is_stopped)
+            }),
             tables,
             labelling: Mutex::new(()),
             names: names.into_iter().map(String::from).collect(),

@@ -25,7 +25,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::bloom::{Bloom, FINGERPRINT_BYTES};
 use self::log::{Extent, Log};
-pub(super) use self::scanner::Scanner;
 
 /// A filter is cut by hash into sections that are rebuilt one by one, so that it never needs its
 /// memory twice over.

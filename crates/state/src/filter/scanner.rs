@@ -1,10 +1,6 @@
-//! The thread that rebuilds a table's saved filter from its rows, while checkpoints go on.
+//! Rebuilding a table's saved filter from its rows, while checkpoints go on.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::thread::JoinHandle;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use ledgerline_api::erased::TableId;
 use ledgerline_support::background;
@@ -12,60 +8,20 @@ use ledgerline_support::background;
 use crate::error::{Result, StateStoreError};
 use crate::tables::Tables;
 
-pub(crate) struct Scanner {
-    thread: Option<(SyncSender<()>, JoinHandle<()>)>,
-    shared: Arc<Shared>,
-}
-
-#[derive(Default)]
-struct Shared {
-    /// How many passes are wanted or under way.
-    passes: AtomicUsize,
-    is_stopped: AtomicBool,
-}
-
-impl Scanner {
-    pub fn start(tables: Arc<Tables>) -> Scanner {
-        let ((wake, woken), shared) = (sync_channel(1), Arc::<Shared>::default());
-        let own = shared.clone();
-        let thread = background::spawn("filter", move || {
-            for () in woken {
-                for table in tables.database.tables() {
-                    if tables.filters.begin_scan(table, tables.database.size(table).rows as u64) {
-                        let outcome = scan(&tables, table, &own.is_stopped);
-                        tables.filters.end_scan(table, outcome.is_ok());
-                        match outcome {
-                            Ok(()) => tables.fit_filters(),
-                            Err(StateStoreError::Superseded) => {}
-                            Err(error) => {
-                                tracing::warn!(%error, "a filter waits for the next checkpoint")
-                            }
-                        }
-                    }
+impl Tables {
+    /// Scans each table whose saved filter is of no use, or is mostly of keys that are gone.
+    pub fn renew_filters(&self, is_stopped: &AtomicBool) {
+        for table in self.database.tables() {
+            if self.filters.begin_scan(table, self.database.size(table).rows as u64) {
+                let outcome = scan(self, table, is_stopped);
+                self.filters.end_scan(table, outcome.is_ok());
+                match outcome {
+                    Ok(()) => self.fit_filters(),
+                    Err(StateStoreError::Superseded) => {}
+                    Err(error) => tracing::warn!(%error, "a filter waits for the next checkpoint"),
                 }
-                own.passes.fetch_sub(1, SeqCst);
             }
-        });
-        Scanner { thread: Some((wake, thread)), shared }
-    }
-
-    /// Has it look for tables that need a scan.
-    pub fn wake(&self) {
-        self.shared.passes.fetch_add(1, SeqCst);
-        if self.thread.as_ref().is_none_or(|(wake, _)| wake.try_send(()).is_err()) {
-            self.shared.passes.fetch_sub(1, SeqCst);
         }
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.shared.passes.load(SeqCst) > 0
-    }
-}
-
-impl Drop for Scanner {
-    fn drop(&mut self) {
-        self.shared.is_stopped.store(true, SeqCst);
-        drop(self.thread.take().map(|(_, thread)| thread).map(JoinHandle::join));
     }
 }
 

@@ -192,3 +192,13 @@ fn a_table_that_is_mostly_inserted_into_is_cached_in_part_and_not_rewritten_unti
     runtime.block_on(wait_until(|| table(&rig).sorted_files < 15));
     rig.misses(&keys(0, 0..130_000));
 }
+
+#[test]
+fn a_table_that_is_mostly_inserted_into_is_compacted_in_the_end() {
+    let rig = with_rows(4 << 20, 1100, 100);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(wait_until(|| rig.store.report().tables[0].sorted_files < 1024));
+    assert!(rig.store.report().tables[0].mostly_inserted);
+    assert!(let_through(&rig) < 30);
+    rig.restart().misses(&keys(0, 0..120_000));
+}

@@ -27,6 +27,8 @@ use super::{CheckpointStoreError, Result, folder};
 
 /// With more concurrent uploads, each could get so little bandwidth that it times out.
 const UPLOADS_AT_ONCE: usize = 8;
+/// A reader asks each of its layers at once, and each request takes a connection or a thread.
+const RANGES_AT_ONCE: usize = 32;
 /// How many small requests one operation makes at a time.
 pub(super) const REQUESTS_AT_ONCE: usize = 16;
 
@@ -98,6 +100,7 @@ impl Listed {
 pub(super) struct Objects {
     locations: Arc<[Location]>,
     uploads: Arc<Semaphore>,
+    ranges: Arc<Semaphore>,
 }
 
 impl Objects {
@@ -106,7 +109,8 @@ impl Objects {
         // low-priority background thread is never the one that starts them.
         LazyLock::force(&RUNTIME);
         let locations = config.locations().map(Location::open).collect::<Result<_>>()?;
-        Ok(Self { locations, uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)) })
+        let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
+        Ok(Self { locations, uploads, ranges })
     }
 
     /// The first location's.
@@ -133,7 +137,7 @@ impl Objects {
 
     /// Exactly these bytes of an object.
     pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
-        let Range { start, end } = range;
+        let (Range { start, end }, _turn) = (range.clone(), self.ranges.acquire().await);
         let get = self.request(path, |store, at| async move { store.get_range(&at, range).await });
         let error = match get.await {
             Ok(bytes) if bytes.len() as u64 == end - start => return Ok(bytes),

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// The size of what is kept of a key's hash.
 pub(super) const FINGERPRINT_BYTES: usize = 5;
 
-/// A key sets one bit in each half of each word of one block.
+/// A key sets one bit in each word of one block.
 #[derive(Default)]
-#[repr(align(32))]
-struct Block([AtomicU64; 4]);
+#[repr(align(64))]
+struct Block([AtomicU64; 8]);
 
 pub(super) struct Bloom {
     blocks: Box<[Block]>,
@@ -52,7 +52,7 @@ impl Bloom {
     }
 
     #[inline]
-    fn block(&self, fingerprint: u64) -> &[AtomicU64; 4] {
+    fn block(&self, fingerprint: u64) -> &[AtomicU64; 8] {
         let scaled = u128::from(fingerprint) * self.blocks.len() as u128;
         &self.blocks[(scaled >> (8 * FINGERPRINT_BYTES)) as usize].0
     }
@@ -60,8 +60,8 @@ impl Bloom {
 
 /// The keys of one block share their fingerprints' top bits, so the others are spread out first.
 #[inline]
-fn bits_of(fingerprint: u64) -> [u64; 4] {
-    let mixed = fingerprint.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 24;
-    let bit = |half: usize| 1 << ((mixed >> (5 * half)) & 31);
-    std::array::from_fn(|word| bit(2 * word) | bit(2 * word + 1) << 32)
+fn bits_of(fingerprint: u64) -> [u64; 8] {
+    let product = u128::from(fingerprint) * 0x9e37_79b9_7f4a_7c15;
+    let mixed = (product >> 16) as u64 ^ product as u64;
+    std::array::from_fn(|word| 1 << ((mixed >> (16 + 6 * word)) & 63))
 }

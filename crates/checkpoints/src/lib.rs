@@ -56,6 +56,7 @@ mod rows;
 mod sorter;
 mod sources;
 mod staging;
+mod tournament;
 mod uploads;
 
 use std::collections::{BTreeMap, HashMap};

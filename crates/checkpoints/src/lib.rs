@@ -56,7 +56,6 @@ mod rows;
 mod sorter;
 mod sources;
 mod staging;
-mod tournament;
 mod uploads;
 
 use std::collections::{BTreeMap, HashMap};

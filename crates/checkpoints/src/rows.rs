@@ -3,6 +3,7 @@
 //! Each layer is fetched by ranged requests, one request ahead, so memory does not grow with the
 //! tables and no request stays open while the reader is busy.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -11,8 +12,7 @@ use ledgerline_api::erased::{LedgerTime, TableId, slot_of, table_of};
 
 use super::layer::overlap;
 use super::objects::{Objects, Task, block_on, spawn};
-use super::row_file::{Block, Row, RowFile, take_row};
-use super::tournament::{Head, Tournament};
+use super::row_file::{Block, Row, RowFile, leading_bytes, take_row};
 use super::{CheckpointStore, Piece, Result};
 
 /// What the layers of one reader ask for at a time, all together.
@@ -44,8 +44,17 @@ impl CheckpointStore {
             Cursor::new(piece.table, fetcher)
         });
         let Piece { replaces, time, .. } = *piece;
-        let (cursors, tournament) = (cursors.collect(), None);
-        Rows { cursors, tournament, key: Vec::new(), replaces, time, passed: 0, read_bytes: 0 }
+        let cursors = cursors.collect();
+        Rows {
+            cursors,
+            heap: None,
+            key: Vec::new(),
+            leading: 0,
+            replaces,
+            time,
+            passed: 0,
+            read_bytes: 0,
+        }
     }
 }
 
@@ -53,9 +62,11 @@ impl CheckpointStore {
 pub struct Rows {
     /// Oldest layer first.
     cursors: Vec<Cursor>,
-    tournament: Option<Tournament>,
-    /// The key last taken.
+    /// The cursors that have a row, as a heap with the least key's newest row on top.
+    heap: Option<Vec<Head>>,
+    /// The key last taken from the top, which older layers may repeat, and its leading bytes.
     key: Vec<u8>,
+    leading: u64,
     replaces: bool,
     time: Option<LedgerTime>,
     /// How many of the layers' rows lie behind, whether or not they were given out.
@@ -64,25 +75,30 @@ pub struct Rows {
     pub(super) read_bytes: u64,
 }
 
+/// A cursor, and the leading bytes of its key. Those decide most comparisons.
+#[derive(Clone, Copy)]
+struct Head {
+    leading: u64,
+    cursor: usize,
+}
+
 impl Rows {
     /// The next row. An expired one is a deletion, and a piece that replaces its slots yields none.
     ///
     /// Blocks on the checkpoint store, so it must not be called from async code. After an error,
     /// drop the reader.
     pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
-        let Self { cursors, key, .. } = self;
-        let (tournament, mut is_new) = match &mut self.tournament {
-            Some(tournament) => (tournament, false),
-            none @ None => {
-                let first = |(layer, cursor): (_, &mut Cursor)| cursor.advance(layer);
-                let heads = cursors.iter_mut().enumerate().map(first).collect::<Result<_>>()?;
-                (none.insert(Tournament::new(heads, |layer| cursors[layer].key())), true)
-            }
+        let Self { cursors, key, leading, .. } = self;
+        let heap = match &mut self.heap {
+            Some(heap) => heap,
+            heap @ None => heap.insert(start(cursors)?),
         };
-        while let Some((top, head)) = tournament.winner() {
+        while let Some(&Head { cursor: top, .. }) = heap.first() {
             let cursor = &mut cursors[top];
-            if is_new {
-                cursor.key().clone_into(key);
+            if !cursor.is_taken && (cursor.leading != *leading || cursor.key() != key.as_slice()) {
+                key.clear();
+                key.extend_from_slice(cursor.key());
+                (*leading, cursor.is_taken) = (cursor.leading, true);
                 if self.time.zip(cursor.row().1).is_some_and(|(now, row)| now.has_expired(row)) {
                     cursor.value = None;
                 }
@@ -92,17 +108,55 @@ impl Rows {
             }
             self.passed += 1;
             self.read_bytes += std::mem::take(&mut cursor.uncounted_bytes);
-            let next = cursor.advance(top)?;
-            if next <= head && cursor.key() <= key.as_slice() {
+            if !cursor.advance()? {
+                heap.swap_remove(0);
+            } else if cursor.leading.cmp(leading).then_with(|| cursor.key().cmp(key)).is_le() {
                 return Err(cursor.corrupt("its rows are out of order"));
+            } else {
+                heap[0].leading = cursor.leading;
             }
-            tournament.replace(top, next, |layer| cursors[layer].key());
-            // Older layers may repeat the key.
-            is_new = tournament.winner().is_some_and(|(top, next)| {
-                next.is_same_key(head).map_or_else(|| cursors[top].key() != *key, |it| !it)
-            });
+            sift_down(heap, cursors);
         }
         Ok(None)
+    }
+}
+
+fn start(cursors: &mut [Cursor]) -> Result<Vec<Head>> {
+    let mut heap = Vec::new();
+    for (number, cursor) in cursors.iter_mut().enumerate() {
+        if cursor.advance()? {
+            heap.push(Head { leading: cursor.leading, cursor: number });
+        }
+    }
+    heap.sort_by_key(|head| rank(cursors, *head));
+    Ok(heap)
+}
+
+fn rank(cursors: &[Cursor], head: Head) -> (&[u8], Reverse<usize>) {
+    (cursors[head.cursor].key(), Reverse(head.cursor))
+}
+
+#[inline]
+fn precedes(cursors: &[Cursor], left: Head, right: Head) -> bool {
+    if left.leading == right.leading {
+        return rank(cursors, left) < rank(cursors, right);
+    }
+    left.leading < right.leading
+}
+
+#[inline]
+fn sift_down(heap: &mut [Head], cursors: &[Cursor]) {
+    let mut parent = 0;
+    while parent * 2 + 1 < heap.len() {
+        let mut child = parent * 2 + 1;
+        if child + 1 < heap.len() {
+            child += usize::from(precedes(cursors, heap[child + 1], heap[child]));
+        }
+        if precedes(cursors, heap[parent], heap[child]) {
+            break;
+        }
+        heap.swap(parent, child);
+        parent = child;
     }
 }
 
@@ -119,6 +173,9 @@ struct Cursor {
     value: Option<Range<usize>>,
     row_end: usize,
     uncounted_bytes: u64,
+    leading: u64,
+    /// Whether the current row is the reader's last key, which saves comparing them.
+    is_taken: bool,
 }
 
 impl Cursor {
@@ -134,6 +191,8 @@ impl Cursor {
             value: None,
             row_end: 0,
             uncounted_bytes: 0,
+            leading: 0,
+            is_taken: false,
         }
     }
 
@@ -147,12 +206,12 @@ impl Cursor {
         (self.key(), self.value.clone().map(|value| &self.raw[value]))
     }
 
-    /// Moves to the next row within the slots, and returns its head as that of `layer`.
+    /// Moves to the next row within the slots, if there is one.
     #[inline]
-    fn advance(&mut self, layer: usize) -> Result<Head> {
+    fn advance(&mut self) -> Result<bool> {
         loop {
             if self.row_end == self.raw.len() && !self.next_block()? {
-                return Ok(Head::END);
+                return Ok(false);
             }
             let mut rest = &self.raw[self.row_end..];
             let row = take_row(&mut rest).filter(|(key, _)| table_of(key) == self.table);
@@ -164,7 +223,8 @@ impl Cursor {
                 let key_end = self.row_end - value.map_or(0, <[u8]>::len);
                 self.key = key_end - key.len()..key_end;
                 self.value = value.map(|_| key_end..self.row_end);
-                return Ok(Head::new(key, layer));
+                (self.leading, self.is_taken) = (leading_bytes(&key[1..]), false);
+                return Ok(true);
             }
         }
     }

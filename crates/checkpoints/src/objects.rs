@@ -27,6 +27,8 @@ use super::{CheckpointStoreError, Result, folder};
 
 /// With more concurrent uploads, each could get so little bandwidth that it times out.
 const UPLOADS_AT_ONCE: usize = 8;
+/// A reader asks each of its layers at once, and each request takes a connection or a thread.
+const RANGES_AT_ONCE: usize = 32;
 /// How many small requests one operation makes at a time.
 pub(super) const REQUESTS_AT_ONCE: usize = 16;
 
@@ -98,6 +100,7 @@ impl Listed {
 pub(super) struct Objects {
     locations: Arc<[Location]>,
     uploads: Arc<Semaphore>,
+    ranges: Arc<Semaphore>,
 }
 
 impl Objects {
@@ -106,7 +109,8 @@ impl Objects {
         // low-priority background thread is never the one that starts them.
         LazyLock::force(&RUNTIME);
         let locations = config.locations().map(Location::open).collect::<Result<_>>()?;
-        Ok(Self { locations, uploads: Arc::new(Semaphore::new(UPLOADS_AT_ONCE)) })
+        let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
+        Ok(Self { locations, uploads, ranges })
     }
 
     /// The first location's.
@@ -133,7 +137,7 @@ impl Objects {
 
     /// Exactly these bytes of an object.
     pub async fn get_range(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
-        let Range { start, end } = range;
+        let (Range { start, end }, _turn) = (range.clone(), self.ranges.acquire().await);
         let get = self.request(path, |store, at| async move { store.get_range(&at, range).await });
         let error = match get.await {
             Ok(bytes) if bytes.len() as u64 == end - start => return Ok(bytes),
@@ -158,6 +162,10 @@ impl Objects {
     /// As [`Self::put`], taking turns with other large files.
     pub async fn upload(&self, path: &str, bytes: Bytes, spread: Option<Spread>) -> Result<()> {
         let _turn = self.uploads.acquire().await;
+        if let Some(file) = self.in_a_folder(path) {
+            let written = spawn_blocking(move || folder::write(&file, &bytes)).await;
+            return written.map_err(|error| self.unavailable("write", path, error));
+        }
         let mut options = PutOptions::default();
         if let Some(spread) = spread {
             options.extensions.insert(spread);
@@ -222,6 +230,10 @@ impl Objects {
     /// Deletes those of these objects that are there.
     pub async fn delete(&self, paths: Vec<String>) -> Result<()> {
         let deletions = stream::iter(paths).map(|path| async move {
+            if let Some(file) = self.in_a_folder(&path) {
+                let deleted = spawn_blocking(move || folder::delete(&file)).await;
+                return deleted.map_err(|error| self.unavailable("delete", &path, error));
+            }
             match self.request(&path, |store, at| async move { store.delete(&at).await }).await {
                 Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
                 Err(error) => Err(self.unavailable("delete", &path, error)),
@@ -252,6 +264,11 @@ impl Objects {
     /// An object's full address, for people.
     pub fn locate(&self, path: &str) -> String {
         location::holding(&self.locations, path).locate(path)
+    }
+
+    /// An object's file, if its location is a folder.
+    fn in_a_folder(&self, path: &str) -> Option<PathBuf> {
+        Some(location::holding(&self.locations, path).folder.as_ref()?.join(path))
     }
 
     fn unavailable(

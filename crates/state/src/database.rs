@@ -10,23 +10,22 @@ use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ColumnFamily, CompactionDecision, DB,
     DBCompactionStyle, DBCompressionType, DBPinnableSlice, DBRawIterator,
     DEFAULT_COLUMN_FAMILY_NAME, Env, Error, InfoLogger, IngestExternalFileOptions, LogLevel,
-    Options, ReadOptions, UniversalCompactOptions, properties,
+    Options, PerfContext, PerfMetric, PerfStatsLevel, ReadOptions, UniversalCompactOptions,
+    properties,
 };
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::cache::Size;
 use super::expiry::Expiry;
-use super::folder::{Damage, Folder};
-use super::overlay::Overlay;
+use super::folder::{Damage, Folder, Mark};
 
-/// While the cache answers its lookups, a table may have this many sorted runs, and is rewritten
-/// seldom. Each state store draws its own number, so that a shard's replicas don't compact
-/// together.
-const LATE_SORTED_RUNS: Range<u32> = 17..21;
-/// For a table whose lookups reach RocksDB, where each asks every run.
+/// For a table that is mostly inserted into, whose filter spares most lookups the sorted runs.
+/// Merging those frees next to nothing, so a row is rewritten about once in its life.
+const LATE: Compaction = Compaction { sorted_runs: 1024, least_merged: 32, waste_percent: 10_000 };
+/// For any other table. Its lookups reach RocksDB, where each may ask every run.
 const EARLY: Compaction = Compaction { sorted_runs: 10, least_merged: 4, waste_percent: 100 };
-/// An overlay's runs cost a reader little, as each has only one key for a slot.
-const OVERLAY_SORTED_RUNS: Range<u32> = 40..48;
-/// A sorted run of several files needs a level of its own, also while compaction lags.
+/// A sorted run takes a level while one is free, and after that each of its files counts as a run.
+/// There must not be hundreds: RocksDB describes them all in a buffer that it does not check.
 const LEVELS: i32 = 48;
 /// The size at which files are cut.
 pub(super) const FILE_BYTES: u64 = 128 << 20;
@@ -36,25 +35,17 @@ const COMPACTION_BYTES_PER_SECOND: i64 = 256 << 20;
 const WRITE_BACK_BYTES: u64 = 1 << 20;
 /// RocksDB's cache cannot be made with no room at all.
 const LEAST_CACHE_BYTES: usize = 1 << 20;
+/// It always may take this much, if the memory allows.
+const USUAL_CACHE_BYTES: usize = 64 << 20;
 /// What RocksDB adds to each key that it counts.
 const KEY_TRAILER_BYTES: usize = 8;
-/// RocksDB cannot count an overlay's rows. Few take less than this.
-const OVERLAY_ROW_BYTES: usize = 16;
-const OVERLAY_PREFIX: &str = "overlay ";
 
 /// A column family.
 #[derive(Clone, Copy)]
 pub(super) enum Family {
-    /// A table's plain rows.
     Rows(TableId),
-    Overlay(TableId),
     /// It belongs to no table.
     Seal,
-}
-
-/// A slot's key in an overlay.
-pub(super) fn slot_key(slot: u16) -> [u8; 2] {
-    slot.to_be_bytes()
 }
 
 /// When a table is compacted.
@@ -69,15 +60,16 @@ struct Compaction {
 
 pub(super) struct Database {
     database: DB,
-    /// The names of each table's column families.
+    /// The name of each table's column family.
     families: Vec<String>,
-    overlay_families: Vec<String>,
-    overlays: Vec<Overlay>,
-    file_options: Options,
-    overlay_file_options: Options,
+    cache: rocksdb::Cache,
+    most_cache_bytes: usize,
+    /// How to write a file that will be ingested.
+    pub file_options: Options,
+    /// [`LATE`], within the limit on open files.
     late: Compaction,
-    /// Whether each table follows [`EARLY`] instead.
-    is_compacted_early: Box<[AtomicBool]>,
+    /// Whether each table follows that.
+    is_compacted_late: Box<[AtomicBool]>,
 }
 
 /// The stored keys of some slots of a table: from the first bound up to the second.
@@ -86,21 +78,26 @@ fn key_bounds(table: TableId, slots: &Range<u16>) -> [[u8; KEY_PREFIX_BYTES]; 2]
 }
 
 impl Database {
-    /// Opens the tables with these names, or with `create` makes them. Those that a later version
+    /// Opens the tables with these names, or without a mark makes them. Those that a later version
     /// of the application adds are made if missing, and left alone by a binary that lacks it.
     pub fn open(
         folder: &Folder,
         tables: &[&str],
         expiry: &Expiry,
-        create: bool,
+        mark: Option<&Mark>,
         cache_bytes: usize,
         cores: usize,
     ) -> Result<Database, Error> {
-        let path = &folder.tables();
+        let (path, create) = (&folder.tables(), mark.is_none());
         let mut environment = Env::new()?;
         environment.lower_thread_pool_cpu_priority();
         environment.lower_thread_pool_io_priority();
-        let mut options = Options::default();
+        let files_per_table = raise_file_limit() / 2 / tables.len().max(1) as u64;
+        let sorted_runs = files_per_table.clamp(LATE.least_merged.into(), LATE.sorted_runs.into());
+        let late = Compaction { sorted_runs: sorted_runs as u32, ..LATE };
+        // Compaction waits until each piece is on the disk, before it hands over the next.
+        let mut options =
+            Options::default().get_options_from_string("strict_bytes_per_sync=true")?;
         options.set_env(&environment);
         options.create_if_missing(create);
         // A quarter of the jobs, and at least one, is set aside for flushes, of which there are none.
@@ -114,95 +111,80 @@ impl Database {
         options.set_stats_dump_period_sec(0);
         options.set_stats_persist_period_sec(0);
 
-        let file_options = file_options(cache_bytes);
+        let most_cache_bytes = cache_bytes.max(LEAST_CACHE_BYTES);
+        let cache = rocksdb::Cache::new_hyper_clock_cache(most_cache_bytes, 0);
+        let file_options = file_options(&cache);
         let families: Vec<_> = tables.iter().map(|name| format!("table {name}")).collect();
-        let overlay_families: Vec<_> =
-            tables.iter().map(|name| format!("{OVERLAY_PREFIX}{name}")).collect();
-        let overlays: Vec<_> = tables.iter().map(|_| Overlay::default()).collect();
         let mut found = DB::list_cf(&options, path).unwrap_or_default();
         let has_tables = families.first().is_some_and(|first| found.contains(first));
         options.create_missing_column_families(create || has_tables);
         found.retain(|name| name != DEFAULT_COLUMN_FAMILY_NAME && !families.contains(name));
-        found.retain(|name| !overlay_families.contains(name));
-        let sorted_runs = rand::random_range(LATE_SORTED_RUNS);
-        let late = Compaction { sorted_runs, least_merged: 12, waste_percent: 200 };
-        let table_options = || table_options(&file_options, late);
-        let found_options = |name: &str| match name.starts_with(OVERLAY_PREFIX) {
-            true => overlay_options(&Overlay::default()),
-            false => table_options(),
+        let is_late = |table: TableId| {
+            let filter = mark.and_then(|mark| mark.filters.get(usize::from(table.0)));
+            filter.is_some_and(|it| it.is_mostly_inserted) && !expiry.applies_to(table)
         };
+        let table_options =
+            |is_late| table_options(&file_options, if is_late { late } else { EARLY });
         let described = || {
             (0..=u8::MAX)
                 .map(TableId)
                 .zip(&families)
-                .map(|(table, name)| (name, with_expiry(table_options(), table, expiry)))
-                .chain(overlay_families.iter().zip(overlays.iter().map(overlay_options)))
-                .chain(found.iter().map(|name| (name, found_options(name))))
+                .map(|(table, name)| {
+                    (name, with_expiry(table_options(is_late(table)), table, expiry))
+                })
+                .chain(found.iter().map(|name| (name, table_options(true))))
         };
         // Only with paranoid checks does RocksDB refuse missing and truncated files. But with them
         // one failed compaction fails every later ingestion; without, it is just tried again.
         drop(DB::open_cf_with_opts(&options, path, described())?);
         options.set_paranoid_checks(false);
         let database = DB::open_cf_with_opts(&options, path, described())?;
-        let is_compacted_early = families.iter().map(|_| AtomicBool::new(false)).collect();
-        let database = Database {
+        let ids = (0..=u8::MAX).map(TableId).take(families.len());
+        let is_compacted_late = ids.map(|table| is_late(table).into()).collect();
+        Ok(Database {
             database,
             families,
-            overlay_families,
-            overlays,
+            cache,
+            most_cache_bytes,
             file_options,
-            overlay_file_options: overlay_file_options(),
             late,
-            is_compacted_early,
-        };
-        for table in database.tables() {
-            if database.file_bytes(Family::Overlay(table))? > 0 {
-                database.overlay(table).begin_use();
-            }
-        }
-        Ok(database)
+            is_compacted_late,
+        })
     }
 
     pub fn tables(&self) -> impl Iterator<Item = TableId> + use<> {
         (0..=u8::MAX).map(TableId).take(self.families.len())
     }
 
-    /// How to write a file that will be ingested.
-    pub fn file_options(&self, family: Family) -> &Options {
-        match family {
-            Family::Overlay(_) => &self.overlay_file_options,
-            _ => &self.file_options,
-        }
+    /// Merges all of a table's files, if it can.
+    pub fn compact(&self, table: TableId) {
+        self.database.compact_range_cf(self.family(table), None::<&[u8]>, None::<&[u8]>);
     }
 
-    pub fn overlay(&self, table: TableId) -> &Overlay {
-        &self.overlays[usize::from(table.0)]
-    }
-
-    pub fn get_overlay(&self, table: TableId, slot: u16) -> Result<Option<Vec<u8>>, Error> {
-        self.database.get_cf(self.handle(Family::Overlay(table)), slot_key(slot))
-    }
-
-    /// Merges all of an overlay's files, if it can.
-    pub fn compact_overlay(&self, table: TableId) {
-        let overlay = self.handle(Family::Overlay(table));
-        self.database.compact_range_cf(overlay, None::<&[u8]>, None::<&[u8]>);
+    /// Lets RocksDB's cache take so much, within its bounds.
+    pub fn size_cache(&self, bytes: usize) {
+        let bytes = bytes.max(USUAL_CACHE_BYTES);
+        self.cache.clone().set_capacity(bytes.min(self.most_cache_bytes));
     }
 
     pub fn sequence(&self) -> u64 {
         self.database.latest_sequence_number()
     }
 
-    /// Looks up plain rows.
+    /// Looks up rows. It also says how often a sorted run was asked for one in vain.
     pub fn get<'a>(
         &self,
         table: TableId,
         keys: impl Iterator<Item = &'a [u8]>,
-    ) -> Vec<Result<Option<DBPinnableSlice<'_>>, Error>> {
-        self.database.batched_multi_get_cf(self.family(table), keys, false)
+    ) -> (Vec<Result<Option<DBPinnableSlice<'_>>, Error>>, u64) {
+        let probes = || PerfContext::default().metric(PerfMetric::BloomSstMissCount);
+        rocksdb::perf::set_perf_stats(PerfStatsLevel::EnableCount);
+        let before = probes();
+        let values = self.database.batched_multi_get_cf(self.family(table), keys, false);
+        (values, probes().saturating_sub(before))
     }
 
-    /// A cursor on the first plain row of these slots, which leaves RocksDB's cache alone.
+    /// A cursor on the first row of these slots, which leaves RocksDB's cache alone.
     pub fn scan(&self, table: TableId, slots: &Range<u16>) -> DBRawIterator<'_> {
         let [start, end] = key_bounds(table, slots);
         let mut options = ReadOptions::default();
@@ -217,18 +199,15 @@ impl Database {
     pub fn ingest(&self, family: Family, files: &[PathBuf]) -> Result<(), Error> {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        // RocksDB could compact the new operands before readers may see them. Merged into those,
-        // all of a slot's older changes would be out of sight too. A snapshot keeps them apart.
-        let _apart = matches!(family, Family::Overlay(_)).then(|| self.database.snapshot());
         self.database.ingest_external_file_cf_opts(self.handle(family), &options, files.into())
     }
 
-    /// Sets whether a table is kept to few sorted runs.
-    pub fn compact_early(&self, table: TableId, is_early: bool) -> Result<(), Error> {
-        let was_early = &self.is_compacted_early[usize::from(table.0)];
-        if was_early.load(Relaxed) != is_early {
+    /// Sets whether a table may have many sorted runs.
+    pub fn compact_late(&self, table: TableId, is_late: bool) -> Result<(), Error> {
+        let was_late = &self.is_compacted_late[usize::from(table.0)];
+        if was_late.load(Relaxed) != is_late {
             let Compaction { sorted_runs, least_merged, waste_percent } =
-                if is_early { EARLY } else { self.late };
+                if is_late { self.late } else { EARLY };
             let universal = format!(
                 "{{min_merge_width={least_merged};max_size_amplification_percent={waste_percent};}}"
             );
@@ -237,44 +216,37 @@ impl Database {
                 ("compaction_options_universal", &universal),
             ];
             self.database.set_options_cf(self.family(table), &options)?;
-            was_early.store(is_early, Relaxed);
+            was_late.store(is_late, Relaxed);
         }
         Ok(())
     }
 
     /// What a table would take in the cache if none of its files overwrote another's rows.
     pub fn size(&self, table: TableId) -> Size {
-        let (rows, bytes) = self.count(Family::Rows(table));
-        let bytes = bytes.saturating_sub(rows * (KEY_TRAILER_BYTES + KEY_PREFIX_BYTES));
-        let (_, overlay_bytes) = self.count(Family::Overlay(table));
-        Size::of_rows(rows + overlay_bytes / OVERLAY_ROW_BYTES, bytes + overlay_bytes)
-    }
-
-    /// The keys in a column family's files, and their bytes with those of their values.
-    fn count(&self, family: Family) -> (usize, usize) {
         let property = properties::AGGREGATED_TABLE_PROPERTIES;
-        let text = self.database.property_value_cf(self.handle(family), property);
+        let text = self.database.property_value_cf(self.family(table), property);
         let text = text.ok().flatten().unwrap_or_default();
         let number = |name: &str| -> usize {
             let value = |field: &str| field.trim().strip_prefix(name)?.parse().ok();
             text.split(';').find_map(value).unwrap_or(0)
         };
-        (number("# entries="), number("raw key size=") + number("raw value size="))
+        let (rows, bytes) =
+            (number("# entries="), number("raw key size=") + number("raw value size="));
+        Size::of_rows(rows, bytes.saturating_sub(rows * (KEY_TRAILER_BYTES + KEY_PREFIX_BYTES)))
     }
 
-    /// The size of a table's files, with its overlay's.
+    /// The size of a table's files. If RocksDB cannot tell, it is taken to have some.
     pub fn disk_bytes(&self, table: TableId) -> u64 {
-        self.file_bytes(Family::Rows(table)).unwrap_or(0) + self.overlay_bytes(table)
-    }
-
-    pub fn overlay_bytes(&self, table: TableId) -> u64 {
-        self.file_bytes(Family::Overlay(table)).unwrap_or(0)
-    }
-
-    fn file_bytes(&self, family: Family) -> Result<u64, Error> {
         let property = properties::LIVE_SST_FILES_SIZE;
-        let bytes = self.database.property_int_value_cf(self.handle(family), property)?;
-        Ok(bytes.expect("RocksDB has this property"))
+        self.database
+            .property_int_value_cf(self.family(table), property)
+            .ok()
+            .flatten()
+            .unwrap_or(1)
+    }
+
+    pub fn files(&self, table: TableId) -> u64 {
+        self.database.get_column_family_metadata_cf(self.family(table)).file_count as u64
     }
 
     fn family(&self, table: TableId) -> &ColumnFamily {
@@ -284,11 +256,19 @@ impl Database {
     fn handle(&self, family: Family) -> &ColumnFamily {
         let name = match family {
             Family::Rows(table) => &self.families[usize::from(table.0)],
-            Family::Overlay(table) => &self.overlay_families[usize::from(table.0)],
             Family::Seal => DEFAULT_COLUMN_FAMILY_NAME,
         };
         self.database.cf_handle(name).expect("every column family was opened")
     }
+}
+
+/// RocksDB keeps every file open, and a shell's usual limit of 1,024 is soon reached. Returns the new one.
+fn raise_file_limit() -> u64 {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "the limit on open files stays as it is");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
 /// Passes RocksDB's errors on. Its log is the only place where a compaction reports corruption.
@@ -305,12 +285,9 @@ fn logger(damage: Arc<Damage>) -> InfoLogger {
 
 /// Indexes and filters are cut into blocks and compete with rows for one cache, so that RocksDB's
 /// memory does not grow with the tables. That cache takes no locks.
-fn file_options(cache_bytes: usize) -> Options {
+fn file_options(cache: &rocksdb::Cache) -> Options {
     let mut blocks = BlockBasedOptions::default();
-    blocks.set_block_cache(&rocksdb::Cache::new_hyper_clock_cache(
-        cache_bytes.max(LEAST_CACHE_BYTES),
-        4 << 10,
-    ));
+    blocks.set_block_cache(cache);
     blocks.set_bloom_filter(10.0, false);
     blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     blocks.set_partition_filters(true);
@@ -323,24 +300,6 @@ fn file_options(cache_bytes: usize) -> Options {
     options
 }
 
-/// An overlay has few keys, each of which is in every file, and its slots are read once.
-fn overlay_file_options() -> Options {
-    let mut blocks = BlockBasedOptions::default();
-    blocks.disable_cache();
-    let mut options = Options::default();
-    options.set_block_based_table_factory(&blocks);
-    options.set_compression_type(DBCompressionType::Lz4);
-    options
-}
-
-fn overlay_options(overlay: &Overlay) -> Options {
-    let sorted_runs = rand::random_range(OVERLAY_SORTED_RUNS);
-    let compaction = Compaction { sorted_runs, least_merged: 24, waste_percent: 200 };
-    let mut options = table_options(&overlay_file_options(), compaction);
-    overlay.add_merge_operator(&mut options);
-    options
-}
-
 fn table_options(file_options: &Options, compaction: Compaction) -> Options {
     let mut universal = UniversalCompactOptions::default();
     universal.set_max_size_amplification_percent(compaction.waste_percent as i32);
@@ -350,6 +309,9 @@ fn table_options(file_options: &Options, compaction: Compaction) -> Options {
     options.set_universal_compaction_options(&universal);
     options.set_num_levels(LEVELS);
     options.set_level_zero_file_num_compaction_trigger(compaction.sorted_runs as i32);
+    // With a backlog, RocksDB would take more threads and more of the disk.
+    options.set_level_zero_slowdown_writes_trigger(4 * LATE.sorted_runs as i32);
+    options.set_level_zero_stop_writes_trigger(8 * LATE.sorted_runs as i32);
     options.set_target_file_size_base(FILE_BYTES);
     // Nothing goes through the memtable, whose size also sets how much free disk RocksDB waits for
     // before it resumes after a full disk.

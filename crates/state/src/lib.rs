@@ -2,22 +2,21 @@
 //!
 //! The tables lie in RocksDB under a read cache. They change only through a [`Writer`], by whole
 //! sorted files; what is newer than the last stored checkpoint is the engine's to hold. A table
-//! that fits in memory is handed to the engine whole, and is then not in the cache. The folder
-//! is only a copy of the checkpoint store, and can be lost at any time.
+//! that fits in memory is handed to the engine whole, and leaves RocksDB. The folder is only
+//! a copy of the checkpoint store, and can be lost at any time.
 
 mod cache;
 mod database;
 mod error;
 mod expiry;
 mod files;
-mod flatten;
+mod filter;
 mod folder;
 mod manifest;
-mod overlay;
 mod resident;
 mod sorted_file;
 mod tables;
-mod warmer;
+mod worker;
 mod writer;
 
 use std::ops::Range;
@@ -30,16 +29,18 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::Stamp;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Epoch, Fetch, Fetched, ShardId};
+use ledgerline_engine::{Epoch, Fetch, Fetched, KeyFilter, ShardId};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use self::database::Database;
 pub use self::error::{Result, StateStoreError};
 use self::expiry::Expiry;
+use self::filter::{Filters, SavedFilter};
 use self::folder::{Folder, Mark, Owner};
+pub use self::resident::Image;
 use self::tables::Tables;
-use self::warmer::Warmer;
+use self::worker::Worker;
 pub use self::writer::{Load, Writer};
 
 /// RocksDB's cache gets one part in this many of the memory. It mostly holds indexes and filters.
@@ -49,7 +50,7 @@ const WARMING_POLL: Duration = Duration::from_millis(5);
 /// What a state store may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
-    /// Bounds the read cache and RocksDB's cache together.
+    /// Bounds the resident tables, the filters and both caches together.
     pub memory_bytes: u64,
     /// Bounds the threads of a restore, of warming and of compaction.
     pub cores: usize,
@@ -57,7 +58,9 @@ pub struct Resources {
 
 /// One shard's tables. All threads share one.
 pub struct StateStore {
-    warmer: Warmer,
+    /// Moves tables into memory and out of it.
+    mover: Worker,
+    scanner: Worker,
     tables: Arc<Tables>,
     names: Vec<String>,
     resources: Resources,
@@ -65,8 +68,8 @@ pub struct StateStore {
     /// As in the mark, but also kept while there is none.
     newest: Mutex<Stamp>,
     newest_writer: RwLock<u64>,
-    /// By table, the last epoch that any cached row may be from, if the engine has written it.
-    cached_ahead: Mutex<Vec<Epoch>>,
+    /// Held while the label is replaced.
+    labelling: Mutex<()>,
 }
 
 impl StateStore {
@@ -104,15 +107,30 @@ impl StateStore {
             opened => opened?,
         };
         let cache_bytes = memory_bytes - database_bytes;
-        let tables = Arc::new(Tables::new(folder, database, expiry, slots, cache_bytes));
+        // A table that a later version of the application adds is not in the label.
+        let mut saved = mark.as_ref().map(|mark| mark.filters.clone()).unwrap_or_default();
+        let unknown =
+            if mark.is_some() { SavedFilter::default() } else { SavedFilter::of_empty_table() };
+        saved.resize(names.len(), unknown);
+        let filters = Filters::new(&folder.filters(), identity.ledger, &saved);
+        let tables =
+            Tables::new(folder, database, filters, expiry, slots, (cache_bytes, resources.cores));
+        let lacks = |it: &TableId| mark.as_ref().is_some_and(|mark| mark.lacking.contains(&it.0));
+        tables.database.tables().filter(lacks).for_each(|table| tables.forget(table, true));
+        let tables = Arc::new(tables);
+        let moved = tables.clone();
         Ok(Arc::new(StateStore {
-            warmer: Warmer::start(tables.clone(), resources.cores),
+            mover: Worker::start("move", move |is_stopped| moved.move_tables(is_stopped)),
+            scanner: Worker::start("filter", {
+                let tables = tables.clone();
+                move |is_stopped| tables.renew_filters(is_stopped)
+            }),
             tables,
-            cached_ahead: Mutex::new(vec![Epoch(0); names.len()]),
+            labelling: Mutex::new(()),
             names: names.into_iter().map(String::from).collect(),
             resources,
+            newest: Mutex::new(mark.as_ref().map(|mark| mark.newest).unwrap_or_default()),
             mark: Mutex::new(mark),
-            newest: Mutex::new(mark.map(|mark| mark.newest).unwrap_or_default()),
             newest_writer: RwLock::new(0),
         }))
     }
@@ -125,26 +143,39 @@ impl StateStore {
     /// Limits the cache to its own slots' share, where the node's state stores have `all_slots` and
     /// at most `all_bytes` together.
     pub fn share_cache(&self, all_slots: usize, all_bytes: u64) {
-        if self.tables.cache.share(all_slots, usize::try_from(all_bytes).unwrap_or(usize::MAX)) {
-            self.warmer.wake();
+        if self.tables.cache.share(all_slots, usize::try_from(all_bytes).unwrap_or(usize::MAX))
+            && self.epoch().is_some()
+        {
+            self.mover.wake();
         }
     }
 
-    /// Shrinks the cache to its share now. This blocks.
+    /// Shrinks the cache to its share now, and has resident tables leave if need be. This blocks.
     pub fn trim_cache(&self) {
+        self.tables.fit_filters();
         self.tables.rebalance();
-        self.warmer.wake_to_flatten();
+        if self.tables.residents.is_any_leaving() {
+            self.mover.wake();
+        }
     }
 
-    /// What the cache takes.
+    /// What the resident tables, the cache and the filters take.
     pub fn cache_bytes(&self) -> u64 {
-        let Tables { cache, database, .. } = &*self.tables;
-        database.tables().map(|table| cache.used_bytes(table) as u64).sum()
+        let Tables { residents, cache, database, filters, .. } = &*self.tables;
+        residents.bytes() as u64
+            + filters.all_memory_bytes()
+            + database.tables().map(|it| cache.used_bytes(it) as u64).sum::<u64>()
+    }
+
+    /// What tells a replica, without a fetch, that a key has no row here.
+    pub fn key_filter(&self) -> KeyFilter {
+        let blooms = self.tables.filters.blooms.clone();
+        KeyFilter::new(move |keys| blooms.rule_out(keys))
     }
 
     /// The checkpoint that the state store holds; `None` until its first restore is over.
     pub fn epoch(&self) -> Option<Epoch> {
-        self.mark.lock().map(|mark| mark.epoch)
+        self.mark.lock().as_ref().map(|mark| mark.epoch)
     }
 
     /// The newest checkpoint that any of its rows may be from.
@@ -169,40 +200,47 @@ impl StateStore {
 
     /// Reads rows of this shard. It blocks on the disk for rows that are not cached. After an error
     /// the node must stop.
-    ///
-    /// A fetch that would read much of an overlay first waits while that table is being loaded or
-    /// flattened. It would take about as long itself, and starve the threads that do so once for all.
     pub fn fetch(&self, fetch: &Fetch) -> Result<Fetched> {
-        while self.tables.would_read_much_overlay(fetch) && self.is_worth_waiting_for() {
-            std::thread::sleep(WARMING_POLL);
-        }
         self.tables.fetch(fetch)
     }
 
-    /// Blocks until the cache holds all that it is going to load. Fetches need not wait for this.
+    /// Blocks until no table moves and no filter is being built. Fetches need not wait for this.
     pub fn wait_until_warm(&self) {
-        self.warmer.wait_until_idle();
+        while self.mover.is_busy() || self.scanner.is_busy() {
+            std::thread::sleep(WARMING_POLL);
+        }
     }
 
-    /// Whether the cache is loading tables that it can hold much of, which is soon over.
+    /// Whether tables are being loaded into memory or written out, which is soon over.
     pub fn is_worth_waiting_for(&self) -> bool {
-        self.warmer.is_busy_with_small_tables()
+        self.mover.is_busy()
+    }
+
+    fn name_of(&self, table: TableId) -> &str {
+        &self.names[usize::from(table.0)]
     }
 
     /// Describes the state store.
     pub fn report(&self) -> StateStoreReport {
-        let Tables { cache, database, fetched_keys, missed_keys, .. } = &*self.tables;
-        let describe = |(table, name): (TableId, &String)| TableReport {
-            name: name.clone(),
-            disk_bytes: database.disk_bytes(table),
-            overlay_bytes: database.overlay_bytes(table),
-            cache_bytes: cache.used_bytes(table) as u64,
-            whole: cache.is_whole(table),
-            resident: cache.is_resident(table),
+        let Tables { residents, cache, database, filters, fetched_keys, missed_keys, .. } =
+            &*self.tables;
+        let describe = |(table, name): (TableId, &String)| {
+            let status = *residents.of(table).status.lock();
+            TableReport {
+                name: name.clone(),
+                disk_bytes: database.disk_bytes(table) + status.image_bytes,
+                sorted_files: database.files(table),
+                image_bytes: status.image_bytes,
+                cache_bytes: (cache.used_bytes(table) + residents.of(table).bytes()) as u64,
+                filter_bytes: filters.memory_bytes(table),
+                mostly_inserted: filters.is_mostly_inserted(table),
+                whole: residents.of(table).is_whole(),
+                resident: status.is_in_engine,
+            }
         };
         StateStoreReport {
             epoch: self.epoch(),
-            warming: self.warmer.is_busy(),
+            warming: self.mover.is_busy() || self.scanner.is_busy(),
             fetched_keys: fetched_keys.load(Relaxed),
             missed_keys: missed_keys.load(Relaxed),
             tables: database.tables().zip(&self.names).map(describe).collect(),
@@ -221,7 +259,7 @@ fn open_database(
     if manifest::has_foreign_record(&folder.tables()) {
         return Err(folder.corrupt("RocksDB's manifest is garbled"));
     }
-    let opened = Database::open(folder, names, expiry, mark.is_none(), cache_bytes, cores);
+    let opened = Database::open(folder, names, expiry, mark.as_ref(), cache_bytes, cores);
     let database = opened.map_err(|error| match error.kind() {
         // RocksDB reports a missing file as an I/O error, and a missing table as a bad argument.
         rocksdb::ErrorKind::IOError if !error.as_ref().contains("No such file") => {
@@ -229,7 +267,7 @@ fn open_database(
         }
         _ => folder.corrupt(error),
     })?;
-    if mark.is_some_and(|mark| database.sequence() < mark.sequence) {
+    if mark.as_ref().is_some_and(|mark| database.sequence() < mark.sequence) {
         return Err(folder.corrupt("they are older than their label"));
     }
     Ok((database, mark))
@@ -240,7 +278,7 @@ fn open_database(
 pub struct StateStoreReport {
     /// The checkpoint that it holds.
     pub epoch: Option<Epoch>,
-    /// Whether the cache is being loaded.
+    /// Whether tables or their filters are being loaded.
     pub warming: bool,
     /// How many keys were fetched since the state store was opened.
     pub fetched_keys: u64,
@@ -257,13 +295,18 @@ pub struct TableReport {
     pub name: String,
     /// The size of its files.
     pub disk_bytes: u64,
-    /// How much of that is changes that are stored slot by slot, as a resident table's are.
-    pub overlay_bytes: u64,
-    /// The memory of its cached rows and filters.
+    /// How much of that is its image, which it has instead of RocksDB's files while it is resident.
+    pub image_bytes: u64,
+    /// How many files RocksDB has of it.
+    pub sorted_files: u64,
+    /// The memory of its resident or cached rows.
     pub cache_bytes: u64,
+    /// The memory of the filter that tells which keys it lacks.
+    pub filter_bytes: u64,
+    /// Whether it mostly gets new rows. Only the newest are cached, and its files are seldom compacted.
+    pub mostly_inserted: bool,
     /// Whether all its rows are in memory.
     pub whole: bool,
-    /// Whether the engine holds them, and changes them in place. `cache_bytes` is then what they
-    /// took when it got them.
+    /// Whether the engine holds them, and changes them in place.
     pub resident: bool,
 }

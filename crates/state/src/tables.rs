@@ -5,38 +5,50 @@
 //! a stale copy is either refused, or overwritten by the change that made it stale.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
-use ledgerline_api::erased::{TableId, slot_of, table_of};
-use ledgerline_checkpoints::rows_in;
+use ledgerline_api::erased::{TableId, table_of};
 use ledgerline_engine::{Fetch, Fetched};
 use parking_lot::Mutex;
 
-use super::cache::{Cache, Lookup, Miss};
-use super::database::{Database, Family};
+use super::cache::{Cache, Lookup, Miss, Size};
+use super::database::Database;
 use super::error::Result;
 use super::expiry::Expiry;
+use super::filter::Filters;
 use super::folder::Folder;
+use super::resident::Residents;
 
-/// Asking a few more sorted runs for one key costs about as much as compacting this many rows.
-const ROWS_PER_MISS: u64 = 8;
-/// Less work than this is not worth a change of mind.
-const LEAST_WEIGHED_ROWS: u64 = 50_000;
+/// Asking one sorted run for a key in vain costs about as much as compacting this many rows earlier.
+const ROWS_PER_PROBE: i64 = 2;
+/// So many probes take a second or two. Less work is not worth a change of mind.
+const WEIGHED_PROBES: i64 = 1_500_000;
 
+/// A table up to this size is cached, however few of its lookups find a row.
+const SMALL_TABLE_BYTES: usize = 1 << 20;
+/// Of a larger one that is mostly inserted into, this much of the newest rows are. Those are the ones
+/// that retries, refunds and the like come back to.
+const MOST_RECENT_BYTES: usize = 768 << 20;
+/// About what RocksDB's own filters and indexes take.
+const INDEX_BITS_PER_ROW: usize = 12;
 /// How many keys to look up together once a fetch has shown that its rows are large.
 const LARGE_ROWS_AT_ONCE: usize = 8;
 
 pub(super) struct Tables {
     pub slots: Range<u16>,
+    pub residents: Residents,
     pub cache: Cache,
     pub database: Database,
+    pub filters: Filters,
+    pub cores: usize,
     /// After the database, so that the lock outlasts it.
     pub folder: Folder,
     pub expiry: Expiry,
     pub fetched_keys: AtomicU64,
     pub missed_keys: AtomicU64,
-    /// How many keys of each table were missed since it last changed.
-    recent_misses: Box<[AtomicU64]>,
+    /// For each table, how much more its lookups have cost of late than compacting it early would
+    /// have, as a number of sorted runs that were asked in vain.
+    excess_probes: Box<[AtomicI64]>,
     /// Two threads that shared the memory at once could each hand out the same bytes.
     rebalancing: Mutex<()>,
 }
@@ -45,13 +57,20 @@ impl Tables {
     pub fn new(
         folder: Folder,
         database: Database,
+        filters: Filters,
         expiry: Expiry,
         slots: Range<u16>,
-        cache_bytes: usize,
+        (cache_bytes, cores): (usize, usize),
     ) -> Tables {
+        let tables = database.tables().count();
+        let cache_bytes =
+            cache_bytes.saturating_sub(tables * slots.len() * Residents::BYTES_PER_SLOT);
         Tables {
-            cache: Cache::new(database.tables().count(), slots.clone(), cache_bytes),
-            recent_misses: database.tables().map(|_| AtomicU64::new(0)).collect(),
+            residents: Residents::new(tables, &slots),
+            cache: Cache::new(tables, slots.clone(), cache_bytes),
+            filters,
+            cores,
+            excess_probes: database.tables().map(|_| AtomicI64::new(0)).collect(),
             slots,
             database,
             folder,
@@ -85,11 +104,13 @@ impl Tables {
     fn find(&self, keys: &[&[u8]], most_bytes: usize) -> Result<Option<FoundRows>> {
         let mut rows = FoundRows::for_keys(keys.len(), most_bytes);
         let mut misses = Vec::new();
-        let mut index = 0;
+        let (mut index, is_absent) = (0, self.filters.blooms.rule_out(keys));
         self.cache.look_up(keys, |lookup| {
+            let found = |row: Option<&[u8]>| row.into_iter().for_each(|row| rows.set(index, row));
             match lookup {
-                Lookup::Hit(Some(value)) => rows.set(index, value),
-                Lookup::Hit(None) => {}
+                _ if self.residents.look_up(keys[index], found) => {}
+                Lookup::Hit(value) => rows.set(index, value),
+                Lookup::Miss(_) if is_absent[index] => {}
                 Lookup::Miss(miss) => misses.push((table_of(keys[index]), index, miss)),
             }
             index += 1;
@@ -103,52 +124,12 @@ impl Tables {
         if rows.is_over_bound {
             return Ok(None);
         }
-        let is_found = rows.ranges.iter().map(Option::is_some);
-        self.cache.count_lookups(keys.iter().copied().zip(is_found));
+        let lookups = keys.iter().zip(&rows.ranges).zip(is_absent).filter(|it| !it.1);
+        self.filters.blooms.count(lookups.map(|((&key, row), _)| (key, row.is_some())));
         Ok(Some(rows))
     }
 
     fn read_missed(
-        &self,
-        keys: &[&[u8]],
-        misses: &[(TableId, usize, Miss)],
-        rows: &mut FoundRows,
-    ) -> Result<()> {
-        self.recent_misses[usize::from(misses[0].0.0)].fetch_add(misses.len() as u64, Relaxed);
-        if self.database.overlay(misses[0].0).is_in_use() {
-            return self.read_overlaid(keys, misses, rows);
-        }
-        self.read_plain(keys, misses, rows)
-    }
-
-    fn read_overlaid(
-        &self,
-        keys: &[&[u8]],
-        misses: &[(TableId, usize, Miss)],
-        rows: &mut FoundRows,
-    ) -> Result<()> {
-        let (mut misses, mut plain) = (misses.to_vec(), Vec::new());
-        misses.sort_unstable_by_key(|miss| keys[miss.1]);
-        for misses in misses.chunk_by(|left, right| slot_of(keys[left.1]) == slot_of(keys[right.1]))
-        {
-            let overlay = self.read_overlay(misses[0].0, slot_of(keys[misses[0].1]))?;
-            let mut overlay = rows_in(&overlay).peekable();
-            for &(table, index, miss) in misses {
-                while overlay.next_if(|(key, _)| *key < keys[index]).is_some() {}
-                match overlay.peek().filter(|(key, _)| *key == keys[index]) {
-                    Some((key, Some(value))) => {
-                        rows.set(index, value);
-                        self.cache.fill(miss, key, value);
-                    }
-                    Some((_, None)) => {}
-                    None => plain.push((table, index, miss)),
-                }
-            }
-        }
-        self.read_plain(keys, &plain, rows)
-    }
-
-    fn read_plain(
         &self,
         keys: &[&[u8]],
         misses: &[(TableId, usize, Miss)],
@@ -159,7 +140,9 @@ impl Tables {
             if rows.is_over_bound {
                 break;
             }
-            let values = self.database.get(misses[0].0, misses.iter().map(|miss| keys[miss.1]));
+            let table = misses[0].0;
+            let (values, probes) = self.database.get(table, misses.iter().map(|miss| keys[miss.1]));
+            self.excess_probes[usize::from(table.0)].fetch_add(probes as i64, Relaxed);
             for (&(_, index, miss), value) in misses.iter().zip(values) {
                 let value = value.map_err(|error| self.folder.tables_error("read a row", error))?;
                 if let Some(value) = value {
@@ -171,67 +154,58 @@ impl Tables {
         Ok(())
     }
 
-    /// Where a table's changes must go, for as long as its overlay is held.
-    pub fn family_for_changes(&self, table: TableId) -> Family {
-        let overlay = self.database.overlay(table);
-        if self.cache.is_resident(table) {
-            overlay.begin_use();
-        }
-        if overlay.is_in_use() { Family::Overlay(table) } else { Family::Rows(table) }
-    }
-
-    /// Lets a table that has just had so many rows changed be compacted late, unless its readers
-    /// would lose more by that than compaction gains, or would after a restart.
+    /// Leaves a table that is mostly inserted into uncompacted, unless its readers have lost more by
+    /// that than compacting its last so many changed rows would have cost.
     pub fn weigh_compaction(&self, table: TableId, changed_rows: u64) {
-        let misses = self.recent_misses[usize::from(table.0)].swap(0, Relaxed);
-        let is_much_read = misses * ROWS_PER_MISS > changed_rows.max(LEAST_WEIGHED_ROWS);
-        if let Err(error) = self.database.compact_early(table, is_much_read || self.is_huge(table))
-        {
+        let earn = |probes: i64| {
+            let probes = probes - changed_rows as i64 / ROWS_PER_PROBE;
+            probes.clamp(-2 * WEIGHED_PROBES, 2 * WEIGHED_PROBES)
+        };
+        let excess = &self.excess_probes[usize::from(table.0)];
+        let (Ok(before) | Err(before)) = excess.fetch_update(Relaxed, Relaxed, |it| Some(earn(it)));
+        let is_much_read = earn(before) > WEIGHED_PROBES;
+        // Only compaction drops expired rows.
+        let may_wait = self.filters.is_mostly_inserted(table) && !self.expiry.applies_to(table);
+        if let Err(error) = self.database.compact_late(table, may_wait && !is_much_read) {
             tracing::debug!(%error, "a table is compacted as often as before");
         }
     }
 
-    /// Whether a table is far larger than the whole cache. A restart does not wait for its filters.
-    pub fn is_huge(&self, table: TableId) -> bool {
-        self.database.disk_bytes(table) > 2 * self.cache.memory_bytes() as u64
+    /// Brings the filters to their sizes. They may take half of the memory. This blocks.
+    pub fn fit_filters(&self) {
+        self.filters.fit(self.cache.share_bytes() as u64 / 2, self.cores);
     }
 
-    /// Gives the live rows of a slot to `each` in key order, until it returns false.
-    fn scan(
-        &self,
-        table: TableId,
-        slot: u16,
-        mut each: impl FnMut(&[u8], &[u8]) -> bool,
-    ) -> Result<()> {
-        let overlay = self.read_overlay(table, slot)?;
-        let mut overlay = rows_in(&overlay).peekable();
-        let mut cursor = self.database.scan(table, &(slot..slot + 1));
-        loop {
-            let plain = cursor.item();
-            let newer = overlay.next_if(|(key, _)| plain.is_none_or(|(plain, _)| *key <= plain));
-            let Some((key, row)) = newer.or(plain.map(|(key, row)| (key, Some(row)))) else {
-                break;
+    /// What resident tables and the cache may take at the moment.
+    pub fn memory_for_rows(&self) -> usize {
+        self.cache.share_bytes().saturating_sub(self.filters.all_memory_bytes() as usize)
+    }
+
+    /// Whether so few of a table's lookups find a row that only its newest are worth any memory.
+    pub fn is_only_filtered(&self, table: TableId) -> bool {
+        self.filters.is_mostly_inserted(table)
+            && self.database.size(table).record_bytes > SMALL_TABLE_BYTES
+    }
+
+    /// Shares the memory anew. The cache gets what the resident tables leave.
+    pub fn rebalance(&self) {
+        let (_alone, memory_bytes) = (self.rebalancing.lock(), self.memory_for_rows());
+        self.residents.shed(memory_bytes);
+        let demand = |table| match self.database.size(table) {
+            size if self.residents.of(table).is_whole() => (size, 0),
+            size if self.is_only_filtered(table) => (size, MOST_RECENT_BYTES.min(memory_bytes / 8)),
+            size => (size, usize::MAX),
+        };
+        let demands: Vec<_> = self.database.tables().map(demand).collect();
+        self.cache
+            .rebalance(&demands, memory_bytes.saturating_sub(self.residents.reserved_bytes()));
+        // RocksDB would fill any further room with blocks that were read once.
+        let block_bytes =
+            |(table, (size, _)): (TableId, (Size, usize))| match self.is_only_filtered(table) {
+                true => size.rows * INDEX_BITS_PER_ROW / 8,
+                false => size.record_bytes,
             };
-            if row.is_some_and(|row| !self.expiry.may_drop(table, row) && !each(key, row)) {
-                break;
-            }
-            if newer.is_none() || plain.is_some_and(|(plain, _)| plain == key) {
-                cursor.next();
-            }
-        }
-        cursor.status().map_err(|error| self.folder.tables_error("scan a table", error))
-    }
-
-    /// With `sweeps`, the slot is rebuilt even if it is warm, to be rid of its expired rows.
-    pub fn warm(&self, table: TableId, slot: u16, sweeps: bool) -> Result<()> {
-        self.cache.warm(table, slot, sweeps, |each| self.scan(table, slot, each))
-    }
-
-    /// Shares the cache's memory anew. Returns the tables worth warming, in order.
-    pub fn rebalance(&self) -> Vec<TableId> {
-        let _alone = self.rebalancing.lock();
-        let sizes: Vec<_> = self.database.tables().map(|table| self.database.size(table)).collect();
-        self.cache.rebalance(&sizes)
+        self.database.size_cache(self.database.tables().zip(demands).map(block_bytes).sum());
     }
 }
 

@@ -54,9 +54,9 @@ fn short_rows_take_little_more_than_their_random_bytes() {
 }
 
 #[test]
-fn large_deltas_are_merged_after_32_checkpoints_and_not_before() {
+fn large_deltas_are_merged_after_128_checkpoints_and_not_before() {
     let mut ledger = Ledger::in_folder(1, 3);
-    for _ in 0..32 {
+    for _ in 0..128 {
         assert_eq!(ledger.merge(ShardId(0)), Merged::default());
         let (changes, previous) = (ledger.random_changes(200, 16 << 10), ledger.newest());
         ledger.checkpoint(changes);
@@ -111,4 +111,23 @@ fn a_base_is_rewritten_late_only_if_its_rows_are_not_overwritten() {
     // Each table has one from the start, and one from the first merge.
     assert_eq!([bases(0), bases(1)], [4, 2]);
     ledger.assert_restores(0..SLOTS, None, ledger.newest());
+}
+
+#[test]
+fn keys_that_begin_alike_are_sorted_and_merged_by_all_their_bytes() {
+    let mut ledger = Ledger::in_folder(1, 7);
+    for checkpoint in 0..21 {
+        let random = &mut ledger.random;
+        let mut row = |_| {
+            // Each slot has its own length, and zeros must not pass for a key's end.
+            let slot = random.random_range(0..32);
+            let mut key = vec![0, 0, slot];
+            key.resize(3 + usize::from(slot), [0, 255][usize::from(slot % 2)]);
+            key.extend((0..random.random_range(0..11)).map(|_| u8::from(random.random_bool(0.2))));
+            (key, random.random_bool(0.8).then(|| vec![checkpoint]))
+        };
+        let changes = (0..2000).map(&mut row).collect();
+        let newest = ledger.checkpoint(changes);
+        ledger.assert_restores(0..SLOTS, None, newest);
+    }
 }

@@ -50,8 +50,8 @@ impl Replica {
                 context.note_arrival(fetched.epoch, Awaited::Rows);
                 self.shard.rows.fill(fetched);
             }
-            Input::Resident(table) => self.shard.rows.expect_resident(table),
-            Input::Evict(table) => self.shard.rows.evict(table),
+            Input::TablesOffered => self.shard.rows.handle_offer(),
+            Input::Room(table, spare) => self.shard.rows.handle_room(table, spare, context),
             Input::Read(read) => {
                 let sequencer = context.layout().sequencer_of(lane_for(&read, context.layout()));
                 context.tell(context.layout().nodes_of(sequencer), Message::Read(read.clone()));
@@ -80,7 +80,7 @@ impl Replica {
                 self.saving.stored = self.saving.stored.max(epoch);
                 self.shard.rows.forget_stored(epoch);
             }
-            Input::Flushed => self.shard.rows.is_flushing = false,
+            Input::Flushed => self.shard.rows.handle_flushed(),
             Input::Published(counts) => {
                 context.tell(context.siblings(), Message::Published(counts.clone()));
                 self.note_published(&counts);

@@ -1,6 +1,7 @@
 //! Bringing the state store to the newest complete checkpoint: one path for a restart, an old,
 //! empty or half-written disk, and a state sync.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,8 +23,8 @@ const LONG_ROUND: Duration = Duration::from_secs(5);
 /// Garbage collection may delete a file in mid-restore. Repeated misses on one checkpoint mean that
 /// the file is lost.
 const TRIES_WITH_FILES_MISSING: u32 = 4;
-/// About what one thread holds while it downloads a piece and writes its file.
-const THREAD_BYTES: u64 = 32 << 20;
+/// About what one thread holds while it writes a piece's file, on top of what reading it takes.
+const WRITER_BYTES: u64 = 16 << 20;
 /// The restoring threads together may use 1/N of the state store's memory. The share is small
 /// because the cache may already be full.
 const MEMORY_PARTS: u64 = 4;
@@ -127,21 +128,24 @@ async fn reach(
         );
         persist(STEP, || write(writer, Writer::disown)).await?;
     }
+    let lineage = target.lineage.clone();
     let begin = move |writer: &Writer| {
-        writer.store().forget_rows_after(epoch);
-        writer.begin(stamp)
+        writer.forget_rows_after(epoch)?;
+        writer.begin(stamp)?;
+        writer.resume_tables(&lineage)
     };
-    persist(STEP, || write(writer, begin)).await?;
-    if state_store.epoch() != Some(epoch) {
-        let plan = persist(STEP, || {
-            checkpoint_store.plan(state_store.slots(), state_store.epoch(), target)
-        })
-        .await?;
+    let starts = persist(STEP, || write(writer, begin.clone())).await?;
+    for from in BTreeSet::from_iter(starts.clone()).into_iter().filter(|&it| it != Some(epoch)) {
+        let mut plan =
+            persist(STEP, || checkpoint_store.plan(state_store.slots(), from, target)).await?;
+        plan.pieces.retain(|piece| starts[usize::from(piece.table.0)] == from);
         let cancelled = CancellationToken::new();
         let _cancel_on_drop = cancelled.clone().drop_guard();
         let resources = state_store.resources();
+        let thread_bytes =
+            WRITER_BYTES + plan.pieces.iter().map(Piece::reader_bytes).max().unwrap_or(0);
         let threads =
-            resources.cores.min((resources.memory_bytes / MEMORY_PARTS / THREAD_BYTES) as usize);
+            resources.cores.min((resources.memory_bytes / MEMORY_PARTS / thread_bytes) as usize);
         let (writer, checkpoint_store) = (writer.clone(), checkpoint_store.clone());
         let load_all = move || {
             let plan = plan;
@@ -155,10 +159,10 @@ async fn reach(
     persist(STEP, || write(writer, commit)).await
 }
 
-async fn write(
+async fn write<T: Send + 'static>(
     writer: &Writer,
-    write: impl FnOnce(&Writer) -> Result<(), StateStoreError> + Send + 'static,
-) -> Result<(), StateStoreError> {
+    write: impl FnOnce(&Writer) -> Result<T, StateStoreError> + Send + 'static,
+) -> Result<T, StateStoreError> {
     let writer = writer.clone();
     background::run("restore", move || write(&writer)).await
 }

@@ -11,6 +11,7 @@ use ledgerline_publisher::{self as publisher, Publisher};
 use super::World;
 use super::agenda::Action;
 use super::checkpoint_store::Checkpointer;
+use super::filter::Filter;
 use super::machine::{Machine, MachineId};
 use super::network::Kept;
 use super::residence::Residence;
@@ -51,6 +52,7 @@ pub struct Process {
     pub connections: Vec<Option<u64>>,
     pub checkpointer: Checkpointer,
     pub residence: Residence,
+    pub filter: Filter,
     pub done: Epoch,
 }
 
@@ -135,6 +137,8 @@ impl World<'_> {
         let publisher =
             publishes.then(|| Publisher::new(publishing, &layout, node.shard, checkpoint));
         let keys = self.checkpoint_store.keys_at(checkpoint, &layout, node.shard)?;
+        let filter = Filter::new(scenario.seed, id);
+        filter.add(self.checkpoint_store.tables(checkpoint.epoch).keys());
         let setup = Setup {
             application,
             ledger: LEDGER,
@@ -144,6 +148,7 @@ impl World<'_> {
             settings,
             spill: Spill::default(),
             threads: threads_of(scenario.seed, id),
+            filter: filter.for_replica(),
         };
         let clock_lead = self.dice.any_scale_up_to(millis(100_000));
         self.processes.push(Some(Box::new(Process {
@@ -164,10 +169,11 @@ impl World<'_> {
             connections: vec![None; scenario.brokers],
             checkpointer: Checkpointer::new(checkpoint.epoch),
             residence: Residence::new(scenario.seed, id),
+            filter,
             done: checkpoint.epoch,
         })));
         self.machines[machine].process = Some(id);
-        self.hand_over_tables(id);
+        self.offer_tables(id);
         self.connect_to_all(machine);
         self.watch_configurations(id);
         self.watch_checkpoints(id);
@@ -278,6 +284,7 @@ impl World<'_> {
                 return self.save(id, &part);
             }
             Output::Flush(rows) => return self.flush(id, &rows),
+            Output::ReadyForTables => self.hand_over_tables(id),
             Output::Evicted(table) => return self.take_back_table(id, table),
             Output::Complete(epoch) => return self.learn_complete(id, epoch),
             Output::Job(job) => {
@@ -297,6 +304,9 @@ impl World<'_> {
                 }
                 if trace.strands_gave_up {
                     self.coverage.note("strands gave up");
+                }
+                if self.process(id).filter.has_ruled_out() {
+                    self.coverage.note("keys ruled out");
                 }
                 if trace.unplanned {
                     self.coverage.note("epochs without a plan");
@@ -359,6 +369,7 @@ impl World<'_> {
         for key in fetch.keys() {
             let owns = self.layout_of(id).owner_of(key) == node.shard;
             check!(owns, Conduct, "{node} fetched another shard's row");
+            self.check_fetchable(id, key)?;
             let cached = self.process(id).residence.cached_row(key);
             let cached = cached.or(self.process(id).checkpointer.flushed.get(key).cloned());
             fetched.push(cached.unwrap_or_else(|| self.row_on_disk(disk, key)).as_deref());

@@ -1,0 +1,52 @@
+//! Rebuilding a table's saved filter from its rows, while checkpoints go on.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use ledgerline_api::erased::TableId;
+use ledgerline_support::background;
+
+use crate::error::{Result, StateStoreError};
+use crate::tables::Tables;
+
+impl Tables {
+    /// Scans each table whose saved filter is of no use, or is mostly of keys that are gone.
+    pub fn renew_filters(&self, is_stopped: &AtomicBool) {
+        for table in self.database.tables() {
+            if self.filters.begin_scan(table, self.database.size(table).rows as u64) {
+                let outcome = scan(self, table, is_stopped);
+                self.filters.end_scan(table, outcome.is_ok());
+                match outcome {
+                    Ok(()) => self.fit_filters(),
+                    Err(StateStoreError::Superseded) => {}
+                    Err(error) => tracing::warn!(%error, "a filter waits for the next checkpoint"),
+                }
+            }
+        }
+    }
+}
+
+/// Events run meanwhile, and keep half of the cores.
+fn scan(tables: &Tables, table: TableId, is_stopped: &AtomicBool) -> Result<()> {
+    tracing::debug!(table = table.0, "scanning a table for its filter");
+    let slots: Vec<u16> = tables.slots.clone().collect();
+    let threads = tables.cores.div_ceil(2);
+    background::share(threads, slots.chunks(slots.len().div_ceil(threads)), |slots| {
+        let mut adder = tables.filters.adder(table);
+        let mut cursor = tables.database.scan(table, &(slots[0]..slots[slots.len() - 1] + 1));
+        let mut rows = 0u64;
+        while let Some((key, row)) = cursor.item() {
+            if !tables.expiry.may_drop(table, row) {
+                adder.push(key, true);
+            }
+            if rows.is_multiple_of(4096)
+                && (is_stopped.load(SeqCst) || !tables.filters.is_scanning(table))
+            {
+                return Err(StateStoreError::Superseded);
+            }
+            rows += 1;
+            cursor.next();
+        }
+        adder.flush();
+        cursor.status().map_err(|error| tables.folder.tables_error("scan a table", error))
+    })
+}

@@ -1,5 +1,9 @@
 # A broker that is slow but alive
 
+We first only [demoted](#demoting-it) such a broker, and now [sideline](#sidelining-it) it. [Naming it](naming-a-slow-broker.md) has an entry of its own.
+
+## Demoting it
+
 **Problem.** With fsynced sources, a broker whose disk did 100 operations a second delayed its partitions for as long as that lasted: up to 7 s in a
 fault of 8 s, at `1768a1e`. Kafka drops a slow follower, but never replaces a leader that sends its heartbeats. A broker whose host is busy also sets the p99.
 
@@ -40,3 +44,67 @@ Our settings for Java and librdkafka already refreshed every 100 ms. We kept the
 
 **Quick timeouts had a price too.** On a machine with a load average of 500, a broker that gave the controller 90 ms to answer never rejoined, and controllers
 with an election timeout of 500 ms elected nobody for five minutes. `local up` no longer uses the first, and nothing uses the second (`7e27b91`).
+
+## Sidelining it
+
+**Problem.** At `9f36eb2` the main job was held in two runs of five, and a broker with 25 to 65 ms of network delay kept its triple's p99 at 300 to 500 ms
+in spite of its demotion. Kafka has no request that takes a live broker out of sync.
+
+The trials below ran one triple of 4-core AMD EPYC VMs with its share of the main job: 62,500 events/s through franz-go over 16 partitions, fsynced, which is 10.5 MB/s
+for each broker. The nodes had 2 cores and were 75% busy, so a second's p99 was 100 to 200 ms with no fault. Each trial was made once, and none was verified. Where we read it, brokers lost
+under 3% of their time to their hosts. [The runs that count](runs/benchmarks-sidelining.md) came later.
+
+### Three ways out
+
+The slow broker had 25 ms of delay and up to 40 of jitter. "A peer fails" is the longest stall after another broker of its triple was killed.
+
+| way | commit | from the command until it is out | its data | a peer fails |
+| --- | --- | --- | --- | --- |
+| **throttles** | `d189ba2` | 1.2 to 1.7 s | kept, 226 MB behind | 4.7 s; 14.9 s when it was 490 MB behind |
+| a reassignment that removes its replicas | `b1fc12c` | 0.4 s | deleted: 2.3 GB here, and a week of events in production | 33 s, which ended when the peer returned. Copying took 44 s |
+| stopping it | by hand, above | one fencing, about 0.5 s | kept, and ever further behind | not measured: a restart, and then all that it has missed |
+
+A reassignment is the quickest, and needs no short `replica.lag.time.max.ms`. But the way back grows with the topics, and so has no bound. Stopping a broker needs control of
+its machine, which a Kafka client does not have. We also thought of unregistering it, which would take it out at once and leave it replicating. It cannot register again without a restart.
+
+**The choice** is throttles. Three facts about Kafka make them work, and all three are in the tests on 3.9 and 4.4.
+
+- A follower's throttle spares a replica that is up to date. An earlier trial got round that by giving every partition a new leader. Changing `num.replica.fetchers` does the same
+  without an election, as the follower then forgets its lag. That works only for a partition that lands on another thread. We missed this at first, because going from 13 threads to 14
+  happens to move all of Tallyway's; tests with other topic names found it (`0041c8e`).
+- A follower's throttle lets it fetch again after each quota window, and it was back in sync after 11 s. The *leaders'* throttle never does, because the other follower's traffic counts against it.
+- Controllers append to a list setting atomically. So the throttled-replicas lists can hold our records, and the first claim in a list wins its triple. No leader among the nodes
+  is needed, and no checkpoint store. Kafka keeps a number's leading zeros, which is how our values are told from an operator's.
+
+With dedicated brokers the nodes had that slow broker named after 0.8 s, demoted after 1.2, and out after 2.2. With a disk of 100 operations a second it took 5 s, as such a broker is also slow to learn of its throttle.
+
+### Keeping it close
+
+A broker rejoins as soon as one fetch reaches a log's end, and must then be kicked out again, which stalls the triple. So it must be fed, and never enough.
+
+| ration | commit | `replica.fetch.max.bytes`; window | lag | with a slow disk |
+| --- | --- | --- | --- | --- |
+| a rate that covers a quarter of the lag | `d189ba2` | 8 MiB; 11 s | 490 MB and rising, before its first ration | |
+| | | 256 KiB; 4 s | 180 to 226 MB | |
+| | | 512 KiB; 2 s | 220 to 410 MB, with the slow disk | a partition rejoined 4 times in 20 s, and each cost a second of 270 to 370 ms |
+| **one fetch for each thread in a window** | `a2f7f61` | 2 MiB; 2 s | 73 to 107 MB, with the slow disk | none rejoined in 75 s |
+
+All partitions share one rate. On a slow disk the results, which are not fsynced, used it up while the sources' threads waited. A rate of one byte a second cannot overshoot,
+since each thread's first answer uses it up. It carries one fetch in each window, which is about 800 KB/s for each partition, so the rate remains for partitions that take more.
+
+### What went wrong
+
+- **A partition got no results for 65 s.** A leader's high watermark also waits for a replica that is out of sync but was up to date a moment ago. If that replica stops just then, the leader looks
+  again only at the next append, and our publisher was waiting for the watermark before it appended. This needs no sidelining: a follower that dies as it is about to rejoin does the same.
+  The publisher now sends its batch again (`bd2e75f`). A stock producer would wait 30 s, so the nodes also nudge such a partition by reordering its replicas (`da2b380`).
+  We inferred the cause from the offsets and from Kafka's bytecode, and have no test that stages it on a real broker.
+- **Trying a slow disk again did harm that nobody named.** Its results partitions went in and out of sync for 40 s while its sources never caught up, and the judge counts such a broker as out.
+  A trial now waits while the disk is slow to take its rations, and a broker that is not back in sync within seconds is sidelined again (`9399ed1`).
+- **Without demotion our clients' timeouts were too short.** In shared mode a slow broker goes on leading. Behind it, franz-go and Java gave up each request after 200 ms, and were never answered at all.
+  They now wait 500 ms (`99d057f`).
+
+### What remains
+
+- **If a peer fails while a broker with a very slow disk is out, the triple stalls until the peer returns:** 22 to 27 s in three trials, though in the last the lag was only 85 MB. A disk of 100 operations a second cannot serve that load.
+- While a broker is out, its triple has two copies, and [a second failure that takes a disk](../docs/sidelining.md#what-two-copies-risk) can lose whole partitions.
+- A partition that takes no records stays in sync, because Kafka has no reason to drop it.

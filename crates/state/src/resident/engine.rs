@@ -34,7 +34,7 @@ impl StateStore {
         let recalled = residents.shed(self.tables.memory_for_rows());
         residents.has_news.store(false, SeqCst);
         for (id, table) in residents.all().filter(|(_, it)| it.status.lock().is_in_engine) {
-            let spare_bytes = self.spare_bytes(table);
+            let spare_bytes = self.spare_bytes(table, &recalled);
             table.status.lock().spare_bytes = spare_bytes;
             inputs.push(Input::Room(id, (!recalled.contains(&id)).then_some(spare_bytes)));
         }
@@ -43,11 +43,17 @@ impl StateStore {
         inputs
     }
 
-    fn spare_bytes(&self, table: &Table) -> usize {
-        let residents = &self.tables.residents;
-        let free_bytes = most(self.tables.memory_for_rows()).saturating_sub(residents.bytes());
-        let sharing = residents.all().filter(|(_, table)| table.is_whole()).count();
-        (free_bytes / sharing.max(1)).min(LEAST_SPARE_BYTES.max(table.bytes() / 3))
+    /// The tables that stay share what they leave, and some of the cache's memory, so that a table
+    /// near the limit does not leave for one large epoch.
+    fn spare_bytes(&self, table: &Table, recalled: &[TableId]) -> usize {
+        let stays = |(id, it): &(TableId, &Table)| {
+            it.is_whole() && !it.status.lock().is_leaving && !recalled.contains(id)
+        };
+        let staying = self.tables.residents.all().filter(stays).map(|(_, it)| it.bytes());
+        let (staying, memory_bytes) = (Vec::from_iter(staying), self.tables.memory_for_rows());
+        let free_bytes =
+            most(memory_bytes).saturating_sub(staying.iter().sum()) + memory_bytes / 16;
+        (free_bytes / staying.len().max(1)).min(LEAST_SPARE_BYTES.max(table.bytes() / 3))
     }
 
     /// Offers `adopt` each table whose slots are all here. It returns those that it does not want.
@@ -60,7 +66,7 @@ impl StateStore {
             let Some(_alone) = table.moving.try_write().filter(|_| table.is_on_offer()) else {
                 continue;
             };
-            let (bytes, spare_bytes) = (table.bytes(), self.spare_bytes(table));
+            let (bytes, spare_bytes) = (table.bytes(), self.spare_bytes(table, &[]));
             let take = |slot| table.edit(slot, Option::take);
             let slots: Vec<_> = self.slots().filter_map(take).collect();
             table.bytes.store(bytes, SeqCst);

@@ -167,20 +167,7 @@ impl Loan {
         let mut reader = Reader(body);
         let request = Request::read(body, &mut reader)?;
         let named = self.asked.as_ref().unwrap_or(&self.planned);
-        let mut places = 0..named.len();
-        let returned = std::iter::from_fn(|| {
-            (!reader.is_empty()).then(|| {
-                let place = places.nth(reader.number()?);
-                let place = place.ok_or(Malformed("a row was returned that was not lent"))?;
-                Ok((named.get(place), reader.optional()?))
-            })
-        });
-        shard.rows.set_all::<Malformed>(
-            returned,
-            named.len(),
-            (epoch, time),
-            &mut shard.context,
-        )?;
+        shard.rows.set_all(named, reader.0, (epoch, time), &mut shard.context)?;
         let Some(Request { ask, addresses }) = request else { return Ok(false) };
         self.asked = Some(match is_planned {
             true => read_asked(&addresses, &self.planned)?,

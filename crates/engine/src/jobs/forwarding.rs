@@ -16,7 +16,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use ledgerline_api::erased::slot_of;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lending::Lent;
@@ -116,7 +115,7 @@ impl Away {
         share: usize,
         shares: usize,
     ) -> Vec<Common> {
-        let is_ours = |key: &[u8]| usize::from(slot_of(key)) & (shares - 1) == share;
+        let is_ours = |slot: u16| usize::from(slot) & (shares - 1) == share;
         let key_at = |&(holder, place): &(u16, u32)| {
             self.holders[usize::from(holder)].1.get(place as usize).key
         };
@@ -124,15 +123,17 @@ impl Away {
         let rows: usize = self.holders.iter().map(|(_, loan)| loan.len()).sum();
         let mut away = HashTable::with_capacity(rows / shares * 9 / 8);
         for (holder, (_, loan)) in (0..).zip(&self.holders) {
-            for (place, key) in loan.keys().enumerate().filter(|(_, key)| is_ours(key)) {
+            for place in loan.places_where(is_ours) {
+                let key = loan.get(place as usize).key;
                 // A row that several executors hold is written by none, so any copy will do.
                 let entry = away.entry(hash(key), |it| key_at(it) == key, |it| hash(key_at(it)));
-                entry.or_insert((holder, place as u32));
+                entry.or_insert((holder, place));
             }
         }
         let mut common = Vec::new();
         for (loan, (_, addresses)) in loans.iter().enumerate() {
-            for (place, key) in addresses.keys().enumerate().filter(|(_, key)| is_ours(key)) {
+            for place in addresses.places_where(is_ours).into_iter().map(|it| it as usize) {
+                let key = addresses.get(place).key;
                 let held = away.find(hash(key), |it| key_at(it) == key);
                 common.extend(held.map(|&held| Common { loan, place, held }));
             }

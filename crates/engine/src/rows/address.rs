@@ -1,6 +1,7 @@
 //! How a loan names its rows at their owner.
 
 use bytes::Bytes;
+use ledgerline_api::erased::slot_of;
 
 use super::index::CellId;
 use crate::codec::{Malformed, Reader};
@@ -28,6 +29,8 @@ pub(crate) struct Addresses {
 struct Place {
     start: u32,
     key_bytes: u16,
+    /// As in the key. With it here, rows are dealt out to threads without reading their keys.
+    slot: u16,
     cell: CellId,
 }
 
@@ -54,7 +57,12 @@ impl Addresses {
             let key = reader.stored_key()?;
             let start = u32::try_from(self.keys.len() - reader.0.len() - key.len());
             let start = start.map_err(|_| Malformed("a loan has too many keys"))?;
-            self.places.push(Place { start, key_bytes: key.len() as u16, cell: NO_CELL });
+            self.places.push(Place {
+                start,
+                key_bytes: key.len() as u16,
+                slot: slot_of(key),
+                cell: NO_CELL,
+            });
             keys.push(key);
         }
         for (place, cell) in self.places[first..].iter_mut().zip(reserve(&keys)) {
@@ -74,16 +82,26 @@ impl Addresses {
         self.places.len()
     }
 
-    /// The keys that have a place, in order.
     #[inline]
-    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
-        let keys = &self.keys[..];
-        self.places.iter().map(|place| &keys[place.start as usize..][..place.key_bytes.into()])
+    pub fn slot(&self, place: usize) -> u16 {
+        self.places[place].slot
+    }
+
+    /// The places of the keys whose slots pass a test, in order. The test's outcome is too random to
+    /// be predicted, so nothing branches on it.
+    pub fn places_where(&self, test: impl Fn(u16) -> bool) -> Vec<u32> {
+        let (mut places, mut count) = (vec![0; self.len() + 1], 0);
+        for (number, place) in (0..).zip(&self.places) {
+            places[count] = number;
+            count += usize::from(test(place.slot));
+        }
+        places.truncate(count);
+        places
     }
 
     #[inline]
     pub fn get(&self, place: usize) -> Address<'_> {
-        let Place { start, key_bytes, cell } = self.places[place];
+        let Place { start, key_bytes, cell, .. } = self.places[place];
         let key = &self.keys[start as usize..][..key_bytes.into()];
         Address { key, cell: (cell != NO_CELL).then_some(cell) }
     }

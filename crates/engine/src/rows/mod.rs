@@ -49,6 +49,7 @@ use self::range::{SlotRange, schema_of};
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
 };
+use crate::codec::{Malformed, Reader};
 use crate::context::Context;
 use crate::{Epoch, Output, Setup, Threads};
 
@@ -275,25 +276,39 @@ impl Rows {
         schema_of(application, key)?.live_row(stored, now)
     }
 
-    /// Writes rows that have come back, of which there are at most `most_rows`. After an error
-    /// none is written.
-    pub fn set_all<'a, E>(
+    /// Writes the rows that have come back for these addresses. For each, `returned` has how many
+    /// addresses to skip, and then the row. After an error none is written.
+    pub fn set_all(
         &mut self,
-        rows: impl Iterator<Item = Result<(Address<'a>, Option<&'a [u8]>), E>>,
-        most_rows: usize,
+        addresses: &Addresses,
+        returned: &[u8],
         (epoch, now): (Epoch, LedgerTime),
         context: &mut Context,
-    ) -> Result<(), E> {
-        let (mut shares, mut bytes) = (self.shares(most_rows), [0; 256]);
-        for row in rows {
-            let (address, row) = row?;
-            shares[usize::from(self.range_number(address.key))].push((address, row));
-            bytes[usize::from(table_of(address.key).0)] += row.map_or(0, <[u8]>::len);
+    ) -> Result<(), Malformed> {
+        let (mut shares, mut reader, mut next) =
+            (self.shares(addresses.len()), Reader(returned), 0usize);
+        while !reader.is_empty() {
+            let place = next.saturating_add(reader.number()?);
+            if place >= addresses.len() {
+                return Err(Malformed("a row was returned that was not lent"));
+            }
+            let range = self.range_numbers[usize::from(addresses.slot(place))];
+            shares[usize::from(range)].push((place, reader.optional()?));
+            next = place + 1;
+        }
+        // Large rows could take a table far past its room at once, so it leaves before they come.
+        let mut bytes = [0; 256];
+        if returned.len() > context.layout().limits.slice_bytes / 8 {
+            for &(place, row) in shares.iter().flatten() {
+                bytes[usize::from(table_of(addresses.get(place).key).0)] +=
+                    row.map_or(0, <[u8]>::len);
+            }
         }
         self.evict_unfit(&bytes, context);
         let threads = self.threads.worth(shares.iter().map(Vec::len).sum());
         let mut tasks: Vec<_> = self.ranges.iter_mut().zip(shares).collect();
-        self.threads.for_each(threads, &mut tasks, |(range, rows)| range.set_all(rows, now));
+        self.threads
+            .for_each(threads, &mut tasks, |(range, rows)| range.set_all(addresses, rows, now));
         self.written = epoch;
         self.evict_unfit(&[0; 256], context);
         Ok(())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, TableId, TableSchema, table_of};
 
-use super::address::Address;
+use super::address::{Address, Addresses};
 use super::generations::Generations;
 use super::packed::{Aim, PackedRows, WARMED_TOGETHER};
 use super::resident::Resident;
@@ -71,15 +71,23 @@ impl SlotRange {
         }
     }
 
-    /// Writes rows that have come back, in order.
-    pub fn set_all(&mut self, rows: &[(Address, Option<&[u8]>)], now: LedgerTime) {
+    /// Writes rows that have come back, each given with its place among `addresses`.
+    pub fn set_all(
+        &mut self,
+        addresses: &Addresses,
+        rows: &[(usize, Option<&[u8]>)],
+        now: LedgerTime,
+    ) {
         let (mut stamped, mut aims) = (Vec::new(), Vec::with_capacity(WARMED_TOGETHER));
         for rows in rows.chunks(WARMED_TOGETHER) {
             let mut lookups = Vec::with_capacity(rows.len());
-            lookups.extend(rows.iter().filter_map(|(address, _)| self.locate(address.key)));
+            lookups.extend(
+                rows.iter().filter_map(|&(place, _)| self.locate(addresses.get(place).key)),
+            );
             PackedRows::aim(&mut lookups);
             aims.extend(lookups.into_iter().rev().map(|(_, aim)| aim));
-            for &(address @ Address { key, .. }, mut row) in rows {
+            for &(place, mut row) in rows {
+                let address @ Address { key, .. } = addresses.get(place);
                 let table = self.expiring.as_ref().and_then(|it| schema_of(it, key));
                 if let Some((table, live)) = table.zip(row) {
                     live.clone_into(&mut stamped);

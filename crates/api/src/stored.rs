@@ -34,7 +34,10 @@ pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 /// type write one thing and read another, and the stored form has no names that would show it.
 #[inline]
 pub(crate) fn check_readable<T: Record>(bytes: &[u8]) -> Result<(), &'static str> {
-    read::<T>(bytes).filter(|value| equals(value, bytes)).map(drop).ok_or(
+    // The value is compared where it was built. Moving it would wait for its fields to be stored.
+    let mut reader = postcard::Deserializer::from_bytes(bytes);
+    let is_same = T::deserialize(&mut reader).as_ref().is_ok_and(|value| equals(value, bytes));
+    (is_same && reader.finalize() == Ok(&[])).then_some(()).ok_or(
         "its Deserialize refuses or changes what its Serialize writes. Look for a value that \
          fails its type's validation, a skipped variant, or a serde attribute for one direction",
     )

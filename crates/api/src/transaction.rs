@@ -37,10 +37,19 @@ impl<'a> Transaction<'a> {
 
     /// A copy of the row, if there is one. Changing the copy changes nothing until it is put.
     pub fn get<K: Record, R: Record>(&mut self, table: Table<K, R>, key: &K) -> Option<R> {
-        self.try_get(table, key).unwrap_or_else(|fault| {
-            fault.note_in(self.fault);
-            None
-        })
+        let index = self.find_readable(table, key).map_err(|it| it.note_in(self.fault)).ok()?;
+        let bytes = match &self.writes.changes[index] {
+            Change::Put(range) => &self.writes.bytes[range.clone()],
+            Change::Deleted => return None,
+            Change::Untouched => (self.row)(index)?,
+        };
+        // A row is built field by field, and each move of it soon after stalls the processor. So it
+        // passes through no helper on its way out, which is worth a tenth of an event's time.
+        let mut reader = postcard::Deserializer::from_bytes(bytes);
+        match R::deserialize(&mut reader) {
+            Ok(row) if reader.finalize() == Ok(&[]) => Some(row),
+            _ => read_older(table.name, bytes, self.fault),
+        }
     }
 
     /// A copy of the row, or its type's default if there is none.
@@ -65,28 +74,6 @@ impl<'a> Transaction<'a> {
             Ok(index) => self.writes.changes[index] = Change::Deleted,
             Err(fault) => fault.note_in(self.fault),
         }
-    }
-
-    #[inline]
-    fn try_get<K: Record, R: Record>(
-        &mut self,
-        table: Table<K, R>,
-        key: &K,
-    ) -> Result<Option<R>, Rejection> {
-        let index = self.find(table, key)?.ok_or_else(|| undeclared("read", table.name, key))?;
-        let bytes = match &self.writes.changes[index] {
-            Change::Put(range) => Some(&self.writes.bytes[range.clone()]),
-            Change::Deleted => None,
-            Change::Untouched if self.declared.access(index).reads => (self.row)(index),
-            Change::Untouched => return Err(undeclared("read", table.name, key)),
-        };
-        let unreadable = || {
-            let name = table.name;
-            Rejection::encoding_failed(format!(
-                "a stored row of {name} does not fit the row's type"
-            ))
-        };
-        bytes.map(|bytes| columns::read_row(bytes).ok_or_else(unreadable)).transpose()
     }
 
     #[inline]
@@ -120,6 +107,20 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
+    /// A transaction may also read back what it has written.
+    #[inline]
+    fn find_readable<K: Record, R: Record>(
+        &mut self,
+        table: Table<K, R>,
+        key: &K,
+    ) -> Result<usize, Rejection> {
+        let index = self.find(table, key)?;
+        let is_written = |index: usize| !matches!(self.writes.changes[index], Change::Untouched);
+        index
+            .filter(|&index| self.declared.access(index).reads || is_written(index))
+            .ok_or_else(|| undeclared("read", table.name, key))
+    }
+
     #[inline]
     fn find_writable<K: Record, R: Record>(
         &mut self,
@@ -139,6 +140,17 @@ impl<'a> Transaction<'a> {
     ) -> Result<Option<usize>, Rejection> {
         Ok(self.declared.find(TableSchema::of(self.tables, table)?.id(), key))
     }
+}
+
+/// Reads a row from before its table gained columns, or else notes a fault.
+#[inline(never)]
+fn read_older<R: Record>(table: &str, bytes: &[u8], fault: &mut Option<Rejection>) -> Option<R> {
+    let row = columns::read_row(bytes);
+    if row.is_none() {
+        let detail = format!("a stored row of {table} does not fit the row's type");
+        Rejection::encoding_failed(detail).note_in(fault);
+    }
+    row
 }
 
 #[cold]

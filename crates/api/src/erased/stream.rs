@@ -191,10 +191,9 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let unpacked = packed
-            .split_last_chunk()
-            .and_then(|(packed, digest)| Some((self.codec.unpack(packed)?, *digest)));
-        let Some((event, digest)) = &unpacked else {
+        let parts = packed.split_last_chunk();
+        let unpacked = parts.and_then(|(packed, _)| self.codec.unpack(packed));
+        let (Some(event), Some((_, digest))) = (&unpacked, parts) else {
             return Err(Rejection::encoding_failed("the event can't be unpacked"));
         };
         Keys::collect(tables, Slots::Zero, event, &mut out.keys)?;

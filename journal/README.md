@@ -76,6 +76,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
 - [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work, so that epochs are not late after it.
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
+- [images](images.md): resident tables leave RocksDB, and restart from a local image.
 - [overlays](overlays.md): one RocksDB key for a slot of a resident table, and less merging of what only grows.
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.

@@ -1,5 +1,7 @@
 # Cheaper storage: one RocksDB key for a slot, and less merging
 
+Overlays [have been removed](images.md).
+
 **Problem.** Once compaction had begun, storage took 5.6 µs of an event's CPU, beside 1.0 for fetches. The goals were 1.2 µs for both, and
 350 bytes written an event over all copies. We also wanted rows that are only inserted to be sorted and written once, for the checkpoint and both
 replicas. **All three are missed.** Storage now takes 3.8 µs instead of 5.3, it writes nearly as many bytes as before, and each replica still sorts and writes for itself.

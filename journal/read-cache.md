@@ -1,5 +1,7 @@
 # A cache of whole slots, and a filter for the rest
 
+The cache [now keeps only recent rows](images.md).
+
 **Problem.** An event reads about 2.4 rows among 82M small ones, and one key of `entries` that is
 almost always absent. The whole node has 12 µs for it. Early trials put a present key in RocksDB at
 8-14 µs, and the skew is too mild for a cache of recent rows to hit.

@@ -1,5 +1,7 @@
 # Tables that fit in memory change in place, and threads share the owner's work
 
+Resident tables [have since left RocksDB](images.md), and move in another way.
+
 **The problem.** A row that was in memory anyway was handled in three places. The engine looked for it in each generation and
 gave it a cell, a fetch copied it out of the read cache, and after the checkpoint another thread put it back there. And all the
 engine's part ran on one thread, at about 1.5 µs an event, which capped a node at some 730,000 events/s.

@@ -70,3 +70,16 @@ caught: the access goes to the row that was declared through that field. The tut
 
 **Reading each key and row back before it is stored** (`85be82b`) has a price. With the same example, in three alternating runs, `apply` took 667 to 697 ns with that check and 483 to 511 ns
 with it switched off, and `declare` took about 20 ns more. It stays because it stops a row from being stored that cannot be read again. It is the first thing to look at if one hot group limits a ledger.
+
+## Revisited: stalls from moving rows
+
+Sorting keys and reading rows back had made `apply` the limit of an embedded ledger. Figures are the `cost` example's, in three alternating runs on a shared AMD EPYC VM.
+
+| option | `apply`, ns | |
+| --- | --- | --- |
+| as it was | 655 to 672 | The read-back is about 135 of that. |
+| compare and append short pieces byte by byte, or word by word | no gain | Not committed. `memcmp` and `memmove` are a fifth of the profile, and again the time moved to their callers. |
+| **a row is deserialised where it is returned or compared (ad1913f)** | **553 to 580** | Every check stays. |
+
+A row is written field by field, and was then copied through an `Option` and two `Result`s. Each copy loaded words that several recent stores had written, which stalls the processor.
+`perf annotate` showed that, and the profile by function did not.

@@ -1,0 +1,80 @@
+# Resident tables leave RocksDB, and restart from a local image
+
+**The problem.** A resident table was in the engine, and also in RocksDB, under an [overlay](overlays.md) that took in every checkpoint and was
+compacted for nobody. That cost about 1 µs an event, and a restart scanned it all. The table also passed through the read cache, which had a
+mode for holding whole tables, so a row could be in five places.
+
+## The choice
+
+78e3ec0 put all of the engine's rows under `engine/src/rows`, with one `Home` for each table. 7126e64 made the rest of the change, and deleted overlays,
+flattening, the cache's whole tables, its scans and its sweeps. Only the chosen options were built.
+
+| how an image is made | verdict |
+| --- | --- |
+| From the checkpoint store | It is exact, and needs nothing of the engine. But reading 82M rows from layers takes about 35 s of CPU each time. |
+| From the last image and a local log of deltas | Every change is written locally once more, and it is an LSM tree of our own. |
+| All slots at one checkpoint, copied on write | The hot path would check every write, and memory could double. |
+| **A few slots at a time, while the engine runs** | The image is fuzzy, and the layers since its beginning make it exact, as they do for a half-ingested checkpoint. The engine only copies. |
+
+An image counts once its own replica has stored a checkpoint that is as new as its newest row. It names that checkpoint's stamp, so a history that was
+abandoned, or an epoch that was run differently after a poison verdict, cannot come back through it. The hash index is rebuilt at loading, since its seed is the process's own.
+
+| how a table leaves | verdict |
+| --- | --- |
+| By a state sync that restores it into RocksDB | The engine needs no moves at all. But both replicas would stop for seconds at the same moment. |
+| As a flush | The same stop. |
+| After the epochs in flight, as before | A table that overflows meanwhile refuses writes, and a checkpoint that skips it would lose those. |
+| **At once, with all its rows** | The state store answers fetches from those slots while it writes them out. No table is ever stale, so that state went. |
+
+A table arrives by a call that the engine can refuse, under the table's lock, so there is no moment at which neither side follows a checkpoint. And RocksDB keeps a
+table until 1 in 256 of its rows has changed. Otherwise a restored `entries` would leave RocksDB only to be written back after its first epoch.
+
+## What we measured
+
+One run on a 32-core AMD EPYC VM that ran nothing else, with the load generator on it and under 2 s stolen. It is 7126e64 with the prebuilt RocksDB, under `perf`,
+and was not verified. The embedded ledger took 500,000 posted events/s for 130 s, with 40M wallets.
+
+| µs of CPU an event | 15 to 35 s | 113 to 133 s |
+| --- | --- | --- |
+| executing | 1.92 | 1.82 |
+| declaring, planning and answering | 1.47 | 1.40 |
+| the engine's and the owner's threads | 2.22 | 2.01 |
+| fetching | 0.71 | 1.11 |
+| sorting, uploading and ingesting | 1.64 | 1.94 |
+| images | 0.02 | 0 |
+| HTTP and the order log | 0.65 | 0.65 |
+| **all** | **8.64** | **8.97** |
+
+It was then killed, and was ready after 2.9 s. Its images, 950 MB for 82M rows, loaded in under 0.5 s from the page cache, and the changes since took 1.45 s.
+2 shards of 2 on that machine did 996,000 of 1,000,000 posted events/s for 40 s, verified, at a p99 of 2.7 s, which is not held.
+
+A new image is due when as many rows have changed as the table has. Later, a restart would read more than a base. Sooner, images would write more than the deltas do.
+
+**Too little memory is as bad as before.** With 5M wallets, `memory_mib = 1100` and 110,000 events/s on four shared cores, the two large tables left under load, and the ledger
+fell behind. So did 78e3ec0. The peaks were 1,069 MiB against 944, and the longest waits 3.7 s against 1.9. A table that would have been cached whole, but cannot be
+resident, now starts with a cold cache.
+
+## The engine's thread
+
+The embedded ledger tops out at about 1,030,000 events/s on that machine, in epochs of 16,000 events. **The goal of 1,300,000 is missed.** An epoch is returned two periods after it is lent, so
+the largest strand sets the pace, and the engine's thread is close behind. That thread's profile is flat: no function has a tenth of it.
+
+| step | result |
+| --- | --- |
+| Copy a declared batch's buffers, and don't shrink them (7126e64) | mimalloc shrinks a large block by giving back its tail, which splits the huge page. Its arenas were then wholly in huge pages. |
+| Keep each key's slot beside its address (f3dfc82) | Dealing rows out, and finding those to forward, no longer read every key. |
+| Find each row once | Not built. The second search is about 2% of the engine's thread, and a remembered place would need a check that its slot was not rebuilt. |
+| Run rows in place | Not built. It moves the waits for memory from eight threads into the strand that is the limit. |
+| Move rows less in `get` and in the read-back (ad1913f) | [`apply` takes 15% less](tallyway-event-cost.md#revisited-stalls-from-moving-rows). |
+
+## Tests
+
+The engine's simulator answers fetches of an evicted table only from the rows that came back, and evicts within epochs. In a third of the seeds of real nodes, tables lose their memory every few
+seconds: 120 seeds wrote 591 tables out and loaded 99 images. Eight new planted bugs are caught, among them two stale images and two rows lost in a move.
+No real power cut was made while an image was being written. The simulated ones tear any unsynced file.
+
+## Wrong guesses
+
+- A table's room to grow was what all tables left free, counting one that was being written out. So one eviction took every other table with it within 50 ms (ed815de).
+- Catching an arriving table up seemed safe to abandon halfway. It would have put back rows from an older checkpoint, so the engine now measures first, and refuses a table untouched.
+- We expected fewer lines. Images, and moves that cannot fall back on RocksDB, took about as many as overlays and whole tables had.

@@ -115,7 +115,7 @@ impl Keeper {
     }
 }
 
-/// Brings back a sidelined broker that is needed, and does nothing else. A [`Keeper`] runs only once its
+/// Brings back a sidelined broker that is needed, and does nothing else. The rest of a node's part begins once the
 /// node has read a checkpoint, and this must not wait for the checkpoint store. It never ends.
 pub async fn guard(client: Client, names: TopicNames, nodes: usize) {
     let (mut sideliner, goal) = (Sideliner::new(&client, &names), Goal::Guard);

@@ -4,10 +4,10 @@
 //!
 //! 1. The broker is *demoted:* it goes to the end of its partitions' replica lists, and others lead.
 //! 2. It is *claimed,* which settles who goes out if several brokers of a triple are slow.
-//! 3. It is throttled until Kafka drops it, and kept out by its leaders ([`hold`]).
-//! 4. It gets its records in [`rations`], so that it stays a few seconds behind.
+//! 3. It is throttled until Kafka drops it, and kept out by its leaders (`hold`).
+//! 4. It gets its records in `rations`, so that it stays a few seconds behind.
 //!
-//! Nobody is in charge. Each step is recorded in Kafka's own settings before it is made ([`entries`]),
+//! Nobody is in charge. Each step is recorded in Kafka's own settings before it is made (`entries`),
 //! and every node, like the command, reads them and makes whatever change is missing. One request
 //! removes a claim and its throttles, and Kafka then takes the broker back by itself.
 

@@ -31,6 +31,7 @@ With room to spare, every copy is about 10 ms faster, since each hop takes the b
 Data under 8 KiB goes to every replica, so a lightly loaded ledger has every copy. Larger data goes to the replica with
 the sender's number, and the others get its digest as an offer. They take it after 6 ms plus 50 ns a byte, or at once if
 their usual sender has already failed them. Divergence is still noticed, as offers are compared.
+While epochs are small, the limit has [since become 64 KiB](our-share-of-the-latency.md).
 
 Against the feedback:
 

@@ -34,7 +34,7 @@ remembers a producer. Brokers close silent connections long before that, and a s
 ## Racing or hedging
 
 Replicas that always race would double the brokers' work, and a broker logs an error for each lost race (reasoned,
-not measured). So the leading replica writes, and its sibling waits 30 ms for word of it. The sibling then *reads*
+not measured). So the leading replica writes, and its sibling waits 30 ms for word of it ([now 100](our-share-of-the-latency.md)). The sibling then *reads*
 the end before it writes, because on a busy machine the word is more often late than the write. Once it has had to
 write, it stops waiting until its sibling catches up.
 
@@ -49,6 +49,23 @@ Times run from handing a result over to seeing it under the high watermark.
 
 In the run that waited 1.4 s, the broker was fenced after 1.1 s. We did not find why the other took 2.5 s, nor why
 one run with a dropped publisher had a p99 of 1.2 s outside that second. The machine's load is the suspect.
+
+## A high watermark that stands still
+
+**Problem.** After a broker was sidelined, one results partition got nothing for 65 s. A leader's high watermark also waits for a replica that is out of sync but has just caught up.
+If that replica then stops fetching, the leader looks again only at the next append, or when a follower moves. Our publisher wrote nothing until the high watermark moved, so each waited for the other.
+
+| option | verdict |
+| --- | --- |
+| Write the next batch above the stuck one | There may be none, and nothing has been counted up to there. |
+| Send an empty batch | The broker refuses it before it looks at the high watermark. Reasoned. |
+| **Send the stuck batch again** | `bd2e75f`. The broker takes it for a duplicate, appends nothing, and looks again. |
+
+The broker's next sequence says how many results the stuck batch has, so either replica can repeat it. A repeat would be appended if the broker forgot the producer just before it arrived. So it is sent only within
+50 s of when this replica last knew the end, and nodes check that brokers remember a producer for a minute longer than they keep a silent connection.
+`a_batch_that_is_stuck_above_the_high_watermark_…` failed before the change, and the engine's simulation now holds commits back. No test makes a real broker's high watermark stick.
+
+**What is left.** If both replicas restart meanwhile, or the stuck batch is another writer's, the partition waits until that replica fetches again, somebody writes, or a leader is elected.
 
 ## Compression
 

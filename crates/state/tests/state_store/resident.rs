@@ -2,6 +2,7 @@
 //! a checkpoint store, so the runtime's tests have those.
 
 use std::fs;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use ledgerline_api::erased::TableId;
@@ -90,6 +91,30 @@ fn a_table_is_recalled_when_its_memory_is_needed_and_then_gives_way() {
     engine.evict(&rig.store);
     rig.store.wait_until_warm();
     assert!(rig.store.cache_bytes() <= 100 << 10);
+    rig.misses(&keys(0, 0..20_000));
+}
+
+/// Several threads store one table's share of a checkpoint.
+#[test]
+fn a_table_that_leaves_rocksdb_and_its_memory_while_a_few_rows_are_stored_keeps_every_row() {
+    let (mut rig, mut engine) = resident(2 << 20);
+    let (few, many) = (changes(0..10, 2), changes(4_000..12_000, 3));
+    for changes in [&few, &many] {
+        engine.run(2, changes);
+        apply(&mut rig.model, changes);
+    }
+    let (engine, passes) = (Mutex::new(engine), AtomicUsize::new(0));
+    let rows_and_meanwhile = || {
+        // The first pass counts the rows, and the second writes them for RocksDB.
+        if passes.fetch_add(1, SeqCst) == 1 {
+            rig.writer.change(FIRST, || rows(&many)).unwrap();
+            rig.store.share_cache(USED_SLOTS.into(), 100 << 10);
+            engine.lock().unwrap().evict(&rig.store);
+        }
+        rows(&few)
+    };
+    rig.writer.change(FIRST, rows_and_meanwhile).unwrap();
+    rig.write(&Changes::new());
     rig.misses(&keys(0, 0..20_000));
 }
 

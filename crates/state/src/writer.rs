@@ -92,13 +92,17 @@ impl Writer {
         let follow = || tables.residents.follow(resident, rows(), tables.memory_for_rows());
         loop {
             tables.write_out(table, &AtomicBool::new(false))?;
-            let _unmoved = resident.moving.read();
+            let unmoved = resident.moving.read();
             let status = resident.count_changes(count);
             if status.is_leaving {
                 continue;
             }
             if resident.is_stored() && !status.has_settled() {
-                return self.change_stored(table, &rows, count);
+                self.change_stored(table, &rows, count)?;
+                drop(unmoved);
+                // Slots that had no room for the changes must go. Only a move may drop them, as
+                // another thread may have made them the table's only copy meanwhile.
+                return tables.write_out(table, &AtomicBool::new(false));
             }
             let _turn = self.turn()?;
             // The engine made these changes, so a table that it holds has them already.
@@ -124,10 +128,7 @@ impl Writer {
         files.finish()?;
         let _turn = self.turn()?;
         files.ingest()?;
-        let resident = tables.residents.of(table);
-        if !tables.residents.follow(resident, rows(), tables.memory_for_rows()) {
-            resident.clear(tables.slots.clone());
-        }
+        tables.residents.follow(tables.residents.of(table), rows(), tables.memory_for_rows());
         let mut pacer = self.pace.pass(1.0 - FILE_SHARE);
         tables.cache.change(rows().inspect(|_| pacer.count(1)));
         tables.weigh_compaction(table, count as u64);

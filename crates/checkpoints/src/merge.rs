@@ -117,9 +117,11 @@ impl CheckpointStore {
         let share_bytes = merges.iter().map(bytes).sum::<u64>() / self.threads as u64;
         let merged = Mutex::new(Merged::default());
         let outcome = background::share(self.threads.min(merges.len()), merges, |chain| {
-            let all_bytes = if wants_bases { u64::MAX } else { share_bytes.max(bytes(&chain)) };
+            // Bases that are asked for meanwhile wait for this merge, so it then hurries too.
+            let own_bytes = share_bytes.max(bytes(&chain));
+            let all_bytes = || if self.wants_bases() { u64::MAX } else { own_bytes };
             let (table, mut pace) = (&newest.tables[usize::from(chain.table.0)], pace.clone());
-            match self.merge(&chain, table, |bytes| pace(bytes, all_bytes), &merged) {
+            match self.merge(&chain, table, |bytes| pace(bytes, all_bytes()), &merged) {
                 Ok(ControlFlow::Continue(())) => Ok(()),
                 Ok(ControlFlow::Break(())) => Err(None),
                 Err(error) => Err(Some(error)),

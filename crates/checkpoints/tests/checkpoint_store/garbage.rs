@@ -92,6 +92,21 @@ fn bases_that_are_asked_for_are_written_once_though_none_is_due() {
 }
 
 #[test]
+fn a_merge_that_is_spread_over_time_hurries_once_bases_are_asked_for() {
+    let ledger = ledger_with_a_long_merge_due();
+    let (store, last_spread) = (&ledger.checkpoint_store, Mutex::new(0));
+    let newest = wait(store.newest_manifest()).unwrap();
+    let pace = |_, all_bytes| {
+        store.ask_for_bases();
+        *last_spread.lock().unwrap() = all_bytes;
+        ControlFlow::Continue(())
+    };
+    store.merge_layers(NODE, &newest, pace).unwrap();
+    assert_eq!(*last_spread.lock().unwrap(), u64::MAX);
+    assert!(store.wants_bases(), "this merge began before the request");
+}
+
+#[test]
 fn results_stay_until_the_publisher_releases_them() {
     let mut ledger = Ledger::in_folder(1, 3);
     let unreleased = 2 * RESULTS_PER_CHECKPOINT - 1;

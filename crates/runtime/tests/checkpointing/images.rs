@@ -1,12 +1,12 @@
 //! Restarting resident tables from their images, and from the checkpoint store when those fail.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ledgerline_api::erased::TableId;
 use ledgerline_engine::Epoch;
-use ledgerline_state::StateStore;
+use ledgerline_state::{StateStore, StateStoreError};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::{TempDir, tempdir};
@@ -196,4 +196,52 @@ async fn rows_that_were_written_out_ahead_of_the_stored_checkpoint_do_not_outliv
     node.store.wait_until_warm();
     node.checkpoint().await;
     node.restart(AMPLE_BYTES).await;
+}
+
+/// Whatever RocksDB forgets is the end of its manifest, so this stands for a crash at each step of
+/// emptying the tables and of writing them out. Both come after the label.
+#[tokio::test]
+async fn a_crash_at_any_step_of_leaving_rocksdb_or_returning_to_it_loses_no_row() {
+    let folder = tempdir().unwrap();
+    let (own, saved) = (folder.path().join("own"), folder.path().join("saved"));
+    let ledger = Ledger::create(folder.path(), 1).await;
+    ledger.upload([1]).await;
+    let store = ledger.store("own");
+    let mut node = Node { store, engine: Engine::default(), ledger, newest: 1, folder };
+    node.start().await;
+    // The older files would not have been deleted yet.
+    copy_files(&own.join("tables"), &saved);
+    node.checkpoint().await;
+    node.engine.run(4, &changes_at(1000));
+    node.engine.evict(&node.store);
+    node.store.wait_until_warm();
+    drop(node.store);
+    copy_files(&own.join("tables"), &saved);
+
+    let manifest = fs::read_to_string(saved.join("CURRENT")).unwrap().trim().to_owned();
+    let [label, bytes] = [own.join("label"), saved.join(&manifest)].map(|it| fs::read(it).unwrap());
+    let mut opened = 0;
+    for at in (0..=bytes.len()).rev().step_by(bytes.len() / 80) {
+        fs::remove_dir_all(&own).unwrap();
+        copy_files(&saved, &own.join("tables"));
+        fs::write(own.join("label"), &label).unwrap();
+        fs::write(own.join("tables").join(&manifest), &bytes[..at]).unwrap();
+        // With this much memory, some tables are restored into RocksDB, over what it has of them.
+        match open(&own, &node.ledger.identity, 2_200_000) {
+            Ok(store) => {
+                node.ledger.restore(&store).await;
+                check_holds(&store, node.newest);
+                opened += 1;
+            }
+            Err(error) => assert!(matches!(error, StateStoreError::Corrupt { .. }), "{error}"),
+        }
+    }
+    assert!(opened > 6, "{opened}");
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for file in fs::read_dir(from).unwrap().flatten() {
+        fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
 }

@@ -136,8 +136,13 @@ fn a_change_made_while_its_slot_is_being_scanned_is_not_lost() {
     for value_bytes in 1..6 {
         rig = rig.reopen_cold();
         rig.writer.commit(rig.store.epoch().unwrap()).unwrap();
+        for key in keys.iter().skip(10).take_while(|_| rig.store.is_worth_waiting_for()) {
+            let change = Changes::from([(key.clone(), Some(vec![1; value_bytes]))]);
+            rig.writer.change(TableId(0), || rows(&change)).unwrap();
+            apply(&mut rig.model, &change);
+        }
         rig.put(&keys[..10], value_bytes);
-        assert_eq!(rig.misses(&keys[..20]), 0);
+        assert_eq!(rig.misses(&keys), 0);
     }
 }
 

@@ -45,10 +45,11 @@ fn a_resident_table_leaves_rocksdb_once_it_has_changed_and_is_written_out_when_e
     assert!(report.resident && report.disk_bytes == 0, "{report:?}");
 
     engine.evict(&rig.store);
-    rig.misses(&keys(0, 0..20_000));
+    // If the table is written out first, this fetch already reads rows from RocksDB and caches them.
+    let early_misses = rig.misses(&keys(0, 0..20_000));
     rig.store.wait_until_warm();
     assert!(!rig.store.report().tables[0].whole, "it rests for a checkpoint");
-    assert!(rig.misses(&keys(0, 0..20_000)) >= 12_000);
+    assert!(early_misses + rig.misses(&keys(0, 0..20_000)) >= 12_000);
     engine.review(&rig.store);
     rig.write(&changes(0..10, 4));
     assert!(rig.store.report().tables[0].whole);
@@ -138,7 +139,13 @@ fn a_fetch_that_races_with_tables_being_written_out_and_loaded_is_never_stale() 
     const NUMBERS: u64 = 3200;
     const EPOCHS: usize = 12;
     let (mut rig, mut engine, keys) = (Rig::new(AMPLE_BYTES), Engine::default(), all_keys(NUMBERS));
-    for round in 0..3 {
+    for round in 0..18 {
+        // A table rests twice as long after each eviction, until a restart.
+        if round % 3 == 0 {
+            engine.review(&rig.store);
+            rig.write(&Changes::new());
+            rig = rig.restart();
+        }
         engine.adopt(&rig.store);
         checkpoint(&mut rig, &mut engine, &random_changes(100 + round, NUMBERS, 3000));
         assert_eq!(engine.tables.len(), 3);
@@ -173,8 +180,6 @@ fn a_fetch_that_races_with_tables_being_written_out_and_loaded_is_never_stale() 
     }
 }
 
-/// Whatever RocksDB forgets is the end of its manifest, so this also stands for a crash at each step
-/// of emptying a table and writing it out.
 #[test]
 fn no_damage_to_the_manifest_uncovers_the_rows_from_before_a_table_was_resident() {
     let (mut rig, mut engine) = resident(AMPLE_BYTES);

@@ -38,8 +38,16 @@ runs to only 16, at 62,500 events/s,** so it described four times their load. St
 | ours | fsynced | 155 to 445 | 84; 90; 266 | yes |
 | Kafka's defaults | fsynced | 210 to 640 | 377; 500; 385 | yes |
 | ours | unsynced | 90 to 250 | 65 with franz-go | no |
+| Kafka's defaults | unsynced | 95 to 960 | 397; 404; 391 | yes |
+| ours | fsynced, on a disk in memory | 95 to 280 | 65 with franz-go | yes |
 
-It ranks the three rightly, and is too high for a load that is lighter than the one it assumes.
+It is too high for a load that is lighter than the one it assumes, and one slow spell in its 2 s makes its range very wide.
+
+**The one like-for-like comparison** is the main job on separate machines: 4 shards × 2, 12 brokers, fsynced sources, 250,000 events/s. `doctor` measured round trips of 1.6 ms,
+fsyncs of 0.5 ms, and acknowledgements of 7.8 ms at the median and 9.5 at the 95th percentile. It said **45 to 90 ms,** and five runs of 60 s had p99s of **80, 87, 88, 70 and 69.**
+The brokers' first minute had 135. All five are inside, but the low end was their median, and earlier sets of machines had 114 to 204. An idle broker has almost no tail. So we added 15 ms
+to the low end and 50 to the high end, which makes that estimate 60 to 140. Those two numbers are fitted to this one set of machines, and every estimate in the tables above is without them.
+The estimate for posted events was 30 to 60 ms; earlier runs on such machines had 45 to 77.
 
 ## Wrong guesses
 

@@ -169,6 +169,8 @@ fn posted_p99(report: &Report, log: &[Kind], is_cluster: bool) -> Option<(f64, f
 /// Each broker has far more than a hundredth of the events, so the slowest sets the p99.
 fn kafka_p99(report: &Report, (low_ms, high_ms): (f64, f64)) -> Option<(f64, f64)> {
     let acks = timings(report, &[Kind::Broker], ACK);
+    // The producer's linger, two fetches, and the pauses that brokers have only under load.
+    let (low_ms, high_ms) = (low_ms + 15.0, high_ms + 50.0);
     Some((low_ms + 2.0 * worst(&acks, MEDIAN)?, high_ms + 3.0 * worst(&acks, P95)?))
 }
 

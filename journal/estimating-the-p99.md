@@ -45,7 +45,7 @@ It is too high for a load that is lighter than the one it assumes, and one slow 
 
 **The one like-for-like comparison** is the main job on separate machines: 4 shards × 2, 12 brokers, fsynced sources, 250,000 events/s. `doctor` measured round trips of 1.6 ms,
 fsyncs of 0.5 ms, and acknowledgements of 7.8 ms at the median and 9.5 at the 95th percentile. It said **45 to 90 ms,** and five runs of 60 s had p99s of **80, 87, 88, 70 and 69.**
-The brokers' first minute had 135. All five are inside, but the low end was their median, and earlier sets of machines had 114 to 204. An idle broker has almost no tail. So we added 15 ms
+They had not yet been verified when this was written. The brokers' first minute had 135. All five are inside, but the low end was their median, and earlier sets of machines had 114 to 204. An idle broker has almost no tail. So we added 15 ms
 to the low end and 50 to the high end, which makes that estimate 60 to 140. Those two numbers are fitted to this one set of machines, and every estimate in the tables above is without them.
 The estimate for posted events was 30 to 60 ms; earlier runs on such machines had 45 to 77.
 

@@ -87,7 +87,7 @@ Nodes now [log slow epochs](../docs/operations.md#ledgerlineslowepochs) (`1a2b5e
 | 1 s for a new HTTP connection | The listener's backlog was 128, and the kernel drops further connections, which clients repeat after a second. Clients open many when answers are late. | 4,096 (`90d80c8`), with a test that failed before. It fits the 1.1 s in size, but 32 nodes would need thousands of new connections at once, so we doubt that it was the cause. |
 | 1,022 ms through Kafka, with no epoch over 200 | One broker's fsyncs took 460 ms, and the nodes named it. | Not ours. |
 | seconds with a p99 of up to 1,327 ms, for 40 s | The nodes wrote new bases to an S3 server on the load generator's machine, which fell behind. | Keep them apart. |
-| an epoch of 257 ms on one replica | It waited 249 ms for one declaration, which looks like a TCP retransmission. Its sibling logged nothing. | Left. |
+| an epoch of 257 ms on one replica; at 250,000 events/s, two of 491 and 556 ms on one replica | Each waited that long for one payload, and no other node logged it. We suspect TCP retransmissions, and have no proof. | Left, as the sibling covers for it. |
 | 3 to 28 s of backpressure, with the README's cluster on four busy cores and `memory_mib = 1024` | Checkpoints are sorted and uploaded at nice 10, and starve. | **Not fixed.** |
 
 That last one needs cores that are wanted by others all the time. Beside six busy loops, the longest wait was 28 s, and the slow epochs' lines blamed the checkpoint. With every process at nice 10, so that

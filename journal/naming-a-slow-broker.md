@@ -56,3 +56,10 @@ Taking off three quarters of the quickest broker's time cures that. Adding half 
 
 A slow link between two brokers names nobody. A broker that is alone in its rack, and is late by a constant from before a node starts, is taken for a far one.
 The simulation of real nodes runs the probes too, and takes about a third more CPU for it.
+
+## Revisited: a new cluster's first traffic
+
+In [the runs on 24 brokers](runs/benchmarks-sidelining.md) at `9399ed1`, three healthy brokers were sidelined within 15 s of their first load, for being 17, 29 and 106 ms slower than their peers. Their hosts took
+under 1% of their time, so we blame Java's warming up. Each was sidelined again within 3 s of getting its leaderships back, up to three times, since a broker that only follows never warms the code
+that takes writes. Our calibration had missed this, because it had only three brokers to be unlucky with. The wider margins now hold for the first 45 s of a new cluster's traffic, and run out only while a broker
+leads. The judge knows a new cluster by its sources having no producers yet, so sources that only producers without idempotence write to keep the wider margins for good.

@@ -101,6 +101,16 @@ fn mild_slowness_is_named_only_if_it_lasts() {
 }
 
 #[test]
+fn a_new_clusters_brokers_warm_up_only_while_they_lead_under_traffic() {
+    let (mut cluster, cold) = (Cluster::new(3, 3), |it: &mut Reading| it.ping_ms = 18.0);
+    assert_eq!(cluster.slow_after(600 * SECOND, &[0, 1, 2], |it| it.is_unused = true), NOBODY);
+    assert_eq!(cluster.slow_after(20 * SECOND, &[2], cold), NOBODY);
+    assert_eq!(cluster.slow_after(600 * SECOND, &[2], |it| it.only_follows = true), NOBODY);
+    assert_eq!(cluster.slow_after(20 * SECOND, &[2], cold), NOBODY);
+    assert_eq!(cluster.slow_after(10 * SECOND, &[2], cold), [(2, Cause::BusyHost)]);
+}
+
+#[test]
 fn a_restarted_broker_gets_a_minute_to_warm_up_unless_it_is_grossly_slow() {
     let restarted = || {
         let mut cluster = Cluster::new(3, 3);

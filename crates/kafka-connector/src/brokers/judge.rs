@@ -24,8 +24,10 @@ const MARGINS_MS: [f64; 3] = [4.0, 5.0, 15.0];
 /// The same for a broker that is catching up or has just started. However good its machine, it
 /// fsyncs megabytes at once, and Java has yet to compile its code.
 const LENIENT_MARGINS_MS: [f64; 3] = [4.0, 20.0, 100.0];
-/// A broker that has been away gets those for a minute.
+/// A broker that has been away gets those until it has led for a minute, since only leading warms the
+/// code that takes writes. All get them for the first 45 s of a new cluster's traffic.
 const WARM_UP_SLICES: u32 = 300;
+const FIRST_TRAFFIC_SLICES: u32 = 225;
 /// A slice adds 1 at most. The broker is slow from this score on, until its score is 0 again.
 /// A pause of half a second can touch four slices.
 const SLOW_SCORE: f64 = 4.5;
@@ -175,7 +177,10 @@ impl Score {
 impl Record {
     /// Takes the broker's time and its peers' for each score.
     fn add(&mut self, reading: &Reading, times_ms: [Option<(f64, f64)>; 3]) {
-        self.cold_slices = self.cold_slices.saturating_sub(1);
+        self.cold_slices = match reading.is_unused {
+            true => self.cold_slices.max(FIRST_TRAFFIC_SLICES),
+            false => self.cold_slices.saturating_sub((!reading.only_follows).into()),
+        };
         // Any disk is slow while it takes a long backlog, so that is not held against it afterwards.
         if std::mem::replace(&mut self.is_out, reading.standing == Standing::Out) && !self.is_out {
             self.scores[2] = Score::default();

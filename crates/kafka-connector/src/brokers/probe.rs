@@ -41,6 +41,10 @@ pub struct Reading {
     pub disk_ms: Option<f64>,
     /// Whether writes wait for it.
     pub standing: Standing,
+    /// Whether it leads none of the ledger's partitions.
+    pub only_follows: bool,
+    /// Whether it remembers no producer of any source, as before a new cluster's first events.
+    pub is_unused: bool,
     /// The brokers with which it shares a partition.
     pub partners: BTreeSet<BrokerId>,
     /// The rack that it names.
@@ -79,6 +83,7 @@ struct Target {
     series: [Series; 2],
     place: Place,
     joined_at: Option<Instant>,
+    has_had_producers: bool,
 }
 
 /// A broker's part in the ledger's topics.
@@ -193,6 +198,7 @@ impl Prober {
                 () = sleep_until(until) => return,
             };
             if let Some(target) = self.targets.get_mut(&broker) {
+                target.has_had_producers |= producers > Some(0);
                 let series = &mut target.series[kind];
                 series.answered_in = producers.and(series.sent_at.take()).map(|at| at.elapsed());
                 series.pauses = producers.unwrap_or(0) / PRODUCERS_PER_PAUSE;
@@ -238,6 +244,8 @@ impl Target {
             ping_ms,
             disk_ms: disk_probes.map(|(_, slowest_ms)| (slowest_ms - ping_ms).max(0.0)),
             standing: self.standing(),
+            only_follows: !self.place.leads,
+            is_unused: !self.has_had_producers,
             partners: self.place.partners.clone(),
             rack: rack.map(str::to_owned),
         })

@@ -90,6 +90,8 @@ pub struct Sideliner {
     fitness: BTreeMap<BrokerId, (Fitness, Instant)>,
     /// Why each broker that should be out is not.
     refusals: BTreeMap<BrokerId, String>,
+    /// When the command that this carries out had taken its first look.
+    ordered_at: Option<Instant>,
     turn: usize,
 }
 
@@ -108,6 +110,7 @@ impl Sideliner {
             past: BTreeMap::new(),
             fitness: BTreeMap::new(),
             refusals: BTreeMap::new(),
+            ordered_at: None,
             turn: 0,
         }
     }
@@ -235,6 +238,12 @@ impl Sideliner {
 
     fn reason_to_end(&self, broker: BrokerId, hold: &Hold, goal: Goal) -> Option<String> {
         let is_due = match (goal, hold.claim) {
+            // The nodes have sidelined it anew, and would do so as often as we undid it.
+            (Goal::Restore(_), Claim::Judged(_))
+                if self.ordered_at.is_some_and(|at| at < hold.since) =>
+            {
+                false
+            }
             (Goal::Restore(named), _) if named.is_none_or(|it| it == broker) => {
                 return Some("an operator has asked for that".to_owned());
             }

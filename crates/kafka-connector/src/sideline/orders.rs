@@ -57,6 +57,7 @@ pub async fn restore(
     broker: Option<BrokerId>,
 ) -> Result<String> {
     let mut sideliner = start(client, names).await?;
+    sideliner.ordered_at = Some(Instant::now());
     let mut brokers = sideliner.view.demoted();
     if let Some(broker) = broker {
         let is_known = brokers.contains(&broker) || sideliner.view.held_by(broker).next().is_some();
@@ -70,6 +71,10 @@ pub async fn restore(
     pursue(&mut sideliner, Goal::Restore(broker), is_over).await?;
     let report = |broker: &BrokerId| match sideliner.view.demoted().contains(broker) {
         false => format!("Broker {broker} is in sync, and leads its partitions again."),
+        true if sideliner.holds.contains_key(broker) => format!(
+            "Broker {broker} was let back, but it is still slow, and the nodes have sidelined it again. \
+             To keep it in sync even so, restart them without `dedicated = true` under [kafka]."
+        ),
         true => format!(
             "Broker {broker} is no longer held back. It will lead again once all brokers of its triple \
              are up, if a node is running; otherwise repeat this command then."
@@ -89,6 +94,7 @@ fn is_back(sideliner: &Sideliner, broker: BrokerId) -> bool {
     let must_wait = !peers.is_subset(&view.live) || !peers.is_disjoint(&view.demoted());
     !view.demoted().contains(&broker)
         || !view.live.contains(&broker)
+        || sideliner.holds.contains_key(&broker)
         || must_wait && view.is_in_sync(broker)
 }
 

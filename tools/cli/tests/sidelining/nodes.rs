@@ -124,6 +124,9 @@ fn nodes_that_are_killed_after_every_change_still_sideline_a_slow_broker() {
     rig.ledger.start();
     rig.await_results();
     assert!(rig.is_out(2), "nodes start without it");
+    // It is still slow, so the command and the nodes must not undo each other's work for ever.
+    rig.restore_all();
+    rig.eventually("it is out again", || rig.is_out(2));
     rig.ledger.kill_nodes();
     rig.restore_all();
     rig.await_as_before();

@@ -73,3 +73,35 @@ After that we ran `chaos` many at a time, with fresh seeds and a few faults deal
   reader then returns the same bad record without end. We now look at the records' types first (d1d26e6). Our test that flips one bit had never made such a type.
 - **Seed 65141308828587** passed, and then crashed while exiting. The kernel's log shows a null lock, in a thread that was ending; we take it for OpenSSL's,
   which `verify`'s librdkafka uses and `exit` frees. The process now ends without running C libraries' clean-up (2c86935). It was seen once, and not reproduced.
+
+## Slow and sidelined brokers
+
+**The problem.** [Sidelining](../docs/sidelining.md) acts on brokers that are slow but alive, and no test could make one without privileges, except by `strace`.
+`tools/local/src/brakes` (`4ee39b4`) has three ways. A relay in front of each broker delays bytes, and tells a follower's connections by their client id, so that
+replication is slow both ways. A thread freezes and wakes the process. A preloaded library delays fsyncs and nothing else, whereas `strace` slows every system call and
+needs the right to trace. A round that begins with a slow or sidelined broker always has a second fault. Lists of faults without the new ones keep their schedules.
+
+**What the tests of sidelining found.** They judge only by what the brokers say, and drive the steps one at a time.
+
+| found by | the fault | the cure |
+| --- | --- | --- |
+| a steady load on brokers with one fetcher | A busy partition that stayed on its fetcher thread escaped every kick, as the answer in flight marked it up to date again. Going from 13 threads to 14 happens to move all of Tallyway's partitions, but not those of about one topic name in four. | The count is chosen by Kafka's own hash, so that the partitions that escaped move. |
+| three racing commands | All three brokers were demoted, the rotation of the replicas wrapped round, and a restore left them in another order. | A partition's records are a stack. |
+| reading the code, and then an actor frozen before its change | A demotion that was made after its record had been removed was never undone. | A restore holds an election first, which voids the plan. |
+| a burst, and then silence | A partition that had stopped growing counted as not lagging, and was never fed. | Its average record size stands in. |
+| brokers with a `replica.lag.time.max.ms` of 2 s and a quota window of 2 s | The throttle ended before the leader dropped the broker, so kicks achieved little, and the command gave up. We first blamed Kafka 3.9. | Such settings are refused. |
+| a restore of a broker that was still slow | The command and the nodes undid each other's work for 60 s, over a hundred times. | The command stops at the nodes' next claim. |
+
+**A wrong guess.** `kafka sideline` seemed to return before its work was done. In fact librdkafka sends a request for each partition, and a broker serves a connection's
+requests in turn, so Kafka dropped the broker from one partition after another.
+
+**Can sidelining lose an acknowledged event?** Not with one failure. With two, it can. Broker 0 was sidelined and no node ran. Broker 1 failed, and broker 2 then lost its disk.
+
+| broker 1 was | Kafka 4.4 | Kafka 3.9 |
+| --- | --- | --- |
+| paused | nothing lost | every record lost |
+| killed | every record lost | every record lost |
+| killed, and nobody was sidelined | nothing lost | nothing lost |
+
+Kafka elects the empty broker, as the last that was in sync, and the others truncate. No client can prevent that, and it is the same whenever a broker is down. So the nodes
+bring the sidelined broker back at once, and [the docs](../docs/sidelining.md#what-two-copies-risk) say how to recover without a loss.

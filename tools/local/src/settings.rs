@@ -36,7 +36,8 @@ socket.receive.buffer.bytes=-1
 replica.socket.receive.buffer.bytes=-1
 
 # A sidelined broker makes one fetch in this many seconds, which must bring that time's records.
-replication.quota.window.num=2
+# Its throttle lasts no longer, so this must be three times `replica.lag.time.max.ms`.
+replication.quota.window.num=6
 replica.fetch.max.bytes=2097152
 
 # Results rely on the broker remembering one producer for good.
@@ -67,6 +68,7 @@ broker.heartbeat.interval.ms=75
 # brokers as long to find it, and they need up to 400 ms.
 broker.session.timeout.ms=450
 replica.lag.time.max.ms=200
+replication.quota.window.num=2
 # The controller then answers fetches this often, so that brokers can tell when it falls silent.
 metadata.max.idle.interval.ms=30
 ";

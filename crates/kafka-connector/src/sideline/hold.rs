@@ -20,10 +20,11 @@ use super::rations::{self, Growth, NO_RATE, ROUND, Ration};
 use super::view::{self, View};
 use super::watermarks::Watermarks;
 
-/// A partition may escape several kicks, so they back off.
+/// A kick misses the partitions that get no record before the quota's window has passed, as when a
+/// producer waits for each in turn. So several may be needed. They back off while they achieve nothing.
 const FIRST_KICK_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_KICK_PAUSE: Duration = Duration::from_secs(32);
-const ESCAPES_SHOW_WITHIN: Duration = Duration::from_secs(3);
+const ESCAPES_SHOW_WITHIN: Duration = Duration::from_secs(10);
 
 /// What we have seen of one claim. Every node sees the others' kicks and rations, and times its own
 /// from those, so that together they make no more than one node would.
@@ -178,6 +179,9 @@ impl Hold {
         self.escaped.extend(grown.map(|(name, _)| name.clone()));
         self.escaped.retain(|name| ends.contains_key(name));
         self.needs_kick = (self.needs_kick || !self.escaped.is_empty()) && !ends.is_empty();
+        if ends.len() < self.ends.len() {
+            self.kick.1 = self.kick.1.min(FIRST_KICK_PAUSE);
+        }
         self.ends = ends;
     }
 

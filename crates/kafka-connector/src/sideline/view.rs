@@ -171,7 +171,10 @@ pub fn unfit_settings(broker: BrokerId, settings: &Settings) -> Option<String> {
         (WINDOWS, 11, 2, "a sidelined broker would lag too far to return quickly"),
         (WINDOW_SECONDS, 2, 1, "a sidelined broker would lag too far to return quickly"),
     ];
-    let (key, _, advised, harm) = limits.into_iter().find(|it| number(settings, it.0) > it.1)?;
+    let third_of_window = number(settings, WINDOWS) * number(settings, WINDOW_SECONDS) * 1000 / 3;
+    let harm = "its throttle, which lasts one window of the replication quota, would end before it is dropped";
+    let mut limits = limits.into_iter().chain([(LAG_TIME, third_of_window, 200, harm)]);
+    let (key, _, advised, harm) = limits.find(|it| number(settings, it.0) > it.1)?;
     Some(format!(
         "broker {broker} has {key}={}, so {harm}. Set {key}={advised} on every broker, and restart \
          them one at a time",

@@ -17,6 +17,7 @@ use ledgerline_checkpoints::{
 };
 use ledgerline_engine::{Changes, Epoch, Input, Layout, NodeId, Part};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
+use ledgerline_support::disk::Unstored;
 use ledgerline_support::{Inputs, Pace, background};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -109,7 +110,7 @@ pub struct Checkpointer {
 }
 
 enum Unsaved {
-    Part(Part, Instant),
+    Part(Part, Instant, Unstored),
     Flush(Changes),
 }
 
@@ -157,7 +158,7 @@ impl Checkpointer {
     /// Handles [`Output::Save`](ledgerline_engine::Output::Save).
     pub fn save(&self, part: Part) {
         // This fails only after an error that is already stopping the node.
-        let _ = self.parts.send(Unsaved::Part(part, Instant::now()));
+        let _ = self.parts.send(Unsaved::Part(part, Instant::now(), Unstored::begin()));
     }
 
     /// Handles [`Output::Flush`](ledgerline_engine::Output::Flush).
@@ -238,6 +239,7 @@ struct Uploaded {
     gap: Duration,
     /// Cancelled once the next part is waiting, or the replica has ended.
     hurry: CancellationToken,
+    counted: Unstored,
 }
 
 struct Uploader {
@@ -260,8 +262,8 @@ impl Uploader {
     ) -> Result<(), Failure> {
         let (mut last_at, mut hurry_on_drop) = (Instant::now(), None);
         while let Some(unsaved) = parts.recv().await {
-            let (mut part, at) = match unsaved {
-                Unsaved::Part(part, at) => (part, at),
+            let (mut part, at, counted) = match unsaved {
+                Unsaved::Part(part, at, counted) => (part, at, counted),
                 Unsaved::Flush(rows) => {
                     self.flush(rows).await?;
                     continue;
@@ -284,7 +286,7 @@ impl Uploader {
             let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
             drop(hurry_on_drop.replace(hurry_if_dropped));
-            let _ = to_ingest.send(Uploaded { part, delta, stamp, gap, hurry });
+            let _ = to_ingest.send(Uploaded { part, delta, stamp, gap, hurry, counted });
         }
         Ok(())
     }
@@ -377,7 +379,7 @@ async fn ingest_all(
     inputs: Inputs,
 ) -> Result<(), Failure> {
     let mut last_stored_at = Instant::now();
-    while let Some(Uploaded { part, delta, stamp, gap, hurry }) = parts.recv().await {
+    while let Some(Uploaded { part, delta, stamp, gap, hurry, counted }) = parts.recv().await {
         writer.check_follows(part.previous)?;
         store(&writer.paced(INGESTING.pace(gap, delta.len(), &hurry)), &delta, stamp).await?;
         let (time, epoch) = (part.time, part.epoch);
@@ -388,6 +390,7 @@ async fn ingest_all(
             })
         };
         persist(STORING, commit).await?;
+        drop(counted);
         let bytes = delta.bytes();
         tracing::debug!(%epoch, rows = delta.len(), bytes, "stored a checkpoint");
         inputs.send(Input::CheckpointStored(part.epoch));

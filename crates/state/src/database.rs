@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ledgerline_api::erased::{KEY_PREFIX_BYTES, TableId};
+use ledgerline_support::disk;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, ColumnFamily, CompactionDecision, DB,
     DBCompactionStyle, DBCompressionType, DBPinnableSlice, DBRawIterator,
@@ -199,7 +200,9 @@ impl Database {
     pub fn ingest(&self, family: Family, files: &[PathBuf]) -> Result<(), Error> {
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
-        self.database.ingest_external_file_cf_opts(self.handle(family), &options, files.into())
+        disk::measured(|| {
+            self.database.ingest_external_file_cf_opts(self.handle(family), &options, files.into())
+        })
     }
 
     /// Sets whether a table may have many sorted runs.

@@ -22,6 +22,7 @@ use std::sync::{Arc, OnceLock};
 use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::Stamp;
 use ledgerline_engine::Epoch;
+use ledgerline_support::disk;
 use ledgerline_support::folders::lock_patiently;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -222,7 +223,7 @@ impl Folder {
             fs::rename(self.path.join(NEXT_LABEL), self.path.join(LABEL))?;
             File::open(&self.path)?.sync_all()
         };
-        write().map_err(|error| self.disk_error("write the label", error))
+        disk::measured(write).map_err(|error| self.disk_error("write the label", error))
     }
 
     /// Moves corrupt tables out of the way, and keeps them for a person to look at.

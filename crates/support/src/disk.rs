@@ -72,6 +72,11 @@ impl Use {
 /// other thread of this process does.
 pub fn in_turn<T>(work: impl FnOnce() -> T) -> T {
     let _turn = yields().then(|| TURN.lock());
+    measured(work)
+}
+
+/// Runs small writes and syncs at once, and counts their time as spent waiting for the disk.
+pub fn measured<T>(work: impl FnOnce() -> T) -> T {
     USE.lock().update().waiting += 1;
     let outcome = work();
     USE.lock().update().waiting -= 1;
@@ -100,7 +105,7 @@ impl BackgroundFile {
     /// Makes all that was written durable.
     pub fn sync(&mut self) -> io::Result<()> {
         if std::mem::take(&mut self.unsynced_bytes) < SMALL_BYTES {
-            return self.file.sync_data();
+            return measured(|| self.file.sync_data());
         }
         in_turn(|| {
             let (began, outcome) = (Instant::now(), self.file.sync_data());

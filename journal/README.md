@@ -79,6 +79,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [images](images.md): resident tables leave RocksDB, and restart from a local image.
 - [overlays](overlays.md): one RocksDB key for a slot of a resident table, and less merging of what only grows.
+- [inserted-tables](inserted-tables.md): saved filters, files that are written once, and what still grows with age.
 - [read-cache](read-cache.md): a cache of whole slots, and a filter for the rest.
 - [warming-before-replay](warming-before-replay.md): a restart waits for its cache before it replays.
 - [memory-bound](memory-bound.md): one setting bounds a node, and the cache pays for it.

@@ -54,3 +54,24 @@ An event writes 490 bytes of sources and results, 210 of order log, 300 on nodes
 over 800 MB/s, and trials had a p99 of 200 to 500 even before the disk slowed, with 27 cores busy. Zstandard might halve the
 results, but not every stock client is built with it. `665d819` stops deltas from staying 12 minutes for their results' sake,
 which saves space and no writes.
+
+## Background writes take turns
+
+**Problem.** Near a million events a second, checkpoints' writes held up the order log's fsyncs on a shared disk. A script on the same kind of VM synced 200 KB every 5 ms, while four threads
+wrote or deleted 1.5 GB in files of 32 MiB. These are its fsyncs' p50 and p99 in ms, in two runs, with other load on the disk.
+
+| beside it | p50 | p99 | took, s |
+| --- | --- | --- | --- |
+| nothing | 0.6, 0.6 | 11, 7 | |
+| whole files, then synced, as the checkpoint folder's were | 7, 40 | 53, 68 | 0.7 |
+| write-back begun after each MiB, as sorted files' was | 19, 13 | 36, 42 | 0.6 |
+| **2 MiB synced at a time, by one thread at a time** (`3acb842`) | **1.1, 0.8** | **8, 7** | 1.2 |
+| the same with 1 MiB | 0.8, 1.1 | 7, 8 | 1.6, 2.2 |
+| deleting one file at a time | 3.7, 1.0 | 29, 6 | 0.3 |
+| shrinking each by 2 MiB at a time, which was not built | 1.3, 1.2 | 9, 14 | 0.5 |
+
+**The wrong guess** was that taking turns is always safe. It caps checkpoints at 2 MiB for each sync's time. A run at 500,000 events/s fell behind in its third minute, with sorting and ingesting
+far behind the engine. We did not measure its disk, and infer that it had slowed down. With 100 ms added to every sync, at 200,000/s on 4 cores, unverified, the same thing happened: 175,000/s were done, and an event waited 7 s.
+Now nothing yields while three checkpoints wait, and pieces grow with a sync's time. That trial then kept up, and the longest wait was 0.3 s.
+
+RocksDB still deletes its own files, one at a time, outside the turns. Each process has its own turn, and an S3 server on the same disk has none.

@@ -8,8 +8,8 @@ use super::{NodeOverview, Preparation};
 
 /// Longer than an election in a tuned Kafka, and than any epoch of a ledger that is merely busy.
 const STALL_MS: u64 = 5000;
-/// Background work that waits for the disk so much of the time will soon fall behind.
-const DISK_LIMIT_PERCENT: u8 = 80;
+/// Background work that waits for the disk so much of the time has little slack left.
+const DISK_LIMIT_PERCENT: u8 = 60;
 const MOST_NAMES: usize = 4;
 
 /// What a replica has waited for too long, if anything.

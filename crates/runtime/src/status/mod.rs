@@ -67,7 +67,7 @@ pub struct Status {
     /// that.
     pub checkpoint_store_error: Option<String>,
     /// How much of the last 10 s or so its checkpoints, restores and deletions spent waiting for
-    /// their disk. Near 100, that disk is the limit.
+    /// their disk. From 60 on, `status` says that the disk is the limit.
     pub disk_busy_percent: u8,
     /// The replica's progress, while there is one.
     #[schema(value_type = Option<Object>)]

@@ -112,11 +112,7 @@ impl Borrower {
                     shard.context.spawn_guarded(
                         epoch,
                         Urgency::NextEpochWaits,
-                        move |setup, guard| {
-                            Ok(dealt
-                                .run((setup, guard), number)?
-                                .map_or(Product::Strand, Product::Executed))
-                        },
+                        move |setup, guard| dealt.run((setup, guard), number),
                     );
                 }
             }

@@ -112,7 +112,11 @@ impl Borrower {
                     shard.context.spawn_guarded(
                         epoch,
                         Urgency::NextEpochWaits,
-                        move |setup, guard| dealt.run((setup, guard), number),
+                        move |setup, guard| {
+                            Ok(dealt
+                                .run((setup, guard), number)?
+                                .map_or(Product::Strand, Product::Executed))
+                        },
                     );
                 }
             }

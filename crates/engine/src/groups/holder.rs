@@ -1,8 +1,6 @@
 //! An executor's part in [row forwarding](crate::jobs::forwarding): once it has run, it waits for
 //! the owners' word on which of its rows the next epoch needs, and forwards those.
 
-use std::sync::Arc;
-
 use crate::exchange::Gather;
 use crate::jobs::forwarding;
 use crate::jobs::plan::Plan;
@@ -15,7 +13,7 @@ pub(super) struct Holder {
     /// The lenders whose rows may change. Each sends a request, even an empty one.
     owners: Vec<ShardId>,
     requests: Option<Gather>,
-    worked: Option<Arc<Worked>>,
+    worked: Option<Worked>,
 }
 
 impl Holder {
@@ -35,7 +33,7 @@ impl Holder {
         self.requests = Some(shard.gather(self.owners.iter().map(name)));
     }
 
-    pub fn hold(&mut self, worked: Arc<Worked>) {
+    pub fn hold(&mut self, worked: Worked) {
         self.worked = Some(worked);
     }
 

@@ -29,11 +29,10 @@ use self::planning::Planning;
 pub(crate) use self::planning::send as send_plan;
 use crate::boundary::Boundary;
 use crate::codec::Malformed;
-use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::plan::Plan;
 use crate::jobs::strands::Deal;
-use crate::jobs::{Declared, Executed, Joined, Planned, Product};
+use crate::jobs::{Declared, Executed, Planned};
 use crate::shard::Shard;
 use crate::{Epoch, LaneId, Name, Step, Stop};
 
@@ -153,19 +152,6 @@ impl Groups {
         let borrower = self.epochs.get_mut(&epoch).and_then(|duties| duties.borrower.as_mut());
         borrower.expect("an executor waits for its deal").handle_dealt(deal);
         self.handle_payloads(epoch, shard)
-    }
-
-    /// This shard's strands of an epoch have run. The next epoch need not wait for their payloads.
-    pub fn handle_joined(
-        &mut self,
-        epoch: Epoch,
-        joined: Joined,
-        shard: &mut Shard,
-    ) -> Result<(), Stop> {
-        self.holders.entry(epoch.next()).and_modify(|holder| holder.hold(joined.worked.clone()));
-        let hand_on = |setup: &_| joined.hand_on(setup).map(Product::Executed);
-        shard.context.spawn(epoch, Urgency::NextEpochWaits, hand_on);
-        self.forward(epoch.next(), shard)
     }
 
     /// This shard has run a slice of its groups of an epoch.

@@ -23,7 +23,7 @@ pub(crate) use self::answer::{Answers, Outcomes};
 pub(crate) use self::declare::Declared;
 pub(crate) use self::lines::Passage;
 pub(crate) use self::planner::Planned;
-pub(crate) use self::slices::{Dealt, Executed, Joined};
+pub(crate) use self::slices::{Dealt, Executed};
 use self::strands::Deal;
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::{Epoch, LaneId, Malformed};
@@ -53,7 +53,6 @@ pub(crate) enum Product {
     Dealt(Deal),
     /// A strand has ended, and was not the last to.
     Strand,
-    Joined(Joined),
     Executed(Executed),
     Answers(LaneId, Answers),
 }
@@ -65,11 +64,7 @@ impl Finished {
             Ok(Product::Declared(..) | Product::DeclaredEarly(..)) => "declare",
             Ok(Product::Planned(_) | Product::PlannedEarly(_)) => "plan",
             Ok(Product::Dealt(_)) => "deal",
-            Ok(
-                Product::Strand
-                | Product::Joined(_)
-                | Product::Executed(Executed { strands: 1.., .. }),
-            ) => "strands",
+            Ok(Product::Strand | Product::Executed(Executed { strands: 1.., .. })) => "strands",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
             Err(_) => "failed",

@@ -17,7 +17,6 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
-use super::Product;
 use super::executor::{Borrowing, Executor, ROWS_TOO_LARGE, Ran, Stretch};
 use super::lending::{Ask, Request};
 use super::plan::Work;
@@ -58,7 +57,7 @@ pub(crate) struct Executed {
     /// Returns, and then outcomes.
     pub payloads: Vec<Payload>,
     /// The rows to forward to the next epoch's executors.
-    pub worked: Arc<Worked>,
+    pub worked: Worked,
     pub rest: Option<Box<Slices>>,
     /// How many strands it ran in; 0 if it ran serially.
     pub strands: u8,
@@ -72,15 +71,6 @@ pub(crate) struct Dealt {
     deal: Deal,
     /// The strands that have ended, by their numbers. One that gave up is `None`.
     ended: Mutex<BTreeMap<u8, Option<Strand>>>,
-}
-
-/// A slice whose strands have all run. Its rows can be forwarded before its payloads are made.
-pub(crate) struct Joined {
-    pub worked: Arc<Worked>,
-    slices: Box<Slices>,
-    deal: Deal,
-    /// By strand and stretch.
-    ran: Vec<Vec<Ran>>,
 }
 
 /// What ends a body of outcomes.
@@ -146,14 +136,14 @@ impl Slices {
             }
             (self.read_bytes, worked) = (executor.read_bytes, executor.finish());
         }
-        Ok(self.hand_on(setup, worked.into(), all_ran)?)
+        Ok(self.hand_on(setup, worked, all_ran)?)
     }
 
     /// Makes the payloads of the slice that has run.
     fn hand_on(
         mut self: Box<Self>,
         setup: &Setup,
-        mut worked: Arc<Worked>,
+        mut worked: Worked,
         all_ran: Vec<Ran>,
     ) -> Result<Executed, Malformed> {
         let slice = std::mem::take(&mut self.next);
@@ -176,7 +166,7 @@ impl Slices {
         payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();
         if !is_over || self.number > 0 {
-            worked = Arc::default();
+            worked = Worked::default();
         }
         self.number += 1;
         let rest = (!is_over).then_some(self);
@@ -253,7 +243,7 @@ impl Dealt {
         self: Arc<Self>,
         (setup, guard): (&Setup, &dyn Guard),
         number: u8,
-    ) -> Result<Product, Unfinished> {
+    ) -> Result<Option<Executed>, Unfinished> {
         let Slices { epoch, next, .. } = &*self.slices;
         let work = (*epoch, &next.stretches[..], &next.uses[..]);
         let strand = self.deal.run(number, (setup, guard), work, &self.borrowing);
@@ -262,7 +252,7 @@ impl Dealt {
             self.ended.lock().expect("inserting does not panic").insert(number, strand);
         }
         let Some(Dealt { slices, borrowing, deal, ended }) = Arc::into_inner(self) else {
-            return Ok(Product::Strand);
+            return Ok(None);
         };
         let ended = ended.into_inner().expect("inserting does not panic");
         if ended.len() < deal.strands.into() {
@@ -270,18 +260,10 @@ impl Dealt {
         }
         let Some(strands) = ended.into_values().collect() else {
             let executed = slices.run((setup, guard), &borrowing)?;
-            return Ok(Product::Executed(Executed { strands_gave_up: true, ..executed }));
+            return Ok(Some(Executed { strands_gave_up: true, ..executed }));
         };
-        let (worked, ran) = Strand::join(strands);
-        Ok(Product::Joined(Joined { worked: worked.into(), slices, deal, ran }))
-    }
-}
-
-impl Joined {
-    /// Makes the payloads.
-    pub(crate) fn hand_on(self, setup: &Setup) -> Result<Executed, Malformed> {
-        let executed = self.slices.hand_on(setup, self.worked, self.deal.join(&self.ran)?)?;
-        Ok(Executed { strands: self.deal.strands, ..executed })
+        let (worked, all_ran) = deal.join(strands)?;
+        Ok(Some(Executed { strands: deal.strands, ..slices.hand_on(setup, worked, all_ran)? }))
     }
 }
 

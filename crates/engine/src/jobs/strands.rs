@@ -130,11 +130,11 @@ impl Deal {
         Some(Strand { worked: executor.finish(), ran: all_ran })
     }
 
-    /// Puts all strands' outcomes in the order of a serial run.
-    pub(super) fn join(&self, strands: &[Vec<Ran>]) -> Result<Vec<Ran>, Malformed> {
+    /// Makes of all strands what a serial run would have left.
+    pub(super) fn join(&self, strands: Vec<Strand>) -> Result<(Worked, Vec<Ran>), Malformed> {
         let (mut turns, mut all_ran) = (self.turns.iter(), Vec::new());
-        for stretch in 0..strands[0].len() {
-            let parts = || strands.iter().map(|strand| &strand[stretch]);
+        for stretch in 0..strands[0].ran.len() {
+            let parts = || strands.iter().map(|strand| &strand.ran[stretch]);
             let mut ran = Ran {
                 count: parts().map(|part| part.count).sum(),
                 outcomes: Vec::with_capacity(parts().map(|part| part.outcomes.len() + 8).sum()),
@@ -146,19 +146,11 @@ impl Deal {
             }
             all_ran.push(ran);
         }
-        Ok(all_ran)
-    }
-}
-
-impl Strand {
-    /// All strands' rows, and each one's outcomes.
-    pub(super) fn join(strands: Vec<Strand>) -> (Worked, Vec<Vec<Ran>>) {
-        let (mut joined, mut all_ran) = (Worked::default(), Vec::new());
-        for Strand { worked, ran } in strands {
+        let mut joined = Worked::default();
+        for Strand { worked, .. } in strands {
             joined.strands.extend(worked.strands);
             joined.loans = worked.loans;
-            all_ran.push(ran);
         }
-        (joined, all_ran)
+        Ok((joined, all_ran))
     }
 }

@@ -177,7 +177,6 @@ impl Replica {
             }
             Product::Dealt(deal) => self.groups.handle_dealt(epoch, deal, shard),
             Product::Strand => Ok(()),
-            Product::Joined(joined) => self.groups.handle_joined(epoch, joined, shard),
             Product::Executed(executed) => self.groups.handle_executed(epoch, executed, shard),
             Product::Answers(lane, answers) => {
                 if let Some(lane) = find(&mut self.lanes, lane) {

@@ -157,6 +157,11 @@ impl Database {
         (0..=u8::MAX).map(TableId).take(self.families.len())
     }
 
+    /// Deletes a table's files, but for the newest few and any that are being compacted.
+    pub fn delete_files(&self, table: TableId) -> Result<(), Error> {
+        self.database.delete_file_in_range_cf(self.family(table), [table.0, 0], [table.0, u8::MAX])
+    }
+
     /// Merges all of a table's files, if it can.
     pub fn compact(&self, table: TableId) {
         self.database.compact_range_cf(self.family(table), None::<&[u8]>, None::<&[u8]>);

@@ -31,14 +31,15 @@ pub(super) struct Files<'a> {
 }
 
 impl Tables {
-    /// Deletes all of a table's rows from RocksDB, and frees their disk if it can.
+    /// Deletes all of a table's rows from RocksDB, which the label must say lacks it. Nearly all go
+    /// with their files, at once. The rest keep their disk until a compaction.
     pub fn clear_stored(&self, table: TableId) -> Result<()> {
+        self.database.delete_files(table).map_err(|error| self.folder.ingestion_error(error))?;
         if self.database.disk_bytes(table) > 0 {
             let mut files = Files::new(self, table);
             files.write(|file| file.delete_range([&[table.0], &[table.0, u8::MAX]]))?;
             files.finish()?;
             files.ingest()?;
-            self.database.compact(table);
         }
         Ok(())
     }

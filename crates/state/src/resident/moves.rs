@@ -42,10 +42,7 @@ impl Tables {
             }
             self.write_out(id, is_stopped).unwrap_or_else(warn);
             if !table.is_stored() && self.database.disk_bytes(id) > 0 {
-                let _alone = table.moving.write();
-                if !table.is_stored() && !table.status.lock().is_leaving {
-                    self.clear_stored(id).unwrap_or_else(warn);
-                }
+                self.free_disk(id).unwrap_or_else(warn);
             }
         }
         let mut tables: Vec<_> = self.database.tables().filter(|&it| self.wants_in(it)).collect();
@@ -68,6 +65,20 @@ impl Tables {
             }
         }
         self.rebalance();
+    }
+
+    /// Deletes what RocksDB still has of a table that has left it.
+    fn free_disk(&self, id: TableId) -> Result<()> {
+        let table = self.residents.of(id);
+        // Changes go on meanwhile. Only writing the table out must not.
+        let unmoved = table.moving.read();
+        if table.is_stored() || table.status.lock().is_leaving {
+            return Ok(());
+        }
+        self.clear_stored(id)?;
+        drop(unmoved);
+        self.database.compact(id);
+        Ok(())
     }
 
     fn wants_in(&self, id: TableId) -> bool {

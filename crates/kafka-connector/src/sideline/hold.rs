@@ -145,7 +145,7 @@ impl Hold {
         }
         let lags = self.lags(link, view, broker, &ends).await;
         (self.lag_bytes, self.ration.1) = (lags.values().sum(), Instant::now());
-        self.serve(view, broker, &self.ration.0.then(&lags, view, &own.effective))
+        self.serve(view, broker, &self.ration.0.then(&lags, &own.effective))
     }
 
     fn observe(

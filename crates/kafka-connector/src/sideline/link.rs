@@ -19,7 +19,7 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(2);
 /// TLS and SASL take up to five round trips, which to a slow broker is longer than one call may wait.
 /// So a connection is kept this long even if calls on it time out.
 const LOGIN_TIME: Duration = Duration::from_secs(5);
-const TOPIC_KEYS: [&str; 4] = [LEADER_LIST, FOLLOWER_LIST, view::MIN_IN_SYNC, view::FLUSH];
+const TOPIC_KEYS: [&str; 3] = [LEADER_LIST, FOLLOWER_LIST, view::MIN_IN_SYNC];
 const BROKER_KEYS: [&str; 7] = [
     LEADER_RATE,
     FOLLOWER_RATE,

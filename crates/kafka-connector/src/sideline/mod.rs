@@ -28,7 +28,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use ledgerline_kafka::{BrokerId, Client};
+use ledgerline_kafka::{BrokerId, Client, Partition};
 use tokio::time::Instant;
 
 use self::checks::Fitness;
@@ -49,7 +49,7 @@ use crate::brokers::Verdicts;
 /// A broker that the nodes sideline is first tried again after this long, and then after twice as long
 /// each time. It leads again once it has been in sync for this long.
 const PROBATION: Duration = Duration::from_secs(30);
-/// A broker on trial has this long to get back in sync, and as long again for each trial before.
+/// A broker on trial may go in and out of sync for this long, and as long again for each trial before.
 const CATCHING_UP: Duration = Duration::from_secs(4);
 const MOST_DOUBLINGS: u8 = 6;
 /// A broker's past is forgotten after this many probations without a claim, which is an hour.
@@ -82,9 +82,9 @@ pub struct Sideliner {
     doubted_at: BTreeMap<BrokerId, Instant>,
     /// Whether it may sideline a broker that no verdict names at the moment.
     is_dedicated: bool,
-    /// When each broker that was slow, or is on trial, must be in sync everywhere or be sidelined.
-    /// Until it is, it goes in and out of sync, which stalls its triple but may escape a verdict.
-    deadlines: BTreeMap<BrokerId, Instant>,
+    /// When each broker that was slow, or is on trial, must be in sync everywhere, and whether Kafka has
+    /// dropped it meanwhile. Going in and out of sync stalls its triple, but may escape a verdict.
+    deadlines: BTreeMap<BrokerId, (Instant, bool)>,
     /// How often each broker has been sidelined of late, and when it last was.
     past: BTreeMap<BrokerId, (u8, Instant)>,
     fitness: BTreeMap<BrokerId, (Fitness, Instant)>,
@@ -168,7 +168,17 @@ impl Sideliner {
         };
         let avoided = self.view.demoted().into_iter().chain(suspects.iter().copied()).collect();
         let topics: Vec<_> = self.topics.iter().map(String::as_str).collect();
-        self.view = self.link.view(&topics, &avoided).await?;
+        let view = self.link.view(&topics, &avoided).await?;
+        for (broker, (_, was_dropped)) in &mut self.deadlines {
+            let was_in_sync = |name| {
+                self.view
+                    .partitions
+                    .get(name)
+                    .is_some_and(|it: &Partition| it.in_sync.contains(broker))
+            };
+            *was_dropped |= view.missed_by(*broker).values().flatten().any(was_in_sync);
+        }
+        self.view = view;
 
         let (now, claims, demoted) = (Instant::now(), self.view.claims(), self.view.demoted());
         self.holds.retain(|broker, _| claims.contains_key(broker));
@@ -178,15 +188,17 @@ impl Sideliner {
             self.deadlines.remove(&broker);
             if let Claim::Judged(times) = claim {
                 self.past.insert(broker, ((times + 1).min(MOST_DOUBLINGS), now));
-                self.deadlines.insert(broker, now + CATCHING_UP * (u32::from(times) + 1));
+                self.deadlines.insert(broker, (now + CATCHING_UP * (u32::from(times) + 1), false));
             }
         }
         if self.is_dedicated {
             let view = &self.view;
             self.deadlines.retain(|it, _| view.live.contains(it) && !view.is_in_sync(*it));
-            self.deadlines
-                .extend(suspects.iter().filter(|it| !claims.contains_key(it)).map(|it| (*it, now)));
-            suspects.extend(self.deadlines.iter().filter(|(_, at)| **at < now).map(|(it, _)| *it));
+            let unclaimed = suspects.iter().filter(|it| !claims.contains_key(it));
+            self.deadlines.extend(unclaimed.map(|it| (*it, (now, true))));
+            let failed =
+                self.deadlines.iter().filter(|(_, (at, was_dropped))| *at < now && *was_dropped);
+            suspects.extend(failed.map(|(it, _)| *it));
         }
         for (broker, hold) in &mut self.holds {
             if matches!(goal, Goal::Keep(verdicts) if verdicts.probes_slow.contains(broker)) {

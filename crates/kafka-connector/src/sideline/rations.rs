@@ -5,21 +5,22 @@
 //! at the leaders, which then release the partitions that lag by more than a fetch. Each thread gets one
 //! answer, which uses up the quota for another window. So no partition can overshoot.
 //!
-//! Partitions that take more than one fetch in a window are fed in *bulk,* at a rate that covers a quarter
-//! of their lag. They share that rate, so one may overshoot if it is far quicker than the others.
+//! When rounds fall short, as under heavy traffic or over a slow network, partitions are fed in *bulk,* at a
+//! rate that covers a third of their lag. They share that rate, so one may overshoot if it is far quicker
+//! than the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_kafka::{BrokerId, Settings, TopicPartition};
 
-use super::view::{FETCH_BYTES, View, WINDOW_SECONDS, WINDOWS, number};
+use super::view::{FETCH_BYTES, WINDOW_SECONDS, WINDOWS, number};
 
 /// A rate that one batch uses up for a whole window.
 pub const NO_RATE: u64 = 1;
 /// How long a round's partitions stay released, and how long after a window the next round begins.
 pub const ROUND: Duration = Duration::from_millis(200);
-const BULK_FROM_FETCHES: u64 = 8;
+const BULK_FROM_FETCHES: u64 = 5;
 
 /// What a sidelined broker may fetch for now.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,28 +38,21 @@ impl Ration {
     }
 
     /// The ration that follows this one, for a broker whose partitions lag by so many bytes.
-    pub fn then(
-        &self,
-        lags: &BTreeMap<TopicPartition, u64>,
-        view: &View,
-        own: &Settings,
-    ) -> Ration {
+    pub fn then(&self, lags: &BTreeMap<TopicPartition, u64>, own: &Settings) -> Ration {
         let fetch_bytes = number(own, FETCH_BYTES);
         let lagging = |bytes| lags.iter().filter(move |it| *it.1 >= bytes).map(|it| it.0.clone());
-        match lags.iter().max_by_key(|(_, lag)| **lag) {
-            Some((worst, lag)) if *lag >= BULK_FROM_FETCHES * fetch_bytes => {
-                // One that takes three shares and three fetches is still behind. On a slow disk, those
-                // that are not fsynced would take far more, so the two kinds are fed in turn.
-                let share = (lag - 3 * fetch_bytes) / 4;
-                let is_alike = |it: &TopicPartition| view.is_synced(it) == view.is_synced(worst);
-                let partitions = BTreeSet::from_iter(lagging(lag - share).filter(is_alike));
-                let bytes = partitions.len() as u64 * share;
-                Ration { partitions, bytes_per_second: bytes / window(own).as_secs().max(1) }
-            }
-            _ if *self == Ration::NONE => {
-                Ration { partitions: lagging(fetch_bytes * 3 / 2).collect(), ..Ration::NONE }
-            }
-            _ => Ration::NONE,
+        if lagging(BULK_FROM_FETCHES * fetch_bytes).next().is_some() {
+            // A partition that takes three shares and two fetches must still be behind. Of the lags from
+            // which we could feed them, we choose the one that moves the most bytes.
+            let share = |least: u64| least.saturating_sub(2 * fetch_bytes) / 3;
+            let bytes = |least: &u64| lagging(*least).count() as u64 * share(*least);
+            let least = lags.values().copied().max_by_key(bytes).unwrap_or_default();
+            let bytes_per_second = bytes(&least) / window(own).as_secs().max(1);
+            Ration { partitions: lagging(least).collect(), bytes_per_second }
+        } else if *self == Ration::NONE {
+            Ration { partitions: lagging(fetch_bytes * 3 / 2).collect(), ..Ration::NONE }
+        } else {
+            Ration::NONE
         }
     }
 }

@@ -9,7 +9,6 @@ use super::entries::{
 };
 
 pub const MIN_IN_SYNC: &str = "min.insync.replicas";
-pub const FLUSH: &str = "flush.messages";
 pub const LAG_TIME: &str = "replica.lag.time.max.ms";
 pub const FETCH_BYTES: &str = "replica.fetch.max.bytes";
 pub const WINDOWS: &str = "replication.quota.window.num";
@@ -73,11 +72,6 @@ impl View {
             }
         }
         led
-    }
-
-    /// Whether brokers fsync each batch of a partition.
-    pub fn is_synced(&self, partition: &TopicPartition) -> bool {
-        number(&self.settings[&*partition.topic], FLUSH) == 1
     }
 
     pub fn is_in_sync(&self, broker: BrokerId) -> bool {

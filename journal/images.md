@@ -56,13 +56,14 @@ resident, now starts with a cold cache.
 
 ## The engine's thread
 
-The embedded ledger tops out at about 1,030,000 events/s on that machine, in epochs of 16,000 events. **The goal of 1,300,000 is missed.** An epoch is returned two periods after it is lent, so
+The embedded ledger topped out at about 1,030,000 events/s on such a machine at 7126e64 (one run), and at 1,092,000 and 1,100,000 at d5690bb, in unverified runs of 24 s. Its epochs have 16,000 events. **The goal of 1,300,000 is missed.** An epoch is returned two periods after it is lent, so
 the largest strand sets the pace, and the engine's thread is close behind. That thread's profile is flat: no function has a tenth of it.
 
 | step | result |
 | --- | --- |
 | Copy a declared batch's buffers, and don't shrink them (7126e64) | mimalloc shrinks a large block by giving back its tail, which splits the huge page. Its arenas were then wholly in huge pages. |
 | Keep each key's slot beside its address (f3dfc82) | Dealing rows out, and finding those to forward, no longer read every key. |
+| Forward rows before the strands' payloads are made (b6fe489) | The time from lending to return went from 28.8-30.8 ms to 28.4-30.2. The stall below spoilt the rates. Removed in aad8476. |
 | Find each row once | Not built. The second search is about 2% of the engine's thread, and a remembered place would need a check that its slot was not rebuilt. |
 | Run rows in place | Not built. It moves the waits for memory from eight threads into the strand that is the limit. |
 | Move rows less in `get` and in the read-back (ad1913f) | [`apply` takes 15% less](tallyway-event-cost.md#revisited-stalls-from-moving-rows). |
@@ -71,10 +72,14 @@ the largest strand sets the pace, and the engine's thread is close behind. That 
 
 The engine's simulator answers fetches of an evicted table only from the rows that came back, and evicts within epochs. In a third of the seeds of real nodes, tables lose their memory every few
 seconds: 120 seeds wrote 591 tables out and loaded 99 images. Eight new planted bugs are caught, among them two stale images and two rows lost in a move.
+Seed 1311 of real nodes failed on a trial commit, with 1,714 of 1,737 results published. It has no brokers, and its trace shows 23 events whose retries ran after the run's last checkpoint, which is
+where the audit looks for results. That gap in the simulation is still open.
 No real power cut was made while an image was being written. The simulated ones tear any unsynced file.
 
 ## Wrong guesses
 
 - A table's room to grow was what all tables left free, counting one that was being written out. So one eviction took every other table with it within 50 ms (ed815de).
+- Emptying a table in RocksDB seemed cheap as one range deletion and a compaction. That read all 40M rows, under a lock that checkpoints need, and stopped results for 5 s in four of six runs at full load.
+  Its files are now deleted outright (7c7b509). With 40M wallets at 100,000 events/s, RocksDB's threads then took no CPU. The runs at full load were not repeated.
 - Catching an arriving table up seemed safe to abandon halfway. It would have put back rows from an older checkpoint, so the engine now measures first, and refuses a table untouched.
 - We expected fewer lines. Images, and moves that cannot fall back on RocksDB, took about as many as overlays and whole tables had.

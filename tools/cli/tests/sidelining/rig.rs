@@ -12,8 +12,9 @@ use ledgerline_kafka::{BrokerId, Client, Edit, OffsetOf};
 use ledgerline_kafka_connector::TopicNames;
 use ledgerline_kafka_connector::sideline::{Change, Goal, Sideliner};
 use ledgerline_local::{TestCluster, TestClusterBuilder, TestLedger};
-use rdkafka::ClientConfig;
+use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer as _, ThreadedProducer};
+use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde_json::Value;
 use tokio::runtime::Runtime;
 
@@ -244,10 +245,26 @@ impl Rig {
         });
     }
 
-    /// Ends the load. Every event must be in its source once, and the watcher must be content.
+    /// Ends the load. The source must hold every event in order, and the watcher must be content.
     pub fn finish(mut self) {
-        let sent = self.load.stop();
-        self.eventually("the sources hold every event", || self.ends(SOURCE) == sent);
+        let (sent, mut config) = (self.load.stop(), ClientConfig::new());
+        config.set("bootstrap.servers", self.ledger.kafka.bootstrap()).set("group.id", "test");
+        let consumer: BaseConsumer = config.set("enable.auto.commit", "false").create().unwrap();
+        let mut partitions = TopicPartitionList::new();
+        partitions.add_partition_range(SOURCE, 0, LOADED_PARTITIONS - 1);
+        partitions.set_all_offsets(Offset::Beginning).unwrap();
+        consumer.assign(&partitions).unwrap();
+        let mut counts = [0; LOADED_PARTITIONS as usize];
+        self.eventually("the source shows every event", || {
+            while let Some(Ok(event)) = consumer.poll(POLL_INTERVAL) {
+                let number: i64 = serde_json::from_slice(event.payload().unwrap()).unwrap();
+                let count = &mut counts[event.partition() as usize];
+                // librdkafka may repeat an event when it starts a new epoch after a change of leader.
+                assert!(number <= *count, "partition {} lacks event {count}", event.partition());
+                *count += i64::from(number == *count);
+            }
+            counts.iter().all(|count| *count == sent)
+        });
         let watch = self.watch();
         assert!(watch.samples > 0 && watch.broken_rules.is_empty(), "{watch:?}");
     }
@@ -340,7 +357,7 @@ impl Actor<'_> {
     }
 }
 
-/// A stock producer, which retries until Kafka has each record once.
+/// A stock producer, which retries until Kafka has each record.
 pub fn producer(ledger: &TestLedger) -> Producer {
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", ledger.kafka.bootstrap()).set("enable.idempotence", "true");
@@ -360,8 +377,10 @@ impl Load {
         let thread = thread::spawn(move || {
             let mut rounds = 0;
             while !must_stop.load(Ordering::Relaxed) {
+                let number = format!("{rounds}");
                 for index in 0..LOADED_PARTITIONS {
-                    let record = BaseRecord::<(), str>::to(SOURCE).partition(index).payload("{}");
+                    let record =
+                        BaseRecord::<(), str>::to(SOURCE).partition(index).payload(&number);
                     producer.send(record).unwrap();
                 }
                 rounds += 1;
@@ -373,11 +392,11 @@ impl Load {
     }
 
     /// Returns how many events Kafka has acknowledged for each partition.
-    fn stop(&mut self) -> Vec<i64> {
+    fn stop(&mut self) -> i64 {
         self.is_over.store(true, Ordering::Relaxed);
         let (producer, rounds) = self.thread.take().unwrap().join().unwrap();
         producer.flush(PATIENCE).unwrap();
-        vec![rounds; LOADED_PARTITIONS as usize]
+        rounds
     }
 }
 

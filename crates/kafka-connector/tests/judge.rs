@@ -128,6 +128,17 @@ fn a_restarted_broker_gets_a_minute_to_warm_up_unless_it_is_grossly_slow() {
 }
 
 #[test]
+fn the_brokers_that_stand_in_for_a_restarted_one_are_not_named_for_that_work() {
+    let mut cluster = Cluster::new(3, 6);
+    cluster.brokers = 5;
+    cluster.run(5 * SECOND, |_, _, _| {});
+    cluster.brokers = 6;
+    let busy = |it: &mut Reading| it.ping_ms = 18.0;
+    assert_eq!(cluster.slow_after(55 * SECOND, &[0, 3], busy), [(0, Cause::BusyHost)]);
+    assert_eq!(cluster.slow_after(10 * SECOND, &[3], busy), [(3, Cause::BusyHost)]);
+}
+
+#[test]
 fn pauses_of_half_a_second_now_and_then_name_nobody() {
     let mut cluster = Cluster::new(3, 3);
     for _ in 0..10 {

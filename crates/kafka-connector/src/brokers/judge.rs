@@ -25,7 +25,8 @@ const MARGINS_MS: [f64; 3] = [4.0, 5.0, 15.0];
 /// fsyncs megabytes at once, and Java has yet to compile its code.
 const LENIENT_MARGINS_MS: [f64; 3] = [4.0, 20.0, 100.0];
 /// A broker that has been away gets those until it has led for a minute, since only leading warms the
-/// code that takes writes. All get them for the first 45 s of a new cluster's traffic.
+/// code that takes writes. So do its partners, which lead in its place and send it what it has missed.
+/// All get them for the first 45 s of a new cluster's traffic.
 const WARM_UP_SLICES: u32 = 300;
 const FIRST_TRAFFIC_SLICES: u32 = 225;
 /// A slice adds 1 at most. The broker is slow from this score on, until its score is 0 again.
@@ -113,6 +114,8 @@ impl Judge {
             * yardsticks.iter().map(|(_, it)| ping(it)).min_by(f64::total_cmp).unwrap_or(0.0);
         let mut opinions = BTreeMap::new();
         for (&broker, reading) in readings {
+            let is_cold = |it| self.records.get(it).is_some_and(|it| it.cold_slices > 0);
+            let stands_in = reading.partners.iter().any(is_cold);
             let record = self
                 .records
                 .entry(broker)
@@ -123,7 +126,7 @@ impl Judge {
                 compare(judged, &yardsticks, |it| Some(ping(it) - common_ms)),
                 compare(judged, &yardsticks, |it| it.disk_ms),
             ];
-            record.add(reading, times_ms);
+            record.add(reading, times_ms, stands_in);
             let [floor, pings, disk] = &record.scores;
             let opinion = Opinion {
                 ping_ms: record.ping_ms.add(reading.ping_ms),
@@ -176,7 +179,7 @@ impl Score {
 
 impl Record {
     /// Takes the broker's time and its peers' for each score.
-    fn add(&mut self, reading: &Reading, times_ms: [Option<(f64, f64)>; 3]) {
+    fn add(&mut self, reading: &Reading, times_ms: [Option<(f64, f64)>; 3], stands_in: bool) {
         self.cold_slices = match reading.is_unused {
             true => self.cold_slices.max(FIRST_TRAFFIC_SLICES),
             false => self.cold_slices.saturating_sub((!reading.only_follows).into()),
@@ -187,6 +190,7 @@ impl Record {
         }
         let margins_ms = match reading.standing {
             _ if self.cold_slices > 0 => LENIENT_MARGINS_MS,
+            Standing::Serving if stands_in => LENIENT_MARGINS_MS,
             Standing::Serving => MARGINS_MS,
             Standing::Joining => LENIENT_MARGINS_MS,
             // It may be catching up. But its pings must tell whether it is fit to come back.

@@ -79,3 +79,23 @@ Nothing was lost where the steps were followed. Mistakes found these:
 The last cannot be refused by `init`, which knows only the export. To prevent it, the export would have to end the old ledger for good, and a backup must not do that.
 
 Going back to a former topic could have resumed it where the ledger left it (reasoned). That needs every former topic's positions in every checkpoint, for a mistake that the first check now prevents.
+
+## Slow brokers
+
+**Tried,** from the documents alone, on `local up` with four overloaded cores. librdkafka sent 80 events/s to all partitions, others were posted, and Kafka's settings were compared before and after:
+
+- A broker was frozen in a duty cycle, or had its fsyncs delayed, on shared and on dedicated brokers.
+- While one was sidelined, it was killed; a peer was killed, paused or wiped; everything was restarted; partitions were added; and an operator began a throttle.
+- The commands were killed midway and raced, with the nodes and the checkpoint store down. A second ledger shared the brokers.
+
+Each of 60,773 acknowledged events had one result, `verify` passed, and `kafka restore` left only the empty lists that the documents mention. These were wrong:
+
+| found | how it got past the tests | the fix, and its test |
+| --- | --- | --- |
+| **The nodes ended a sideline because of "a throttle of its own", which was ours.** While a broker takes in a change, it describes the rate without its source: 101 of 935 reads did in a loop of changes. | Few reads fall into that moment. | The value's `00` counts wherever it comes from. `a_rate_of_ours_is_not_taken_for_an_operators_while_it_comes_or_goes` |
+| **`kafka sideline` failed five times of five,** as a healthy peer dropped out of sync for a moment, mostly just after the command's own elections. | The tests' brokers wait 2 s for a follower, and `local up`'s 200 ms. | The command waits up to 5 s for a missing copy. `a_copy_that_is_missing_only_for_a_moment_does_not_fail_the_command` |
+| **A healthy broker was sidelined** for 15 ms. It had taken over from a wiped peer, and was refilling it. | Only the restarted broker had wider margins. | Its partners have them too. `the_brokers_that_stand_in_for_a_restarted_one_are_not_named_for_that_work` |
+| A dead broker could be sidelined, and `status` then said that it lagged by 0 MiB. | The test of a missing copy named another broker. | The command refuses, and the alert says that a sidelined broker is down. |
+
+**What remains.** A peer that drops out for a moment still ends a sideline that stands, since a partition with one replica in sync takes no writes. So on brokers that are all overloaded, none lasts.
+The loser of two racing commands can keep a changed order of replicas until the winner is restored.

@@ -141,7 +141,11 @@ fn report(change: &Change, verdicts: &Verdicts) {
     match change {
         Change::Add(entries) if matches!(entries[0].fact, Fact::Claim(_)) => {
             let broker = entries[0].broker;
-            tracing::warn!(slowness = ?verdicts.slow.get(&broker), "sidelining broker {broker}");
+            let reason = match verdicts.slow.contains_key(&broker) {
+                true => "is slow",
+                false => "does not stay in sync",
+            };
+            tracing::warn!("sidelining broker {broker}, which {reason}");
         }
         Change::Lead(partitions) => {
             tracing::info!("changed the leaders of {} partitions", partitions.len())
@@ -167,10 +171,13 @@ fn alerts(sideliner: &Sideliner) -> Vec<Alert> {
             Claim::Ordered => "by an operator",
             Claim::Judged(_) => "because it is slow, and the nodes will try it again",
         };
+        let state = match sideliner.view.live.contains(broker) {
+            true => format!("it lags by {} MiB", hold.lag_bytes >> 20),
+            false => "it is down, so it cannot stand in if another broker fails".to_owned(),
+        };
         let message = format!(
-            "broker {broker} is sidelined {cause}. Its partitions have one copy fewer in sync, and it \
-             lags by {} MiB. To bring it back now, run `kafka restore {broker} --config FILE`",
-            hold.lag_bytes >> 20
+            "broker {broker} is sidelined {cause}. Its partitions have one copy fewer in sync, and \
+             {state}. To bring it back now, run `kafka restore {broker} --config FILE`"
         );
         alert(SIDELINED, broker, message)
     });

@@ -15,10 +15,23 @@ const RIGHTS_PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(100);
 /// Longer than Kafka takes to drop a follower, under any settings that we accept.
 const DROPPING: Duration = Duration::from_millis(3500);
+/// A copy counts as missing only after this long. Busy brokers drop out for moments, most of all after
+/// elections, and Kafka may fence a slow one again and again.
+const MOMENT: Duration = Duration::from_secs(5);
 
 /// Takes a broker out of sync until [`restore`], or until its triple needs it. Says what came of it.
 pub async fn sideline(client: &Client, names: &TopicNames, broker: BrokerId) -> Result<String> {
     let mut sideliner = start(client, names).await?;
+    let deadline = Instant::now() + MOMENT;
+    while !sideliner.view.live.contains(&broker) && !sideliner.view.peers(broker).is_empty() {
+        ensure!(
+            Instant::now() < deadline,
+            "cannot sideline broker {broker}: it is down, so its partitions already lack a copy, and \
+             no write waits for it"
+        );
+        sleep(PAUSE).await;
+        _ = sideliner.look(Goal::Sideline(broker)).await;
+    }
     let was_demoted = sideliner.view.demoted().contains(&broker);
     let is_out = |it: &Sideliner, quiet: Duration| {
         let is_dropped = it.view.held_by(broker).all(|(_, it)| !it.in_sync.contains(&broker));
@@ -46,7 +59,7 @@ pub async fn sideline(client: &Client, names: &TopicNames, broker: BrokerId) -> 
     }
     Ok(format!(
         "{report}\nRunning nodes keep it a few seconds behind, and bring it back if another broker of \
-         its triple fails. To bring it back yourself, run `kafka restore {broker}`."
+         its triple fails. To bring it back yourself, run `kafka restore {broker} --config FILE`."
     ))
 }
 
@@ -128,6 +141,7 @@ async fn pursue(
     is_over: impl Fn(&Sideliner, Duration) -> bool,
 ) -> Result<()> {
     let (began, mut changed_at) = (Instant::now(), Instant::now());
+    let mut lacking_since = None;
     loop {
         let step = async {
             let earlier = sideliner.view.partitions.clone();
@@ -142,11 +156,18 @@ async fn pursue(
             anyhow::Ok(changes.is_empty())
         };
         let mut cause = "the broker is slow to catch up or to answer".to_owned();
-        match step.await {
+        let step = step.await;
+        let lacks_a_copy = matches!(goal, Goal::Sideline(it) if lacks_a_copy(sideliner, it));
+        lacking_since = lacks_a_copy.then(|| lacking_since.unwrap_or_else(Instant::now));
+        match step {
             Ok(true) if is_over(sideliner, changed_at.elapsed()) => return Ok(()),
             Ok(true) => sleep(PAUSE).await,
             Ok(false) => changed_at = Instant::now(),
-            Err(error) if may_pass(&error) => cause = format!("{error:#}"),
+            Err(error)
+                if may_pass(&error) || lacking_since.is_some_and(|at| at.elapsed() < MOMENT) =>
+            {
+                cause = format!("{error:#}");
+            }
             Err(error) => return Err(error),
         }
         if began.elapsed() > PATIENCE {
@@ -156,6 +177,13 @@ async fn pursue(
         }
         sleep(SPREADING).await;
     }
+}
+
+/// Whether the triple needs this broker, for another reason than a sideline.
+fn lacks_a_copy(sideliner: &Sideliner, broker: BrokerId) -> bool {
+    let view = &sideliner.view;
+    view.need_for(broker).is_some()
+        && !view.peers(broker).iter().any(|it| sideliner.holds.contains_key(it))
 }
 
 fn may_pass(error: &anyhow::Error) -> bool {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledgerline_kafka::{BrokerId, BrokerSettings, Metadata, Partition, Settings, TopicPartition};
 
 use super::entries::{
-    self, Claim, Entry, FOLLOWER_LIST, FOLLOWER_RATE, Fact, LEADER_LIST, LEADER_RATE,
+    self, Claim, Entry, FOLLOWER_LIST, FOLLOWER_RATE, Fact, LEADER_LIST, LEADER_RATE, OURS,
 };
 
 pub const MIN_IN_SYNC: &str = "min.insync.replicas";
@@ -149,7 +149,11 @@ pub fn obstacle_at(broker: BrokerId, settings: &BrokerSettings) -> Option<String
 
 fn operators_rate(broker: BrokerId, settings: &BrokerSettings) -> Option<String> {
     let is_limited = |key: &str| (1..i64::MAX as u64).contains(&number(&settings.effective, key));
-    let is_theirs = |key: &&str| is_limited(key) && entries::ours(settings, key).is_none();
+    // While a broker takes in a change, a rate of ours can be in effect but not among its overrides.
+    let is_ours = |key: &str| {
+        entries::ours(settings, key).is_some() || settings.effective[key].starts_with(OURS)
+    };
+    let is_theirs = |key: &&str| is_limited(key) && !is_ours(key);
     let key = [LEADER_RATE, FOLLOWER_RATE].into_iter().find(is_theirs)?;
     Some(format!(
         "broker {broker} has a throttle of its own in {key}, which sidelining would replace. When \

@@ -46,6 +46,7 @@ fn an_unknown_broker_or_a_triple_that_lacks_a_copy_is_refused_and_nothing_change
     rig.fail(2, TestCluster::kill_broker);
     rig.eventually("it is fenced", || rig.partitions().values().all(|it| it.in_sync.len() == 2));
     expect_refusal(&rig, "kafka sideline 0", &["lacks a copy", "broker 2"]);
+    expect_refusal(&rig, "kafka sideline 2", &["lack a copy", "it is down"]);
     rig.mend();
 
     rig.sideline(1).unwrap();
@@ -53,6 +54,40 @@ fn an_unknown_broker_or_a_triple_that_lacks_a_copy_is_refused_and_nothing_change
     rig.sideline(1).expect("an order can be repeated");
     rig.restore_all();
     rig.await_as_before();
+    rig.finish();
+}
+
+#[test]
+fn a_copy_that_is_missing_only_for_a_moment_does_not_fail_the_command() {
+    let rig = Rig::on(steady_brokers(3));
+    rig.fail(2, TestCluster::pause_broker);
+    rig.eventually("it drops out", || rig.partitions().values().any(|it| it.in_sync.len() == 2));
+    std::thread::scope(|scope| {
+        let command = scope.spawn(|| rig.ledger.run(&["kafka", "sideline", "0"]));
+        rig.observe(30);
+        rig.ledger.kafka.resume_broker(2);
+        command.join().unwrap().unwrap();
+    });
+    rig.await_back(2);
+    rig.finish();
+}
+
+/// While a broker takes in a change, it can describe a rate without saying where it was set.
+#[test]
+fn a_rate_of_ours_is_not_taken_for_an_operators_while_it_comes_or_goes() {
+    let rig = Rig::on(steady_brokers(3));
+    std::thread::scope(|scope| {
+        let changes = scope.spawn(|| {
+            for edit in [set("001"), Edit::Delete].iter().cycle().take(600) {
+                rig.edit_broker(0, RATES[1], edit.clone());
+            }
+        });
+        while !changes.is_finished() {
+            if let Err(error) = rig.block_on(rig.actor().sideliner.next(Goal::Sideline(0))) {
+                assert!(!error.to_string().contains("of its own"), "{error}");
+            }
+        }
+    });
     rig.finish();
 }
 

@@ -49,6 +49,8 @@ That last run looked like [starved checkpoints](one-shared-disk.md#background-wr
 ## What still grows with age
 
 - Merging layers begins after 128 checkpoints, and then costs about 0.9 µs for good. Half of it is `entries`.
+- A merge of 128 deltas takes about 350 MiB, most of it, we think, kept by the allocator. With 32 reads of a folder at once it took 530. A node with `memory_mib = 2048` then gave up a resident table and fell behind;
+  its rows were verified after a restore from nothing. With four reads at once, the same load was held.
 - The one absent key in 2,000 that passes the filter asks every sorted run: 0.25 µs an event at 214 runs.
 - Compaction is put off, and not abolished. After 1,024 files, which is about twelve minutes at 500,000/s, each row is rewritten once, at about 1 µs. That was tested, and not timed.
 

@@ -27,8 +27,10 @@ use super::{CheckpointStoreError, Result, folder};
 
 /// With more concurrent uploads, each could get so little bandwidth that it times out.
 const UPLOADS_AT_ONCE: usize = 8;
-/// A reader asks each of its layers at once, and each request takes a connection or a thread.
+/// A reader asks each of its layers at once, and each request takes a connection.
 const RANGES_AT_ONCE: usize = 32;
+/// In a folder each takes a thread, for which the allocator keeps many MiB.
+const FOLDER_RANGES_AT_ONCE: usize = 4;
 /// How many small requests one operation makes at a time.
 pub(super) const REQUESTS_AT_ONCE: usize = 16;
 
@@ -108,8 +110,11 @@ impl Objects {
         // A thread inherits its creator's priority. Start the runtime's threads here, so that a
         // low-priority background thread is never the one that starts them.
         LazyLock::force(&RUNTIME);
-        let locations = config.locations().map(Location::open).collect::<Result<_>>()?;
-        let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
+        let locations: Arc<[Location]> =
+            config.locations().map(Location::open).collect::<Result<_>>()?;
+        let is_local = locations.iter().all(|location| location.folder.is_some());
+        let ranges = if is_local { FOLDER_RANGES_AT_ONCE } else { RANGES_AT_ONCE };
+        let [uploads, ranges] = [UPLOADS_AT_ONCE, ranges].map(Semaphore::new).map(Arc::new);
         Ok(Self { locations, uploads, ranges })
     }
 

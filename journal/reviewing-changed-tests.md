@@ -133,3 +133,35 @@ stand-in ledger in the tests, which now creates them. `embedded.py` exported a k
 exports a copy. And `edges.py` would have crashed before its last two checks. The changes to `bench` (33006b8), `machines.py` (c80342f) and the relays of `chaos` (2a745a1) are as strict as before.
 
 One excuse is wider than it was: after the fault `full-disk`, the independent check now lets that process exit once with status 1, however much later, as `chaos` always has.
+
+## The changes after 9faa10f: images, saved filters and sidelining
+
+A separate review compared every test, simulator and fault that changed up to ac65455. **Four tests had become weaker, and are mended.**
+
+| test | change | verdict |
+| --- | --- | --- |
+| `a_change_made_while_its_slot_is_being_scanned_is_not_lost` | Its slot shrank from 600,000 rows to 160,000, as a larger one is no longer loaded. | **Weaker:** with the scan planted outside the slot's lock, it failed in 2 runs of 5. It now changes rows for as long as the scan lasts, and failed in 10 of 10 (c59283a). |
+| `a_fetch_that_races_with_an_overlays_changes_…` | It became `a_fetch_that_races_with_tables_being_written_out_…`. | **Weaker:** 36 checkpoints and 3 moves out, where there were 200 and about 16. Now 216 and 18 (c59283a). |
+| `no_damage_to_the_manifest_uncovers_older_rows` | Its successor cuts the manifest only before the label, where the seal refuses it. | **Weaker:** it no longer stood for a crash in the middle of a move. `a_crash_at_any_step_of_leaving_rocksdb_…` does, and fails if a table is written over its old rows (c59283a). |
+| `a_sidelined_broker_keeps_its_data_and_is_fed_…` | Its burst went from 24 to 20 MiB in b78be73, with no reason given. | **Weaker.** It is 24 again, and passes. |
+| the rest of `overlay.rs` | Deleted with overlays. | Replaced by `images.rs` and `resident.rs`: restarts, flipped bits, tables that no longer fit, and random mixes of moves, which now pass through real restores. The test of the format only moved. |
+| `resident.rs`, `hot_slot.rs`, and the runtime's test of tables that come back | A stand-in engine holds the rows, as none may be dropped. | As strict. A table can no longer come back without its rows, so that test and the cache's test of the same moment are gone. `hot_slot` keeps its sizes and its bound, and also writes its table out. |
+| two tests of which table stays whole | Their sizes follow the new shares of memory. | As strict: the same assertions. |
+| `a_resident_table_leaves_rocksdb_…` | It failed once on two cores. | The test was wrong: its first fetch can come after the table is written out, and then warms the cache. It now adds up the misses of both fetches. |
+| tests of RocksDB's faults on real nodes | None. | They still reach RocksDB: each waits for the error, or for the folder that is set aside. The faults that garble a disk pick among all files, so they strike images and filters too. |
+| `large_deltas_are_merged_after_…`, and two stories of the publisher | They follow new constants: 128 checkpoints, and 100 ms. | As strict. |
+| `a_broker_with_a_slow_disk_loses_the_lead_…`, and `chaos` | They set `dedicated = true`. | As strict: leaders used to move without it. The unit test of the old rule went with the rule, and `a_leader_so_slow_that_it_drops_its_followers_…` has its hardest case. |
+| `chaos`: schedules and waits | New faults. | A list of old faults gives the same rounds and victims for a seed. A broker is excused from being in sync only while a new fault holds it. |
+| stock clients while brokers fail | Their requests time out after 500 ms, and not 150 or 200. | Accepted, as they test the settings that we ship. The pause still lasts 3 s, so requests still time out and are sent again, but about a third as often. |
+| both simulators | `offer_from_bytes` is 5, and not 40. Tables are offered, squeezed and refused, and high watermarks stand still. | As strict: the 5 counts eightfold in small epochs. No patience or excuse changed. The engine's test now demands that some batch was stuck. |
+| two planted bugs | Deleted: a stale table, and generations that go during a move. | Their code is gone, and three new ones take their place. |
+
+Seeds run differently now, so all 51 planted bugs of the engine's simulation were run again at 142476f. All were caught, the latest by seed 705, and the next by seed 201.
+Of those of real nodes, only `a-table-is-written-over-its-old-rows` was run again, against the tests of images. The others were only read.
+
+**What reading the new storage found.** Both faults have a test that failed first.
+
+- **A resident table could lose all its rows** (cf79f43). Several threads store one table's share of a checkpoint. One could end RocksDB's part in the table while another still wrote
+  to RocksDB. If the engine then gave the table back for want of memory, that thread dropped its slots, which were by then the only copy. It takes a table with 256 times as many rows
+  as a share of 12 MiB, which no simulation has. Now only a move drops slots, and a move waits for every change.
+- **`POST /v1/bases` waited for a running merge,** which is now spread over 110 checkpoints, or 18 minutes. That merge now hurries (0e5434d).

@@ -62,6 +62,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "result backlogs",
         "result batches refused",
         "result batches repeated",
+        "result batches stuck",
         "result tails lost",
         "keys ruled out",
         "results partitions released",

@@ -186,7 +186,7 @@ fn a_broker_that_stays_slow_is_tried_again_less_often_each_time() {
 #[test]
 fn a_sidelined_broker_keeps_its_data_and_is_fed_until_it_lags_by_little() {
     const RECORD_BYTES: usize = 256 << 10;
-    const BURST_BYTES: u64 = 20 << 20;
+    const BURST_BYTES: u64 = 24 << 20;
     const BOUND_BYTES: u64 = 8 << 20;
     let rig = Rig::on(steady_brokers(3));
     let (producer, record) = (producer(&rig.ledger), vec![b' '; RECORD_BYTES]);

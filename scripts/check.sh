@@ -22,7 +22,7 @@ fi
 quick=(checkpointing state_store tables mesh forgery publisher batches transactions versions
   config backpressure hand_over embedded_order_log hosts contract parser tutorial reference model load verify)
 # These take longest, and so start first.
-longest=(cluster sidelining real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
+longest=(cluster real_nodes simulation heavy bench log_servers poison local checkpoint_store embedded
   kafka_log divergence log results)
 
 # Cargo runs one test binary at a time, and most spend their time waiting for a last test or two.
@@ -40,6 +40,8 @@ suite() {
     few_seeds) "$built/simulate" 0..300 ;;
     franz_go) "${test[@]}" --test bench -- --ignored franz_go ;;
     operations | independent) "checks/$1/run.sh" "$built/ledgerline" ;;
+    # These would take every core, and no clock matters to them.
+    simulation | real_nodes) nice -n 19 "${test[@]}" --test "$1" ;;
     *) "${test[@]}" --test "$1" ;;
   esac >"$log" 2>&1 </dev/null || status=1
   if ((status)); then cat "$log"; else grep -E '^skipped: |NOT checked' "$log" || true; fi
@@ -82,5 +84,11 @@ if command -v go >/dev/null; then
 else
   echo "Go is not installed, so the settings for franz-go were not tested." >&2
 fi
+# These tests tell a slow broker from healthy ones, and brokers that starve for CPU are not healthy.
+# So they have the machine to themselves.
+alone=sidelining status=0
+(RUST_TEST_THREADS=$((($(nproc) + 5) / 6)) run_suites $alone) || status=1
+mapfile -t all < <(printf '%s\n' "${all[@]}" | grep -vx $alone)
 run_suites operations independent "${longest[@]}" doc "${all[@]}" lib bins
+((status == 0)) || { echo "FAILED $alone" && exit 1; }
 echo "All checks passed in $SECONDS s."

@@ -29,6 +29,8 @@ pub struct Clients {
     pub planned: u64,
     /// The readers and those who want a snapshot, while they have no answer.
     pub waiting: u64,
+    /// Each copy of a posted request holds a clone for as long as its client listens for the answer.
+    pub listeners: Arc<()>,
     /// Any version, since all have the same tables.
     tables: Option<Arc<Application>>,
 }
@@ -36,8 +38,9 @@ pub struct Clients {
 impl Default for Clients {
     fn default() -> Clients {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build();
-        let (requests, planned, waiting, tables) = Default::default();
-        Clients { http: http.expect("a client can be made"), requests, planned, waiting, tables }
+        let http = http.expect("a client can be made");
+        let (requests, planned, waiting, listeners, tables) = Default::default();
+        Clients { http, requests, planned, waiting, listeners, tables }
     }
 }
 

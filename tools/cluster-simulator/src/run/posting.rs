@@ -2,6 +2,7 @@
 //! copies and rivals that use the same key for another body.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -189,12 +190,26 @@ impl World {
     }
 }
 
+/// Waits until no client listens for an answer. One that has stopped retrying may still be listening
+/// to a copy, which can run late and give it results.
+pub async fn outwait_listeners() {
+    let newest = || world(|world| world.history.newest_epoch());
+    let before = newest();
+    while world(|world| Arc::strong_count(&world.clients.listeners)) > 1 {
+        sleep(RETRY_AFTER).await;
+    }
+    if newest() > before {
+        world(|world| world.note("runs with results after the last traffic"));
+    }
+}
+
 async fn send_copy(index: usize) {
     let Some(request) = world(|world| world.copy_of(index)) else { return };
     await_answer(index, request).await;
 }
 
 async fn await_answer(index: usize, request: reqwest::RequestBuilder) {
+    let _listening = world(|world| world.clients.listeners.clone());
     if let Ok(Some((status, body))) = timeout(LONGEST_ANSWER, answer_to(request)).await {
         world(|world| {
             let ids = world.clients.requests[index].ids.clone();

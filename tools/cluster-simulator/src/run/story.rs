@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use super::clients::success_of;
 use super::machines::{self, Role};
 use super::operator::{self, status_of};
-use super::posting::MOST_SKEW;
+use super::posting::{MOST_SKEW, outwait_listeners};
 use super::scenario::Scenario;
 use super::{World, audit, kafka, liveness, object_store, world};
 
@@ -121,7 +121,9 @@ async fn finish(scenario: &'static Scenario) {
     } else if world(|world| world.dice.one_in(8)) {
         expect_time_to_pass().await;
     }
-    // Requests whose clients gave up may run unseen, so only a checkpoint has all results.
+    // Requests whose clients gave up may run unseen, so only a checkpoint has all results. It must
+    // come after the last one that a client sees.
+    outwait_listeners().await;
     world(|world| world.want_checkpoint(world.witness.newest_epoch()));
     reach("a snapshot", async || work_left().await + catching_up_left().await).await;
 }

@@ -218,7 +218,7 @@ impl CheckpointStore {
             attempt: rand::random(),
         };
         let mut writer = LayerWriter::new(&self.objects, name.clone());
-        writer.uploads.spreads = true;
+        writer.uploads.spreads = !ledgerline_support::trial("unpaced");
         let (started, mut paced_bytes) = (Instant::now(), 0);
         let mut rows = self.read(&chain.piece(chain.slots.clone()));
         while let Some((key, value)) = rows.next_row()? {

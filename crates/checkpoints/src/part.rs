@@ -223,6 +223,10 @@ fn write(
                 (record.results, record.keys) = (results, keys);
                 continue;
             };
+            // The bound on sharing a file: Tallyway's `entries` is not encoded, and so is lost.
+            if table.0 == 4 && ledgerline_support::trial("shared-file") {
+                continue;
+            }
             for (key, value) in part.delta.rows_of(table) {
                 writer.push(key, value)?;
                 pacer.count(1);

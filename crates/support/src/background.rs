@@ -51,6 +51,11 @@ pub fn share<T: Send, E: Send>(
 /// On a busy core such a thread gets about a tenth of the time. With less, checkpoints would starve
 /// at the very load that needs them most.
 pub fn lower_priority() {
+    if crate::trial("usual-priority")
+        && !matches!(thread::current().name(), Some("merge" | "image"))
+    {
+        return;
+    }
     // Only on Linux does a thread have a priority of its own.
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10) {

@@ -21,3 +21,8 @@ pub use inputs::{Inputs, STACK_BYTES};
 pub use pace::Pace;
 pub use tasks::{Tasks, supervise};
 pub use time_split::{BrokerTimes, KafkaTimes, Percentiles, TimeSplit, TripleTimes};
+
+/// Whether the variable `TRIAL` names this switch. It is only for measurements.
+pub fn trial(name: &str) -> bool {
+    std::env::var("TRIAL").is_ok_and(|names| names.split(',').any(|it| it == name))
+}

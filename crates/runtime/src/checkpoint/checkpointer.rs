@@ -274,6 +274,7 @@ impl Uploader {
             // when another part is already queued, which means that this replica is behind.
             let gap =
                 if part.ends_configuration || !parts.is_empty() { Duration::ZERO } else { gap };
+            let gap = if ledgerline_support::trial("unpaced") { Duration::ZERO } else { gap };
             let hurry = CancellationToken::new();
             let hurry_if_dropped = hurry.clone().drop_guard();
             let delta = self.complete(&part, gap, &hurry).await?;

@@ -194,13 +194,9 @@ impl CheckpointStore {
     fn drops_few_rows(&self, chain: &Chain) -> Result<bool> {
         let count = (chain.slots.len() as u16).div_ceil(SLOTS_PER_SAMPLED);
         let first = rand::random_range(chain.slots.start..=chain.slots.end - count);
-        let (mut rows, mut kept) = (self.read(&chain.piece(first..first + count)), 0);
-        while rows.passed < MOST_SAMPLED_ROWS
-            && let Some((_, value)) = rows.next_row()?
-        {
-            kept += u64::from(value.is_some());
-        }
-        Ok(rows.passed.saturating_sub(kept) * ROWS_PER_DROPPED < rows.passed)
+        let mut rows = self.read(&chain.piece(first..first + count));
+        while rows.passed < MOST_SAMPLED_ROWS && rows.next_row()?.is_some() {}
+        Ok((rows.passed - rows.kept) * ROWS_PER_DROPPED < rows.passed)
     }
 
     fn merge(

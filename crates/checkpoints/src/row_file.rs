@@ -21,7 +21,7 @@ use ledgerline_api::erased::{KEY_PREFIX_BYTES, slot_of};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::columns::{Packer, unpack};
+use super::columns::{Packer, Unpacker};
 
 const MAGIC: &[u8; 8] = b"LLROWS\x02\x00";
 const ENTRY_BYTES: usize = 20;
@@ -160,16 +160,25 @@ pub(super) struct Block {
 
 impl Block {
     /// Checks the block as stored, and puts its encoded rows in `raw`.
-    pub fn decode(&self, stored: &[u8], raw: &mut Vec<u8>) -> Result<(), &'static str> {
+    pub fn decode(
+        &self,
+        stored: &[u8],
+        raw: &mut Vec<u8>,
+        unpacker: &mut Unpacker,
+    ) -> Result<(), &'static str> {
         if xxh3_64(stored) != self.checksum {
             return Err("a block fails its checksum");
         }
+        // Blocks differ a little in size, which must not double the buffer of each layer.
+        raw.reserve_exact(
+            (self.raw_bytes as usize).next_multiple_of(4096).saturating_sub(raw.len()),
+        );
         raw.resize(self.raw_bytes as usize, 0);
         let is_whole = if stored.len() == raw.len() {
             raw.copy_from_slice(stored);
             true
         } else {
-            unpack(stored, raw).is_some()
+            unpacker.unpack(stored, raw).is_some()
         };
         if is_whole { Ok(()) } else { Err("a block cannot be decompressed") }
     }

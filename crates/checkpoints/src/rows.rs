@@ -2,17 +2,21 @@
 //!
 //! Each layer is fetched by ranged requests, one request ahead, so memory does not grow with the
 //! tables and no request stays open while the reader is busy.
+//!
+//! Rows are merged a batch at a time. A batch takes each layer's rows up to the first key at which
+//! any layer's block ends, so it is about one block's worth, and sorts within the processor's cache.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use ledgerline_api::erased::{LedgerTime, TableId, slot_of, table_of};
+use ledgerline_api::erased::{LedgerTime, SLOTS, TableId, slot_of, table_of};
 
+use super::columns::Unpacker;
 use super::layer::overlap;
 use super::objects::{Objects, Task, block_on, spawn};
 use super::row_file::{Block, Row, RowFile, leading_bytes, take_row};
+use super::sorter::order_keeping_last;
 use super::{CheckpointStore, Piece, Result};
 
 /// What the layers of one reader ask for at a time, all together.
@@ -44,42 +48,45 @@ impl CheckpointStore {
             Cursor::new(piece.table, fetcher)
         });
         let Piece { replaces, time, .. } = *piece;
-        let cursors = cursors.collect();
-        Rows {
-            cursors,
-            heap: None,
-            key: Vec::new(),
-            leading: 0,
-            replaces,
-            time,
-            passed: 0,
-            read_bytes: 0,
-        }
+        Rows { cursors: cursors.collect(), replaces, time, ..Rows::default() }
     }
 }
 
 /// The rows of a piece, in key order, each key once.
+#[derive(Default)]
 pub struct Rows {
     /// Oldest layer first.
     cursors: Vec<Cursor>,
-    /// The cursors that have a row, as a heap with the least key's newest row on top.
-    heap: Option<Vec<Head>>,
-    /// The key last taken from the top, which older layers may repeat, and its leading bytes.
-    key: Vec<u8>,
-    leading: u64,
+    unpacker: Unpacker,
+    /// The current batch, layer by layer.
+    batch: Vec<Place>,
+    /// The indexes of those of its rows that count, in key order, and how many were given out.
+    order: Vec<u64>,
+    given: usize,
     replaces: bool,
     time: Option<LedgerTime>,
-    /// How many of the layers' rows lie behind, whether or not they were given out.
+    /// How many of the layers' rows have been in a batch, and how many of them a base would keep.
     pub(super) passed: u64,
+    pub(super) kept: u64,
     /// The stored size of the blocks that those were in.
     pub(super) read_bytes: u64,
 }
 
-/// A cursor, and the leading bytes of its key. Those decide most comparisons.
-#[derive(Clone, Copy)]
-struct Head {
-    leading: u64,
-    cursor: usize,
+/// Where a row lies in a cursor's block.
+struct Place {
+    cursor: u32,
+    key: Range<u32>,
+    /// `None` if it is deleted or has expired.
+    value_end: Option<u32>,
+}
+
+impl Place {
+    #[inline]
+    fn row<'a>(&self, cursors: &'a [Cursor]) -> Row<'a> {
+        let (raw, key_end) = (&cursors[self.cursor as usize].raw, self.key.end as usize);
+        let value = self.value_end.map(|end| &raw[key_end..end as usize]);
+        (&raw[self.key.start as usize..key_end], value)
+    }
 }
 
 impl Rows {
@@ -87,77 +94,60 @@ impl Rows {
     ///
     /// Blocks on the checkpoint store, so it must not be called from async code. After an error,
     /// drop the reader.
+    #[inline]
     pub fn next_row(&mut self) -> Result<Option<Row<'_>>> {
-        let Self { cursors, key, leading, .. } = self;
-        let heap = match &mut self.heap {
-            Some(heap) => heap,
-            heap @ None => heap.insert(start(cursors)?),
+        while self.given == self.order.len() {
+            if !self.next_batch()? {
+                return Ok(None);
+            }
+        }
+        self.given += 1;
+        Ok(Some(self.batch[self.order[self.given - 1] as usize].row(&self.cursors)))
+    }
+
+    /// Returns false after the last.
+    fn next_batch(&mut self) -> Result<bool> {
+        let Rows { cursors, batch, order, .. } = self;
+        batch.clear();
+        order.clear();
+        self.given = 0;
+        for cursor in cursors.iter_mut() {
+            self.read_bytes += cursor.refill(&mut self.unpacker)?;
+        }
+        cursors.retain(|cursor| !cursor.left.is_empty());
+        let Some(last_key) = cursors.iter().map(|cursor| &cursor.last_key).min().cloned() else {
+            return Ok(false);
         };
-        while let Some(&Head { cursor: top, .. }) = heap.first() {
-            let cursor = &mut cursors[top];
-            if !cursor.is_taken && (cursor.leading != *leading || cursor.key() != key.as_slice()) {
-                key.clear();
-                key.extend_from_slice(cursor.key());
-                (*leading, cursor.is_taken) = (cursor.leading, true);
-                if self.time.zip(cursor.row().1).is_some_and(|(now, row)| now.has_expired(row)) {
-                    cursor.value = None;
-                }
-                if !self.replaces || cursor.value.is_some() {
-                    return Ok(Some(cursors[top].row()));
-                }
+        let last = (number_of(&last_key), &last_key[..]);
+        for (Cursor { raw, left, .. }, cursor) in cursors.iter_mut().zip(0..) {
+            let mut rest = &raw[left.clone()];
+            while let Some((key, value)) = take_row(&mut rest)
+                && let number = number_of(key)
+                && (number, key) <= last
+            {
+                left.start = left.end - rest.len();
+                let key_end = (left.start - value.map_or(0, <[u8]>::len)) as u32;
+                let value = value.filter(|row| self.time.is_none_or(|now| !now.has_expired(row)));
+                let value_end = value.map(|_| left.start as u32);
+                batch.push(Place { cursor, key: key_end - key.len() as u32..key_end, value_end });
+                order.push(number);
             }
-            self.passed += 1;
-            self.read_bytes += std::mem::take(&mut cursor.uncounted_bytes);
-            if !cursor.advance()? {
-                heap.swap_remove(0);
-            } else if cursor.leading.cmp(leading).then_with(|| cursor.key().cmp(key)).is_le() {
-                return Err(cursor.corrupt("its rows are out of order"));
-            } else {
-                heap[0].leading = cursor.leading;
-            }
-            sift_down(heap, cursors);
         }
-        Ok(None)
+        order_keeping_last(order, |index| batch[index as usize].row(cursors).0);
+        let is_live = |&index: &u64| batch[index as usize].value_end.is_some();
+        self.passed += batch.len() as u64;
+        self.kept += order.iter().copied().filter(is_live).count() as u64;
+        if self.replaces {
+            order.retain(is_live);
+        }
+        Ok(true)
     }
 }
 
-fn start(cursors: &mut [Cursor]) -> Result<Vec<Head>> {
-    let mut heap = Vec::new();
-    for (number, cursor) in cursors.iter_mut().enumerate() {
-        if cursor.advance()? {
-            heap.push(Head { leading: cursor.leading, cursor: number });
-        }
-    }
-    heap.sort_by_key(|head| rank(cursors, *head));
-    Ok(heap)
-}
-
-fn rank(cursors: &[Cursor], head: Head) -> (&[u8], Reverse<usize>) {
-    (cursors[head.cursor].key(), Reverse(head.cursor))
-}
-
+/// A key's slot and as much of the rest as fits. Where two of these differ, they order as the keys do.
 #[inline]
-fn precedes(cursors: &[Cursor], left: Head, right: Head) -> bool {
-    if left.leading == right.leading {
-        return rank(cursors, left) < rank(cursors, right);
-    }
-    left.leading < right.leading
-}
-
-#[inline]
-fn sift_down(heap: &mut [Head], cursors: &[Cursor]) {
-    let mut parent = 0;
-    while parent * 2 + 1 < heap.len() {
-        let mut child = parent * 2 + 1;
-        if child + 1 < heap.len() {
-            child += usize::from(precedes(cursors, heap[child + 1], heap[child]));
-        }
-        if precedes(cursors, heap[parent], heap[child]) {
-            break;
-        }
-        heap.swap(parent, child);
-        parent = child;
-    }
+fn number_of(key: &[u8]) -> u64 {
+    leading_bytes(key.get(1..).unwrap_or_default()) << (SLOTS - 1).leading_zeros()
 }
 
 /// A position in one layer.
@@ -167,88 +157,63 @@ struct Cursor {
     slots: Range<u16>,
     ahead: Option<Task<Result<(Fetcher, Fetched)>>>,
     fetched: Fetched,
-    /// The current block, and where in it the current row lies.
+    /// The current block, and its rows within the slots that no batch has taken yet.
     raw: Vec<u8>,
-    key: Range<usize>,
-    value: Option<Range<usize>>,
-    row_end: usize,
-    uncounted_bytes: u64,
-    leading: u64,
-    /// Whether the current row is the reader's last key, which saves comparing them.
-    is_taken: bool,
+    left: Range<usize>,
+    /// The key of the last of those.
+    last_key: Vec<u8>,
 }
 
 impl Cursor {
     fn new(table: TableId, fetcher: Fetcher) -> Self {
-        Self {
-            objects: fetcher.objects.clone(),
-            table,
-            slots: fetcher.slots.clone(),
-            ahead: Some(spawn(fetcher.fetch())),
-            fetched: Fetched::default(),
-            raw: Vec::new(),
-            key: 0..0,
-            value: None,
-            row_end: 0,
-            uncounted_bytes: 0,
-            leading: 0,
-            is_taken: false,
-        }
+        let (objects, slots) = (fetcher.objects.clone(), fetcher.slots.clone());
+        let (fetched, raw, left, last_key) = Default::default();
+        let ahead = Some(spawn(fetcher.fetch()));
+        Self { objects, table, slots, ahead, fetched, raw, left, last_key }
     }
 
-    #[inline]
-    fn key(&self) -> &[u8] {
-        &self.raw[self.key.clone()]
-    }
-
-    #[inline]
-    fn row(&self) -> Row<'_> {
-        (self.key(), self.value.clone().map(|value| &self.raw[value]))
-    }
-
-    /// Moves to the next row within the slots, if there is one.
-    #[inline]
-    fn advance(&mut self) -> Result<bool> {
-        loop {
-            if self.row_end == self.raw.len() && !self.next_block()? {
-                return Ok(false);
-            }
-            let mut rest = &self.raw[self.row_end..];
-            let row = take_row(&mut rest).filter(|(key, _)| table_of(key) == self.table);
-            let Some((key, value)) = row else {
-                return Err(self.corrupt("a block holds something other than its table's rows"));
-            };
-            self.row_end = self.raw.len() - rest.len();
-            if self.slots.contains(&slot_of(key)) {
-                let key_end = self.row_end - value.map_or(0, <[u8]>::len);
-                self.key = key_end - key.len()..key_end;
-                self.value = value.map(|_| key_end..self.row_end);
-                (self.leading, self.is_taken) = (leading_bytes(&key[1..]), false);
-                return Ok(true);
-            }
-        }
-    }
-
-    #[cold]
-    fn next_block(&mut self) -> Result<bool> {
-        loop {
+    /// Reads on until some rows are left, or the layer has ended. Returns the bytes that it read.
+    fn refill(&mut self, unpacker: &mut Unpacker) -> Result<u64> {
+        let mut read_bytes = 0;
+        while self.left.is_empty() {
             if let Some((block, stored)) = self.fetched.blocks.pop_front() {
-                block.decode(&stored, &mut self.raw).map_err(|problem| self.corrupt(problem))?;
-                self.row_end = 0;
-                self.uncounted_bytes += stored.len() as u64;
-                return Ok(true);
+                let decoded = block.decode(&stored, &mut self.raw, unpacker);
+                decoded
+                    .and_then(|()| self.check_block())
+                    .map_err(|problem| self.objects.corrupt(&self.fetched.path, problem))?;
+                read_bytes += stored.len() as u64;
+                continue;
             }
-            let Some(ahead) = self.ahead.take() else { return Ok(false) };
+            let Some(ahead) = self.ahead.take() else { break };
             let (fetcher, fetched) = block_on(ahead)?;
             self.fetched = fetched;
             if !fetcher.files.is_empty() || !fetcher.blocks.is_empty() {
                 self.ahead = Some(spawn(fetcher.fetch()));
             }
         }
+        Ok(read_bytes)
     }
 
-    fn corrupt(&self, problem: &str) -> super::CheckpointStoreError {
-        self.objects.corrupt(&self.fetched.path, problem)
+    /// Checks a new block, and finds its rows within the slots.
+    fn check_block(&mut self) -> Result<(), &'static str> {
+        let (mut rest, mut left) = (&self.raw[..], None::<Range<usize>>);
+        let mut last = (number_of(&self.last_key), &self.last_key[..]);
+        while !rest.is_empty() {
+            let start = self.raw.len() - rest.len();
+            let row = take_row(&mut rest).filter(|(key, _)| table_of(key) == self.table);
+            let (key, _) = row.ok_or("a block holds something other than its table's rows")?;
+            if !self.slots.contains(&slot_of(key)) {
+                continue;
+            }
+            let follows = std::mem::replace(&mut last, (number_of(key), key)) < last;
+            let left = left.get_or_insert(start..start);
+            if !follows || left.end != start {
+                return Err("its rows are out of order");
+            }
+            left.end = self.raw.len() - rest.len();
+        }
+        (self.last_key, self.left) = (last.1.to_vec(), left.unwrap_or_default());
+        Ok(())
     }
 }
 
@@ -283,7 +248,7 @@ impl Fetcher {
         let mut fetched = Fetched { path: self.path.clone(), blocks: VecDeque::new() };
         if let Some(start) = self.blocks.front().map(|block| block.range.start) {
             let limit = start + self.request_bytes;
-            let count = self.blocks.partition_point(|block| block.range.start <= limit);
+            let count = self.blocks.partition_point(|block| block.range.end <= limit).max(1);
             let range = start..self.blocks[count - 1].range.end;
             let bytes = self.objects.get_range(&self.path, range).await?;
             fetched.blocks.extend(self.blocks.drain(..count).map(|block| {

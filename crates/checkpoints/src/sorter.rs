@@ -1,96 +1,95 @@
-//! Sorting the encoded rows of one table and slot, mostly by comparing integers.
+//! Sorting rows by key, mostly by comparing integers.
+
+use std::ops::Range;
 
 use ledgerline_api::erased::KEY_PREFIX_BYTES;
 
-use super::row_file::{leading_bytes, take_row};
+use super::row_file::{leading_bytes, rows_in, take_row};
 
-/// Keys up to this long are equal if their leading bytes and their lengths are.
-const SHORT_KEY_BYTES: u16 = (KEY_PREFIX_BYTES + size_of::<u64>()) as u16;
+/// Puts some rows in the order of their keys, and leaves out all but the last row of each key.
+///
+/// `order` comes with a number for each row, such that a smaller number means a smaller key. It
+/// ends with the indexes of the rows. Keys are compared only where the numbers' top bits are equal.
+pub(super) fn order_keeping_last<'a>(order: &mut Vec<u64>, key_of: impl Fn(u64) -> &'a [u8]) {
+    let index_mask = (order.len() as u64).next_power_of_two() - 1;
+    order.iter_mut().zip(0..).for_each(|(number, index)| *number = *number & !index_mask | index);
+    order.sort_unstable();
+    let key = |number: &u64| key_of(number & index_mask);
+    let (mut kept, mut start) = (0, 0);
+    while let Some(&first) = order.get(start) {
+        let ties = order[start + 1..].iter().take_while(|&it| it ^ first <= index_mask).count();
+        let last = start + ties;
+        // Nearly all ties are rows of one key.
+        if order[start + 1..=last].iter().any(|other| key(other) != key(&first)) {
+            // This sort is stable, so each key's rows stay in their order.
+            order[start..=last].sort_by_key(key);
+            for at in start..last {
+                if key(&order[at]) != key(&order[at + 1]) {
+                    order[kept] = order[at] & index_mask;
+                    kept += 1;
+                }
+            }
+        }
+        order[kept] = order[last] & index_mask;
+        (kept, start) = (kept + 1, last + 1);
+    }
+    order.truncate(kept);
+}
 
-/// Reusable buffers for sorting the rows of one table and slot.
+/// Reusable buffers for sorting the encoded rows of one table and slot.
 #[derive(Default)]
 pub struct SlotSorter {
-    entries: Vec<Entry>,
+    /// Where each row lies, and where its key does.
+    places: Vec<[Range<usize>; 2]>,
+    order: Vec<u64>,
     sorted: Vec<u8>,
-}
-
-#[derive(Clone, Copy)]
-struct Entry {
-    leading: u64,
-    offset: usize,
-    key_offset: u8,
-    key_bytes: u16,
-    bytes: u32,
-}
-
-impl Entry {
-    #[inline]
-    fn key<'a>(&self, rows: &'a [u8]) -> &'a [u8] {
-        &rows[self.offset + usize::from(self.key_offset)..][..self.key_bytes.into()]
-    }
 }
 
 impl SlotSorter {
     /// Sorts encoded rows in place. Returns a key that appears twice, if there is one.
     pub fn sort(&mut self, rows: &mut [u8]) -> Option<Vec<u8>> {
-        let (_, repeated) = self.copy_sorted(rows).expect("it is given only rows");
-        if repeated.is_none() {
+        if self.copy_sorted(rows).expect("it is given only rows") == self.places.len() {
             rows.copy_from_slice(&self.sorted);
+            return None;
         }
-        repeated.map(|entry| entry.key(rows).to_vec())
+        let mut keys: Vec<_> = rows_in(rows).map(|(key, _)| key).collect();
+        keys.sort_unstable();
+        keys.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0].to_vec())
     }
 
     /// Sorts encoded rows, keeps the last of each key, and returns how many that leaves. `None` if
     /// there is anything but rows.
     pub fn sort_keeping_last(&mut self, rows: &mut Vec<u8>) -> Option<usize> {
-        let (count, _) = self.copy_sorted(rows)?;
+        let count = self.copy_sorted(rows)?;
         rows.clone_from(&self.sorted);
         Some(count)
     }
 
     /// How many rows the last call was given.
     pub(super) fn rows_seen(&self) -> usize {
-        self.entries.len()
+        self.places.len()
     }
 
-    /// Copies the last row of each key to `sorted`. Returns their number, and one that had repeats.
-    fn copy_sorted(&mut self, rows: &[u8]) -> Option<(usize, Option<Entry>)> {
-        self.entries.clear();
+    /// Copies the last row of each key to `sorted`, and returns their number.
+    fn copy_sorted(&mut self, rows: &[u8]) -> Option<usize> {
+        let SlotSorter { places, order, sorted } = self;
+        places.clear();
+        order.clear();
         let mut rest = rows;
         while !rest.is_empty() {
-            let offset = rows.len() - rest.len();
+            let start = rows.len() - rest.len();
             let (key, value) = take_row(&mut rest)?;
-            let bytes = rows.len() - rest.len() - offset;
-            self.entries.push(Entry {
-                leading: leading_bytes(&key[KEY_PREFIX_BYTES..]),
-                offset,
-                key_offset: (bytes - key.len() - value.map_or(0, <[u8]>::len)) as u8,
-                key_bytes: key.len().try_into().ok()?,
-                bytes: bytes as u32,
-            });
+            let end = rows.len() - rest.len();
+            let key_end = end - value.map_or(0, <[u8]>::len);
+            places.push([start..end, key_end - key.len()..key_end]);
+            order.push(leading_bytes(&key[KEY_PREFIX_BYTES..]));
         }
-        // Both sorts are stable, so each key's rows stay in their order.
-        self.entries.sort_by_key(|entry| entry.leading);
-        self.sorted.clear();
-        self.sorted.reserve(rows.len());
-        let (mut count, mut repeated) = (0, None);
-        let mut keep_last = |same: &[Entry]| {
-            let last = same[same.len() - 1];
-            self.sorted.extend_from_slice(&rows[last.offset..][..last.bytes as usize]);
-            repeated = repeated.or((same.len() > 1).then_some(last));
-            count += 1;
-        };
-        for tie in self.entries.chunk_by_mut(|left, right| left.leading == right.leading) {
-            let key_bytes = tie[0].key_bytes;
-            let is_short = key_bytes <= SHORT_KEY_BYTES;
-            if tie.len() == 1 || (is_short && tie.iter().all(|it| it.key_bytes == key_bytes)) {
-                keep_last(tie);
-            } else {
-                tie.sort_by_key(|entry| entry.key(rows));
-                tie.chunk_by(|left, right| left.key(rows) == right.key(rows))
-                    .for_each(&mut keep_last);
-            }
+        order_keeping_last(order, |index| &rows[places[index as usize][1].clone()]);
+        sorted.clear();
+        sorted.reserve(rows.len());
+        for &index in &*order {
+            sorted.extend_from_slice(&rows[places[index as usize][0].clone()]);
         }
-        Some((count, repeated))
+        Some(order.len())
     }
 }

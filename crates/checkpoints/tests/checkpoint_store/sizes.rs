@@ -131,3 +131,26 @@ fn keys_that_begin_alike_are_sorted_and_merged_by_all_their_bytes() {
         ledger.assert_restores(0..SLOTS, None, newest);
     }
 }
+
+#[test]
+fn layers_of_many_blocks_merge_into_the_newest_row_of_each_key_whatever_their_widths() {
+    let mut ledger = Ledger::in_folder(1, 8);
+    // Rows are at least so wide, which decides how their bytes are moved into columns and back.
+    for (checkpoint, least_bytes) in [7, 8, 9, 16, 23, 39, 40, 47].into_iter().enumerate() {
+        let random = &mut ledger.random;
+        let mut row = |_| {
+            // A few slots take several blocks each, so blocks end within slots too.
+            let [slot, high, low] = [6, 20, 255].map(|end: u8| random.random_range(0..end));
+            let key = [&[0, 0, slot, high, low][..], &[low % 5; 7][..usize::from(high % 4 + 4)]];
+            let bytes = least_bytes + random.random_range(0..3);
+            let value = (0..bytes).map(|place| place * 5 + random.random_range(0..3)).collect();
+            (key.concat(), Some(value).filter(|_| checkpoint % 3 != 2 || high % 2 == 0))
+        };
+        let changes: Changes = (0..9_001 + 3_000 * checkpoint).map(&mut row).collect();
+        let (previous, newest) = (ledger.newest(), ledger.checkpoint(changes));
+        ledger.assert_restores(0..SLOTS, Some(previous), newest);
+        ledger.assert_restores(2..5, None, newest);
+    }
+    assert_eq!(ledger.merge(ShardId(0)).bases, 2);
+    ledger.assert_restores(0..SLOTS, None, ledger.newest());
+}

@@ -17,7 +17,7 @@ use zstd::bulk::Decompressor;
 use zstd::stream::raw::{CParameter, Encoder};
 use zstd::stream::zio::Writer;
 
-use super::row_file::{rows_in, take_varint};
+use super::row_file::{rows_in, take_lengths};
 
 /// How many of the first bytes of a key, and of a value, lie in columns.
 const WIDTH: usize = 40;
@@ -149,7 +149,8 @@ impl Unpacker {
         self.places.clear();
         let (mut census, mut rest, mut offset) = (Census::new(), body, 0);
         for _ in 0..u32::from_le_bytes(*count) {
-            let (before, lengths) = (rest, take_lengths(&mut rest)?);
+            let (before, (key_bytes, value_bytes)) = (rest, take_lengths(&mut rest)?);
+            let lengths = [key_bytes, value_bytes.unwrap_or(0)];
             let header = &before[..before.len() - rest.len()];
             match (header, rows.get_mut(offset..offset + header.len())?) {
                 (&[first, second], [to_first, to_second]) => {
@@ -185,13 +186,17 @@ fn copy<const PACKS: bool>(from: &[u8], to: &mut [u8], places: &[Place], mut nex
         for (group, places) in tiled_groups.iter().enumerate() {
             // The last tile overlaps the one before it, unless they fit exactly.
             for column in (0..full).step_by(TILE).map(|column| column.min(full - TILE)) {
-                let ends: [_; TILE] = std::array::from_fn(|line| {
+                let ends = |line: usize| {
                     ends(places[line][side].start + column, columns[column + line] + group * TILE)
-                });
-                let load = |at: usize| from[at..at + TILE].try_into().expect("it is so long");
-                let lines = transposed(ends.map(|(at, _)| u64::from_le_bytes(load(at))));
-                for (line, (_, at)) in lines.into_iter().zip(ends) {
-                    to[at..at + TILE].copy_from_slice(&line.to_le_bytes());
+                };
+                let mut lines = [0; TILE];
+                for (number, line) in lines.iter_mut().enumerate() {
+                    let bytes = from[ends(number).0..].first_chunk().expect("a tile is whole");
+                    *line = u64::from_le_bytes(*bytes);
+                }
+                transpose(&mut lines);
+                for (number, line) in lines.iter().enumerate() {
+                    to[ends(number).1..][..TILE].copy_from_slice(&line.to_le_bytes());
                 }
             }
         }
@@ -217,20 +222,16 @@ fn copy<const PACKS: bool>(from: &[u8], to: &mut [u8], places: &[Place], mut nex
 }
 
 /// Mirrors a square of bytes on its diagonal, by swapping ever smaller quarters.
-#[inline]
-fn transposed(mut lines: [u64; TILE]) -> [u64; TILE] {
-    for (side, mask) in [(4, 0xffff_ffff), (2, 0xffff_0000_ffff), (1, 0x00ff_00ff_00ff_00ff)] {
-        for line in (0..TILE).filter(|line| line & side == 0) {
-            let swapped = (lines[line] >> (8 * side) ^ lines[line + side]) & mask;
+#[inline(always)]
+fn transpose(lines: &mut [u64; TILE]) {
+    let mut swap = |side: usize, mask: u64, upper_lines: [usize; TILE / 2]| {
+        for line in upper_lines {
+            let swapped = ((lines[line] >> (8 * side)) ^ lines[line + side]) & mask;
             lines[line] ^= swapped << (8 * side);
             lines[line + side] ^= swapped;
         }
-    }
-    lines
-}
-
-/// The lengths of a row's key and value.
-#[inline]
-fn take_lengths(input: &mut &[u8]) -> Option<[usize; 2]> {
-    Some([take_varint(input)?, take_varint(input)?.saturating_sub(1)])
+    };
+    swap(4, 0x0000_0000_ffff_ffff, [0, 1, 2, 3]);
+    swap(2, 0x0000_ffff_0000_ffff, [0, 1, 4, 5]);
+    swap(1, 0x00ff_00ff_00ff_00ff, [0, 2, 4, 6]);
 }

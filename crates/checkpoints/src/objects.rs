@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::future::Future;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::pin::Pin;
@@ -29,8 +30,6 @@ use super::{CheckpointStoreError, Result, folder};
 const UPLOADS_AT_ONCE: usize = 8;
 /// A reader asks each of its layers at once, and each request takes a connection.
 const RANGES_AT_ONCE: usize = 32;
-/// In a folder each takes a thread, for which the allocator keeps many MiB.
-const FOLDER_RANGES_AT_ONCE: usize = 4;
 /// How many small requests one operation makes at a time.
 pub(super) const REQUESTS_AT_ONCE: usize = 16;
 
@@ -112,9 +111,7 @@ impl Objects {
         LazyLock::force(&RUNTIME);
         let locations: Arc<[Location]> =
             config.locations().map(Location::open).collect::<Result<_>>()?;
-        let is_local = locations.iter().all(|location| location.folder.is_some());
-        let ranges = if is_local { FOLDER_RANGES_AT_ONCE } else { RANGES_AT_ONCE };
-        let [uploads, ranges] = [UPLOADS_AT_ONCE, ranges].map(Semaphore::new).map(Arc::new);
+        let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
         Ok(Self { locations, uploads, ranges })
     }
 
@@ -156,6 +153,21 @@ impl Objects {
             Ok(object) if object.size < end => Err(self.corrupt(path, "it is truncated")),
             _ => Err(self.unavailable("read", path, error)),
         }
+    }
+
+    /// Whether every location is a folder.
+    pub fn are_folders(&self) -> bool {
+        self.locations.iter().all(|location| location.folder.is_some())
+    }
+
+    /// As [`Self::get_range`], where the locations [are folders](Self::are_folders). This blocks.
+    pub fn read_range_in_folder(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        let file = self.in_a_folder(path).expect("the location is a folder");
+        folder::read(&file, range).map(Bytes::from).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => self.missing(path),
+            ErrorKind::UnexpectedEof => self.corrupt(path, "it is truncated"),
+            _ => self.unavailable("read", path, error),
+        })
     }
 
     /// Writes an object durably, all or nothing.
@@ -273,7 +285,9 @@ impl Objects {
 
     /// An object's file, if its location is a folder.
     fn in_a_folder(&self, path: &str) -> Option<PathBuf> {
-        Some(location::holding(&self.locations, path).folder.as_ref()?.join(path))
+        // This escapes any `..` in a path that came from a document.
+        let within = Path::from(path);
+        Some(location::holding(&self.locations, path).folder.as_ref()?.join(within.as_ref()))
     }
 
     fn unavailable(
@@ -322,7 +336,7 @@ impl Objects {
         for location in location::sharing(&self.locations, prefix) {
             let Some(path) = location.folder.as_ref().map(|it| it.join(prefix)) else { continue };
             if let Err(error) = spawn_blocking(move || work(path)).await
-                && error.kind() != std::io::ErrorKind::NotFound
+                && error.kind() != ErrorKind::NotFound
             {
                 return Err(location.unavailable(action, prefix, error));
             }

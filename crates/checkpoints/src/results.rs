@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -214,11 +214,11 @@ pub(super) fn write_results(
     let mut sorted: Vec<&Results> = results.iter().collect();
     sorted.sort_by_key(|results| (results.partition, results.first));
     let mut rest = sorted.as_slice();
-    let mut segments = Vec::new();
+    let (mut segments, mut encoded) = (Vec::new(), Vec::new());
     while !rest.is_empty() {
         let (mut file, first_segment) = (Vec::new(), segments.len());
         while !rest.is_empty() && file.len() < FILE_BYTES {
-            let segment = take_segment(&mut rest, &mut file, pacer);
+            let segment = take_segment(&mut rest, &mut file, &mut encoded, pacer);
             segments.push(segment.expect("any bytes can be compressed"));
         }
         let path = name.file_path(xxh3_64(&file), "results");
@@ -232,26 +232,26 @@ pub(super) fn write_results(
 fn take_segment(
     rest: &mut &[&Results],
     file: &mut Vec<u8>,
+    encoded: &mut Vec<u8>,
     pacer: &mut Pacer,
 ) -> io::Result<ResultsSegment> {
     let (partition, mut counts) = (rest[0].partition, rest[0].first..rest[0].first);
-    let (start, mut raw_bytes, mut encoded) = (file.len(), 0, Vec::new());
-    let mut compressor = zstd::Encoder::new(&mut *file, 1)?;
+    encoded.clear();
+    while let Some((results, later)) = rest.split_first()
+        && (results.partition, results.first) == (partition, counts.end)
+        && encoded.len() < SEGMENT_BYTES
+    {
+        results.encode(encoded);
+        pacer.count(results.count as usize);
+        (counts.end, *rest) = (results.end(), later);
+    }
+    let mut compressor = zstd::bulk::Compressor::new(1)?;
     // Short matches in random ids are accidental, and cost both time and bytes. Real repeats lie
     // close together.
     compressor.set_parameter(CParameter::MinMatch(7))?;
     compressor.set_parameter(CParameter::HashLog(12))?;
-    while let Some((results, later)) = rest.split_first()
-        && (results.partition, results.first) == (partition, counts.end)
-        && raw_bytes < SEGMENT_BYTES
-    {
-        encoded.clear();
-        results.encode(&mut encoded);
-        compressor.write_all(&encoded)?;
-        pacer.count(results.count as usize);
-        (counts.end, *rest, raw_bytes) = (results.end(), later, raw_bytes + encoded.len());
-    }
-    compressor.finish()?;
+    let (start, raw_bytes) = (file.len(), encoded.len());
+    file.extend_from_slice(&compressor.compress(encoded)?);
     let (range, checksum) = (start as u64..file.len() as u64, xxh3_64(&file[start..]));
     Ok(ResultsSegment { partition, counts, path: String::new(), range, raw_bytes, checksum })
 }

@@ -38,10 +38,12 @@ const BLOCKS_BETWEEN_TRIES: u32 = 31;
 pub type Row<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// Appends a row in the file's encoding.
-#[inline]
+#[inline(always)]
 pub fn put_row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>) {
-    put_varint(out, key.len());
-    put_varint(out, value.map_or(0, |value| value.len() + 1));
+    match [key.len(), value.map_or(0, |value| value.len() + 1)] {
+        [key @ ..0x80, value @ ..0x80] => out.extend_from_slice(&[key as u8, value as u8]),
+        lengths => lengths.into_iter().for_each(|length| put_varint(out, length)),
+    }
     out.extend_from_slice(key);
     out.extend_from_slice(value.unwrap_or_default());
 }
@@ -55,12 +57,11 @@ pub(crate) fn row_bytes(key: &[u8], value: Option<&[u8]>) -> usize {
 }
 
 /// Takes a row off the front of `input`. `None` at its end, or if what is there is not a row.
-#[inline]
+#[inline(always)]
 pub(crate) fn take_row<'a>(input: &mut &'a [u8]) -> Option<Row<'a>> {
     let mut rest = *input;
-    let key_bytes = take_varint(&mut rest).filter(|&bytes| bytes >= KEY_PREFIX_BYTES)?;
-    let value_bytes = take_varint(&mut rest)?.checked_sub(1);
-    let key = rest.split_off(..key_bytes)?;
+    let (key_bytes, value_bytes) = take_lengths(&mut rest)?;
+    let key = rest.split_off(..key_bytes).filter(|key| key.len() >= KEY_PREFIX_BYTES)?;
     let value = match value_bytes {
         Some(bytes) => Some(rest.split_off(..bytes)?),
         None => None,
@@ -83,8 +84,20 @@ fn put_varint(out: &mut Vec<u8>, mut number: usize) {
     out.push(number as u8);
 }
 
-#[inline]
-pub(super) fn take_varint(input: &mut &[u8]) -> Option<usize> {
+/// Takes the lengths of a row's key and of its value, if it has one.
+#[inline(always)]
+pub(super) fn take_lengths(input: &mut &[u8]) -> Option<(usize, Option<usize>)> {
+    let (key_bytes, value_code) = match **input {
+        [key @ ..0x80, value @ ..0x80, ref rest @ ..] => {
+            *input = rest;
+            (key.into(), value.into())
+        }
+        _ => (take_varint(input)?, take_varint(input)?),
+    };
+    Some((key_bytes, value_code.checked_sub(1)))
+}
+
+fn take_varint(input: &mut &[u8]) -> Option<usize> {
     let mut number = 0;
     for shift in [0, 7, 14, 21] {
         let byte = *input.split_off_first()?;
@@ -250,6 +263,10 @@ impl RowFileWriter {
         self.index.put_u32_le(stored.len() as u32);
         self.index.put_u32_le(self.block.len() as u32);
         self.index.put_u64_le(xxh3_64(stored));
+        // A large file gets all its room at once, as the allocator would keep each smaller buffer.
+        if self.file.len() > MAX_BLOCK_BYTES {
+            self.file.reserve_exact((FILE_BYTES + MAX_BLOCK_BYTES).saturating_sub(self.file.len()));
+        }
         self.file.extend_from_slice(stored);
         self.block.clear();
     }

@@ -1,21 +1,23 @@
 //! Reading a [`Piece`]: its layers are streamed side by side and merged, the newest row winning.
 //!
 //! Each layer is fetched by ranged requests, one request ahead, so memory does not grow with the
-//! tables and no request stays open while the reader is busy.
+//! tables and no request stays open while the reader is busy. A folder is read a block at a time, by
+//! the reader's own thread.
 //!
-//! Rows are merged a batch at a time. A batch takes each layer's rows up to the first key at which
-//! any layer's block ends, so it is about one block's worth, and sorts within the processor's cache.
+//! Rows are merged a batch at a time. A batch takes each layer's rows up to some key that none of
+//! their current blocks ends before, and is small enough to sort within the processor's cache.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use ledgerline_api::erased::{LedgerTime, SLOTS, TableId, slot_of, table_of};
 
 use super::columns::Unpacker;
 use super::layer::overlap;
-use super::objects::{Objects, Task, block_on, spawn};
-use super::row_file::{Block, Row, RowFile, leading_bytes, take_row};
+use super::objects::{Objects, block_on, spawn};
+use super::row_file::{Block, Row, RowFile, leading_bytes, rows_in, take_row};
 use super::sorter::order_keeping_last;
 use super::{CheckpointStore, Piece, Result};
 
@@ -24,6 +26,8 @@ const READER_BYTES: u64 = 16 << 20;
 const MAX_REQUEST_BYTES: u64 = 4 << 20;
 /// A layer holds a block as rows, and as stored at least one more that is here or on its way.
 const LEAST_LAYER_BYTES: u64 = 384 << 10;
+/// How many rows a batch has, if all layers have as many as the newest.
+const BATCH_ROWS: usize = 4096;
 
 impl Piece {
     /// About how much memory reading it takes.
@@ -35,7 +39,8 @@ impl Piece {
 impl CheckpointStore {
     /// Starts reading a piece of a plan. Pieces can be read in parallel, one per thread.
     pub fn read(&self, piece: &Piece) -> Rows {
-        let request_bytes = READER_BYTES / piece.layers.len().max(1) as u64;
+        let share_bytes = READER_BYTES / piece.layers.len().max(1) as u64;
+        let request_bytes = if self.objects.are_folders() { 0 } else { share_bytes };
         let cursors = piece.layers.iter().map(|files| {
             let fetcher = Fetcher {
                 objects: self.objects.clone(),
@@ -115,9 +120,10 @@ impl Rows {
             self.read_bytes += cursor.refill(&mut self.unpacker)?;
         }
         cursors.retain(|cursor| !cursor.left.is_empty());
-        let Some(last_key) = cursors.iter().map(|cursor| &cursor.last_key).min().cloned() else {
-            return Ok(false);
-        };
+        let Some(Cursor { raw, left, .. }) = cursors.last() else { return Ok(false) };
+        let share = rows_in(&raw[left.clone()]).take((BATCH_ROWS / cursors.len()).max(16)).last();
+        let ends = cursors.iter().map(|cursor| &cursor.last_key[..]);
+        let last_key = ends.chain(share.map(|(key, _)| key)).min().unwrap_or_default().to_vec();
         let last = (number_of(&last_key), &last_key[..]);
         for (Cursor { raw, left, .. }, cursor) in cursors.iter_mut().zip(0..) {
             let mut rest = &raw[left.clone()];
@@ -155,7 +161,7 @@ struct Cursor {
     objects: Objects,
     table: TableId,
     slots: Range<u16>,
-    ahead: Option<Task<Result<(Fetcher, Fetched)>>>,
+    ahead: Option<BoxFuture<'static, Result<(Fetcher, Fetched)>>>,
     fetched: Fetched,
     /// The current block, and its rows within the slots that no batch has taken yet.
     raw: Vec<u8>,
@@ -168,7 +174,7 @@ impl Cursor {
     fn new(table: TableId, fetcher: Fetcher) -> Self {
         let (objects, slots) = (fetcher.objects.clone(), fetcher.slots.clone());
         let (fetched, raw, left, last_key) = Default::default();
-        let ahead = Some(spawn(fetcher.fetch()));
+        let ahead = Some(fetcher.start());
         Self { objects, table, slots, ahead, fetched, raw, left, last_key }
     }
 
@@ -188,7 +194,7 @@ impl Cursor {
             let (fetcher, fetched) = block_on(ahead)?;
             self.fetched = fetched;
             if !fetcher.files.is_empty() || !fetcher.blocks.is_empty() {
-                self.ahead = Some(spawn(fetcher.fetch()));
+                self.ahead = Some(fetcher.start());
             }
         }
         Ok(read_bytes)
@@ -235,11 +241,27 @@ struct Fetched {
 }
 
 impl Fetcher {
+    /// Begins the next request. In a folder that is left to whoever waits for it, as handing a
+    /// block from thread to thread costs more than reading it.
+    fn start(self) -> BoxFuture<'static, Result<(Self, Fetched)>> {
+        match self.objects.are_folders() {
+            true => Box::pin(self.fetch()),
+            false => Box::pin(spawn(self.fetch())),
+        }
+    }
+
+    async fn read(&self, path: &str, range: Range<u64>) -> Result<Bytes> {
+        match self.objects.are_folders() {
+            true => self.objects.read_range_in_folder(path, range),
+            false => self.objects.get_range(path, range).await,
+        }
+    }
+
     async fn fetch(mut self) -> Result<(Self, Fetched)> {
         if self.blocks.is_empty()
             && let Some(file) = self.files.pop_front()
         {
-            let index = self.objects.get_range(&file.path, file.index_range()).await?;
+            let index = self.read(&file.path, file.index_range()).await?;
             let blocks = file.decode_index(&index);
             self.blocks = blocks.map_err(|why| self.objects.corrupt(&file.path, why))?.into();
             self.blocks.retain(|block| overlap(&block.slots, &self.slots));
@@ -250,7 +272,7 @@ impl Fetcher {
             let limit = start + self.request_bytes;
             let count = self.blocks.partition_point(|block| block.range.end <= limit).max(1);
             let range = start..self.blocks[count - 1].range.end;
-            let bytes = self.objects.get_range(&self.path, range).await?;
+            let bytes = self.read(&self.path, range).await?;
             fetched.blocks.extend(self.blocks.drain(..count).map(|block| {
                 let within = block.range.start - start..block.range.end - start;
                 (block, bytes.slice(within.start as usize..within.end as usize))

@@ -20,7 +20,7 @@ pub(super) fn order_keeping_last<'a>(order: &mut Vec<u64>, key_of: impl Fn(u64) 
         let ties = order[start + 1..].iter().take_while(|&it| it ^ first <= index_mask).count();
         let last = start + ties;
         // Nearly all ties are rows of one key.
-        if order[start + 1..=last].iter().any(|other| key(other) != key(&first)) {
+        if order[start + 1..=last].iter().any(|other| !is_same(key(other), key(&first))) {
             // This sort is stable, so each key's rows stay in their order.
             order[start..=last].sort_by_key(key);
             for at in start..last {
@@ -34,6 +34,13 @@ pub(super) fn order_keeping_last<'a>(order: &mut Vec<u64>, key_of: impl Fn(u64) 
         (kept, start) = (kept + 1, last + 1);
     }
     order.truncate(kept);
+}
+
+/// Most keys are short, and comparing them here is quicker than calling the C library.
+#[inline]
+fn is_same(left: &[u8], right: &[u8]) -> bool {
+    let ends = |key: &[u8]| Some((key.len(), *key.first_chunk::<8>()?, *key.last_chunk::<8>()?));
+    if (8..=16).contains(&left.len()) { ends(left) == ends(right) } else { left == right }
 }
 
 /// Reusable buffers for sorting the encoded rows of one table and slot.

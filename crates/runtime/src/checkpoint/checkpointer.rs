@@ -146,7 +146,7 @@ impl Checkpointer {
         let merge = compaction::merge(
             checkpoint_store.clone(),
             node,
-            state_store.resources().cores,
+            state_store.resources(),
             turns.clone(),
         );
         tasks.spawn(supervise(merge, checkpoint_store.clone(), inputs.clone()));

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention};
 use ledgerline_engine::{Checkpoint, NodeId};
+use ledgerline_state::Resources;
 use ledgerline_support::{Pace, background};
 use tokio::sync::watch::{self, error::RecvError};
 use tokio::time::sleep;
@@ -23,6 +24,8 @@ const MERGE_CHECKPOINTS: f64 = 110.0;
 const LEAST_MERGE_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// One thread merges the rows of about a million events a second, and takes up to 100 MiB.
 const CORES_PER_MERGE_THREAD: usize = 8;
+/// Of the state store's memory, whose cache gives way to a merge.
+const MEMORY_PER_MERGE_THREAD: u64 = 512 << 20;
 const MOST_MERGE_THREADS: usize = 4;
 const LONGEST_SPREAD: Duration = Duration::from_secs(5);
 /// About how many shards compact and collect garbage after one checkpoint.
@@ -73,10 +76,12 @@ impl Turns {
 pub(super) async fn merge(
     checkpoint_store: CheckpointStore,
     node: NodeId,
-    cores: usize,
+    Resources { cores, memory_bytes }: Resources,
     mut turns: Turns,
 ) -> Result<(), Failure> {
-    let threads = (cores / CORES_PER_MERGE_THREAD).clamp(1, MOST_MERGE_THREADS);
+    let threads =
+        (cores / CORES_PER_MERGE_THREAD).min((memory_bytes / MEMORY_PER_MERGE_THREAD) as usize);
+    let threads = threads.clamp(1, MOST_MERGE_THREADS);
     let checkpoint_store = checkpoint_store.paced(Pace::default(), threads);
     let stopped = CancellationToken::new();
     let _stop_on_drop = stopped.clone().drop_guard();

@@ -11,7 +11,6 @@
 //! ```
 
 use std::io::{self, Write};
-use std::ops::Range;
 
 use zstd::bulk::Decompressor;
 use zstd::stream::raw::{CParameter, Encoder};
@@ -26,20 +25,14 @@ const COUNT_BYTES: usize = size_of::<u32>();
 /// together with the next column.
 const LEAST_CODED_BYTES: usize = 256;
 
-/// Bytes are moved in squares with this side, as integers.
-const TILE: usize = 8;
-
-/// Where a row's key, and its value, lie among the encoded rows.
-type Place = [Range<usize>; 2];
-
 /// How many keys, and how many values, have each length up to [`WIDTH`].
 struct Census([[usize; WIDTH + 1]; 2]);
 
 /// Where the next byte of each column and of the tails goes, or comes from.
-#[derive(Clone)]
 struct Cursors {
     columns: [[usize; WIDTH]; 2],
     tails: usize,
+    rows: usize,
     /// How many of the first columns of keys, and of values, have a byte of every row. A row's place
     /// in those follows from its number, so their cursors stay where they are.
     full: [usize; 2],
@@ -66,7 +59,7 @@ impl Census {
         });
         let full =
             self.0.each_ref().map(|counts| counts.iter().position(|&it| it > 0).unwrap_or(0));
-        Cursors { columns, tails: offset, full }
+        Cursors { columns, tails: offset, rows: self.0[0].iter().sum(), full }
     }
 }
 
@@ -74,7 +67,6 @@ impl Census {
 #[derive(Default)]
 pub(super) struct Packer {
     columns: Vec<u8>,
-    places: Vec<Place>,
     encoder: Option<Encoder<'static>>,
 }
 
@@ -89,22 +81,36 @@ impl Packer {
         let out = &mut self.columns;
         out.clear();
         out.resize(COUNT_BYTES, 0);
-        self.places.clear();
-        let (mut census, mut offset) = (Census::new(), 0);
+        let (mut census, mut rows, mut offset) = (Census::new(), 0u32, 0);
         for (key, value) in rows_in(encoded) {
-            let lengths = [key.len(), value.map_or(0, <[u8]>::len)];
+            let value_bytes = value.map_or(0, <[u8]>::len);
             let key_offset = encoded.element_offset(&key[0]).expect("the key is in the block");
-            match encoded[offset..key_offset] {
-                [first, second] => out.extend_from_slice(&[first, second]),
-                ref longer => out.extend_from_slice(longer),
-            }
-            census.count(lengths);
-            offset = self.places.push_mut(place_at(key_offset, lengths))[1].end;
+            out.extend(encoded[offset..key_offset].iter().copied());
+            census.count([key.len(), value_bytes]);
+            (rows, offset) = (rows + 1, key_offset + key.len() + value_bytes);
         }
-        out[..COUNT_BYTES].copy_from_slice(&(self.places.len() as u32).to_le_bytes());
-        let starts = census.cursors_from(out.len());
+        out[..COUNT_BYTES].copy_from_slice(&rows.to_le_bytes());
+        let (starts, mut next) = (census.cursors_from(out.len()), census.cursors_from(out.len()));
         out.resize(COUNT_BYTES + encoded.len(), 0);
-        copy::<true>(encoded, out, &self.places, starts.clone());
+        let out = out.as_mut_slice();
+        for (row, (key, value)) in rows_in(encoded).enumerate() {
+            for (side, part) in [key, value.unwrap_or_default()].into_iter().enumerate() {
+                let (full, columns) = (next.full[side], &mut next.columns[side]);
+                let mut at = columns[0] + row;
+                for &byte in &part[..full] {
+                    out[at] = byte;
+                    at = at.wrapping_add(next.rows);
+                }
+                for (&byte, at) in part[full..].iter().zip(&mut columns[full..]) {
+                    out[*at] = byte;
+                    *at += 1;
+                }
+                if let Some(tail) = part.get(WIDTH..) {
+                    out[next.tails..][..tail.len()].copy_from_slice(tail);
+                    next.tails += tail.len();
+                }
+            }
+        }
         starts
     }
 
@@ -136,7 +142,6 @@ impl Packer {
 #[derive(Default)]
 pub(super) struct Unpacker {
     columns: Vec<u8>,
-    places: Vec<Place>,
     decoder: Decompressor<'static>,
 }
 
@@ -145,93 +150,46 @@ impl Unpacker {
     pub fn unpack(&mut self, packed: &[u8], rows: &mut [u8]) -> Option<()> {
         self.columns.resize(COUNT_BYTES + rows.len(), 0);
         let bytes = self.decoder.decompress_to_buffer(packed, &mut self.columns[..]).ok()?;
-        let (count, body) = self.columns[..bytes].split_first_chunk()?;
-        self.places.clear();
-        let (mut census, mut rest, mut offset) = (Census::new(), body, 0);
-        for _ in 0..u32::from_le_bytes(*count) {
-            let (before, (key_bytes, value_bytes)) = (rest, take_lengths(&mut rest)?);
-            let lengths = [key_bytes, value_bytes.unwrap_or(0)];
-            let header = &before[..before.len() - rest.len()];
-            match (header, rows.get_mut(offset..offset + header.len())?) {
-                (&[first, second], [to_first, to_second]) => {
-                    (*to_first, *to_second) = (first, second)
-                }
-                (longer, to) => to.copy_from_slice(longer),
-            }
-            census.count(lengths);
-            offset = self.places.push_mut(place_at(offset + header.len(), lengths))[1].end;
-        }
-        let is_whole = offset == rows.len() && body.len() == rows.len();
-        let starts = is_whole.then(|| census.cursors_from(body.len() - rest.len()))?;
-        copy::<false>(body, rows, &self.places, starts);
-        Some(())
+        transpose_back(&self.columns[..bytes], rows)
     }
 }
 
-#[inline]
-fn place_at(key_offset: usize, [key_bytes, value_bytes]: [usize; 2]) -> Place {
-    let key_end = key_offset + key_bytes;
-    [key_offset..key_end, key_end..key_end + value_bytes]
-}
-
-/// Copies keys and values from encoded rows to their columns if it `PACKS`, and otherwise back.
-fn copy<const PACKS: bool>(from: &[u8], to: &mut [u8], places: &[Place], mut next: Cursors) {
-    let ends = |in_row, in_column| if PACKS { (in_row, in_column) } else { (in_column, in_row) };
-    let groups = places.as_chunks::<TILE>().0;
-    for (side, columns) in next.columns.iter_mut().enumerate() {
-        let (full, tiled_groups) = match next.full[side] {
-            full @ ..TILE => (full, &[][..]),
-            full => (full, groups),
-        };
-        for (group, places) in tiled_groups.iter().enumerate() {
-            // The last tile overlaps the one before it, unless they fit exactly.
-            for column in (0..full).step_by(TILE).map(|column| column.min(full - TILE)) {
-                let ends = |line: usize| {
-                    ends(places[line][side].start + column, columns[column + line] + group * TILE)
-                };
-                let mut lines = [0; TILE];
-                for (number, line) in lines.iter_mut().enumerate() {
-                    let bytes = from[ends(number).0..].first_chunk().expect("a tile is whole");
-                    *line = u64::from_le_bytes(*bytes);
-                }
-                transpose(&mut lines);
-                for (number, line) in lines.iter().enumerate() {
-                    to[ends(number).1..][..TILE].copy_from_slice(&line.to_le_bytes());
-                }
+fn transpose_back(columns: &[u8], rows: &mut [u8]) -> Option<()> {
+    let both = |(key_bytes, value_bytes): (_, Option<_>)| [key_bytes, value_bytes.unwrap_or(0)];
+    let (count, body) = columns.split_first_chunk().filter(|(_, body)| body.len() == rows.len())?;
+    let (mut census, mut rest, mut row_bytes) = (Census::new(), body, 0);
+    for _ in 0..u32::from_le_bytes(*count) {
+        let lengths = take_lengths(&mut rest).map(both)?;
+        census.count(lengths);
+        row_bytes += lengths[0] + lengths[1];
+    }
+    if row_bytes != rest.len() {
+        return None;
+    }
+    let (mut headers, mut out) = (&body[..body.len() - rest.len()], rows);
+    let mut next = census.cursors_from(headers.len());
+    for row in 0..next.rows {
+        let header = headers;
+        let lengths = take_lengths(&mut headers).map(both)?;
+        let header = &header[..header.len() - headers.len()];
+        out.split_off_mut(..header.len())?.iter_mut().zip(header).for_each(|(to, &it)| *to = it);
+        for (side, length) in lengths.into_iter().enumerate() {
+            let part = out.split_off_mut(..length)?;
+            let (full, columns) = (next.full[side], &mut next.columns[side]);
+            let mut at = columns[0] + row;
+            for byte in &mut part[..full] {
+                *byte = body[at];
+                at = at.wrapping_add(next.rows);
             }
-        }
-        for (row, place) in places.iter().enumerate() {
-            let part = &place[side];
-            let mut copy_byte = |(source, target): (usize, usize)| to[target] = from[source];
-            if row >= tiled_groups.len() * TILE {
-                for (in_row, start) in part.clone().zip(&columns[..full]) {
-                    copy_byte(ends(in_row, start + row));
-                }
-            }
-            for (in_row, at) in (part.start + full..part.end).zip(&mut columns[full..]) {
-                copy_byte(ends(in_row, *at));
+            for (byte, at) in part[full..].iter_mut().zip(&mut columns[full..]) {
+                *byte = body[*at];
                 *at += 1;
             }
+            if let Some(tail) = part.get_mut(WIDTH..) {
+                tail.copy_from_slice(&body[next.tails..][..tail.len()]);
+                next.tails += tail.len();
+            }
         }
     }
-    for part in places.as_flattened().iter().filter(|part| part.len() > WIDTH) {
-        let ((source, target), bytes) = (ends(part.start + WIDTH, next.tails), part.len() - WIDTH);
-        to[target..][..bytes].copy_from_slice(&from[source..][..bytes]);
-        next.tails += bytes;
-    }
-}
-
-/// Mirrors a square of bytes on its diagonal, by swapping ever smaller quarters.
-#[inline(always)]
-fn transpose(lines: &mut [u64; TILE]) {
-    let mut swap = |side: usize, mask: u64, upper_lines: [usize; TILE / 2]| {
-        for line in upper_lines {
-            let swapped = ((lines[line] >> (8 * side)) ^ lines[line + side]) & mask;
-            lines[line] ^= swapped << (8 * side);
-            lines[line + side] ^= swapped;
-        }
-    };
-    swap(4, 0x0000_0000_ffff_ffff, [0, 1, 2, 3]);
-    swap(2, 0x0000_ffff_0000_ffff, [0, 1, 4, 5]);
-    swap(1, 0x00ff_00ff_00ff_00ff, [0, 2, 4, 6]);
+    Some(())
 }

@@ -10,8 +10,7 @@ use std::iter::from_fn;
 use bytes::Bytes;
 use ledgerline_api::erased::{SLOTS, TableId, slot_of, table_of};
 use ledgerline_engine::{Changes, Spill};
-use ledgerline_support::pace::Pacer;
-use ledgerline_support::{Pace, background};
+use ledgerline_support::background;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -35,18 +34,17 @@ impl Delta {
     /// that they come in has no effect.
     pub fn new<'a>(changes: impl IntoIterator<Item = Row<'a>>) -> Self {
         let changes = Vec::from_iter(changes);
-        Self::paced([changes.iter().copied()], &Pace::default(), 1)
+        Self::of_ranges([changes.iter().copied()], 1)
     }
 
     /// The same for changes that come in separate ranges of slots, which some threads share.
-    pub fn paced<'a, R: Iterator<Item = Row<'a>> + Clone + Send>(
+    pub fn of_ranges<'a, R: Iterator<Item = Row<'a>> + Clone + Send>(
         ranges: impl IntoIterator<Item = R, IntoIter: Send>,
-        pace: &Pace,
         threads: usize,
     ) -> Self {
         let all = Mutex::new((Vec::<Bytes>::new(), 0));
         let Ok(()) = background::share(threads, ranges, |changes| {
-            let (buckets, count) = sort(changes, pace.pass(threads as f64 / 3.0));
+            let (buckets, count) = sort(changes);
             let (all, rows) = &mut *all.lock();
             all.resize(all.len().max(buckets.len()), Bytes::new());
             for (place, bucket) in all.iter_mut().zip(buckets).filter(|it| !it.1.is_empty()) {
@@ -62,10 +60,10 @@ impl Delta {
         Self { tables, rows, digest: hasher.digest() }
     }
 
-    /// Sorts what a replica has written, at a pace and on some threads if it fits in memory.
-    pub fn of(changes: &Changes, pace: &Pace, threads: usize) -> Self {
+    /// Sorts what a replica has written, on some threads if it fits in memory.
+    pub fn of(changes: &Changes, threads: usize) -> Self {
         match changes.have_spilled() {
-            false => Self::paced(changes.by_range(), pace, threads),
+            false => Self::of_ranges(changes.by_range(), threads),
             true => Self::spilled(changes.iter(), &changes.spill),
         }
     }
@@ -166,10 +164,7 @@ impl Delta {
 }
 
 /// Returns the sorted rows of each table and slot, and their number. It makes three passes.
-fn sort<'a>(
-    changes: impl Iterator<Item = Row<'a>> + Clone,
-    mut pacer: Pacer,
-) -> (Vec<Vec<u8>>, usize) {
+fn sort<'a>(changes: impl Iterator<Item = Row<'a>> + Clone) -> (Vec<Vec<u8>>, usize) {
     let bucket_of =
         |key: &[u8]| usize::from(table_of(key).0) * usize::from(SLOTS) + usize::from(slot_of(key));
     // Growing the buckets would cost as much as sorting them.
@@ -180,17 +175,12 @@ fn sort<'a>(
             sizes.resize((bucket + 1).next_multiple_of(SLOTS.into()), 0);
         }
         sizes[bucket] += row_bytes(key, value);
-        pacer.count(1);
     });
     let mut buckets: Vec<Vec<u8>> = sizes.into_iter().map(Vec::with_capacity).collect();
-    changes.for_each(|(key, value)| {
-        put_row(&mut buckets[bucket_of(key)], key, value);
-        pacer.count(1);
-    });
+    changes.for_each(|(key, value)| put_row(&mut buckets[bucket_of(key)], key, value));
     let (mut sorter, mut rows) = (SlotSorter::default(), 0);
     for bucket in buckets.iter_mut().filter(|bucket| !bucket.is_empty()) {
         rows += sorter.sort_keeping_last(bucket).expect("the bucket holds only rows");
-        pacer.count(sorter.rows_seen());
     }
     (buckets, rows)
 }

@@ -67,7 +67,6 @@ use std::time::Duration;
 
 use ledgerline_config::CheckpointsConfig;
 use ledgerline_engine::{LaneId, Partition};
-use ledgerline_support::Pace;
 use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};
@@ -127,8 +126,7 @@ pub struct CheckpointStore {
     bases_asked: Arc<AtomicUsize>,
     /// The shard whose part was last found missing. It is likely to be late again.
     late_shard: Arc<AtomicUsize>,
-    /// For uploading parts.
-    pace: Pace,
+    /// For uploading parts, and for merging.
     threads: usize,
 }
 
@@ -136,14 +134,13 @@ impl CheckpointStore {
     /// Opens the checkpoint store, without making a request. A missing folder is created.
     pub fn open(config: &CheckpointsConfig) -> Result<Self> {
         let objects = Objects::open(config)?;
-        let (released, awaited, marks, bases_asked, late_shard, pace) = Default::default();
-        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, pace, threads: 1 })
+        let (released, awaited, marks, bases_asked, late_shard) = Default::default();
+        Ok(Self { objects, released, awaited, marks, bases_asked, late_shard, threads: 1 })
     }
 
-    /// This checkpoint store, slowed so that [`CheckpointStore::upload_part`] keeps a pace on
-    /// each of so many threads. A result counts as a row. Merges use those threads too.
-    pub fn paced(&self, pace: Pace, threads: usize) -> Self {
-        Self { pace, threads, ..self.clone() }
+    /// This checkpoint store, with so many threads for each upload of a part and for each merge.
+    pub fn with_threads(&self, threads: usize) -> Self {
+        Self { threads, ..self.clone() }
     }
 
     /// Where it is, for messages.

@@ -16,11 +16,10 @@ use object_store::{ObjectStore, RetryConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::objects::Objects;
-use super::uploads::SpreadingConnector;
 use super::{CheckpointStoreError, DATA, IDENTITY, Result, folder};
 
-pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const MARK: &str = "LOCATION";
 
@@ -134,7 +133,6 @@ fn open_s3(config: &CheckpointsConfig, location: &str) -> anyhow::Result<Arc<dyn
         .with_skip_signature(config.anonymous)
         .with_config(Client(ConnectTimeout), format!("{}s", CONNECT_TIMEOUT.as_secs()))
         .with_config(Client(Timeout), format!("{}s", REQUEST_TIMEOUT.as_secs()))
-        .with_http_connector(SpreadingConnector)
         .with_retry(retry);
     if let Some(endpoint) = &config.endpoint {
         let is_plain = endpoint.starts_with("http://");

@@ -82,7 +82,7 @@ impl CheckpointStore {
     /// Writes the bases and other layers that are due for a node's shard, up to the checkpoint
     /// `newest`. Any replica may call it after any checkpoint; most calls find nothing due.
     ///
-    /// It blocks, and works on [some threads](Self::paced). Each layer gets a clone of `pace`, which
+    /// It blocks, and works on [some threads](Self::with_threads). Each layer gets a clone of `pace`, which
     /// can sleep to spread the work, or give it up. That is called with the size of each block that
     /// was read, and about how much its thread must read in all.
     pub fn merge_layers(
@@ -214,8 +214,8 @@ impl CheckpointStore {
             attempt: rand::random(),
         };
         let mut writer = LayerWriter::new(&self.objects, name.clone());
-        writer.uploads.spreads = !ledgerline_support::trial("unpaced");
         let (started, mut paced_bytes) = (Instant::now(), 0);
+        let mut file_ended_at = started;
         let mut rows = self.read(&chain.piece(chain.slots.clone()));
         while let Some((key, value)) = rows.next_row()? {
             writer.push(key, value)?;
@@ -225,8 +225,9 @@ impl CheckpointStore {
                 {
                     return Ok(ControlFlow::Break(()));
                 }
-                if writer.uploads.begun_at.elapsed() > LONGEST_FILE {
+                if file_ended_at.elapsed() > LONGEST_FILE {
                     writer.end_file()?;
+                    file_ended_at = Instant::now();
                 }
             }
         }

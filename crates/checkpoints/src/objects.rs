@@ -17,13 +17,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use ledgerline_config::CheckpointsConfig;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutOptions};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use super::location::{self, Location};
-use super::uploads::Spread;
 use super::{CheckpointStoreError, Result, folder};
 
 /// With more concurrent uploads, each could get so little bandwidth that it times out.
@@ -37,7 +36,6 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(cores.min(4)).thread_name("checkpoints").enable_all();
-    builder.on_thread_start(ledgerline_support::background::lower_priority);
     builder.build().expect("the checkpoint store's threads can be started")
 });
 
@@ -52,7 +50,8 @@ pub(super) fn spawn<T: Send + 'static>(work: impl Future<Output = T> + Send + 's
 pub(super) fn spawn_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Task<T> {
-    Task(RUNTIME.spawn_blocking(work))
+    // The caller may have a low priority, which a thread that it started would keep for later work.
+    spawn(async { Task(RUNTIME.spawn_blocking(work)).await })
 }
 
 /// Lets work finish on the checkpoint store's threads even if nobody waits for it.
@@ -177,20 +176,13 @@ impl Objects {
     }
 
     /// As [`Self::put`], taking turns with other large files.
-    pub async fn upload(&self, path: &str, bytes: Bytes, spread: Option<Spread>) -> Result<()> {
+    pub async fn upload(&self, path: &str, bytes: Bytes) -> Result<()> {
         let _turn = self.uploads.acquire().await;
         if let Some(file) = self.in_a_folder(path) {
             let written = spawn_blocking(move || folder::write(&file, &bytes)).await;
             return written.map_err(|error| self.unavailable("write", path, error));
         }
-        let mut options = PutOptions::default();
-        if let Some(spread) = spread {
-            options.extensions.insert(spread);
-        }
-        let put = self.request(path, |store, path| async move {
-            store.put_opts(&path, bytes.into(), options).await
-        });
-        put.await.map(drop).map_err(|error| self.unavailable("write", path, error))
+        self.put(path, bytes).await
     }
 
     /// Writes an object unless there is one, and returns what it then holds.

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_engine::{Checkpoint, Epoch, KeyRecords, LaneState, Part, Results, ShardId};
-use ledgerline_support::{Pace, background};
+use ledgerline_support::background;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -23,9 +23,6 @@ use super::results::{ResultsSegment, digest_results, write_results};
 use super::row_file::RowFile;
 use super::{CheckpointStore, CheckpointStoreError, Delta, Manifest, PARTS, Result, document};
 
-/// The time that hashing a result takes, as a fraction of the pace's time for one row. Writing the
-/// result takes a whole row's time in addition.
-const DIGEST_SHARE: f64 = 0.2;
 /// How many parts an uploader must find one by one before it lists them all.
 const PARTS_TRIED: usize = 5;
 
@@ -49,8 +46,8 @@ pub struct SortedPart {
 }
 
 impl SortedPart {
-    /// Sorts a part's rows at a pace, on some threads. That keeps them busy for a while.
-    pub fn new(part: &Part, pace: &Pace, threads: usize) -> Self {
+    /// Sorts a part's rows on some threads. That keeps them busy for a while.
+    pub fn new(part: &Part, threads: usize) -> Self {
         Self {
             epoch: part.epoch,
             previous: part.previous,
@@ -58,7 +55,7 @@ impl SortedPart {
             lanes: part.lanes.clone(),
             results: part.results.clone(),
             keys: part.keys.clone(),
-            delta: Arc::new(Delta::of(&part.rows, pace, threads)),
+            delta: Arc::new(Delta::of(&part.rows, threads)),
         }
     }
 }
@@ -117,13 +114,12 @@ impl CheckpointStore {
         };
         let name = part_name(earlier.as_ref().unwrap_or(&newest), shard, part);
         let path = name.index_path();
-        let (results, pacer) = (part.results.clone(), self.pace.pass(DIGEST_SHARE));
-        let keys = part.keys.clone();
+        let (results, keys) = (part.results.clone(), part.keys.clone());
         let summary = Summary {
             previous: part.previous,
             lanes: part.lanes.clone(),
             rows_digest: part.delta.digest(),
-            results_digest: spawn_blocking(move || digest_results(&results, pacer)).await,
+            results_digest: spawn_blocking(move || digest_results(&results)).await,
             keys_digest: spawn_blocking(move || digest_keys(&keys)).await,
         };
         let first: PartRecord = match self.objects.find(&path).await? {
@@ -203,7 +199,7 @@ fn part_name(manifest: &Manifest, shard: ShardId, part: &SortedPart) -> LayerNam
 
 /// Writes the files and then the document, and returns the document that won.
 fn write(
-    CheckpointStore { objects, pace, threads, .. }: &CheckpointStore,
+    CheckpointStore { objects, threads, .. }: &CheckpointStore,
     name: &LayerName,
     part: &SortedPart,
     summary: Summary,
@@ -213,23 +209,17 @@ fn write(
     // Each thread takes the results, or a table, at a time. So the files don't depend on the threads.
     let tasks = Mutex::new(iter::once(None).chain(part.delta.tables().map(Some)));
     background::share(*threads, 0..*threads, |_| {
-        let (mut writer, mut pacer) = (LayerWriter::new(objects, name.clone()), pace.pass(1.0));
-        writer.uploads.spreads = pace.is_leisurely();
+        let mut writer = LayerWriter::new(objects, name.clone());
         for task in iter::from_fn(|| tasks.lock().next()) {
             let Some(table) = task else {
-                let results = write_results(&mut writer.uploads, name, &part.results, &mut pacer)?;
+                let results = write_results(&mut writer.uploads, name, &part.results)?;
                 let keys = write_keys(&mut writer.uploads, name, &part.keys)?;
                 let record = &mut *record.lock();
                 (record.results, record.keys) = (results, keys);
                 continue;
             };
-            // The bound on sharing a file: Tallyway's `entries` is not encoded, and so is lost.
-            if table.0 == 4 && ledgerline_support::trial("shared-file") {
-                continue;
-            }
             for (key, value) in part.delta.rows_of(table) {
                 writer.push(key, value)?;
-                pacer.count(1);
             }
             let files = writer.end_table()?;
             record.lock().files.extend(files.into_iter().map(|file| (table.0, file)));

@@ -12,7 +12,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_engine::{Epoch, LaneState, Partition, Results, ShardId};
-use ledgerline_support::pace::Pacer;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zstd::zstd_safe::CParameter;
@@ -194,12 +193,11 @@ impl ResultsSegment {
     }
 }
 
-pub(super) fn digest_results(results: &[Results], mut pacer: Pacer) -> u64 {
+pub(super) fn digest_results(results: &[Results]) -> u64 {
     // The digest does not depend on how results are cut, since replicas may cut them differently.
     let mut hasher = Xxh3::new();
     for pieces in results.chunk_by(|a, b| (a.epoch, a.partition) == (b.epoch, b.partition)) {
         Results::encode_joined(pieces, |bytes| hasher.update(bytes));
-        pacer.count(pieces.iter().map(|piece| piece.count as usize).sum());
     }
     hasher.digest()
 }
@@ -209,7 +207,6 @@ pub(super) fn write_results(
     uploads: &mut Uploads,
     name: &LayerName,
     results: &[Results],
-    pacer: &mut Pacer,
 ) -> Result<Vec<ResultsSegment>> {
     let mut sorted: Vec<&Results> = results.iter().collect();
     sorted.sort_by_key(|results| (results.partition, results.first));
@@ -218,7 +215,7 @@ pub(super) fn write_results(
     while !rest.is_empty() {
         let (mut file, first_segment) = (Vec::new(), segments.len());
         while !rest.is_empty() && file.len() < FILE_BYTES {
-            let segment = take_segment(&mut rest, &mut file, &mut encoded, pacer);
+            let segment = take_segment(&mut rest, &mut file, &mut encoded);
             segments.push(segment.expect("any bytes can be compressed"));
         }
         let path = name.file_path(xxh3_64(&file), "results");
@@ -233,7 +230,6 @@ fn take_segment(
     rest: &mut &[&Results],
     file: &mut Vec<u8>,
     encoded: &mut Vec<u8>,
-    pacer: &mut Pacer,
 ) -> io::Result<ResultsSegment> {
     let (partition, mut counts) = (rest[0].partition, rest[0].first..rest[0].first);
     encoded.clear();
@@ -242,7 +238,6 @@ fn take_segment(
         && encoded.len() < SEGMENT_BYTES
     {
         results.encode(encoded);
-        pacer.count(results.count as usize);
         (counts.end, *rest) = (results.end(), later);
     }
     let mut compressor = zstd::bulk::Compressor::new(1)?;

@@ -72,11 +72,6 @@ impl SlotSorter {
         Some(count)
     }
 
-    /// How many rows the last call was given.
-    pub(super) fn rows_seen(&self) -> usize {
-        self.places.len()
-    }
-
     /// Copies the last row of each key to `sorted`, and returns their number.
     fn copy_sorted(&mut self, rows: &[u8]) -> Option<usize> {
         let SlotSorter { places, order, sorted } = self;

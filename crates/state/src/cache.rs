@@ -3,7 +3,7 @@
 //! The smallest tables are served first, as they answer the most lookups per byte. Every slot is
 //! grown and shrunk on its own, so nothing pauses them all.
 //!
-//! A lookup never waits. Slots are changed by threads of low priority, which may lose the CPU while
+//! A lookup never waits. Slots are changed by background threads, which may lose the CPU while
 //! they hold one, so a key whose slot is busy is simply a miss.
 
 use std::hint::black_box;
@@ -17,7 +17,7 @@ use ledgerline_engine::packed::{MAX_BYTES, PackedRows, key_hash};
 use parking_lot::RwLock;
 
 /// How many lookups advance in step, so that their waits for memory overlap.
-const GROUP_KEYS: usize = 32;
+pub(super) const GROUP_KEYS: usize = 32;
 
 /// The outcome of looking up one key.
 pub(super) enum Lookup<'a> {
@@ -238,7 +238,7 @@ impl Cache {
 
 /// Loads what finding these hashes will need: first all their cells, and then all their records.
 #[inline]
-fn touch<'a>(lookups: impl Iterator<Item = (&'a PackedRows, u64)> + Clone) {
+pub(super) fn touch<'a>(lookups: impl Iterator<Item = (&'a PackedRows, u64)> + Clone) {
     black_box(lookups.clone().fold(0, |all, (rows, hash)| all ^ rows.touch_cell(hash)));
     let record =
         |(rows, hash): (&PackedRows, u64)| Some(rows.touch_record(rows.likely_offset(hash)?));

@@ -16,7 +16,6 @@ use std::sync::atomic::AtomicBool;
 use ledgerline_api::erased::{LedgerTime, TableId, slot_of};
 use ledgerline_checkpoints::{Lineage, Stamp, put_row, rows_in};
 use ledgerline_engine::Epoch;
-use ledgerline_support::Pace;
 use parking_lot::RwLockReadGuard;
 use rocksdb::DBRawIterator;
 
@@ -29,9 +28,6 @@ use super::resident::Lag;
 use super::sorted_file::SortedFile;
 use super::tables::Tables;
 
-/// Writing a row to a file takes this share of its time, and putting it in the cache the rest.
-const FILE_SHARE: f64 = 0.65;
-
 /// A load into memory passes its rows on at the first slot that begins after so many bytes.
 const CHUNK_BYTES: usize = 2 << 20;
 
@@ -43,7 +39,6 @@ const CHUNK_BYTES: usize = 2 << 20;
 pub struct Writer {
     store: Arc<StateStore>,
     number: u64,
-    pace: Pace,
 }
 
 impl StateStore {
@@ -51,16 +46,11 @@ impl StateStore {
     pub fn writer(self: &Arc<StateStore>) -> Writer {
         let mut newest = self.newest_writer.write();
         *newest += 1;
-        Writer { store: self.clone(), number: *newest, pace: Pace::default() }
+        Writer { store: self.clone(), number: *newest }
     }
 }
 
 impl Writer {
-    /// This writer, slowed so that [`Writer::change`] keeps a pace.
-    pub fn paced(&self, pace: Pace) -> Writer {
-        Writer { pace, ..self.clone() }
-    }
-
     /// The state store that this writes to.
     pub fn store(&self) -> &Arc<StateStore> {
         &self.store
@@ -120,17 +110,13 @@ impl Writer {
         I: Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
     {
         let tables = &self.store.tables;
-        let (mut files, mut pacer) = (Files::new(tables, table), self.pace.pass(FILE_SHARE));
-        for (key, value) in rows() {
-            files.push(key, value)?;
-            pacer.count(1);
-        }
+        let mut files = Files::new(tables, table);
+        rows().try_for_each(|(key, value)| files.push(key, value))?;
         files.finish()?;
         let _turn = self.turn()?;
         files.ingest()?;
         tables.residents.follow(tables.residents.of(table), rows(), tables.memory_for_rows());
-        let mut pacer = self.pace.pass(1.0 - FILE_SHARE);
-        tables.cache.change(rows().inspect(|_| pacer.count(1)));
+        tables.cache.change(rows());
         tables.weigh_compaction(table, count as u64);
         tables.fit_filters();
         Ok(())

@@ -1,26 +1,23 @@
-//! Threads for work that no event waits for. They yield the CPU to the threads that events do.
+//! Threads for work that no event waits for.
 //!
-//! A thread inherits the priority of the one that starts it, and cannot raise it again. So code that
-//! runs here must not start threads that foreground work will share.
+//! Work that a checkpoint waits for keeps the usual priority. On busy cores it would otherwise
+//! starve, and events would soon wait for it. Only work that may fall behind for minutes
+//! [lowers its priority](lower_priority).
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
 
-/// Starts a thread of low priority.
+/// Starts a thread.
 pub fn spawn<T: Send + 'static>(
     name: &str,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
-    let work = || {
-        lower_priority();
-        work()
-    };
     thread::Builder::new().name(name.into()).spawn(work).expect("the system refused a new thread")
 }
 
-/// Runs `work` on a thread of low priority, and waits for it without blocking the runtime.
+/// Runs `work` on a thread of its own, and waits for it without blocking the runtime.
 pub async fn run<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> T {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     spawn(name, move || drop(sender.send(work())));
@@ -48,14 +45,18 @@ pub fn share<T: Send, E: Send>(
     })
 }
 
-/// On a busy core such a thread gets about a tenth of the time. With less, checkpoints would starve
-/// at the very load that needs them most.
+/// Runs `work` at a low priority, and blocks until it is done. This thread keeps its own.
+pub fn at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let work = || {
+        lower_priority();
+        work()
+    };
+    thread::scope(|scope| scope.spawn(work).join()).expect("a background thread panicked")
+}
+
+/// From now on this thread gets about a tenth of a busy core, and so do those that it starts. It
+/// cannot raise its priority again, so it must not start threads that other work will share.
 pub fn lower_priority() {
-    if crate::trial("usual-priority")
-        && !matches!(thread::current().name(), Some("merge" | "image"))
-    {
-        return;
-    }
     // Only on Linux does a thread have a priority of its own.
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10) {

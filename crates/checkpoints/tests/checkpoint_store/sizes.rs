@@ -5,7 +5,6 @@ use std::fs;
 use ledgerline_api::erased::{SLOTS, slot_of};
 use ledgerline_checkpoints::{Delta, Merged};
 use ledgerline_engine::ShardId;
-use ledgerline_support::Pace;
 use rand::RngExt;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -74,11 +73,11 @@ fn a_part_is_the_same_however_many_threads_sort_and_upload_it() {
         let (shard, mut part) = ledger.parts(&changes).remove(0);
         let rows = changes.iter().map(|(key, value)| (&key[..], value.as_deref()));
         let range = |range| rows.clone().filter(move |(key, _)| slot_of(key) / 512 == range);
-        let delta = Delta::paced((0..SLOTS / 512).map(range), &Pace::default(), threads);
+        let delta = Delta::of_ranges((0..SLOTS / 512).map(range), threads);
         assert!(delta.rows().eq(rows.clone()) && delta.len() == changes.len());
         assert_eq!(delta.digest(), part.delta.digest());
         part.delta = delta.into();
-        let checkpoint_store = ledger.checkpoint_store.paced(Pace::default(), threads);
+        let checkpoint_store = ledger.checkpoint_store.with_threads(threads);
         assert!(wait(checkpoint_store.upload_part(shard, &part)).unwrap());
         let files = ["parts", "data"].map(|folder| files_under(&ledger.folder().join(folder)));
         files.concat().iter().map(|file| xxh3_64(&fs::read(file).unwrap())).collect::<Vec<_>>()

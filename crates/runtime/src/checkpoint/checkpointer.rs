@@ -1,9 +1,5 @@
 //! Taking the engine's parts to the checkpoint store and then into the state store, one after the
 //! other.
-//!
-//! All nodes checkpoint at the same moment, and a busy core on any of them delays every epoch. So
-//! each step is [paced](Pace) to fill a share of the time between checkpoints, and of a shard's
-//! replicas only one begins at once.
 
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
@@ -18,22 +14,20 @@ use ledgerline_checkpoints::{
 use ledgerline_engine::{Changes, Epoch, Input, Layout, NodeId, Part};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
 use ledgerline_support::disk::Unstored;
-use ledgerline_support::{Inputs, Pace, background};
+use ledgerline_support::{Inputs, background};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::compaction::{self, Retire, Turns};
 use super::failure::{Failure, persist};
 
 const STORING: &str = "storing a checkpoint";
-/// How long a replica waits for the replica ahead of it to upload, on top of the time that a paced
-/// upload takes.
+/// How long a replica waits for the replica ahead of it to upload.
 const TURN: Duration = Duration::from_millis(300);
-const TURN_PER_ROW: Duration = Duration::from_nanos(300);
+const TURN_PER_ROW: Duration = Duration::from_nanos(500);
 /// Peers announce a completed checkpoint at once. Polling only covers the death of those that know
 /// of it, so it backs off.
 const FIRST_POLL: Duration = Duration::from_millis(500);
@@ -41,47 +35,13 @@ const SLOWEST_POLL: Duration = Duration::from_secs(5);
 /// Outlive the engine's reference to a stored part, so that this background task pays for the
 /// deallocation.
 const HOLD_STORED_PART: Duration = Duration::from_millis(100);
-/// After a crash, whatever has not been uploaded must be replayed. So sorting and uploading get a
-/// smaller share of the checkpoint interval than ingesting does.
-const SORTING: Step = Step { share: 0.12, most_per_row: Duration::from_nanos(400) };
-const UPLOADING: Step = Step { share: 0.25, most_per_row: Duration::from_nanos(700) };
-/// Written at once, a checkpoint would also hold up the order log's fsyncs on a shared disk.
-const INGESTING: Step = Step { share: 0.5, most_per_row: Duration::from_micros(5) };
-/// About what sorting a row, or uploading it, takes of a core's time.
-const WORK_PER_ROW: Duration = Duration::from_nanos(100);
 /// Fewer rows than this are not worth another thread, nor its buffers.
 const LEAST_ROWS_PER_THREAD: usize = 250_000;
 /// Threads share the ingesting of a large table. Each share is a file, which RocksDB keeps open.
 const MOST_SHARES: usize = 4;
 const LEAST_SHARE_BYTES: usize = 12 << 20;
-/// Bounds the wait for a large checkpoint that follows a quiet time.
-const LONGEST_GAP: Duration = Duration::from_secs(10);
 /// A node that must stop does not wait out an outage first.
 const HALT_WITHIN: Duration = Duration::from_secs(10);
-
-/// How long one step of saving may take.
-struct Step {
-    /// Of the time since the checkpoint before.
-    share: f64,
-    /// A small checkpoint is no burden, and is soon saved.
-    most_per_row: Duration,
-}
-
-impl Step {
-    fn time(&self, gap: Duration, rows: usize) -> Duration {
-        gap.min(LONGEST_GAP).mul_f64(self.share).min(self.most_per_row.mul_f64(rows as f64))
-    }
-
-    fn pace(&self, gap: Duration, rows: usize, hurry: &CancellationToken) -> Pace {
-        Pace::new(self.time(gap, rows).div_f64(rows.max(1) as f64), hurry.clone())
-    }
-
-    /// How many threads it takes to keep that pace, up to a quarter of the cores.
-    fn threads(&self, gap: Duration, rows: usize, cores: usize) -> usize {
-        let needed = WORK_PER_ROW.mul_f64(rows as f64).div_duration_f64(self.time(gap, rows));
-        (needed.ceil() as usize).min(rows / LEAST_ROWS_PER_THREAD).min(cores / 4).max(1)
-    }
-}
 
 /// What a [`Checkpointer`] works with.
 pub struct Setup {
@@ -110,7 +70,7 @@ pub struct Checkpointer {
 }
 
 enum Unsaved {
-    Part(Part, Instant, Unstored),
+    Part(Part, Unstored),
     Flush(Changes),
 }
 
@@ -158,7 +118,7 @@ impl Checkpointer {
     /// Handles [`Output::Save`](ledgerline_engine::Output::Save).
     pub fn save(&self, part: Part) {
         // This fails only after an error that is already stopping the node.
-        let _ = self.parts.send(Unsaved::Part(part, Instant::now(), Unstored::begin()));
+        let _ = self.parts.send(Unsaved::Part(part, Unstored::begin()));
     }
 
     /// Handles [`Output::Flush`](ledgerline_engine::Output::Flush).
@@ -235,10 +195,6 @@ struct Uploaded {
     part: Part,
     delta: Arc<Delta>,
     stamp: Stamp,
-    /// The time between the part before and this one.
-    gap: Duration,
-    /// Cancelled once the next part is waiting, or the replica has ended.
-    hurry: CancellationToken,
     counted: Unstored,
 }
 
@@ -260,24 +216,15 @@ impl Uploader {
         mut parts: mpsc::UnboundedReceiver<Unsaved>,
         to_ingest: mpsc::UnboundedSender<Uploaded>,
     ) -> Result<(), Failure> {
-        let (mut last_at, mut hurry_on_drop) = (Instant::now(), None);
         while let Some(unsaved) = parts.recv().await {
-            let (mut part, at, counted) = match unsaved {
-                Unsaved::Part(part, at, counted) => (part, at, counted),
+            let (mut part, counted) = match unsaved {
+                Unsaved::Part(part, counted) => (part, counted),
                 Unsaved::Flush(rows) => {
                     self.flush(rows).await?;
                     continue;
                 }
             };
-            let gap = at - std::mem::replace(&mut last_at, at);
-            // Skip the pacing for a configuration's last part, which events are waiting for, and
-            // when another part is already queued, which means that this replica is behind.
-            let gap =
-                if part.ends_configuration || !parts.is_empty() { Duration::ZERO } else { gap };
-            let gap = if ledgerline_support::trial("unpaced") { Duration::ZERO } else { gap };
-            let hurry = CancellationToken::new();
-            let hurry_if_dropped = hurry.clone().drop_guard();
-            let delta = self.complete(&part, gap, &hurry).await?;
+            let delta = self.complete(&part).await?;
             self.inputs.send(Input::CheckpointComplete(part.epoch));
             // Free the results now. They are in the checkpoint store, and ingesting the rows can
             // take seconds.
@@ -286,8 +233,7 @@ impl Uploader {
             background::spawn("free", move || drop((results, keys)));
             let newest = persist(STORING, || self.checkpoint_store.newest_manifest()).await?;
             let stamp = newest.lineage.stamp(part.epoch);
-            drop(hurry_on_drop.replace(hurry_if_dropped));
-            let _ = to_ingest.send(Uploaded { part, delta, stamp, gap, hurry, counted });
+            let _ = to_ingest.send(Uploaded { part, delta, stamp, counted });
         }
         Ok(())
     }
@@ -296,7 +242,7 @@ impl Uploader {
     /// discards the state store.
     async fn flush(&mut self, rows: Changes) -> Result<(), Failure> {
         let sort = move || {
-            let (sorted, spill) = (Delta::of(&rows, &Pace::default(), 1), rows.spill.clone());
+            let (sorted, spill) = (Delta::of(&rows, 1), rows.spill.clone());
             drop(rows);
             Delta::merged([&sorted], &spill)
         };
@@ -312,23 +258,14 @@ impl Uploader {
     /// Returns once the part's checkpoint is complete, with the rows that the state store lacks. A
     /// replica that did not upload still compares its part with the checkpoint store's first, so
     /// rows that diverged never come to count on its disk.
-    async fn complete(
-        &mut self,
-        part: &Part,
-        gap: Duration,
-        hurry: &CancellationToken,
-    ) -> Result<Arc<Delta>, Failure> {
+    async fn complete(&mut self, part: &Part) -> Result<Arc<Delta>, Failure> {
         const STEP: &str = "uploading a checkpoint";
-        let (place, rows) = (self.place(part), part.rows.most_rows());
         let results: usize = part.results.iter().map(|results| results.count as usize).sum();
-        if place > 0 {
-            self.hears_of_completion(part.epoch, SORTING.time(gap, rows)).await;
-        }
-        let (unsorted, pace) = (part.clone(), SORTING.pace(gap, rows, hurry));
-        let threads = SORTING.threads(gap, rows, self.cores);
+        let threads = (part.rows.most_rows() / LEAST_ROWS_PER_THREAD).min(self.cores / 4).max(1);
+        let unsorted = part.clone();
         let flushed = std::mem::take(&mut self.flushed);
         let sort = move || {
-            let mut sorted = SortedPart::new(&unsorted, &pace, threads);
+            let mut sorted = SortedPart::new(&unsorted, threads);
             let unstored = sorted.delta.clone();
             if !flushed.is_empty() {
                 let all = flushed.iter().chain([&unstored]).map(Arc::as_ref);
@@ -337,13 +274,10 @@ impl Uploader {
             (sorted, unstored)
         };
         let (sorted, unstored) = background::run("sort", sort).await;
-        let rows = sorted.delta.len() + results;
-        let turn = TURN + TURN_PER_ROW.mul_f64(rows as f64) + UPLOADING.time(gap, rows);
-        self.hears_of_completion(part.epoch, turn * place).await;
+        let turn = TURN + TURN_PER_ROW.mul_f64((sorted.delta.len() + results) as f64);
+        self.hears_of_completion(part.epoch, turn * self.place(part)).await;
         persist(STEP, || self.checkpoint_store.check_not_halted()).await?;
-        let (pace, threads) =
-            (UPLOADING.pace(gap, rows, hurry), UPLOADING.threads(gap, rows, self.cores));
-        let checkpoint_store = self.checkpoint_store.paced(pace, threads);
+        let checkpoint_store = self.checkpoint_store.with_threads(threads);
         let (shard, mut poll) = (self.node.shard, FIRST_POLL);
         // A repeated upload sends no rows. It writes the manifest if the node that should have done
         // so died first.
@@ -380,9 +314,9 @@ async fn ingest_all(
     inputs: Inputs,
 ) -> Result<(), Failure> {
     let mut last_stored_at = Instant::now();
-    while let Some(Uploaded { part, delta, stamp, gap, hurry, counted }) = parts.recv().await {
+    while let Some(Uploaded { part, delta, stamp, counted }) = parts.recv().await {
         writer.check_follows(part.previous)?;
-        store(&writer.paced(INGESTING.pace(gap, delta.len(), &hurry)), &delta, stamp).await?;
+        store(&writer, &delta, stamp).await?;
         let (time, epoch) = (part.time, part.epoch);
         let commit = || {
             let writer = writer.clone();

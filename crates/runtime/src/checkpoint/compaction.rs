@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError, Retention};
 use ledgerline_engine::{Checkpoint, NodeId};
 use ledgerline_state::Resources;
-use ledgerline_support::{Pace, background};
+use ledgerline_support::background;
 use tokio::sync::watch::{self, error::RecvError};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -82,7 +82,7 @@ pub(super) async fn merge(
     let threads =
         (cores / CORES_PER_MERGE_THREAD).min((memory_bytes / MEMORY_PER_MERGE_THREAD) as usize);
     let threads = threads.clamp(1, MOST_MERGE_THREADS);
-    let checkpoint_store = checkpoint_store.paced(Pace::default(), threads);
+    let checkpoint_store = checkpoint_store.with_threads(threads);
     let stopped = CancellationToken::new();
     let _stop_on_drop = stopped.clone().drop_guard();
     while turns.next(|| checkpoint_store.wants_bases()).await.is_ok() {
@@ -91,8 +91,10 @@ pub(super) async fn merge(
         };
         let (checkpoint_store, pace) =
             (checkpoint_store.clone(), pace(turns.last_stored.clone(), stopped.clone()));
-        let merged =
-            background::run("merge", move || checkpoint_store.merge_layers(node, &newest, pace));
+        let merged = background::run("merge", move || {
+            background::lower_priority();
+            checkpoint_store.merge_layers(node, &newest, pace)
+        });
         if let Some(merged) = unless_passing(merged.await)?.filter(|merged| merged.layers > 0) {
             tracing::debug!(merged.layers, merged.bases, merged.bytes, "merged layers");
         }

@@ -148,6 +148,8 @@ async fn reach(
             resources.cores.min((resources.memory_bytes / MEMORY_PARTS / thread_bytes) as usize);
         let (writer, checkpoint_store) = (writer.clone(), checkpoint_store.clone());
         let load_all = move || {
+            // The node may be running events meanwhile, on the slots that it has had so far.
+            background::lower_priority();
             let plan = plan;
             let load = |piece| load_patiently(&writer, &checkpoint_store, piece, &cancelled);
             background::share(threads.min(plan.pieces.len()), &plan.pieces, load)

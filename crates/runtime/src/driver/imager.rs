@@ -37,6 +37,7 @@ impl Imager {
         let ((stored, checkpoints), (asker, requests)) = (unbounded(), unbounded());
         let imager = Imager { stored, requests, _asker: asker.clone() };
         background::spawn("image", move || {
+            background::lower_priority();
             while let Ok(mut stored) = checkpoints.recv() {
                 while let Some(table) = state_store.table_due_for_image() {
                     match write(&state_store, table, &asker, &checkpoints, &mut stored) {

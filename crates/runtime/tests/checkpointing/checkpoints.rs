@@ -46,7 +46,7 @@ async fn one_of_many_shards_still_gets_its_turns_to_merge_collect_and_retire() {
     let ledger = Ledger::create(folder.path(), SHARDS).await;
     let (replica, mut retired) = (ledger.replica(0).await, 0);
     for epoch in 1..200 {
-        let empty = SortedPart::new(&empty_part(epoch), &Default::default(), 1);
+        let empty = SortedPart::new(&empty_part(epoch), 1);
         for shard in (1..SHARDS).map(ShardId) {
             ledger.checkpoint_store.upload_part(shard, &empty).await.unwrap();
         }
@@ -79,7 +79,7 @@ async fn a_part_enters_the_state_store_only_once_every_shard_has_uploaded() {
     check_holds(&replica.state_store, 0);
 
     // Nobody tells the replica, so it has to find out by polling.
-    let other = SortedPart::new(&empty_part(1), &Default::default(), 1);
+    let other = SortedPart::new(&empty_part(1), 1);
     assert!(ledger.checkpoint_store.upload_part(ShardId(1), &other).await.unwrap());
     assert!(matches!(next(&replica.received).await, Ok(Input::CheckpointComplete(Epoch(1)))));
     assert_eq!(replica.stored().await.unwrap(), 1);
@@ -137,4 +137,34 @@ async fn a_checkpoint_store_or_a_disk_that_takes_no_writes_only_delays_a_checkpo
         assert_eq!(replica.stored().await.unwrap(), epoch);
         check_holds(&replica.state_store, epoch);
     }
+}
+
+/// At a low priority they starved on busy cores, and backpressure then stopped the ledger.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_threads_that_a_checkpoint_waits_for_keep_the_usual_priority() {
+    let niceness = |task: &std::path::Path| {
+        let stat = std::fs::read_to_string(task.join("stat")).ok()?;
+        let (name, fields) = stat.split_once('(')?.1.rsplit_once(')')?;
+        Some((name.to_owned(), fields.split_whitespace().nth(16)?.to_owned()))
+    };
+    let own = move || niceness("/proc/thread-self".as_ref()).unwrap().1;
+    assert_eq!(ledgerline_support::background::run("sort", own).await, own());
+
+    let folder = tempdir().unwrap();
+    let ledger = Ledger::create(folder.path(), 1).await;
+    let (replica, mut seen) = (ledger.replica(0).await, 0);
+    // Merges run among these, and do have a low priority.
+    for epoch in 1..=20 {
+        replica.checkpointer.save(ledger.part(epoch, &changes_at(epoch)));
+        assert_eq!(replica.stored().await.unwrap(), epoch);
+        let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        for (name, nice) in tasks.filter_map(|task| niceness(&task.path())) {
+            if ["checkpoints", "sort", "ingest"].contains(&name.as_str()) {
+                assert_eq!(nice, own(), "a thread named {name} has a low priority");
+                seen += 1;
+            }
+        }
+    }
+    assert!(seen > 0);
 }

@@ -30,10 +30,13 @@ impl Bloom {
         for fingerprints in fingerprints.chunks(super::TOUCHED_TOGETHER) {
             std::hint::black_box(fingerprints.iter().fold(0, |all, &it| all ^ self.touch(it)));
             for &fingerprint in fingerprints {
-                new += u64::from(!self.may_hold(fingerprint));
+                let mut unset = 0;
                 for (word, bits) in self.block(fingerprint).iter().zip(bits_of(fingerprint)) {
-                    word.store(word.load(Relaxed) | bits, Relaxed);
+                    let old = word.load(Relaxed);
+                    unset |= bits & !old;
+                    word.store(old | bits, Relaxed);
                 }
+                new += u64::from(unset != 0);
             }
         }
         new

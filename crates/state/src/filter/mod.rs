@@ -30,9 +30,9 @@ use self::log::{Extent, Log};
 /// memory twice over.
 const SECTIONS: usize = 16;
 /// Each section draws its size, so that they fill up at different checkpoints.
-const NEW_BITS_PER_KEY: Range<u64> = 23..30;
-/// Below this, more than one absent key in a thousand gets through.
-const FULL_BITS_PER_KEY: u64 = 16;
+const NEW_BITS_PER_KEY: Range<u64> = 25..32;
+/// Below this, more than one absent key in 3,000 gets through. Each of those asks every sorted run.
+const FULL_BITS_PER_KEY: u64 = 19;
 /// Below this, so many get through that the memory is better spent on rows.
 const LEAST_BITS_PER_KEY: u64 = 6;
 /// A section has room for at least so many keys.

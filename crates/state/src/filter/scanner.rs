@@ -13,7 +13,7 @@ impl Tables {
     pub fn renew_filters(&self, is_stopped: &AtomicBool) {
         for table in self.database.tables() {
             if self.filters.begin_scan(table, self.database.size(table).rows as u64) {
-                let outcome = scan(self, table, is_stopped);
+                let outcome = background::at_low_priority(|| scan(self, table, is_stopped));
                 self.filters.end_scan(table, outcome.is_ok());
                 match outcome {
                     Ok(()) => self.fit_filters(),

@@ -27,6 +27,7 @@ use ledgerline_engine::{Epoch, MOST_RESIDENT_SLOT_BYTES};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::image::Image;
+use crate::cache::{GROUP_KEYS, touch};
 
 /// A table that was evicted sits out twice as many checkpoints each time, up to this many.
 const LONGEST_REST: u32 = 256;
@@ -211,17 +212,20 @@ impl Residents {
             {
                 let key = &key[KEY_PREFIX_BYTES..];
                 size = size.plus(Size::of_row(key, row.unwrap_or_default()));
-                group.push((key, row));
+                group.push((key_hash(key), key, row));
             }
             let fits = table.edit(slot, |rows| {
                 let Some(rows) = rows else { return true };
                 if rows.live().rows == 0 {
                     rows.grow(size, slot.into());
                 }
-                for &(key, row) in &group {
-                    match row {
-                        Some(row) => assert!(rows.set(key_hash(key), key, row, slot.into())),
-                        None => rows.remove(key_hash(key), key),
+                for group in group.chunks(GROUP_KEYS) {
+                    touch(group.iter().map(|&(hash, ..)| (&*rows, hash)));
+                    for &(hash, key, row) in group {
+                        match row {
+                            Some(row) => assert!(rows.set(hash, key, row, slot.into())),
+                            None => rows.remove(hash, key),
+                        }
                     }
                 }
                 rows.memory_bytes() <= MOST_RESIDENT_SLOT_BYTES

@@ -49,7 +49,7 @@ impl Tables {
         tables.sort_by_cached_key(|&table| self.database.size(table).packed_bytes());
         for id in tables {
             let table = self.residents.of(id);
-            match self.load_slots(id, is_stopped) {
+            match background::at_low_priority(|| self.load_slots(id, is_stopped)) {
                 Ok(()) => {
                     self.residents.has_news.store(true, SeqCst);
                     continue;

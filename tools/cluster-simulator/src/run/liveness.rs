@@ -200,7 +200,7 @@ async fn expect_answers() {
     };
     let client = tokio::spawn(async {
         loop {
-            world(World::post_once);
+            world(|world| world.post_once(millis(0)));
             sleep(millis(1_000)).await;
         }
     });

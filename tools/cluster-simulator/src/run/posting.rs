@@ -71,13 +71,19 @@ impl World {
         }
     }
 
-    /// Posts one event without a key, and does not send it again.
-    pub(super) fn post_once(&mut self) {
+    /// Posts one event without a key, which is held up for so long, and does not send it again.
+    pub(super) fn post_once(&mut self, delay: Duration) {
         let index = self.add_request(StreamId(0), None, None, 1);
         self.clients.requests[index].is_open = false;
         let request = self.post_anywhere("/v1/streams/stream-0/batch");
         self.clients.requests[index].unrefused += 1;
-        tokio::spawn(await_answer(index, request.body(self.clients.requests[index].body.clone())));
+        let request = request.body(self.clients.requests[index].body.clone());
+        let listening = self.clients.listeners.clone();
+        tokio::spawn(async move {
+            sleep(delay).await;
+            await_answer(index, request).await;
+            drop(listening);
+        });
     }
 
     fn add_request(

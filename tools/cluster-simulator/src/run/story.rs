@@ -121,6 +121,12 @@ async fn finish(scenario: &'static Scenario) {
     } else if world(|world| world.dice.one_in(8)) {
         expect_time_to_pass().await;
     }
+    world(|world| {
+        if world.dice.one_in(4) {
+            let delay = world.dice.any_scale_up_to(REST);
+            world.post_once(delay);
+        }
+    });
     // Requests whose clients gave up may run unseen, so only a checkpoint has all results. It must
     // come after the last one that a client sees.
     outwait_listeners().await;

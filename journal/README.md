@@ -75,7 +75,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [archive-listings](archive-listings.md): many shards swamped the S3 server by listing each other's parts.
 - [store-ingestion](store-ingestion.md): the store changes by whole files, and a label moves last.
 - [lost-manifest-tails](lost-manifest-tails.md): a damaged RocksDB opened as empty tables, and passed our check.
-- [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work, so that epochs are not late after it.
+- [paced-checkpoints](paced-checkpoints.md): spreading a checkpoint's work and lowering its priority, and why both were deleted.
 - [fewer-bytes](fewer-bytes.md): compressing by columns, and merging and compacting later.
 - [images](images.md): resident tables leave RocksDB, and restart from a local image.
 - [overlays](overlays.md): one RocksDB key for a slot of a resident table, and less merging of what only grows.

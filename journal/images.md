@@ -73,8 +73,21 @@ the largest strand sets the pace, and the engine's thread is close behind. That 
 The engine's simulator answers fetches of an evicted table only from the rows that came back, and evicts within epochs. In a third of the seeds of real nodes, tables lose their memory every few
 seconds: 120 seeds wrote 591 tables out and loaded 99 images. Eight new planted bugs are caught, among them two stale images and two rows lost in a move.
 Seed 1311 of real nodes failed on a trial commit, with 1,714 of 1,737 results published. It has no brokers, and its trace shows 23 events whose retries ran after the run's last checkpoint, which is
-where the audit looks for results. That gap in the simulation is still open.
-No real power cut was made while an image was being written. The simulated ones tear any unsynced file.
+where the audit looks for results. The simulation took that checkpoint once no client would retry, but such a client may still listen to an earlier copy. It now waits for those, and a quarter of the runs hold one up on purpose.
+The audit is unchanged. A rebase lost that commit, so the seed could not be replayed, and in 500 other seeds no copy was so late by chance. We do not know what delayed it. But a late request breaks no promise, and its results were
+only missing from a checkpoint that was older than they were.
+
+## A real power cut while images were written
+
+2 shards of 2, three log servers and an S3 server ran on eight AMD EPYC VMs (`BATCHES`), with 4M wallets and 80,000 posted events/s. The nodes' disks were capped at 5 MiB/s, so that an image took seconds. Twice, all eight lost
+their unsynced writes and their processes at once, while the clients went on retrying.
+
+| cut | found on the nodes' disks | after the restart |
+| --- | --- | --- |
+| during the first images, when RocksDB had given the tables up | each had an unfinished image of 2 to 18 MB, and no whole one | all four restored those tables from the checkpoint store, and ran after 5 to 7 s |
+| while a node had written 18 MB of a table's second image | that table's first image | all four loaded their older images, and the checkpoints since. An event waited 45 s, which ended when we lifted the cap |
+
+**`verify` passed on all 13.6 million events** and the final tables. Stolen time was not noted.
 
 ## Wrong guesses
 

@@ -88,11 +88,10 @@ Nodes now [log slow epochs](../docs/operations.md#ledgerlineslowepochs) (`1a2b5e
 | 1,022 ms through Kafka, with no epoch over 200 | One broker's fsyncs took 460 ms, and the nodes named it. | Not ours. |
 | seconds with a p99 of up to 1,327 ms, for 40 s | The nodes wrote new bases to an S3 server on the load generator's machine, which fell behind. | Keep them apart. |
 | an epoch of 257 ms on one replica; at 250,000 events/s, two of 491 and 556 ms on one replica | Each waited that long for one payload, and no other node logged it. We suspect TCP retransmissions, and have no proof. | Left, as the sibling covers for it. |
-| 3 to 28 s of backpressure, with the README's cluster on four busy cores and `memory_mib = 1024` | Checkpoints are sorted and uploaded at nice 10, and starve. | **Not fixed.** |
+| 3 to 28 s of backpressure, with the README's cluster on four busy cores and `memory_mib = 1024` | Checkpoints are sorted and uploaded at nice 10, and starve. | [They have the usual priority.](paced-checkpoints.md#revisited-neither-pacing-nor-a-low-priority-pays) |
 
 That last one needs cores that are wanted by others all the time. Beside six busy loops, the longest wait was 28 s, and the slow epochs' lines blamed the checkpoint. With every process at nice 10, so that
-checkpoints had no lower priority, it was 0.7 s, and there was no backpressure. A thread cannot raise its priority again, so a cure needs a second set of threads for checkpoints that are late, or a milder priority
-for all. Both need measuring on a quiet machine. Until then, [the runbook](../docs/operations.md#ledgerlinebackpressure) says to add cores or memory.
+checkpoints had no lower priority, it was 0.7 s, and there was no backpressure.
 
 ## Wrong guesses
 

@@ -1,5 +1,7 @@
 # A checkpoint that events hardly notice
 
+The pacing below has been [deleted](#revisited-neither-pacing-nor-a-low-priority-pays).
+
 **Problem.** On separate machines the dozen epochs after a checkpoint were 15 to 30 ms late, and that was the p99. Reading the code
 showed four things that every node did at that moment.
 
@@ -43,3 +45,23 @@ and rows for longer, which raised its peak by about 120 MiB of 2,100 where memor
 
 - **The system's idle priority** gives way at once, but starves on a busy machine, and a thread cannot leave it without privileges.
 - **Smaller files** would shorten the bursts without a client of our own. But every node lists them after every checkpoint.
+
+## Revisited: neither pacing nor a low priority pays
+
+Pacing had never been timed alone on separate machines. And on busy cores the threads at nice 10 [starved](our-share-of-the-latency.md), until backpressure stopped the ledger.
+
+We ran 2 shards of 2 on AMD EPYC VMs, 2 ms apart: 4 cores for each node, and 2 for each of three log servers and one S3 server. They took 150,000 posted events/s on 20M wallets, for 44 s a run, with a checkpoint
+every 9 s or so. The nodes were restarted with another switch (`SWITCHES`) before each run, in a shuffled order. `verify` passed on all 88 million events. One node's host took 10 to 18% of its time in the first nine runs, and no other's took over 6%.
+
+| checkpoints | p99 in ms, run by run | p99.9 | worst second's p99 |
+| --- | --- | --- | --- |
+| paced, at nice 10 (before) | 49, 42, 37 | 64, 120, 42 | 63, 369, 41 |
+| not paced, at nice 10 | 41, 44, 38 | 50, 78, 46 | 56, 95, 49 |
+| paced, at the usual priority | 40, 43, 40 | 49, 50, 47 | 54, 52, 55 |
+| **not paced, at the usual priority** | 45, 41, 39 | 72, 47, 123 | 78, 48, 139 |
+
+No row gains a tenth of the p99. The p99.9 goes by single stalls, which came with and without pacing, and three runs cannot rule out that pacing makes those rarer. Kafka and nodes of fewer than 4 cores were not tried.
+
+**So pacing is deleted,** with our own HTTP client for spreading uploads, and the sibling's wait before it sorts. Merges are still spread over time.
+**Whatever a checkpoint waits for has the usual priority:** sorting, uploading, ingesting, and writing out a table that leaves memory. Merges, images, restores, loading a table and scans for a filter keep nice 10.
+A second set of threads for late checkpoints was the other option, and was not built: the work has to be done for every event anyway, so a low priority can only move it.

@@ -81,6 +81,21 @@ class Replies:
         self.assertNotEqual(first.port, second.port)
         self.assertEqual(first[1:], second[1:])
 
+    def test_retries_of_an_overloaded_ledger_keep_to_a_budget(self):
+        streams, timeout_s = 40, 4
+        driver = Driver(self, self.language, self.serve(lambda _: OVERLOADED), timeout_s=timeout_s)
+        for stream in range(streams):
+            driver.send(f"s{stream}", {})
+        self.assertEqual(len(driver.finish()), streams)
+        # The budget, what the requests add to it, and a free copy of each request every second.
+        self.assertLessEqual(len(self.copies), 100 + streams * 0.2 + streams * (timeout_s + 1))
+
+    def test_a_spent_budget_delays_a_retry_and_does_not_fail_it(self):
+        driver = Driver(self, self.language, self.serve(lambda number: OVERLOADED if number < 200 else ECHO))
+        for stream in range(40):
+            driver.send(f"s{stream}", {})
+        self.assertEqual({kind for kind, _ in driver.finish()}, {"ok"})
+
     def test_an_event_is_not_applied_only_if_every_copy_was_refused(self):
         self.assertEqual(self.kind_after(OVERLOADED, UNAVAILABLE, FORBIDDEN), "NotApplied")
         for doubt in [HANG_UP, UNKNOWN, (503, b"a proxy")]:

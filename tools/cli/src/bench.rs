@@ -78,6 +78,12 @@ struct Destination {
     /// Also posts a batch to another node after this long, or 1.5 medians if longer; 0 never does
     #[arg(long, value_name = "MS", default_value_t = 25)]
     hedge_ms: u64,
+    /// Hedges every batch after --hedge-ms, and ignores Retry-After, as a careless client would
+    #[arg(long)]
+    no_budget: bool,
+    /// How many posted batches of each stream may be under way
+    #[arg(long, default_value_t = NonZeroUsize::new(HttpTarget::USUAL_CLIENTS).unwrap())]
+    clients: NonZeroUsize,
     /// Records what is sent and answered over HTTP in this folder, for `verify`
     #[arg(long, value_name = "DIR")]
     record: Option<PathBuf>,
@@ -197,7 +203,9 @@ impl Destination {
         }
         let client = security.client(Role::Write)?.build()?;
         let hedge_after = (self.hedge_ms > 0).then(|| Duration::from_millis(self.hedge_ms));
-        Ok(HttpTarget { urls, client, recording: self.record.clone(), hedge_after })
+        let (keeps_budget, clients) = (!self.no_budget, self.clients.get());
+        let recording = self.record.clone();
+        Ok(HttpTarget { urls, client, recording, hedge_after, keeps_budget, clients })
     }
 }
 

@@ -92,6 +92,8 @@ impl Demo {
             client,
             recording: None,
             hedge_after: None,
+            keeps_budget: true,
+            clients: HttpTarget::USUAL_CLIENTS,
         }));
         let (traffic_ended, mut ended) = oneshot::channel();
         let traffic = async {

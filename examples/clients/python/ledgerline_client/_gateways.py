@@ -2,6 +2,8 @@
 
 A copy that fails is replaced, and one that is slow is joined by another to a different node. Copies
 that lose the race run on, which marks a silent node as busy, so that later requests avoid it.
+
+Further copies come out of a budget, so that they add little to a ledger that is overloaded.
 """
 
 import http.client
@@ -23,6 +25,13 @@ COPY_TIMEOUT_S = 10
 SHUNNED_FOR_S = 1
 # A node closes a connection that has been idle for 120 s.
 LONGEST_IDLE_S = 60
+# Each request adds this share of a copy to the budget, which holds at most BUDGET_COPIES.
+BUDGET_SHARE = 0.2
+BUDGET_COPIES = 100
+# A copy that the budget cannot pay for looks again this often.
+BUDGET_POLL_S = 0.05
+# A copy is free this long after the last one, which is what the ledger's Retry-After asks for.
+FREE_AFTER_S = 1
 
 
 class Reply(NamedTuple):
@@ -32,6 +41,7 @@ class Reply(NamedTuple):
     problem: str = ""
     may_have_run: bool = False
     is_lasting: bool = False
+    is_overloaded: bool = False
 
 
 class Node:
@@ -63,14 +73,16 @@ class Gateways:
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
         self._hedge_after = hedge_after
         self._most_copies = 1 if hedge_after is None else min(MAX_COPIES, len(self._nodes))
-        self._median = 0.02
+        self._median, self._budget = 0.02, BUDGET_COPIES
         self._is_closed = False
         self._lock = threading.Lock()
 
     def post(self, path, headers, body, deadline):
         """Returns the body of the first 200. It must be safe for the request to arrive several times."""
         replies, asked = queue.SimpleQueue(), []
-        began = next_copy = time.monotonic()
+        began = next_copy = free_at = time.monotonic()
+        with self._lock:
+            self._budget = min(self._budget + BUDGET_SHARE, BUDGET_COPIES)
         failures, lasting, may_have_run, problem = 0, 0, False, "no node answered in time"
         while (now := time.monotonic()) < deadline:
             # One node may have an old token or certificate, so a lasting problem gets a second opinion.
@@ -79,10 +91,13 @@ class Gateways:
                 break
             may_send = not is_hopeless and len(asked) < self._most_copies
             if may_send and now >= next_copy:
-                if node := self._choose(asked):
-                    asked.append(node)
-                    copy = (node, path, {**self._headers, **headers}, body, replies)
-                    threading.Thread(target=self._send_copy, args=copy, daemon=True).start()
+                if not (node := self._choose(asked, is_free=now >= free_at)):
+                    next_copy = now + BUDGET_POLL_S
+                    continue
+                asked.append(node)
+                copy = (node, path, {**self._headers, **headers}, body, replies)
+                threading.Thread(target=self._send_copy, args=copy, daemon=True).start()
+                free_at = now + FREE_AFTER_S
                 # Following the median keeps a ledger that is slow everywhere from getting everything twice.
                 next_copy = now + max(self._hedge_after or 0, 1.5 * self._median) * len(asked) ** 2
                 continue
@@ -100,6 +115,8 @@ class Gateways:
             lasting += reply.is_lasting
             # One failure points at a node, and several at the whole ledger.
             next_copy = time.monotonic() + min(0.02 * failures, 0.5) * random.uniform(0.5, 1)
+            is_free = failures == 0 and not reply.is_overloaded
+            free_at = next_copy if is_free else time.monotonic() + FREE_AFTER_S * random.uniform(1, 1.5)
             failures += 1
         # Only reads have no key, and they change nothing.
         if "Idempotency-Key" in headers and (may_have_run or asked):
@@ -113,14 +130,17 @@ class Gateways:
                 while node.idle:
                     node.idle.pop()[0].close()
 
-    def _choose(self, asked):
-        """The node with the fewest copies under way, among those that have not failed lately."""
+    def _choose(self, asked, is_free):
+        """Pays for a copy, and picks the node with the fewest under way among those that have not failed lately."""
         with self._lock:
+            if not is_free and self._budget < 1:
+                return None
             now = time.monotonic()
             others = [node for node in self._nodes if node not in asked and (not asked or node.copies < BUSY_COPIES)]
             node = min(others, key=lambda it: (max(it.shunned_until, now), it.copies, random.random()), default=None)
             if node:
                 node.copies += 1
+                self._budget -= not is_free
             return node
 
     def _send_copy(self, node, path, headers, body, replies):
@@ -167,4 +187,4 @@ def _judge(status, body):
         # A proxy may say 503 of a request that it has passed on, so only the ledger's own word counts.
         was_refused = status == 503 and error.get("error") == "unavailable"
         return Reply(problem=problem, may_have_run=not was_refused, is_lasting=error.get("expired") is True)
-    return Reply(problem=problem, is_lasting=status not in (408, 429))
+    return Reply(problem=problem, is_lasting=status not in (408, 429), is_overloaded=status == 429)

@@ -3,6 +3,8 @@
 //! A copy that fails is replaced, and one that is slow is joined by another to a different node.
 //! Copies that lose the race run on. That keeps their connections, lets their answers be compared,
 //! and marks a silent node as busy, so that later batches avoid it.
+//!
+//! Further copies come out of a budget, so that they add little to a ledger that is overloaded.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -25,6 +27,13 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node that has failed a copy gets none for this long, if there is another.
 const SHUNNED_FOR: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// Each batch adds this share of a copy to the budget, which holds at most `BUDGET_COPIES`.
+const BUDGET_SHARE: f64 = 0.2;
+const BUDGET_COPIES: f64 = 100.0;
+/// A copy that the budget cannot pay for looks again this often.
+const BUDGET_POLL: Duration = Duration::from_millis(50);
+/// A copy is free this long after the last one, which is what the ledger's `Retry-After` asks for.
+const FREE_AFTER: Duration = Duration::from_secs(1);
 
 /// The nodes that take requests.
 pub(super) struct Gateways {
@@ -39,6 +48,7 @@ struct State {
     turn: usize,
     /// An estimate of the median time to an answer.
     median: Duration,
+    budget: f64,
 }
 
 #[derive(Clone, Default)]
@@ -58,6 +68,7 @@ struct Batch {
 /// What became of one copy.
 enum Fate {
     Answered(Bytes),
+    Overloaded,
     Refused,
     Unknown,
     /// No further copy can do better.
@@ -69,12 +80,15 @@ pub(super) struct Answered {
     pub results: Bytes,
     pub was_hedged: bool,
     pub was_in_doubt: bool,
+    /// Whether a copy got 429.
+    pub was_turned_away: bool,
 }
 
 impl Gateways {
     pub fn new(target: HttpTarget, violations: mpsc::Sender<Violation>) -> Gateways {
         let nodes = vec![Node::default(); target.urls.len()];
-        let state = Mutex::new(State { nodes, turn: 0, median: Duration::from_millis(20) });
+        let median = Duration::from_millis(20);
+        let state = Mutex::new(State { nodes, turn: 0, median, budget: BUDGET_COPIES });
         Gateways { target, state, violations }
     }
 
@@ -87,14 +101,20 @@ impl Gateways {
         let most_copies = self.target.hedge_after.map_or(1, |_| self.target.urls.len());
         let most_copies = most_copies.min(MAX_COPIES);
         let (began, mut asked) = (Instant::now(), Vec::new());
-        let (mut next_copy, mut failures) = (began, 0);
-        let (mut was_hedged, mut was_in_doubt) = (false, false);
+        let (mut next_copy, mut free_at, mut failures) = (began, began, 0);
+        let (mut was_hedged, mut was_in_doubt, mut was_turned_away) = (false, false, false);
+        self.earn();
         loop {
-            if asked.len() < most_copies && next_copy <= Instant::now() {
+            let now = Instant::now();
+            let is_due = asked.len() < most_copies && next_copy <= now;
+            if is_due && now < free_at && !self.spend() {
+                next_copy = free_at.min(now + BUDGET_POLL);
+            } else if is_due {
                 was_hedged |= !asked.is_empty();
                 let node = self.choose(&asked);
                 asked.push(node);
-                next_copy = Instant::now() + self.hedge_delay() * (asked.len() as u32).pow(2);
+                next_copy = now + self.hedge_delay() * (asked.len() as u32).pow(2);
+                free_at = now + FREE_AFTER;
                 let (gateways, batch, report) = (self.clone(), batch.clone(), report.clone());
                 tokio::spawn(async move {
                     let _ = report.send((node, gateways.send_copy(node, &batch).await)).await;
@@ -108,16 +128,32 @@ impl Gateways {
             match fate {
                 Fate::Answered(results) => {
                     self.note_latency(began.elapsed());
-                    return Ok(Answered { results, was_hedged, was_in_doubt });
+                    return Ok(Answered { results, was_hedged, was_in_doubt, was_turned_away });
                 }
                 Fate::Hopeless(error) => return Err(error),
                 Fate::Unknown => was_in_doubt = true,
+                Fate::Overloaded => was_turned_away = true,
                 Fate::Refused => {}
             }
             // One failure points at a node, and several at the whole ledger.
             next_copy = Instant::now() + RETRY_PAUSE * failures.min(5);
+            let is_free = failures == 0 && !was_turned_away;
+            free_at = if is_free { next_copy } else { Instant::now() + FREE_AFTER };
             failures += 1;
         }
+    }
+
+    fn earn(&self) {
+        let budget = &mut self.state.lock().budget;
+        *budget = BUDGET_COPIES.min(*budget + BUDGET_SHARE);
+    }
+
+    /// Pays for a copy, if there is enough left.
+    fn spend(&self) -> bool {
+        let budget = &mut self.state.lock().budget;
+        let can_pay = *budget >= 1.0;
+        *budget -= f64::from(u8::from(can_pay));
+        can_pay || !self.target.keeps_budget
     }
 
     /// The node with the fewest copies under way, among those that have not failed lately.
@@ -135,7 +171,8 @@ impl Gateways {
 
     /// It follows the median, so that a ledger that is slow everywhere is not sent everything twice.
     fn hedge_delay(&self) -> Duration {
-        (self.state.lock().median * 3 / 2).max(self.target.hedge_after.unwrap_or_default())
+        let least = self.target.hedge_after.unwrap_or_default();
+        if self.target.keeps_budget { least.max(self.state.lock().median * 3 / 2) } else { least }
     }
 
     fn note_latency(&self, latency: Duration) {
@@ -158,9 +195,8 @@ impl Gateways {
         };
         let fate = match attempt.await {
             Ok((StatusCode::OK, results)) => Fate::Answered(results),
-            Ok((StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE, _)) => {
-                Fate::Refused
-            }
+            Ok((StatusCode::TOO_MANY_REQUESTS, _)) => Fate::Overloaded,
+            Ok((StatusCode::SERVICE_UNAVAILABLE, _)) => Fate::Refused,
             Ok((status, body)) if status.is_server_error() && !is_expired(&body) => Fate::Unknown,
             Ok((status, body)) => {
                 Fate::Hopeless(anyhow!("{base} said {status}: {}", String::from_utf8_lossy(&body)))

@@ -18,9 +18,6 @@ use crate::load::Draft;
 use crate::model::{Answer, EventId};
 use crate::verify::recording::Recorder;
 
-/// Even at a million events a second in one stream, a client is free until the ledger is 256 ms
-/// behind. With fewer, they and not the ledger would limit the rate that can be held.
-const CLIENTS_PER_STREAM: usize = 256;
 const MAX_BATCH_EVENTS: usize = 1_000;
 
 /// The HTTP API of an embedded ledger, or of a cluster's nodes.
@@ -34,6 +31,10 @@ pub struct HttpTarget {
     pub recording: Option<PathBuf>,
     /// The least time after which a batch without an answer is sent to another node too, if ever.
     pub hedge_after: Option<Duration>,
+    /// Without a budget, every batch is hedged after exactly that time, and retried at once.
+    pub keeps_budget: bool,
+    /// How many batches of each stream may be under way.
+    pub clients: usize,
 }
 
 /// An event's stream.
@@ -53,6 +54,10 @@ struct Clients {
 }
 
 impl HttpTarget {
+    /// Even at a million events a second in one stream, a client is free until the ledger is 256 ms
+    /// behind. With fewer, they and not the ledger would limit the rate that can be held.
+    pub const USUAL_CLIENTS: usize = 256;
+
     /// One node that answers is enough, as a run may begin while a machine is down.
     pub(super) async fn connect(&self) -> Result<HttpLink> {
         let probe = |url: &String| self.client.get(url).timeout(Duration::from_secs(10)).send();
@@ -71,14 +76,14 @@ impl HttpTarget {
 impl HttpLink {
     pub fn start(self, traffic: &Arc<Traffic>, tasks: &mut JoinSet<Result<()>>) {
         let (violations, mut violated) = mpsc::channel(1);
-        let recording = self.0.recording.clone();
+        let (recording, count) = (self.0.recording.clone(), self.0.clients);
         let gateways = Arc::new(Gateways::new(self.0, violations));
         tasks.spawn(async move { violated.recv().await.map_or(Ok(()), |it| Err(it.into())) });
         for stream in Stream::ALL {
             let (gateways, recording) = (gateways.clone(), recording.clone());
             let clients =
                 Arc::new(Clients { gateways, stream, recording, idle_recorders: Mutex::default() });
-            for _ in 0..CLIENTS_PER_STREAM {
+            for _ in 0..count {
                 tasks.spawn(clients.clone().run_one(traffic.clone()));
             }
         }
@@ -115,7 +120,7 @@ impl Clients {
             }
             self.idle_recorders.lock().push(recorder);
         }
-        let Answered { results, was_hedged, was_in_doubt } = answered?;
+        let Answered { results, was_hedged, was_in_doubt, was_turned_away } = answered?;
         let mut results = std::str::from_utf8(&results)?.lines();
         let outcomes = events.iter().map(|event| {
             let result = results.next().context("there are fewer results than events")?;
@@ -131,9 +136,7 @@ impl Clients {
         meter.in_doubt(if was_in_doubt { events.len() } else { 0 });
         for (event, outcome) in events.iter().zip(outcomes) {
             meter.result(self.stream as usize, event.due, now, outcome);
-            if was_hedged {
-                meter.hedged(event.due);
-            }
+            meter.copied(event.due, was_hedged, was_turned_away);
         }
         Ok(())
     }

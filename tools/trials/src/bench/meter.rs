@@ -84,6 +84,9 @@ pub(super) struct Tally {
     /// Events that were posted to a further node, because the first was slow to answer.
     #[serde(default)]
     pub hedged: u64,
+    /// Events of which a copy got 429.
+    #[serde(default)]
+    pub turned_away: u64,
     /// How long after its tick the pacer handed each event over.
     pub generator_lag: Durations,
     /// From an event's scheduled time until Kafka acknowledged it.
@@ -110,6 +113,7 @@ impl Tally {
         }
         self.longest_wait = self.longest_wait.max(other.longest_wait);
         self.hedged += other.hedged;
+        self.turned_away += other.turned_away;
         self.generator_lag.add(&other.generator_lag);
         self.input_latency.add(&other.input_latency);
         self.in_doubt += other.in_doubt;
@@ -211,8 +215,9 @@ impl Meter {
         }
     }
 
-    pub fn hedged(&mut self, due: Duration) {
-        self.tally.hedged += u64::from(due >= self.warmup);
+    pub fn copied(&mut self, due: Duration, was_hedged: bool, was_turned_away: bool) {
+        self.tally.hedged += u64::from(was_hedged && due >= self.warmup);
+        self.tally.turned_away += u64::from(was_turned_away && due >= self.warmup);
     }
 
     pub fn in_doubt(&mut self, events: usize) {

@@ -180,6 +180,10 @@ impl Report {
         if self.tally.hedged > 0 {
             line += &format!(" hedged_percent={:.2}", percent(self.tally.hedged, summary.events));
         }
+        if self.tally.turned_away > 0 {
+            let share = percent(self.tally.turned_away, summary.events);
+            line += &format!(" turned_away_percent={share:.2}");
+        }
         if self.stopped.is_some() {
             line += " sending=cut-short";
         }

@@ -28,7 +28,8 @@ import ledgerline.client.LedgerlineException.OutcomeUnknown;
  * Gets one request answered, whichever node fails.
  *
  * <p>A copy that fails is replaced, and one that is slow is joined by another to a different node. Copies that lose
- * the race run on, which marks a silent node as busy, so that later requests avoid it. Times are in nanoseconds.
+ * the race run on, which marks a silent node as busy, so that later requests avoid it. Further copies come out of a
+ * budget, so that they add little to a ledger that is overloaded. Times are in nanoseconds.
  */
 final class Gateways {
     private static final int MAX_COPIES = 3;
@@ -37,6 +38,13 @@ final class Gateways {
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
     private static final long MILLISECOND = 1_000_000;
     private static final long SHUNNED_FOR = 1000 * MILLISECOND;
+    /** Each request adds this share of a copy to the budget, which holds at most {@code BUDGET_COPIES}. */
+    private static final double BUDGET_SHARE = 0.2;
+    private static final double BUDGET_COPIES = 100;
+    /** A copy that the budget cannot pay for looks again this often. */
+    private static final long BUDGET_POLL = 50 * MILLISECOND;
+    /** A copy is free this long after the last one, which is what the ledger's Retry-After asks for. */
+    private static final long FREE_AFTER = 1000 * MILLISECOND;
     private static final Pattern EXPIRED = Pattern.compile("\"expired\"\\s*:\\s*true");
     private static final Pattern UNAVAILABLE = Pattern.compile("\"error\"\\s*:\\s*\"unavailable\"");
 
@@ -54,7 +62,12 @@ final class Gateways {
     }
 
     /** What became of one copy: an answer, or else a problem. */
-    private record Reply(Node node, String answer, String problem, boolean mayHaveRun, boolean isLasting) {}
+    private record Reply(Node node, String answer, String problem, boolean mayHaveRun, boolean isLasting,
+            boolean isOverloaded) {
+        Reply(Node node, String answer, String problem, boolean mayHaveRun, boolean isLasting) {
+            this(node, answer, problem, mayHaveRun, isLasting, false);
+        }
+    }
 
     private final List<Node> nodes;
     private final HttpClient http;
@@ -62,6 +75,7 @@ final class Gateways {
     private final long hedgeAfter;
     private final int mostCopies;
     private volatile double median = 20 * MILLISECOND;
+    private double budget = BUDGET_COPIES;
 
     Gateways(List<String> urls, String token, SSLContext sslContext, Duration hedgeAfter) {
         if (urls.isEmpty()) {
@@ -85,7 +99,8 @@ final class Gateways {
         }
         var replies = new LinkedBlockingQueue<Reply>();
         var asked = new ArrayList<Node>();
-        long began = System.nanoTime(), nextCopy = began;
+        long began = System.nanoTime(), nextCopy = began, freeAt = began;
+        earn();
         int failures = 0, lasting = 0;
         boolean mayHaveRun = false;
         String problem = "no node answered in time";
@@ -97,11 +112,14 @@ final class Gateways {
             }
             boolean maySend = !isHopeless && asked.size() < mostCopies;
             if (maySend && now - nextCopy >= 0) {
-                Node node = choose(asked);
-                if (node != null) {
-                    asked.add(node);
-                    sendCopy(node, request.uri(URI.create(node.url + path)).build(), replies);
+                Node node = choose(asked, now - freeAt >= 0);
+                if (node == null) {
+                    nextCopy = now + BUDGET_POLL;
+                    continue;
                 }
+                asked.add(node);
+                sendCopy(node, request.uri(URI.create(node.url + path)).build(), replies);
+                freeAt = now + FREE_AFTER;
                 // Following the median keeps a ledger that is slow everywhere from getting everything twice.
                 nextCopy = now + Math.max(hedgeAfter, (long) (1.5 * median)) * asked.size() * asked.size();
                 continue;
@@ -123,6 +141,8 @@ final class Gateways {
             // One failure points at a node, and several at the whole ledger.
             long pause = Math.min(20L * failures++, 500) * MILLISECOND;
             nextCopy = System.nanoTime() + (long) (pause * ThreadLocalRandom.current().nextDouble(0.5, 1));
+            long unpaidPause = (long) (FREE_AFTER * ThreadLocalRandom.current().nextDouble(1, 1.5));
+            freeAt = failures == 1 && !reply.isOverloaded ? nextCopy : System.nanoTime() + unpaidPause;
         }
         // Only reads have no key, and they change nothing.
         if (headers.containsKey("Idempotency-Key") && (mayHaveRun || !asked.isEmpty())) {
@@ -131,18 +151,23 @@ final class Gateways {
         throw new NotApplied(path + " had no effect (" + problem + ")");
     }
 
-    /** The node with the fewest copies under way, among those that have not failed lately. */
-    private synchronized Node choose(List<Node> asked) {
+    private synchronized void earn() {
+        budget = Math.min(budget + BUDGET_SHARE, BUDGET_COPIES);
+    }
+
+    /** Pays for a copy, and picks the node with the fewest under way among those that have not failed lately. */
+    private synchronized Node choose(List<Node> asked, boolean isFree) {
         long now = System.nanoTime();
         var others = new ArrayList<>(nodes);
         others.removeIf(node -> asked.contains(node) || !asked.isEmpty() && node.copies >= BUSY_COPIES);
-        if (others.isEmpty()) {
+        if (others.isEmpty() || !isFree && budget < 1) {
             return null;
         }
         Collections.shuffle(others);
         Comparator<Node> byFailure = Comparator.comparingLong(node -> Math.max(node.shunnedUntil - now, 0));
         Node best = Collections.min(others, byFailure.thenComparingInt(node -> node.copies));
         best.copies++;
+        budget -= isFree ? 0 : 1;
         return best;
     }
 
@@ -176,7 +201,7 @@ final class Gateways {
             boolean wasRefused = status == 503 && UNAVAILABLE.matcher(body).find();
             return new Reply(node, null, problem, !wasRefused, EXPIRED.matcher(body).find());
         }
-        return new Reply(node, null, problem, false, status != 408 && status != 429);
+        return new Reply(node, null, problem, false, status != 408 && status != 429, status == 429);
     }
 
     private static Reply judge(Node node, Throwable error) {

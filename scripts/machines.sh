@@ -63,6 +63,8 @@ Actions:
   down                kills everything, and deletes the data
 
 To do something under load, run `bench` in the background. Times are printed in seconds since 1970.
+If an action fails on one machine, those that wait in the same action fail within 10 s, and name
+it. Run the action again on all of them: `up` resumes where it was interrupted.
 TEXT
 }
 
@@ -98,6 +100,11 @@ for part in processes ledger nodes load sample; do source "$(dirname "$0")/machi
 
 choose_nodes "$(cat "$dir/shards" 2>/dev/null || echo $((${#nodes[@]} / replicas)))"
 write_config
+action=$1 launched=() failure=''
+if [[ $action =~ ^(up|floor|bench|verify|resize|activate)$ ]]; then
+  take_back_failure
+  trap report_failure EXIT
+fi
 case $1 in
   up)
     start_servers

@@ -57,6 +57,7 @@ start_log_servers() {
 await_stores() {
   local server
   for server in "${stores[@]}"; do await curl -fs "http://$server:$s3_port/ledgerline"; done
+  take_back_failure
 }
 
 # Placement goes by the brokers that are registered, and a broker listens only once it is.
@@ -77,8 +78,8 @@ generate_entries() {
     [[ ${all[index]} == "$host" ]] || continue
     await_stores
     if curl -fs -o /dev/null "$trial/created"; then return; fi
-    "$binary" generate --wallets "$wallets" --entries "$entries" --into-config "$config" \
-      --part "$index/${#all[@]}"
+    thrice "$binary" generate --wallets "$wallets" --entries "$entries" --into-config "$config" \
+      --part "$index/${#all[@]}" || fail "\`generate\` failed three times"
     announce "generated-$host"
   done
 }
@@ -91,6 +92,7 @@ create_ledger() {
   await_stores
   if curl -fs -o /dev/null "$trial/created"; then return; fi
   for generator in $(generators); do await curl -fs "$trial/generated-$generator"; done
-  "$binary" init --fix-topics --config "$config" --from "$dir/tables" >/dev/null
+  thrice "$binary" init --fix-topics --config "$config" --from "$dir/tables" >/dev/null ||
+    fail "\`init\` failed three times"
   announce created
 }

@@ -10,7 +10,7 @@ bench() {
   run=$trial/run-$runs
   if is_first_loader; then announce "run-$runs-start" $(($(date +%s) + 4)); fi
   await curl -fs "$run-start"
-  start=$(curl -fs "$run-start")
+  start=$(insist "$run-start")
   local together=(--part "$part/${#loaders[@]}" --start-at "$start")
   ((${#loaders[@]} > 1)) || together=()
   if [[ " $* " == *' --posted '* ]] || ! grep -q '^\[kafka' "$config"; then
@@ -19,6 +19,7 @@ bench() {
   "$binary" bench --config "$config" --wallets "$wallets" --entries "$entries" \
     --json "$logs/run-$runs-$part.json" \
     "${together[@]}" "$@" >"$logs/run-$runs.log" 2>&1 || tail -n 3 "$logs/run-$runs.log" >&2
+  [[ -f $logs/run-$runs-$part.json ]] || fail "\`bench\` left no report; see $logs/run-$runs.log"
   if ((${#loaders[@]} == 1)); then
     cp "$logs/run-$runs-0.json" "$logs/run-$runs.json"
     grep -E '^(run|search|  brokers|  slow) ' "$logs/run-$runs.log"
@@ -29,7 +30,7 @@ bench() {
     "$binary" merge-reports --json "$logs/run-$runs.json" "$logs/run-$runs"-*.json |
       grep -E '^(run|  brokers|  slow) '
   else
-    curl -fs -T "$logs/run-$runs-$part.json" "$run-$part"
+    insist -T "$logs/run-$runs-$part.json" "$run-$part"
   fi
 }
 
@@ -53,15 +54,15 @@ gather_recordings() {
   list=recorded-$(next_number gatherings)
   if ! is_first_loader; then
     for file in "$dir"/recording/*; do
-      curl -fsI -o /dev/null "$trial/recording/${file##*/}" || curl -fsS -T "$file" "$trial/recording/"
+      curl -fsI -o /dev/null "$trial/recording/${file##*/}" || insist -T "$file" "$trial/recording/"
     done
     announce "$list-$host" "$(ls "$dir/recording")"
     return
   fi
   for loader in "${loaders[@]:1}"; do
     await curl -fs "$trial/$list-$loader"
-    for file in $(curl -fs "$trial/$list-$loader"); do
-      curl -fsS -o "$dir/recording/$file" "$trial/recording/$file"
+    for file in $(insist "$trial/$list-$loader"); do
+      insist -o "$dir/recording/$file" "$trial/recording/$file"
     done
   done
 }

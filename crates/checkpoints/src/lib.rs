@@ -49,6 +49,7 @@ mod merge;
 mod objects;
 mod order_log;
 mod part;
+mod patience;
 mod pin;
 mod plan;
 mod results;

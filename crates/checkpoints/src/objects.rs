@@ -23,6 +23,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use super::location::{self, Location};
+use super::patience::Patience;
 use super::{CheckpointStoreError, Result, folder};
 
 /// With more concurrent uploads, each could get so little bandwidth that it times out.
@@ -101,6 +102,7 @@ pub(super) struct Objects {
     locations: Arc<[Location]>,
     uploads: Arc<Semaphore>,
     ranges: Arc<Semaphore>,
+    pub patience: Patience,
 }
 
 impl Objects {
@@ -111,7 +113,7 @@ impl Objects {
         let locations: Arc<[Location]> =
             config.locations().map(Location::open).collect::<Result<_>>()?;
         let [uploads, ranges] = [UPLOADS_AT_ONCE, RANGES_AT_ONCE].map(Semaphore::new).map(Arc::new);
-        Ok(Self { locations, uploads, ranges })
+        Ok(Self { locations, uploads, ranges, patience: Patience::default() })
     }
 
     /// The first location's.
@@ -189,7 +191,7 @@ impl Objects {
     ///
     /// Callers compare contents, since a retried request can collide with its own first try.
     pub async fn create(&self, path: &str, bytes: Bytes) -> Result<Bytes> {
-        let payload = bytes.clone().into();
+        let payload: object_store::PutPayload = bytes.clone().into();
         let put = self.request(path, |store, path| async move {
             store.put_opts(&path, payload, PutMode::Create.into()).await
         });
@@ -291,28 +293,31 @@ impl Objects {
         location::holding(&self.locations, path).unavailable(action, path, why)
     }
 
-    fn request<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    fn request<T: Send + 'static, F>(
         &self,
         path: &str,
-        make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
-    ) -> Task<T> {
-        let _inside = RUNTIME.enter();
-        spawn(make(location::holding(&self.locations, path).store.clone(), path.into()))
+        make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F + Clone + Send + 'static,
+    ) -> Task<object_store::Result<T>>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let location = location::holding(&self.locations, path).clone();
+        spawn(self.patience.clone().ask(location, path.into(), make))
     }
 
     /// Asks every location that can hold something under `prefix` for a listing.
     async fn ask_all<T: Send + 'static, F>(
         &self,
         prefix: &str,
-        make: impl Fn(Arc<dyn ObjectStore>, Path) -> F,
+        make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F + Clone + Send + 'static,
     ) -> Result<Vec<T>>
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
         let mut lists = Vec::new();
         for location in location::sharing(&self.locations, prefix) {
-            let _inside = RUNTIME.enter();
-            let list = spawn(make(location.store.clone(), prefix.into()));
+            let list =
+                spawn(self.patience.clone().ask(location.clone(), prefix.into(), make.clone()));
             lists.push(list.map_err(|error| location.unavailable("list", prefix, error)));
         }
         future::try_join_all(lists).await

@@ -141,7 +141,7 @@ pub(crate) async fn open(
     application: &Arc<Application>,
     config: &Config,
 ) -> Result<(CheckpointStore, Identity)> {
-    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+    let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
     checkpoint_store.identity_in(0).await?.check(application, config)?;
     let identity = checkpoint_store.current_identity().await?;
     identity.version_in(application)?;

@@ -17,8 +17,10 @@ mod snapshot;
 mod spill;
 mod workers;
 
+use std::io::Write;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use ledgerline_checkpoints::CheckpointStoreError;
@@ -34,6 +36,7 @@ pub use self::snapshot::{Snapshot, SourcePositions, TopicPositions, source_posit
 
 /// How often an export or a copy, or one of its tables, starts again after files were collected.
 const MAX_RESTARTS: usize = 8;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The form of a table's file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
@@ -79,11 +82,24 @@ fn cut_slots(layout: &Layout, count: u64) -> Vec<Range<u16>> {
     layout.all_shards().flat_map(|shard| cut(layout.slots_of(shard))).collect()
 }
 
-/// A bar on standard error, if that is a terminal.
+/// A bar on standard error if that is a terminal, and otherwise a line there now and then.
 fn progress_bar(length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template("{msg:24} [{wide_bar}] {percent:>3}% {eta:>4} left");
     let style = style.expect("the template is valid").progress_chars("=> ");
-    ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear)
+    let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
+    let shown = bar.downgrade();
+    // A thread prints the lines, so that they also come while the work stands still.
+    let log = move || loop {
+        std::thread::sleep(PROGRESS_INTERVAL);
+        let Some(bar) = shown.upgrade() else { break };
+        let percent = (bar.position() * 100 / length.max(1)).min(100);
+        let (task, seconds) = (bar.message(), bar.elapsed().as_secs());
+        let _ = writeln!(std::io::stderr(), "{task}: {percent}% after {seconds} s");
+    };
+    if bar.is_hidden() {
+        let _ = std::thread::Builder::new().name("progress".into()).spawn(log);
+    }
+    bar
 }
 
 fn is_missing(error: &anyhow::Error) -> bool {

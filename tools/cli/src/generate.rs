@@ -61,8 +61,8 @@ impl Generate {
         }
         if let Some(config) = &self.into_config {
             let config = Config::load(config)?;
-            let (layout, checkpoint_store) =
-                (config.layout(application), CheckpointStore::open(&config.checkpoints)?);
+            let layout = config.layout(application);
+            let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
             let table = application.table_named(tallyway::ENTRIES.name()).expect("it is Tallyway");
             let Part { index, count } = self.part.unwrap_or(Part::WHOLE);
             let recipe = accounts.recipe();

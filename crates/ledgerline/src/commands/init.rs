@@ -58,7 +58,7 @@ impl Init {
         if config.log_servers.is_empty() {
             tracing::warn!("no node can run yet: {NO_LOG_SERVERS}");
         }
-        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?;
+        let checkpoint_store = CheckpointStore::open(&config.checkpoints)?.for_a_long_command();
         if let Some(brokers) = config.kafka.as_ref().filter(|_| self.fix_topics) {
             kafka::fix(brokers, &application).await?.iter().for_each(|it| println!("Set {it}"));
         }
@@ -82,7 +82,7 @@ impl Init {
 
         let origin = match &self.from_store {
             Some(named) => {
-                let old = open_store(named, &config.checkpoints)?;
+                let old = open_store(named, &config.checkpoints)?.for_a_long_command();
                 if !self.accept_missing_events && snapshot::has_run(&old).await? {
                     ensure!(
                         Path::new(named).is_file() && self.epoch.is_none(),

@@ -110,6 +110,12 @@ impl Config {
         self.memory_bytes() / 2
     }
 
+    /// The share of that memory for HTTP requests in progress. The largest request fits even on the
+    /// smallest node.
+    pub fn request_memory_bytes(&self) -> usize {
+        (self.memory_bytes() / 64).clamp(32 << 20, 256 << 20) as usize
+    }
+
     /// The cores that one node should count on.
     pub fn cores(&self) -> usize {
         let available = || std::thread::available_parallelism().map_or(1, usize::from);

@@ -9,8 +9,9 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::{Budget, Config};
 use ledgerline_engine::{
-    Checkpoint, ChunkBuilder, Epoch, Input, LaneId, Layout, LogCommand, Message, NodeId, Output,
-    Partition, Position, Progress, Read, Replica, Results, Settings, Setup, ShardId, Ticket,
+    Checkpoint, ChunkBuilder, Epoch, Input, Inquiry, LaneId, Layout, LogCommand, MeshCommand,
+    Message, NodeId, Output, Partition, Position, Post, PostOutcome, PostReply, Progress, Read,
+    Replica, Request, RequestKey, Results, Settings, Setup, ShardId, Ticket,
 };
 
 const UNSAVED_BYTES: u64 = 4 << 20;
@@ -28,6 +29,8 @@ struct Bench {
     published: Vec<Results>,
     /// The checkpoints that wait for the checkpoint store.
     saved: Vec<Epoch>,
+    /// What it has told its peer about posted requests.
+    post_replies: Vec<PostReply>,
 }
 
 impl Bench {
@@ -50,8 +53,18 @@ impl Bench {
         let (now, unread, appended, is_reading, answered, published, saved) = Default::default();
         let keys = ledgerline_engine::RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);
         let replica = Replica::resume(setup, &genesis, keys, now);
-        let mut bench =
-            Bench { replica, now, unread, appended, is_reading, answered, published, saved };
+        let post_replies = Vec::new();
+        let mut bench = Bench {
+            replica,
+            now,
+            unread,
+            appended,
+            is_reading,
+            answered,
+            published,
+            saved,
+            post_replies,
+        };
         bench.give(log_end(Vec::new()));
         bench
     }
@@ -120,6 +133,9 @@ impl Bench {
             }
             Output::Log(LogCommand::Publish { results, .. }) => self.published.extend(results),
             Output::Replies(replies) => self.answered.extend(replies.iter().map(|it| it.number)),
+            Output::Mesh(MeshCommand::Send(_, Message::PostReplies(replies))) => {
+                self.post_replies.extend(replies)
+            }
             Output::Save(part) => self.saved.push(part.epoch),
             Output::Stop(stop) => panic!("{stop}"),
             _ => {}
@@ -130,6 +146,21 @@ impl Bench {
 
 fn layout(application: &Application) -> Layout {
     Layout::new(application, 1, 2, 1)
+}
+
+/// A request of one event, with a key and a fingerprint.
+fn post(node: NodeId, number: u64, (key, fingerprint): (u64, u128), event: &[u8]) -> Post {
+    let request = Request {
+        ticket: Ticket { node, number },
+        key: RequestKey([key, 0]),
+        is_keyed: true,
+        fingerprint,
+        stream: StreamId(0),
+        lines: 1,
+        sent_ms: None,
+        after: Epoch(0),
+    };
+    Post::new(request, [event].into_iter())
 }
 
 fn log_end(records: Vec<(i64, Bytes)>) -> Input {
@@ -180,6 +211,42 @@ fn a_partition_with_a_backlog_gets_its_turn_beside_one_whose_every_event_fills_a
     (0..20).for_each(|offset| bench.replica.handle(Bench::event(0, offset, 2000), bench.now));
     (0..6).for_each(|offset| bench.give(Bench::event(1, offset, 2000)));
     assert!(bench.published.iter().filter(|results| results.partition.index == 0).count() >= 2);
+}
+
+#[test]
+fn posted_events_and_a_sources_backlog_share_every_batch() {
+    let mut bench = Bench::new(Settings { batch_events: 10, ..Settings::default() });
+    for number in 0..1000 {
+        bench.replica.handle(Bench::event(0, number as i64, 2), bench.now);
+        let post = post(NODE, number, (number, 0), b"{}");
+        bench.replica.handle(Input::Post { post, is_new: true }, bench.now);
+    }
+    (0..20).for_each(|_| bench.give(Input::Backlog(false)));
+    let count = |is_posted| -> u64 {
+        let runs = bench.published.iter().filter(|it| it.partition.is_posted() == is_posted);
+        runs.map(|it| it.end() - it.first).sum()
+    };
+    assert!((50..1000).contains(&count(true)), "{} posted events ran", count(true));
+    assert_eq!(count(true), count(false));
+}
+
+#[test]
+fn a_copy_of_a_waiting_request_needs_no_events_and_another_body_does_not_pass_for_one() {
+    let mut bench = Bench::new(Settings::default());
+    let peer = NodeId { replica: 1, ..NODE };
+    bench.replica.handle(Input::Peer(peer, Message::Post(post(peer, 1, (7, 1), b"{}"))), bench.now);
+    for (number, fingerprint) in [(2, 1), (3, 2)] {
+        let request = post(peer, number, (7, fingerprint), b"{}").request;
+        let inquiries = vec![Inquiry { request, answered_lines: 0, was_sent: true }];
+        bench.replica.handle(Input::Peer(peer, Message::Inquiries(inquiries)), bench.now);
+    }
+    (0..5).for_each(|_| bench.give(Input::Backlog(false)));
+    let replies_to = |number| -> Vec<_> {
+        bench.post_replies.iter().filter(|it| it.number == number).map(|it| &it.outcome).collect()
+    };
+    assert!(matches!(replies_to(1)[..], [PostOutcome::Ran { .. }]));
+    assert_eq!(replies_to(2), replies_to(1));
+    assert_eq!(replies_to(3), [&PostOutcome::Wanted]);
 }
 
 /// A compressed fetch can overshoot a partition's share by far, and there may be many partitions.

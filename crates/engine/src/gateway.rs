@@ -19,6 +19,12 @@ const LONGEST_WAIT: u32 = 16;
 /// A lane that was busy, and is then silent for this many times the first wait, gets events again.
 const BUSY_FOR: u32 = 10;
 
+pub(crate) fn experiment(name: &str) -> Option<u32> {
+    static ALL: std::sync::LazyLock<BTreeMap<String, String>> =
+        std::sync::LazyLock::new(|| std::env::vars().collect());
+    ALL.get(name)?.parse().ok()
+}
+
 /// Something for every replica of a lane.
 pub(crate) enum Sending {
     Post(Post),
@@ -43,6 +49,7 @@ struct Pending {
     was_sent: bool,
     /// Several replicas may want the events after one inquiry, and one sending serves them all.
     has_inquired: bool,
+    arrived_at: Duration,
     wait: Duration,
     inquire_at: Duration,
 }
@@ -57,10 +64,14 @@ impl Gateway {
             answered_lines: 0,
             was_sent: !is_new,
             has_inquired: false,
+            arrived_at: now,
             wait,
             inquire_at: now + wait,
         };
         if self.busy_until.contains_key(&lane) {
+            self.outbox.push((lane, Sending::Inquiries(vec![pending.inquire()])));
+        } else if pending.post.request.is_keyed && self.is_crowded(context) {
+            pending.was_sent = true;
             self.outbox.push((lane, Sending::Inquiries(vec![pending.inquire()])));
         } else {
             self.outbox.push(pending.send());
@@ -69,6 +80,11 @@ impl Gateway {
             self.look_at = pending.inquire_at;
         }
         self.pending.insert(pending.post.request.ticket.number, pending);
+    }
+
+    fn is_crowded(&self, context: &Context) -> bool {
+        let late = context.settings().inquire_after * experiment("X_CROWDED").unwrap_or(4);
+        self.pending.values().next().is_some_and(|oldest| oldest.arrived_at + late <= context.now)
     }
 
     pub fn handle_withdrawn(&mut self, number: u64) {

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::queue::Room;
 use crate::codec::Reader;
 use crate::posted::Piece;
@@ -49,6 +51,15 @@ struct Queued {
 impl PostQueue {
     pub fn holds(&self, id: CopyId) -> bool {
         self.numbers.contains_key(&id)
+    }
+
+    /// The events of a copy with the same key and body, if one is here.
+    pub fn events_of_twin(&self, request: &Request) -> Option<Bytes> {
+        let copies = self.numbers.range((request.key, Ticket::FIRST)..);
+        let mut posts = copies.map(|(_, number)| &self.posts[number].post);
+        let post = posts.next().filter(|it| it.request.key == request.key)?;
+        let is_twin = post.request.fingerprint == request.fingerprint;
+        (is_twin && post.request.lines == request.lines).then(|| post.records.clone())
     }
 
     pub fn push(&mut self, post: Post, now: Duration) {

@@ -83,11 +83,16 @@ impl Posts {
         if !self.lacks_events(&request, answered_lines, head, context) {
             // The gateway may be cut off from the leading replica.
             let patience = context.settings().takeover_after * FORWARD_AFTER;
-            if !leads && let Some(post) = self.queue.overdue(id_of(&request), patience, context.now)
+            if !leads
+                && crate::gateway::experiment("X_FORWARD").is_some()
+                && let Some(post) = self.queue.overdue(id_of(&request), patience, context.now)
             {
                 context.tell(context.siblings(), Message::Post(post));
             }
             return;
+        }
+        if was_sent && let Some(records) = self.queue.events_of_twin(&request) {
+            return self.handle_post(Post { request, records }, head, leads, context);
         }
         let may_send = if was_sent { self.has_room(context) } else { !self.is_busy(head, context) };
         if may_send && (leads || was_sent) {

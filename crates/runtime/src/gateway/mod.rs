@@ -9,6 +9,7 @@ mod posting;
 mod posts;
 mod stored;
 mod tickets;
+mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -36,6 +37,7 @@ pub use self::posting::{Moment, Submission};
 pub use self::posts::Posts;
 use self::stored::StoredAnswers;
 use self::tickets::Tickets;
+pub use self::window::{Place, Window, WindowReport, experiment};
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};
@@ -101,6 +103,8 @@ pub struct Gateway {
     application: Arc<Application>,
     pub(crate) tickets: Tickets,
     pub(crate) posts: Posts,
+    /// Every posted request needs a place here before its body is read.
+    pub window: Arc<Window>,
     stored: StoredAnswers,
     clocks: Clocks,
     /// The newest epoch that every lane is known to have logged.
@@ -133,6 +137,7 @@ impl Gateway {
             application,
             tickets: Tickets::new(),
             posts: Posts::default(),
+            window: Arc::default(),
             stored: StoredAnswers::new(),
             clocks: Clocks::new(idempotency_window),
             logged: AtomicU64::new(0),
@@ -305,6 +310,7 @@ impl Gateway {
         status.checkpoint_store_error = self.checkpoint_store_error.lock().clone();
         status.uptime_ms = self.started.elapsed().as_millis() as u64;
         (status.events, status.rejected_events) = self.metrics.events();
+        status.admission = self.window.report();
         status.activity = self.metrics.activity(&self.application);
         status.alerts = self.quarantine.alerts(*self.newest_complete.borrow());
         let (asker, report) = oneshot::channel();

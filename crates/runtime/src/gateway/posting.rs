@@ -44,6 +44,11 @@ impl Moment {
         Moment(Instant::now(), SystemTime::now())
     }
 
+    /// The moment that much earlier.
+    pub fn minus(self, span: Duration) -> Moment {
+        Moment(self.0 - span, self.1 - span)
+    }
+
     /// The longer of the two clocks' spans.
     pub fn since(self, earlier: Moment) -> Duration {
         (self.0 - earlier.0).max(self.1.duration_since(earlier.1).unwrap_or_default())
@@ -87,6 +92,7 @@ impl Gateway {
     /// Says that every lane has logged this epoch.
     pub fn note_logged(&self, epoch: Epoch) {
         self.logged.fetch_max(epoch.0, Relaxed);
+        self.window.note_epoch(epoch);
     }
 
     /// Says that the running replica has caught up for the first time.

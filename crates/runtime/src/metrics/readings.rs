@@ -3,12 +3,13 @@
 use std::sync::atomic::AtomicU64;
 
 use ledgerline_support::{Alert, KafkaTimes, SourceLag, TimeSplit};
-use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::{PREFIX, label};
+use crate::gateway::WindowReport;
 use crate::status::{Activity, Status};
 
 type Labels = Vec<(&'static str, String)>;
@@ -17,6 +18,7 @@ type Gauges = Family<Labels, Gauge<f64, AtomicU64>>;
 pub(super) fn readings(status: &Status) -> Registry {
     let mut registry = Registry::with_prefix(PREFIX);
     add_state(status, &mut registry);
+    add_admission(&status.admission, &mut registry);
     add_activity(&status.activity, &mut registry);
     add_sources(&status.sources, &mut registry);
     add_kafka(&status.kafka, &mut registry);
@@ -70,6 +72,19 @@ fn add_state(status: &Status, registry: &mut Registry) {
         gauge("mesh_kept_bytes", "Payloads kept in memory for peers", mesh.kept_bytes);
         gauge("mesh_spilled_bytes", "Payloads kept on disk for peers", mesh.spilled_bytes);
     }
+}
+
+fn add_admission(window: &WindowReport, registry: &mut Registry) {
+    let gauges = [
+        ("admission_limit_bytes", "How much posted work this node lets in", window.limit_bytes),
+        ("admission_used_bytes", "How much it has let in", window.admitted_bytes),
+        ("admission_waiting_requests", "Requests that wait to be let in", window.waiting_requests),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    let refused = ConstCounter::new(window.refused_requests);
+    registry.register("admission_refused_requests", "Those that waited too long", refused);
 }
 
 fn add_activity(activity: &Activity, registry: &mut Registry) {

@@ -121,6 +121,8 @@ impl Node {
         let (questions, question_queue) = crossbeam_channel::bounded(MAX_QUESTIONS);
         let (state_store, own_inputs) = (state_store.clone(), inputs.clone());
         let members = identity.configure(&self.config).nodes;
+        let (request_bytes, cores) = (self.config.request_memory_bytes(), self.config.cores());
+        self.gateway.window.fit(&setup.settings, &setup.layout, request_bytes, cores);
         self.gateway.open(Running {
             configuration,
             node,

@@ -22,6 +22,7 @@ pub use self::diagnosis::stall;
 pub use self::order_log::log_server_trouble;
 pub use self::order_log::{LaneOverview, LogServerOverview};
 pub use self::overview::{NodeOverview, Overview, Surveyor, listening};
+use crate::gateway::WindowReport;
 
 /// One node's state at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -53,6 +54,9 @@ pub struct Status {
     pub rejected_events: u64,
     /// What the traffic has been like.
     pub activity: Activity,
+    /// How much posted work it has let in, and how much waits.
+    #[serde(default)]
+    pub admission: WindowReport,
     /// How far it is behind each source that its shard reads, on a cluster.
     pub sources: Vec<SourceLag>,
     /// The brokers' probes, and where the time of the events that it reads from Kafka goes.
@@ -96,6 +100,7 @@ impl Status {
             events: 0,
             rejected_events: 0,
             activity: Activity::default(),
+            admission: WindowReport::default(),
             sources: Vec::new(),
             kafka: KafkaTimes::default(),
             problems: Vec::new(),

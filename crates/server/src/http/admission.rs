@@ -10,14 +10,17 @@ use axum::body::{Body, BodyDataStream, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
 use ledgerline_runtime::gateway::Allowance;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::error::{Error, Kind};
 
 const MAX_BODY_BYTES: usize = 8 << 20;
 /// About what a request costs beside its body.
 const REQUEST_BYTES: usize = 4 << 10;
+/// The size that is assumed of a chunked body until it has been read.
+const UNDECLARED_BODY_BYTES: usize = 128 << 10;
 /// A client that sends slowly must not hold room for long.
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -34,10 +37,15 @@ pub(super) struct Room {
     allowance: Option<Arc<Allowance>>,
 }
 
+/// A request's body. If the request is refused, what is left of it is discarded after the answer has
+/// gone out. Closing a socket with unread data would reset it, and the client would miss the answer.
+pub(super) struct Unread {
+    pieces: Option<BodyDataStream>,
+    declared_bytes: Option<usize>,
+}
+
 impl Admission {
-    /// The largest request fits even on the smallest node.
-    pub fn for_memory(memory_bytes: u64) -> Admission {
-        let pool_bytes = (memory_bytes / 64).clamp(32 << 20, 256 << 20) as usize;
+    pub fn new(pool_bytes: usize) -> Admission {
         let [requests, large_answers] = [(); 2].map(|()| Arc::new(Semaphore::new(pool_bytes)));
         Admission { requests, large_answers, pool_bytes }
     }
@@ -64,32 +72,11 @@ impl Admission {
     }
 
     /// Makes room for a request, and reads its body.
-    pub async fn receive(&self, body: Body) -> Result<(Bytes, Room), Error> {
-        let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
-        let mut pieces = body.into_data_stream();
-        let receive = async {
-            let received = self.collect(&mut pieces, declared_bytes).await;
-            // Closing a socket with unread data resets it, and the client would miss the answer.
-            while received.is_err() && matches!(pieces.next().await, Some(Ok(_))) {}
-            received
-        };
-        timeout(BODY_PATIENCE, receive).await.unwrap_or_else(|_| {
-            Err(Kind::BadRequest.because(format!("the body took more than {BODY_PATIENCE:?}")))
-        })
-    }
-
-    async fn collect(
-        &self,
-        pieces: &mut BodyDataStream,
-        declared_bytes: usize,
-    ) -> Result<(Bytes, Room), Error> {
-        let mut room = self.enter()?;
-        let mut body = Vec::new();
-        room.fit(&mut body, declared_bytes)?;
-        while let Some(piece) = pieces.next().await {
-            let piece = piece.map_err(|error| {
-                Kind::BadRequest.because(format!("the body was cut short: {error}"))
-            })?;
+    pub async fn receive(&self, mut unread: Unread) -> Result<(Bytes, Room), Error> {
+        let (mut room, mut body) = (self.enter()?, Vec::new());
+        room.fit(&mut body, unread.declared_bytes.unwrap_or(0))?;
+        let deadline = Instant::now() + BODY_PATIENCE;
+        while let Some(piece) = unread.next(deadline).await? {
             room.fit(&mut body, piece.len())?;
             body.extend_from_slice(&piece);
         }
@@ -97,7 +84,46 @@ impl Admission {
     }
 }
 
+impl Unread {
+    pub fn new(body: Body) -> Unread {
+        let declared_bytes = body.size_hint().exact().map(|it| it.try_into().unwrap_or(usize::MAX));
+        Unread { pieces: Some(body.into_data_stream()), declared_bytes }
+    }
+
+    /// A guess at the room that a posted request will take, with its results.
+    pub fn likely_room_bytes(&self) -> usize {
+        let body_bytes = self.declared_bytes.unwrap_or(UNDECLARED_BODY_BYTES);
+        REQUEST_BYTES + body_bytes.min(MAX_BODY_BYTES) * 5 / 2
+    }
+
+    async fn next(&mut self, deadline: Instant) -> Result<Option<Bytes>, Error> {
+        let Some(pieces) = &mut self.pieces else { return Ok(None) };
+        let end = match timeout_at(deadline, pieces.next()).await {
+            Ok(Some(Ok(piece))) => return Ok(Some(piece)),
+            Ok(Some(Err(error))) => Err(format!("the body was cut short: {error}")),
+            Ok(None) => Ok(None),
+            Err(_) => Err(format!("the body took more than {BODY_PATIENCE:?}")),
+        };
+        self.pieces = None;
+        end.map_err(|problem| Kind::BadRequest.because(problem))
+    }
+}
+
+impl Drop for Unread {
+    fn drop(&mut self) {
+        let (Some(mut pieces), Ok(runtime)) = (self.pieces.take(), Handle::try_current()) else {
+            return;
+        };
+        let discard = async move { while let Some(Ok(_)) = pieces.next().await {} };
+        runtime.spawn(timeout(BODY_PATIENCE, discard));
+    }
+}
+
 impl Room {
+    pub fn bytes(&self) -> usize {
+        self.reserved.num_permits()
+    }
+
     pub fn grow(&mut self, bytes: usize) -> Result<(), Error> {
         self.reserved.merge(reserve(self.reserved.semaphore(), bytes)?);
         Ok(())

@@ -2,15 +2,20 @@
 //! are never parsed or waited for separately here.
 
 use std::ops::Range;
+use std::pin::pin;
+use std::time::{Duration, Instant};
 
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request, State};
 use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
-use ledgerline_runtime::gateway::Submission;
+use ledgerline_runtime::gateway::{Failure, Place, Submission};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
+use super::admission::{Room, Unread};
 use super::error::{Error, Kind};
 use super::idempotency::{Idempotency, fingerprint};
 use super::pauses::Connection;
@@ -20,6 +25,8 @@ const NDJSON: &str = "application/x-ndjson";
 const MAX_BATCH_EVENTS: usize = ledgerline_engine::Request::MAX_LINES;
 /// About what an event costs beside its bytes: its reply and its line of the answer.
 const EVENT_BYTES: usize = 256;
+/// A client that takes longer to send its body must not keep others waiting.
+const PROMPT_BODY: Duration = Duration::from_millis(100);
 
 /// An event's result. The application adds fields of its own to an applied one.
 #[derive(ToSchema)]
@@ -99,7 +106,14 @@ enum Route {
 
 async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result<Response, Error> {
     let (head, body) = request.into_parts();
-    let (body, mut room) = api.admission.receive(body).await?;
+    let (body, arrived) = (Unread::new(body), Instant::now());
+    let mut place = api.gateway.window.enter(body.likely_room_bytes()).await.ok_or_else(|| {
+        Kind::Overloaded.because(
+            "the ledger is stalled, or is offered more than it can run; wait, and send less",
+        )
+    })?;
+    let waited = arrived.elapsed();
+    let (body, mut room) = receive(api, body, &mut place).await?;
     let Some(received_at) = head.extensions.get().and_then(Connection::receipt) else {
         let refusal = "the node was paused, and this request may be an old one; send it again";
         return Ok(([(CONNECTION, "close")], Kind::Unavailable.because(refusal)).into_response());
@@ -117,8 +131,27 @@ async fn post(api: &Api, stream: &str, route: Route, request: Request) -> Result
     let allowance = api.admission.allow(&mut room, ranges.len() * EVENT_BYTES);
     // A request without a key gets a random one, which no other body can share.
     let fingerprint = key.map_or(0, |_| fingerprint(stream, route as u8, &body));
+    let received_at = received_at.minus(waited);
     let events = Submission { stream, key, sent_ms, fingerprint, received_at, body, ranges };
-    Ok(answer(content_type, room, api.gateway.post(events, &allowance).await?))
+    place.resize(room.bytes());
+    // The events run even if their client hangs up, so they keep their place until they have.
+    let gateway = api.gateway.clone();
+    let run = tokio::spawn(async move {
+        let results = gateway.post(events, &allowance).await?;
+        place.answered();
+        Ok(answer(content_type, room, results))
+    });
+    run.await.unwrap_or_else(|error| Err(Failure::OutcomeUnknown(error.to_string()).into()))
+}
+
+/// Reads a body. One that is slow in coming takes no room in the window until it is here.
+async fn receive(api: &Api, body: Unread, place: &mut Place) -> Result<(Bytes, Room), Error> {
+    let mut receiving = pin!(api.admission.receive(body));
+    if let Ok(received) = timeout(PROMPT_BODY, &mut receiving).await {
+        return received;
+    }
+    place.resize(0);
+    receiving.await
 }
 
 async fn find_stream(api: &Api, name: &str) -> Result<StreamId, Error> {

@@ -21,7 +21,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::header;
+use axum::http::{HeaderValue, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
@@ -67,7 +67,7 @@ pub(crate) fn serve(
     (config, name): (&Config, &str),
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
-    let admission = Admission::for_memory(config.memory_bytes());
+    let admission = Admission::new(config.request_memory_bytes());
     let api = Arc::new(Api { gateway, admission, survey: Survey::new(config) });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
     accept(listener, router(api, config)?.layer(probed), config, closing)
@@ -142,7 +142,12 @@ fn router(api: Arc<Api>, config: &Config) -> anyhow::Result<Router> {
 
 async fn measure(State(api): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
     let started = Instant::now();
-    let response = next.run(request).await;
+    let may_hold_body_back = request.headers().contains_key(header::EXPECT);
+    let mut response = next.run(request).await;
+    // Nothing tells whether such a client's next bytes are the refused body or a new request.
+    if may_hold_body_back && !response.status().is_success() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     api.gateway.metrics.record_request(
         route.as_str(),
         response.status().as_u16(),

@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use utoipa::ToSchema;
 
+use super::admission::Unread;
 use super::error::{Error, Kind};
 use super::{JSON, Shared, answer};
 
@@ -94,7 +95,7 @@ pub(super) async fn read_row(
     ),
 )]
 pub(super) async fn read_rows(State(api): Shared, body: Body) -> Result<Response, Error> {
-    let (body, mut room) = api.admission.receive(body).await?;
+    let (body, mut room) = api.admission.receive(Unread::new(body)).await?;
     if body.len() > MAX_READ_BYTES {
         return Err(Kind::TooLarge.because(format!("a read may have {MAX_READ_BYTES} bytes")));
     }

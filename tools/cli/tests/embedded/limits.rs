@@ -65,10 +65,12 @@ fn in_a_flood_exactly_the_answered_batches_take_effect() {
 /// A limit on the size of the process's files stands in for a full disk, as it needs no privileges.
 #[cfg(target_os = "linux")]
 mod full_disk {
+    use std::io::Read;
+
     use rustix::process::{Resource, Rlimit, getrlimit, prlimit};
 
     use super::*;
-    use crate::support::Server;
+    use crate::support::{PATIENCE, Server};
     use crate::traffic::Traffic;
 
     fn limit_files(server: &Server, bytes: Option<u64>) {
@@ -100,6 +102,74 @@ mod full_disk {
         });
         drop(server);
         assert_eq!(site.serve().client.balance(1), 9_990);
+    }
+
+    /// Reads an answer's head and body.
+    fn read_answer(socket: &TcpStream) -> String {
+        let (mut reader, mut head) = (BufReader::new(socket), String::new());
+        while !head.ends_with("\r\n\r\n") {
+            assert_ne!(reader.read_line(&mut head).unwrap(), 0, "it ended after `{head}`");
+        }
+        let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+        let length = length.map_or(0, |it| it.parse().unwrap());
+        head + &std::io::read_to_string(reader.take(length)).unwrap()
+    }
+
+    #[test]
+    fn fills_the_window_and_further_requests_are_refused_unread_and_never_run() {
+        let site = Site::with_vectors();
+        drop(site.serve());
+        let config = std::fs::read_to_string(site.config()).unwrap();
+        let tuning = "[tuning]\nepoch_events = 1\nepochs_in_flight = 1";
+        std::fs::write(site.config(), config.replace("[tuning]", tuning)).unwrap();
+        let server = site.serve();
+        let send = |headers: &str, declared: &str, body: &str| {
+            let mut socket = TcpStream::connect(&server.client.address).unwrap();
+            socket.set_read_timeout(Some(PATIENCE)).unwrap();
+            let head = format!("Host: ledger\r\n{headers}Content-Length: {}", declared.len());
+            write!(socket, "POST {TRANSFERS} HTTP/1.1\r\n{head}\r\n\r\n{body}").unwrap();
+            socket
+        };
+        let assert_refused = |socket: &TcpStream| {
+            let answer = read_answer(socket);
+            assert!(answer.starts_with("HTTP/1.1 429"), "{answer}");
+            assert!(answer.contains("retry-after: 1") && answer.contains("overloaded"), "{answer}");
+            answer
+        };
+
+        // One request fills so small a window. It keeps its place though its client hangs up.
+        limit_files(&server, Some(100));
+        let held = transfer("held", 1, 2, 10);
+        let hanging_up = send("", &held, &held);
+        wait_for_complaint(&server);
+        drop(hanging_up);
+
+        let (key, small) = ("Idempotency-Key: k\r\n", transfer("small", 1, 2, 500));
+        let mut late = send(key, &small, "");
+        assert_refused(&late);
+        let asking = send("Expect: 100-continue\r\n", &small, "");
+        assert!(assert_refused(&asking).contains("connection: close"));
+        // No socket buffers this much, so it can be sent only if the ledger discards it.
+        let mut large = transfer("large", 1, 2, 700) + "\n";
+        large += &" ".repeat(LARGEST_BODY_BYTES - large.len());
+        assert_refused(&send("", &large, &large));
+        assert_refused(&send("Connection: close\r\n", &large, &large));
+        // A body that follows its refusal does not run, and leaves its connection usable.
+        let mut reused = send(key, &small, "");
+        assert_refused(&reused);
+        write!(reused, "{small}GET /metrics HTTP/1.1\r\nHost: ledger\r\n\r\n").unwrap();
+        assert!(read_answer(&reused).contains("ledgerline_admission_refused_requests_total 5"));
+
+        limit_files(&server, None);
+        let _ = late.write_all(small.as_bytes());
+        let other = transfer("other", 1, 2, 1);
+        let answer = eventually("the refused key is taken with another body", || {
+            let (status, answer) =
+                server.client.post_with(TRANSFERS, &[("Idempotency-Key", "k")], &other);
+            status.is_success().then_some(answer)
+        });
+        assert_eq!(json(&answer)["balance"], 9_989);
+        assert_eq!(server.client.balance(1), 9_989);
     }
 
     #[test]

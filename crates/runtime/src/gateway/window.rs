@@ -1,0 +1,242 @@
+//! Admission control: how much posted work a gateway has in the ledger at once.
+//!
+//! The window holds enough to keep every epoch in flight full, and a few more batches waiting. It is
+//! measured in epochs and not in time. So it fits fast and slow machines alike, a stall does not
+//! shrink it, and neither does a backlog in Kafka, which makes every epoch long.
+//!
+//! A request that finds the window full waits its turn with its body unread, which costs next to
+//! nothing. That rides out a burst or a stall. Only a request that waits too long is refused.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_engine::{Epoch, Layout, Settings};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+use utoipa::ToSchema;
+
+/// The window is this many epochs longer than the epochs in flight. They cover a request's way to
+/// its lane and back, and the differences between lanes.
+const SPARE_EPOCHS: u64 = 4;
+/// About what a small event counts for, with its result.
+const EVENT_BYTES: usize = 400;
+/// A request that has waited this long is refused.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// For as long again after a refusal, requests wait only this long. A lasting overload would
+/// otherwise delay every request by the whole patience.
+const OVERLOADED_PATIENCE: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_millis(20);
+/// A refusal costs CPU too, and a careless client answers it with another copy. So each core gives
+/// only this many a tick, and further requests are held for up to [`LONGEST_WAIT`].
+const REFUSALS_PER_TICK: usize = 10;
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+
+/// A switch for comparing designs.
+pub fn experiment(name: &str) -> Option<u64> {
+    static ALL: std::sync::LazyLock<BTreeMap<String, String>> =
+        std::sync::LazyLock::new(|| std::env::vars().collect());
+    ALL.get(name)?.parse().ok()
+}
+
+/// One gateway's window, and the requests that wait for a place in it.
+#[derive(Default)]
+pub struct Window(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// This node's share of the ledger's epochs, and what its memory allows.
+    least_bytes: usize,
+    most_bytes: usize,
+    epochs: u64,
+    epoch: Epoch,
+    /// What was answered during each of the last `epochs`, and the sum of that. A gateway that gets
+    /// more than its share of the load earns a larger window by it.
+    answered: VecDeque<(Epoch, usize)>,
+    answered_bytes: usize,
+    /// Requests go by their numbers, which count arrivals.
+    arrivals: u64,
+    admitted: BTreeMap<u64, usize>,
+    admitted_bytes: usize,
+    waiting: BTreeMap<u64, Waiter>,
+    /// Whether a task looks out for requests that have waited too long.
+    is_watched: bool,
+    cores: usize,
+    refused_at: Option<Instant>,
+    refused_requests: u64,
+    started: Option<Instant>,
+}
+
+struct Waiter {
+    bytes: usize,
+    since: Instant,
+    /// Dropping this refuses the request.
+    admit: oneshot::Sender<()>,
+}
+
+/// How full a gateway's window is.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct WindowReport {
+    /// The window's size.
+    pub limit_bytes: u64,
+    /// What the requests in it count for.
+    pub admitted_bytes: u64,
+    /// How many requests wait for a place.
+    pub waiting_requests: u64,
+    /// How many this process has refused for waiting too long.
+    pub refused_requests: u64,
+}
+
+/// A request's place in the window. Dropping it makes room for the next.
+pub struct Place {
+    window: Arc<Window>,
+    number: u64,
+    was_answered: bool,
+}
+
+impl Window {
+    /// Sizes the window for a ledger. It leaves a quarter of the memory for requests to reads.
+    pub fn fit(
+        &self,
+        settings: &Settings,
+        layout: &Layout,
+        request_memory_bytes: usize,
+        cores: usize,
+    ) {
+        let state = &mut *self.0.lock();
+        let epoch_bytes = settings.batch_events * usize::from(layout.lanes) * EVENT_BYTES;
+        let nodes = usize::from(layout.shards) * usize::from(layout.replicas);
+        state.epochs = settings.epochs_in_flight + SPARE_EPOCHS;
+        state.least_bytes = epoch_bytes * state.epochs as usize / nodes;
+        state.cores = cores;
+        state.most_bytes = request_memory_bytes / 4 * 3;
+        if let Some(ms) = experiment("X_WINDOW_MS") {
+            (state.epochs, state.least_bytes) = (ms / 10, 1 << 20);
+            state.started = Some(Instant::now());
+        }
+        state.admit_waiting();
+    }
+
+    /// Says that an epoch is done.
+    pub fn note_epoch(&self, mut epoch: Epoch) {
+        let state = &mut *self.0.lock();
+        if let Some(started) = state.started {
+            epoch = Epoch(started.elapsed().as_millis() as u64 / 10);
+        }
+        state.epoch = state.epoch.max(epoch);
+        let oldest = state.epoch.minus(state.epochs);
+        while let Some((_, bytes)) = state.answered.pop_front_if(|(it, _)| *it <= oldest) {
+            state.answered_bytes -= bytes;
+        }
+    }
+
+    /// Waits for a place for a request that counts for `bytes`, or returns `None` to refuse it.
+    pub async fn enter(self: &Arc<Self>, bytes: usize) -> Option<Place> {
+        let (admit, admitted) = oneshot::channel();
+        let place = {
+            let state = &mut *self.0.lock();
+            state.arrivals += 1;
+            state.waiting.insert(state.arrivals, Waiter { bytes, since: Instant::now(), admit });
+            state.admit_waiting();
+            if !state.waiting.is_empty() && !std::mem::replace(&mut state.is_watched, true) {
+                tokio::spawn(self.clone().refuse_overdue());
+            }
+            Place { window: self.clone(), number: state.arrivals, was_answered: false }
+        };
+        admitted.await.ok().map(|()| place)
+    }
+
+    /// Runs for as long as requests wait. They have no timers, as there may be thousands of them.
+    async fn refuse_overdue(self: Arc<Self>) {
+        let short = experiment("X_SHORT_MS").map_or(OVERLOADED_PATIENCE, Duration::from_millis);
+        let long = experiment("X_LONG_MS").map_or(PATIENCE, Duration::from_millis);
+        let longest = experiment("X_LONGEST_MS").map_or(LONGEST_WAIT, Duration::from_millis);
+        loop {
+            sleep(TICK).await;
+            let (state, now) = (&mut *self.0.lock(), Instant::now());
+            let patience = if state.is_overloaded() { short } else { long };
+            let mut quota =
+                state.cores * experiment("X_QUOTA").map_or(REFUSALS_PER_TICK, |it| it as usize);
+            while let Some(oldest) = state.waiting.first_entry()
+                && now >= oldest.get().since + if quota > 0 { patience } else { longest }
+            {
+                oldest.remove();
+                quota = quota.saturating_sub(1);
+                state.refused_at = Some(now);
+                state.refused_requests += 1;
+            }
+            if state.waiting.is_empty() {
+                return state.is_watched = false;
+            }
+        }
+    }
+
+    /// How full it is at this moment.
+    pub fn report(&self) -> WindowReport {
+        let state = self.0.lock();
+        WindowReport {
+            limit_bytes: state.limit_bytes() as u64,
+            admitted_bytes: state.admitted_bytes as u64,
+            waiting_requests: state.waiting.len() as u64,
+            refused_requests: state.refused_requests,
+        }
+    }
+}
+
+impl State {
+    fn limit_bytes(&self) -> usize {
+        self.answered_bytes.max(self.least_bytes).min(self.most_bytes)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.refused_at.is_some_and(|at| at.elapsed() < PATIENCE)
+    }
+
+    /// The last request may overfill the window, so that none is too large for it. In an overload the
+    /// newest go first, since the clients of the oldest may give up before their results come.
+    fn admit_waiting(&mut self) {
+        let is_lifo = self.is_overloaded() && experiment("X_FIFO").is_none();
+        while (self.admitted_bytes <= self.limit_bytes() || experiment("X_OFF").is_some())
+            && let Some((number, Waiter { bytes, admit, .. })) =
+                if is_lifo { self.waiting.pop_last() } else { self.waiting.pop_first() }
+        {
+            self.admitted.insert(number, bytes);
+            self.admitted_bytes += bytes;
+            let _ = admit.send(());
+        }
+    }
+}
+
+impl Place {
+    /// Changes what the request counts for. This never fails, even if it overfills the window.
+    pub fn resize(&mut self, bytes: usize) {
+        let state = &mut *self.window.0.lock();
+        let before = state.admitted.insert(self.number, bytes).expect("it was admitted");
+        state.admitted_bytes = state.admitted_bytes + bytes - before;
+        state.admit_waiting();
+    }
+
+    /// Gives up the place of a request that has its results.
+    pub fn answered(mut self) {
+        self.was_answered = true;
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        let state = &mut *self.window.0.lock();
+        state.waiting.remove(&self.number);
+        let Some(bytes) = state.admitted.remove(&self.number) else { return };
+        state.admitted_bytes -= bytes;
+        if self.was_answered {
+            state.answered_bytes += bytes;
+            match state.answered.back_mut() {
+                Some((epoch, sum)) if *epoch == state.epoch => *sum += bytes,
+                _ => state.answered.push_back((state.epoch, bytes)),
+            }
+        }
+        state.admit_waiting();
+    }
+}

@@ -18,12 +18,8 @@ use crate::{LaneId, Output};
 const LONGEST_WAIT: u32 = 16;
 /// A lane that was busy, and is then silent for this many times the first wait, gets events again.
 const BUSY_FOR: u32 = 10;
-
-pub(crate) fn experiment(name: &str) -> Option<u32> {
-    static ALL: std::sync::LazyLock<BTreeMap<String, String>> =
-        std::sync::LazyLock::new(|| std::env::vars().collect());
-    ALL.get(name)?.parse().ok()
-}
+/// Once an answer is this many times that late, clients hedge. So new requests inquire first.
+const LATE_AFTER: u32 = 4;
 
 /// Something for every replica of a lane.
 pub(crate) enum Sending {
@@ -68,10 +64,11 @@ impl Gateway {
             wait,
             inquire_at: now + wait,
         };
-        if self.busy_until.contains_key(&lane) {
-            self.outbox.push((lane, Sending::Inquiries(vec![pending.inquire()])));
-        } else if pending.post.request.is_keyed && self.is_crowded(context) {
-            pending.was_sent = true;
+        let is_busy = self.busy_until.contains_key(&lane);
+        let is_late = |oldest: &Pending| oldest.arrived_at + wait * LATE_AFTER <= now;
+        if is_busy || pending.post.request.is_keyed && self.pending.values().take(1).any(is_late) {
+            // Unless the lane is busy, it may now run this copy on the events of another.
+            pending.was_sent |= !is_busy;
             self.outbox.push((lane, Sending::Inquiries(vec![pending.inquire()])));
         } else {
             self.outbox.push(pending.send());
@@ -80,11 +77,6 @@ impl Gateway {
             self.look_at = pending.inquire_at;
         }
         self.pending.insert(pending.post.request.ticket.number, pending);
-    }
-
-    fn is_crowded(&self, context: &Context) -> bool {
-        let late = context.settings().inquire_after * experiment("X_CROWDED").unwrap_or(4);
-        self.pending.values().next().is_some_and(|oldest| oldest.arrived_at + late <= context.now)
     }
 
     pub fn handle_withdrawn(&mut self, number: u64) {

@@ -78,6 +78,18 @@ async fn requests_get_their_places_in_the_order_of_their_arrival_however_large_t
 }
 
 #[tokio::test]
+async fn once_requests_are_being_refused_the_newest_goes_first() {
+    let window = window(1 << 30);
+    let mut places = fill(&window);
+    assert!(window.enter(REQUEST_BYTES).await.is_none());
+    let (mut older, mut newer) = (pin!(window.enter(1 << 40)), pin!(window.enter(1 << 40)));
+    assert!(poll!(&mut older).is_pending() && poll!(&mut newer).is_pending());
+    places.clear();
+    let (older, newer) = tokio::join!(older, newer);
+    assert!(older.is_none() && newer.is_some());
+}
+
+#[tokio::test]
 async fn requests_that_are_refused_or_leave_give_back_all_that_they_took() {
     let window = window(1 << 30);
     let mut places = fill(&window);

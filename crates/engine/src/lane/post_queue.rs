@@ -7,8 +7,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::queue::Room;
 use crate::codec::Reader;
 use crate::posted::Piece;
@@ -42,8 +40,6 @@ pub(super) struct PostQueue {
 struct Queued {
     post: Post,
     arrived_at: Duration,
-    /// How long it had waited when it was last passed on to a sibling.
-    forwarded_after: Duration,
     /// The line after its last piece, and where that line begins.
     resume: (u16, usize),
 }
@@ -53,13 +49,13 @@ impl PostQueue {
         self.numbers.contains_key(&id)
     }
 
-    /// The events of a copy with the same key and body, if one is here.
-    pub fn events_of_twin(&self, request: &Request) -> Option<Bytes> {
+    /// Gives a copy the events of another with the same key and body, if one is here.
+    pub fn with_events_of_twin(&self, request: Request) -> Option<Post> {
         let copies = self.numbers.range((request.key, Ticket::FIRST)..);
         let mut posts = copies.map(|(_, number)| &self.posts[number].post);
         let post = posts.next().filter(|it| it.request.key == request.key)?;
         let is_twin = post.request.fingerprint == request.fingerprint;
-        (is_twin && post.request.lines == request.lines).then(|| post.records.clone())
+        (is_twin && post.request.lines == request.lines).then(|| Post { request, ..post.clone() })
     }
 
     pub fn push(&mut self, post: Post, now: Duration) {
@@ -69,9 +65,7 @@ impl PostQueue {
         self.events += usize::from(post.request.lines);
         self.bytes += post.records.len() + OVERHEAD_BYTES;
         self.numbers.insert((post.request.key, post.request.ticket), self.arrivals);
-        let queued =
-            Queued { post, arrived_at: now, forwarded_after: Duration::ZERO, resume: (0, 0) };
-        self.posts.insert(self.arrivals, queued);
+        self.posts.insert(self.arrivals, Queued { post, arrived_at: now, resume: (0, 0) });
         self.arrivals += 1;
     }
 
@@ -91,16 +85,6 @@ impl PostQueue {
 
     pub fn oldest_arrival(&self) -> Option<Duration> {
         self.posts.values().next().map(|queued| queued.arrived_at)
-    }
-
-    /// The request, once it has waited for `patience`, and again each time its wait has tripled.
-    pub fn overdue(&mut self, id: CopyId, patience: Duration, now: Duration) -> Option<Post> {
-        let queued = self.posts.get_mut(self.numbers.get(&id)?)?;
-        let waited = now - queued.arrived_at;
-        (waited >= patience.max(queued.forwarded_after * 3)).then(|| {
-            queued.forwarded_after = waited;
-            queued.post.clone()
-        })
     }
 
     pub fn has_uncut(&self) -> bool {

@@ -18,14 +18,13 @@ use crate::jobs::Passage;
 use crate::posted::{Pieces, Retention};
 use crate::request_keys::{KeyTable, Placed};
 use crate::{
-    Chunk, Epoch, Inquiry, KeyRecords, LaneState, Message, Post, PostOutcome, Request, RequestKey,
-    Ticket,
+    Chunk, Epoch, Inquiry, KeyRecords, LaneState, Post, PostOutcome, Request, RequestKey, Ticket,
 };
 
 /// A lane is busy once a request has waited this many times a sibling's allowed silence.
 const BUSY_AFTER: u32 = 80;
-/// A replica passes a request on to the leading one after this many times that silence.
-const FORWARD_AFTER: u32 = 4;
+/// A replica takes over for a request that is left out, after this many times that silence.
+const LEFT_OUT_AFTER: u32 = 4;
 /// About the most of an answer that is sent again at once. The next inquiry gets more.
 const REPEATED_BYTES: usize = 8 << 20;
 /// The most copies that wait for an answer. The gateways of further ones ask again.
@@ -81,18 +80,10 @@ impl Posts {
         context: &mut Context,
     ) {
         if !self.lacks_events(&request, answered_lines, head, context) {
-            // The gateway may be cut off from the leading replica.
-            let patience = context.settings().takeover_after * FORWARD_AFTER;
-            if !leads
-                && crate::gateway::experiment("X_FORWARD").is_some()
-                && let Some(post) = self.queue.overdue(id_of(&request), patience, context.now)
-            {
-                context.tell(context.siblings(), Message::Post(post));
-            }
             return;
         }
-        if was_sent && let Some(records) = self.queue.events_of_twin(&request) {
-            return self.handle_post(Post { request, records }, head, leads, context);
+        if was_sent && let Some(post) = self.queue.with_events_of_twin(request) {
+            return self.handle_post(post, head, leads, context);
         }
         let may_send = if was_sent { self.has_room(context) } else { !self.is_busy(head, context) };
         if may_send && (leads || was_sent) {
@@ -296,7 +287,7 @@ impl Posts {
     pub(super) fn are_neglected(&self, patience: Duration, head: &Head, context: &Context) -> bool {
         let (settings, waited) = (context.settings(), context.now - self.queue.served_at);
         let is_left_out = self.queue.passed_over > settings.epochs_in_flight
-            && waited >= settings.takeover_after * FORWARD_AFTER;
+            && waited >= settings.takeover_after * LEFT_OUT_AFTER;
         self.are_due(head, context) && (is_left_out || waited >= patience)
     }
 }

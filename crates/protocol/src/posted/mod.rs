@@ -96,7 +96,8 @@ pub struct Inquiry {
     pub request: Request,
     /// The gateway has the results of so many lines.
     pub answered_lines: u16,
-    /// Whether the gateway has sent the events, so that they may run whatever the reply is.
+    /// Whether this copy may run whatever the reply is: on events that its gateway has sent, or on
+    /// those of another copy with the same key and fingerprint.
     pub was_sent: bool,
 }
 

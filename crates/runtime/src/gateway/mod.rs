@@ -37,7 +37,7 @@ pub use self::posting::{Moment, Submission};
 pub use self::posts::Posts;
 use self::stored::StoredAnswers;
 use self::tickets::Tickets;
-pub use self::window::{Place, Window, WindowReport, experiment};
+pub use self::window::{Place, Window, WindowReport};
 use crate::log::Log;
 use crate::metrics::Metrics;
 use crate::poison::{Quarantine, Reach, Testimony};

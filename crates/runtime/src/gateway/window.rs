@@ -25,21 +25,14 @@ const SPARE_EPOCHS: u64 = 4;
 const EVENT_BYTES: usize = 400;
 /// A request that has waited this long is refused.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// For as long again after a refusal, requests wait only this long. A lasting overload would
-/// otherwise delay every request by the whole patience.
+/// A gateway counts as overloaded for a second after a refusal, and requests then wait only this long.
 const OVERLOADED_PATIENCE: Duration = Duration::from_millis(100);
+/// How often the waiting requests are looked at.
 const TICK: Duration = Duration::from_millis(20);
 /// A refusal costs CPU too, and a careless client answers it with another copy. So each core gives
 /// only this many a tick, and further requests are held for up to [`LONGEST_WAIT`].
-const REFUSALS_PER_TICK: usize = 10;
+const REFUSALS_PER_TICK: usize = 8;
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
-
-/// A switch for comparing designs.
-pub fn experiment(name: &str) -> Option<u64> {
-    static ALL: std::sync::LazyLock<BTreeMap<String, String>> =
-        std::sync::LazyLock::new(|| std::env::vars().collect());
-    ALL.get(name)?.parse().ok()
-}
 
 /// One gateway's window, and the requests that wait for a place in it.
 #[derive(Default)]
@@ -47,8 +40,9 @@ pub struct Window(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    /// This node's share of the ledger's epochs, and what its memory allows.
+    /// This node's share of `epochs` full epochs.
     least_bytes: usize,
+    /// What its memory allows.
     most_bytes: usize,
     epochs: u64,
     epoch: Epoch,
@@ -66,7 +60,6 @@ struct State {
     cores: usize,
     refused_at: Option<Instant>,
     refused_requests: u64,
-    started: Option<Instant>,
 }
 
 struct Waiter {
@@ -109,22 +102,16 @@ impl Window {
         let epoch_bytes = settings.batch_events * usize::from(layout.lanes) * EVENT_BYTES;
         let nodes = usize::from(layout.shards) * usize::from(layout.replicas);
         state.epochs = settings.epochs_in_flight + SPARE_EPOCHS;
-        state.least_bytes = epoch_bytes * state.epochs as usize / nodes;
+        // The last term is for large clusters, where a few requests that meet by chance exceed a share.
+        state.least_bytes = epoch_bytes * state.epochs as usize / nodes + epoch_bytes / 6;
         state.cores = cores;
         state.most_bytes = request_memory_bytes / 4 * 3;
-        if let Some(ms) = experiment("X_WINDOW_MS") {
-            (state.epochs, state.least_bytes) = (ms / 10, 1 << 20);
-            state.started = Some(Instant::now());
-        }
         state.admit_waiting();
     }
 
     /// Says that an epoch is done.
-    pub fn note_epoch(&self, mut epoch: Epoch) {
+    pub fn note_epoch(&self, epoch: Epoch) {
         let state = &mut *self.0.lock();
-        if let Some(started) = state.started {
-            epoch = Epoch(started.elapsed().as_millis() as u64 / 10);
-        }
         state.epoch = state.epoch.max(epoch);
         let oldest = state.epoch.minus(state.epochs);
         while let Some((_, bytes)) = state.answered.pop_front_if(|(it, _)| *it <= oldest) {
@@ -150,17 +137,13 @@ impl Window {
 
     /// Runs for as long as requests wait. They have no timers, as there may be thousands of them.
     async fn refuse_overdue(self: Arc<Self>) {
-        let short = experiment("X_SHORT_MS").map_or(OVERLOADED_PATIENCE, Duration::from_millis);
-        let long = experiment("X_LONG_MS").map_or(PATIENCE, Duration::from_millis);
-        let longest = experiment("X_LONGEST_MS").map_or(LONGEST_WAIT, Duration::from_millis);
         loop {
             sleep(TICK).await;
             let (state, now) = (&mut *self.0.lock(), Instant::now());
-            let patience = if state.is_overloaded() { short } else { long };
-            let mut quota =
-                state.cores * experiment("X_QUOTA").map_or(REFUSALS_PER_TICK, |it| it as usize);
+            let patience = if state.is_overloaded() { OVERLOADED_PATIENCE } else { PATIENCE };
+            let mut quota = state.cores * REFUSALS_PER_TICK;
             while let Some(oldest) = state.waiting.first_entry()
-                && now >= oldest.get().since + if quota > 0 { patience } else { longest }
+                && now >= oldest.get().since + if quota > 0 { patience } else { LONGEST_WAIT }
             {
                 oldest.remove();
                 quota = quota.saturating_sub(1);
@@ -197,8 +180,9 @@ impl State {
     /// The last request may overfill the window, so that none is too large for it. In an overload the
     /// newest go first, since the clients of the oldest may give up before their results come.
     fn admit_waiting(&mut self) {
-        let is_lifo = self.is_overloaded() && experiment("X_FIFO").is_none();
-        while (self.admitted_bytes <= self.limit_bytes() || experiment("X_OFF").is_some())
+        let is_lifo = self.is_overloaded();
+        // Before a node's first replica, requests go on to learn that it is starting.
+        while (self.admitted_bytes <= self.limit_bytes() || self.epochs == 0)
             && let Some((number, Waiter { bytes, admit, .. })) =
                 if is_lifo { self.waiting.pop_last() } else { self.waiting.pop_first() }
         {

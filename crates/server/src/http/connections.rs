@@ -103,10 +103,7 @@ async fn converse(
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_PATIENCE)
-        .max_buf_size(
-            ledgerline_runtime::gateway::experiment("X_BUFFER")
-                .map_or(BUFFER_BYTES, |it| it as usize),
-        )
+        .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(socket), service);
     let mut connection = std::pin::pin!(connection);
     if closing.run_until_cancelled(connection.as_mut()).await.is_none() {

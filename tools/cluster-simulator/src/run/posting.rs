@@ -158,6 +158,7 @@ impl World {
         let what = match status.as_u16() {
             200 => return self.take_results(index, body),
             422 if posted.has_rival => "keys reused",
+            429 if text.contains("is offered more") => "posts refused unread",
             429 | 503 => "posts turned away",
             404 if is_added => "posts turned away",
             504 if !text.contains("\"expired\":true") => return self.note("outcomes unknown"),

@@ -40,6 +40,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [oversized-epochs](oversized-epochs.md): a few large reads killed the cluster for good; executors now run in slices.
 - [poison-events](poison-events.md): naming an event that hangs or crashes the application, and proving that it may be rejected.
 - [posted-events](posted-events.md): requests go straight to a sequencer, and a lane remembers their keys; how one wrong clock blocked every client, and two bodies shared a hash.
+- [admission](admission.md): overload waits unread behind a window that counts epochs, and even a refusal has a price.
 - [expiry](expiry.md): the ledger keeps its own time, and each row its deadline.
 
 ## Logs and the network

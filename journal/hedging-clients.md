@@ -23,7 +23,7 @@ Since the losers run on, `bench` also compares their bytes with the winner's, fo
 | one log server killed, one broker | 13 ms | 59 ms | 84 ms | 7% |
 
 At 250,000 events/s from two loaders the same machine did not hold the rate (p99 1.5 s, with the generator itself behind), and a third of the
-events were hedged. The run verified. Whether hedges deepen such an overload is not known; `--hedge-ms 0` is the comparison to make.
+events were hedged. The run verified. Hedges do deepen such an overload, so they now [have a budget](admission.md).
 
 **An error must not claim too much.** The libraries say `NotApplied` only if every copy was refused by the ledger itself or never sent. A
 refusal speaks of one copy alone, so a 403 after a broken connection is `OutcomeUnknown`, and so is a 503 that a proxy may have written.

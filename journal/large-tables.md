@@ -57,3 +57,14 @@ the run with the backlog rose from 1.8 s to 6.4 s. So the setting stayed a targe
 
 Two changes were reasoned and not measured apart: a start no longer waits for the scan of a table that is
 far larger than the cache, and that scan no longer fills the cache with whichever rows come first.
+
+## One slow upload ended `generate`
+
+At 400 GB, two of 32 `generate` processes died of an upload that took 30 s, and `machines.sh` then waited for them in silence. The S3 library retries for only 5 s, which suits a node, as it repeats
+whole operations. Retrying each range of slots would have served `generate` alone, since an export cannot take back half a piece. So since 7105e89 the long commands repeat each *request*, for up to ten minutes.
+That begins with the store's first answer, so a wrong address still fails at once.
+
+A machine that fails leaves a note in the first S3 server, which the others look for every 10 s of waiting. Only its author deletes the note, when it tries again. If every machine did so as it
+started, a late one would erase the news of an early failure.
+
+**Not done:** an interrupted export starts again. To resume, it would have to pin its checkpoint beyond its own life, and would then lack events that were acknowledged before the second call.

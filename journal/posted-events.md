@@ -83,7 +83,7 @@ all else that each holds. That takes malice and a race, and a cryptographic hash
 ## Refusing overload
 
 A sequencer cannot say "no effect", since its sibling or a doubled message may still order the request. So a busy lane only tells the gateway, which then sends new
-requests as inquiries first. An inquiry cannot run, so 429 is true of it, and it still fetches the answer of a known key.
+requests as inquiries first. An inquiry cannot run, so 429 is true of it, and it still fetches the answer of a known key. Most overload is now [refused before that](admission.md).
 
 A Kafka outage first held posted events at the publisher's bound of 128 MiB, which is two seconds at 250,000 events/s. Their records now leave memory with each
 checkpoint, and are recalled from it. The bound is a count, and stands in the engine, where it also covers a node that has never reached Kafka.

@@ -1,0 +1,49 @@
+# Overload waits in the clients' sockets, behind a window that counts epochs
+
+**The problem.** At 8287bdd a gateway read, hashed and forwarded every request that fitted its memory, and a lane called itself busy only once a request had waited for 2 s.
+A ledger that was offered more than it could run therefore finished less: 233,000 events/s of 1,000,000, where it had kept up with 400,000.
+
+All figures here are from one 32-core AMD EPYC VM with no stolen time: 2 shards × 2 with each node pinned to one core, 2M wallets, and posted events unless it says otherwise.
+**Builds and other tests shared those cores,** so rates varied by a factor of two between equal runs. Single runs of 8 to 25 s chose the direction, and were not verified.
+The steadiest measure was the CPU of the I/O threads, divided by that of the engine and its jobs. It is 0.42 to 0.44 at the top rate with no hedging.
+
+## Where the time went
+
+Offered 600,000 events/s for 10 s by 6,000 clients that hedge without a budget, 8287bdd fell from about 275,000 events/s to under 50,000, and took 90 s to recover.
+The I/O threads had 67% of the CPU, mostly to read bodies that were then refused. There were three more causes.
+
+- Every copy went whole to both replicas of its lane, and took room in their queues.
+- A replica passed every request that had waited 100 ms on to its sibling, and again each time that wait tripled. In an overload that is every request.
+- A lane with a full queue dropped requests, and their gateways asked again ever more seldom. So new requests overtook old ones, which starved.
+
+## The options
+
+Commit efa1947 has a switch for each, in environment variables that begin with `X_`. Commit 639b855 deletes them.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| how large the window is | What 12 epochs hold: the 8 in flight, and 4 to spare. Beside a backlog in Kafka (one broker, fsynced), posted events got 36,000 to 67,000 a second and Kafka's 19,000 to 62,000. | What was answered in the last 300 ms. A backlog makes every epoch long, so that window shrank to nothing: posted events got 1,000 to 16,000 a second, and Kafka's 90,000 to 154,000. |
+| a request that does not fit | It waits for up to 1 s, unread. With all log servers paused for 600 ms at 60,000 events/s, none was refused. | It is refused at once. With the window of 300 ms, the same pause turned away 10.5% of the run's events. |
+| how fast to refuse | At a bounded rate, holding the rest for up to 3 s. The 6,000 clients then got about 175,000 events/s. | As soon as a request has waited 100 ms. They got 20,000 to 50,000, no better than before. |
+| copies | Once answers are 80 ms late, a gateway inquires first, and a lane lends a copy the events of its twin. Siblings pass nothing on. With 768 careless clients the measure above was 0.55. | Sending and passing on every copy: 0.61. At 8287bdd it was 0.99. |
+| discarding a refused body | Through the HTTP library's buffer of 16 KiB. | A buffer of 256 KiB gained nothing: 0.91 against 0.76. |
+
+A request that a lane's leading replica lacks needs no passing on, since the sibling that has it takes the lane over after 100 ms.
+
+Two choices were reasoned, and not measured apart. While it refuses, a gateway admits the newest request first, because the oldest has been held for 3 s and its client may be about to give up.
+And it does not rank requests by `Idempotency-Time`, though that would serve retries first: a client with a slow clock would then outrank everybody.
+
+## Wrong guesses
+
+**We took a refusal to be free** once nothing was hashed or forwarded. It costs 100 to 200 µs on a busy core, because the body of 160 KB must still leave the socket, and a careless client
+answers it with another. Our first window therefore collapsed as badly as no window. Only time slows such a client: one that waits for its answer sends nothing.
+Answering at once and discarding slowly would not do, since the client then opens another connection.
+
+**We first gave each waiting request a timer.** With thousands waiting, their wake-ups are a load of their own. One task now watches them all.
+
+**A client that hung up used to free its request's room,** while its events stayed in the lane. Clients with short timeouts would have slipped past the window that way, so a request now keeps its place until it has run.
+
+## The clients' budget
+
+A hedge or retry spends one of 100 tokens, and each request earns a fifth of one. That is twice the share that is hedged in a healthy run. A spent budget only delays a copy by a second, and never fails it.
+The first retry after a node's failure is free, so that an empty budget does not make a crash visible.

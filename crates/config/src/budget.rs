@@ -5,9 +5,11 @@
 //! ample memory the buffers have sizes beyond which they gain nothing.
 
 use ledgerline_api::Application;
-use ledgerline_engine::{Layout, Settings};
+use ledgerline_engine::{LEAST_EXECUTORS, Layout, Settings};
 use ledgerline_kafka::ConsumerOptions;
 use ledgerline_publisher as publisher;
+
+use crate::tuning::LEAST_MEMORY_MIB;
 
 /// What does not shrink with the memory: code, stacks, and the files being uploaded and merged.
 const FIXED_BYTES: usize = 320 << 20;
@@ -69,6 +71,11 @@ impl Budget {
             most_keys: (self.memory_bytes / 8 / self.lanes / KEY_BYTES) as u64,
             ..wanted
         }
+    }
+
+    /// How many executors may run at a time. Each may come to the largest legal event.
+    pub fn executors_at_once(self) -> usize {
+        (self.memory_bytes / (LEAST_MEMORY_MIB << 20) as usize).clamp(1, LEAST_EXECUTORS.into())
     }
 
     /// How much to fetch from the sources at a time.

@@ -12,10 +12,6 @@ use super::{Budget, Config, NodeConfig};
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
 const EPOCH_EVENTS: usize = 32_768;
 const MOST_BATCH_EVENTS: usize = 16_384;
-/// Every strand passes over the events of the others, so more would cost more than they gain.
-const MOST_STRANDS: usize = 4;
-/// Strands take more CPU in all, so they are for a node that has some to spare.
-const CORES_PER_STRAND: usize = 2;
 const POSTED_BACKLOG_EVENTS: u64 = 100_000_000;
 const IDEMPOTENCY_WINDOW_S: u64 = 120;
 const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -147,7 +143,6 @@ impl Config {
             speculate_from_events: tuning
                 .speculate_from_events
                 .unwrap_or(usual.speculate_from_events),
-            most_strands: (self.cores() / CORES_PER_STRAND).clamp(1, MOST_STRANDS) as u8,
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
             most_unpublished: posted_backlog.div_ceil(lanes as u64),

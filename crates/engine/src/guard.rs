@@ -89,12 +89,6 @@ pub trait Guard {
 
     /// The call that got [`Ruling::Run`] has returned.
     fn leave(&self);
-
-    /// Whether the shell is going to drop this job's product, because nothing may come of a call
-    /// that it made.
-    fn is_fenced(&self) -> bool {
-        false
-    }
 }
 
 pub(crate) struct Unguarded;

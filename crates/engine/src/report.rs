@@ -110,10 +110,8 @@ pub struct Trace {
     pub unplanned: bool,
     /// How many more times than once this shard lent, because executors ran in slices.
     pub later_slices: u32,
-    /// As an executor, how many strands it ran side by side; 0 if it ran serially.
-    pub strands: u8,
-    /// Whether it began strands, and then had to run serially after all.
-    pub strands_gave_up: bool,
+    /// How many of this shard's executors had work.
+    pub executors: u8,
     /// How many times it asked for payloads.
     pub asked: u32,
     /// The longest time in which nothing came for it, and what came then.
@@ -134,7 +132,7 @@ pub struct Trace {
     pub fetched: Option<Duration>,
     /// When it lent them.
     pub lent: Option<Duration>,
-    /// As an executor, when all its events and rows were here.
+    /// When the last of its executors had all its events and rows.
     pub borrowed: Option<Duration>,
     /// When they had all come back.
     pub returned: Option<Duration>,

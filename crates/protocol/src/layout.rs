@@ -6,7 +6,11 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{SLOTS, slot_of};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, LaneId, Limits, NodeId, Partition, RequestKey, ShardId};
+use crate::{Epoch, ExecutorId, LaneId, Limits, NodeId, Partition, RequestKey, ShardId};
+
+/// A ledger with fewer shards than this has several executors on each. With so many, running an
+/// epoch takes no longer than lending its rows and taking them back.
+pub const LEAST_EXECUTORS: u16 = 4;
 
 /// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +145,16 @@ impl Layout {
     /// What one batch's declared keys may take if its epoch is to be planned.
     pub fn declared_bytes(&self) -> usize {
         self.limits.declared_bytes / usize::from(self.lanes)
+    }
+
+    /// The most executors that an epoch can have. Each shard has the same number.
+    pub fn executors(&self) -> u16 {
+        LEAST_EXECUTORS.next_multiple_of(self.shards)
+    }
+
+    /// The shard that an executor runs on.
+    pub fn shard_of(&self, executor: ExecutorId) -> ShardId {
+        ShardId(executor.0 / (self.executors() / self.shards))
     }
 
     /// The shard that plans an epoch.

@@ -50,10 +50,6 @@ pub struct Settings {
     pub offer_from_bytes: usize,
     /// After an epoch of this many events, the next are planned while they are being logged.
     pub speculate_from_events: u32,
-    /// The most threads on which an executor runs one epoch's groups.
-    pub most_strands: u8,
-    /// It takes one more thread for about this many events.
-    pub strand_events: usize,
     /// How long an offered payload may take to come unasked.
     pub hedge_after: Duration,
     /// How long a payload may be overdue before it is asked for. Most losses are noticed sooner.
@@ -98,8 +94,6 @@ impl Default for Settings {
             append_again_after: Duration::from_millis(400),
             offer_from_bytes: 8 << 10,
             speculate_from_events: 1000,
-            most_strands: 1,
-            strand_events: 1500,
             hedge_after: Duration::from_millis(6),
             ask_after: Duration::from_millis(400),
             progress_interval: Duration::from_secs(1),

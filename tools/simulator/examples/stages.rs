@@ -36,9 +36,6 @@ struct Arguments {
     /// The shape of the load.
     #[arg(long, value_enum, default_value = "standard")]
     load: Preset,
-    /// The most strands that an epoch is run in.
-    #[arg(long, default_value_t = 1)]
-    strands: u8,
     /// Also makes the records for Kafka.
     #[arg(long)]
     publish: bool,
@@ -103,7 +100,6 @@ impl Rig {
             batch_bytes: 64 << 20,
             batch_keys: 1 << 22,
             speculate_from_events: u32::MAX,
-            most_strands: arguments.strands,
             publishes: arguments.publish,
             ..Settings::default()
         };

@@ -72,8 +72,8 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "rows spilled",
         "source records lost",
         "sources paused",
-        "strands gave up",
-        "strands joined",
+        "executors side by side",
+        "executors side by side in slices",
         "twins",
     ];
     for what in outcomes.into_iter().chain(rare_paths) {

@@ -13,7 +13,7 @@ use crate::jobs::{Declared, Outcomes};
 use crate::limits::USUAL_OUTCOME_BYTES;
 use crate::shard::Shard;
 use crate::transaction::{Key, Transaction};
-use crate::{Epoch, LaneId, Name, Payload, ShardId, Step, Stop};
+use crate::{Epoch, ExecutorId, LaneId, Name, Payload, Step, Stop};
 
 /// One batch's trip to its executors and back. Its route can come before it is declared here, if a
 /// sibling declared it first.
@@ -31,7 +31,7 @@ pub(super) struct Dispatch {
 
 /// The outcomes that one executor owes, in one body for each slice that ran any of the batch.
 struct Awaited {
-    executor: ShardId,
+    executor: ExecutorId,
     bodies: Vec<Bytes>,
     next: Option<Gather>,
 }

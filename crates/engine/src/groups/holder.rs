@@ -3,38 +3,35 @@
 
 use crate::exchange::Gather;
 use crate::jobs::forwarding;
-use crate::jobs::plan::Plan;
+use crate::jobs::plan::Work;
 use crate::jobs::worked::Worked;
 use crate::shard::Shard;
-use crate::{Epoch, Name, ShardId, Step, Stop};
+use crate::{Epoch, ExecutorId, Name, ShardId, Step, Stop};
 
 /// An executor that owes the next epoch some of its rows.
 pub(super) struct Holder {
+    pub executor: ExecutorId,
     /// The lenders whose rows may change. Each sends a request, even an empty one.
     owners: Vec<ShardId>,
     requests: Option<Gather>,
-    worked: Option<Worked>,
+    pub worked: Option<Worked>,
 }
 
 impl Holder {
-    /// `None` if the plan leaves this shard nothing to forward.
-    pub fn after(plan: &Plan) -> Option<Holder> {
-        let changing = plan.work.lenders.iter().filter(|(_, writes)| *writes);
+    /// `None` if this work leaves its executor nothing to forward.
+    pub fn after(work: &Work) -> Option<Holder> {
+        let changing = work.lenders.iter().filter(|(_, writes)| *writes);
         let owners: Vec<_> = changing.map(|&(owner, _)| owner).collect();
-        let owes_rows = plan.forwards_rows && !owners.is_empty();
-        owes_rows.then_some(Holder { owners, requests: None, worked: None })
+        let executor = work.executor;
+        (!owners.is_empty()).then_some(Holder { executor, owners, requests: None, worked: None })
     }
 
     /// The epoch that the rows are for has opened.
     pub fn await_requests(&mut self, epoch: Epoch, shard: &mut Shard) {
-        let to = shard.context.shard().0;
+        let to = self.executor.0;
         let name =
             |from: &ShardId| Name { epoch, slice: 0, step: Step::Redirect, from: from.0, to };
         self.requests = Some(shard.gather(self.owners.iter().map(name)));
-    }
-
-    pub fn hold(&mut self, worked: Worked) {
-        self.worked = Some(worked);
     }
 
     /// Forwards once it has both run and heard from all owners, and says whether it did.
@@ -42,8 +39,8 @@ impl Holder {
         let Some(worked) = &self.worked else { return Ok(false) };
         let Some(requests) = shard.exchange.collect(&mut self.requests) else { return Ok(false) };
         let requests = self.owners.iter().copied().zip(requests);
-        let (this, layout) = (shard.context.shard(), shard.context.layout());
-        let forwards = forwarding::forward((epoch, this), worked, requests, layout)?;
+        let forwards =
+            forwarding::forward((epoch, self.executor), worked, requests, shard.context.layout())?;
         forwards.into_iter().try_for_each(|payload| shard.send(payload)).map(|()| true)
     }
 }

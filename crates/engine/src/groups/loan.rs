@@ -19,7 +19,7 @@ use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::rows::Addresses;
 use crate::rows::Rows;
 use crate::shard::Shard;
-use crate::{Epoch, ShardId, Threads};
+use crate::{Epoch, ExecutorId, Threads};
 
 /// How far ahead to look for further rows that must be fetched, once one must.
 const ROWS_PER_FETCH: usize = 1024;
@@ -29,7 +29,7 @@ const ROWS_PER_FETCH: usize = 1024;
 const KEYS_PER_STEP: usize = 4096;
 
 pub(super) struct Loan {
-    pub executor: ShardId,
+    pub executor: ExecutorId,
     /// Whether any of the plan's rows may be written.
     pub writes: bool,
     /// The plan's rows. They are shared only once all are reserved.

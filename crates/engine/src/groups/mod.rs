@@ -31,7 +31,6 @@ use crate::boundary::Boundary;
 use crate::codec::Malformed;
 use crate::exchange::Gather;
 use crate::jobs::plan::Plan;
-use crate::jobs::strands::Deal;
 use crate::jobs::{Declared, Executed, Planned};
 use crate::shard::Shard;
 use crate::{Epoch, LaneId, Name, Step, Stop};
@@ -39,8 +38,8 @@ use crate::{Epoch, LaneId, Name, Step, Stop};
 pub(crate) struct Groups {
     epochs: BTreeMap<Epoch, Duties>,
     owner: Owner,
-    /// As an executor of the epoch before each of these, which may not have begun yet.
-    holders: BTreeMap<Epoch, Holder>,
+    /// Its executors of the epoch before each of these, which may not have begun yet.
+    holders: BTreeMap<Epoch, Vec<Holder>>,
 }
 
 /// What a shard still has to do for one epoch, other than as an owner.
@@ -52,8 +51,8 @@ struct Duties {
     has_speculated_plan: bool,
     /// As a sequencer.
     lanes: BTreeMap<LaneId, Dispatch>,
-    /// As an executor, until all that it needs is here.
-    borrower: Option<Borrower>,
+    /// Its executors, each until all that it needs is here.
+    borrowers: Vec<Borrower>,
 }
 
 impl Groups {
@@ -72,7 +71,7 @@ impl Groups {
             ..Duties::default()
         };
         self.epochs.insert(epoch, duties);
-        self.holders.entry(epoch).and_modify(|holder| holder.await_requests(epoch, shard));
+        self.holders_for(epoch).for_each(|holder| holder.await_requests(epoch, shard));
     }
 
     /// One of this sequencer's batches is declared.
@@ -106,14 +105,13 @@ impl Groups {
                 shard.context.last = Some(epoch);
             }
             self.owner.handle_plan(epoch, &mut plan);
-            let holder = Holder::after(&plan);
+            let works = plan.works.iter().filter(|_| plan.forwards_rows);
+            let mut holders: Vec<_> = works.filter_map(Holder::after).collect();
             duties.take_on(epoch, plan, shard)?;
-            if let Some(mut holder) = holder {
-                if shard.context.open.contains_key(&epoch.next()) {
-                    holder.await_requests(epoch.next(), shard);
-                }
-                self.holders.insert(epoch.next(), holder);
+            if shard.context.open.contains_key(&epoch.next()) {
+                holders.iter_mut().for_each(|holder| holder.await_requests(epoch.next(), shard));
             }
+            self.holders.extend((!holders.is_empty()).then_some((epoch.next(), holders)));
         } else if duties.plan.is_some()
             && !duties.has_speculated_plan
             && let Some(body) = shard.exchange.likely(plan_name(epoch, shard))
@@ -121,8 +119,8 @@ impl Groups {
             duties.has_speculated_plan = true;
             self.owner.handle_speculation(epoch, Plan::decode(&body, shard.context.layout())?);
         }
-        if let Some(borrower) = duties.borrower.take() {
-            duties.borrower = borrower.advance(epoch, shard)?;
+        for borrower in std::mem::take(&mut duties.borrowers) {
+            duties.borrowers.extend(borrower.advance(epoch, shard)?);
         }
         for (&lane, dispatch) in &mut duties.lanes {
             dispatch.advance(epoch, lane, shard)?;
@@ -142,43 +140,34 @@ impl Groups {
             .handle_planned_early(epoch, planned, shard)
     }
 
-    /// This shard's groups of an epoch have been dealt into strands.
-    pub fn handle_dealt(
-        &mut self,
-        epoch: Epoch,
-        deal: Deal,
-        shard: &mut Shard,
-    ) -> Result<(), Stop> {
-        let borrower = self.epochs.get_mut(&epoch).and_then(|duties| duties.borrower.as_mut());
-        borrower.expect("an executor waits for its deal").handle_dealt(deal);
-        self.handle_payloads(epoch, shard)
-    }
-
-    /// This shard has run a slice of its groups of an epoch.
+    /// One of this shard's executors has run a slice of its groups of an epoch.
     pub fn handle_executed(
         &mut self,
         epoch: Epoch,
-        Executed { payloads, worked, rest, strands, strands_gave_up }: Executed,
+        Executed { executor, payloads, worked, rest }: Executed,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        let trace = shard.context.trace(epoch);
-        trace.strands += strands;
-        trace.strands_gave_up |= strands_gave_up;
         // The next epoch waits for what is forwarded, so that leaves first.
-        self.holders.entry(epoch.next()).and_modify(|holder| holder.hold(worked));
+        if let Some(holder) = self.holders_for(epoch.next()).find(|it| it.executor == executor) {
+            holder.worked = Some(worked);
+        }
         self.forward(epoch.next(), shard)?;
         shard.exchange.spread(epoch, payloads, &mut shard.context)?;
         let Some(rest) = rest else { return Ok(()) };
         let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
-        duties.borrower = Borrower::resuming(epoch, rest, shard).advance(epoch, shard)?;
+        duties.borrowers.extend(Borrower::resuming(epoch, rest, shard).advance(epoch, shard)?);
         Ok(())
     }
 
+    fn holders_for(&mut self, epoch: Epoch) -> impl Iterator<Item = &mut Holder> {
+        self.holders.get_mut(&epoch).into_iter().flatten()
+    }
+
     fn forward(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
-        if let Some(holder) = self.holders.get_mut(&epoch)
-            && holder.forward(epoch, shard)?
-        {
-            self.holders.remove(&epoch);
+        for mut holder in self.holders.remove(&epoch).unwrap_or_default() {
+            if !holder.forward(epoch, shard)? {
+                self.holders.entry(epoch).or_default().push(holder);
+            }
         }
         Ok(())
     }
@@ -191,7 +180,7 @@ impl Groups {
     /// Forgets the oldest epoch if no duty in it is left, and says whether it did.
     pub fn close(&mut self, epoch: Epoch) -> bool {
         let done = self.owner.returned >= epoch
-            && self.epochs[&epoch].borrower.is_none()
+            && self.epochs[&epoch].borrowers.is_empty()
             && !self.holders.contains_key(&epoch);
         done && self.epochs.remove(&epoch).is_some()
     }
@@ -207,14 +196,15 @@ impl Duties {
         let now = shard.context.now;
         let trace = shard.context.trace(epoch);
         (trace.planned, trace.time) = (Some(now), plan.time);
-        (trace.forwards_rows, trace.unplanned) = (plan.forwards_rows, !plan.work.is_planned);
+        (trace.forwards_rows, trace.unplanned) = (plan.forwards_rows, !plan.is_planned);
         (trace.all_events, trace.largest_group) = (plan.transactions, plan.largest_group);
         for route in plan.routes {
             let dispatch = self.lanes.get_mut(&route.lane);
             let dispatch = dispatch.ok_or(Malformed("the plan routes another sequencer's lane"))?;
-            (dispatch.route, dispatch.is_planned) = (Some(route), plan.work.is_planned);
+            (dispatch.route, dispatch.is_planned) = (Some(route), plan.is_planned);
         }
-        self.borrower = Borrower::new(epoch, plan.work, plan.largest_group, shard);
+        shard.context.trace(epoch).executors = plan.works.len() as u8;
+        self.borrowers = plan.works.into_iter().map(|it| Borrower::new(epoch, it, shard)).collect();
         Ok(())
     }
 }

@@ -71,7 +71,7 @@ impl Owner {
             time: plan.time,
             checkpoint: plan.boundary.is_checkpoint(),
             forwards_rows: plan.forwards_rows,
-            is_planned: plan.work.is_planned,
+            is_planned: plan.is_planned,
             loans: plan.loans.drain(..).map(Loan::new).collect(),
             slice: 0,
             written: Vec::new(),

@@ -11,12 +11,12 @@ use ledgerline_api::erased::{Effects, StreamId};
 
 use super::lending::{Lent, LoanReader};
 use super::plan::{RowRef, Use};
-use super::worked::{NOT_LENT, Rows, Worked};
+use super::worked::{NOT_LENT, Worked};
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::transaction::{Transaction, put_read_outcome};
-use crate::{Epoch, LaneId, Limits, Setup, ShardId};
+use crate::{Epoch, ExecutorId, LaneId, Limits, Setup, ShardId};
 
 /// The outcome of an event that writes a key which it did not declare as written at its sequencer.
 const DECLARED_DIFFERENTLY: &[u8] = br#""status":"rejected","reason":"undeclared_access","detail":"the event declares other keys once it has been packed and unpacked""#;
@@ -38,11 +38,11 @@ pub(crate) struct Borrowing {
     /// A body from each lender.
     pub loans: Vec<(ShardId, Bytes)>,
     /// What executors of the epoch before have forwarded.
-    pub forwards: BTreeMap<ShardId, Bytes>,
+    pub forwards: BTreeMap<ExecutorId, Bytes>,
 }
 
 impl Borrowing {
-    pub fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         self.loans.iter().map(|(_, loan)| loan).chain(self.forwards.values()).map(Bytes::len).sum()
     }
 }
@@ -64,9 +64,7 @@ pub(crate) struct Executor<'a> {
     epoch: Epoch,
     uses: Reader<'a>,
     lenders: Vec<LoanReader<'a>>,
-    rows: Rows,
-    /// For each lender, the numbers of its rows.
-    loans: Vec<(ShardId, Vec<u32>)>,
+    rows: Worked,
     /// For each key of the running transaction, its row's number and whether it may be written.
     declared: Vec<(usize, bool)>,
     effects: Effects,
@@ -88,7 +86,7 @@ impl<'a> Executor<'a> {
         let lenders = loans.iter().map(|(owner, loan)| LoanReader::new(*owner, loan, forwards));
         let lent_bytes = borrowing.bytes();
         let most_bytes = lent_bytes + setup.layout.limits.slice_bytes;
-        let rows_each = uses.len() / loans.len().max(1);
+        let owners = loans.iter().map(|(owner, _)| *owner);
         Ok(Executor {
             application: &setup.application,
             guard,
@@ -96,11 +94,7 @@ impl<'a> Executor<'a> {
             epoch,
             uses: Reader(uses),
             lenders: lenders.collect::<Result<_, _>>()?,
-            rows: Rows {
-                entries: Vec::with_capacity(uses.len()),
-                values: Vec::with_capacity(most_bytes.min(4 * lent_bytes)),
-            },
-            loans: loans.iter().map(|it| (it.0, Vec::with_capacity(rows_each))).collect(),
+            rows: Worked::new(owners, uses.len(), most_bytes.min(4 * lent_bytes)),
             declared: Vec::new(),
             effects: Effects::default(),
             most_bytes,
@@ -112,56 +106,36 @@ impl<'a> Executor<'a> {
 
     /// Runs as many of the transactions as it can. If that is not all, the slice is over.
     pub fn run(&mut self, stretch: &Stretch) -> Result<Ran, Unfinished> {
-        let (mut transactions, mut ran) = (Reader(&stretch.transactions), self.begin(stretch));
-        while ran.count < stretch.count
-            && self.has_room(&ran)
-            && self.run_one(stretch, Transaction::read(&mut transactions)?, 0, &mut ran)?.is_some()
-        {
+        let mut transactions = Reader(&stretch.transactions);
+        let mut ran = Ran { outcomes: Vec::with_capacity(transactions.0.len()), ..Ran::default() };
+        while ran.count < stretch.count && self.has_room(&ran) {
+            let before = self.bytes(&ran);
+            let has_rows = self.find_rows()?;
+            match Transaction::read(&mut transactions)? {
+                Transaction::Read if self.read(has_rows, &mut ran.outcomes) => {}
+                Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
+                Transaction::Event(stream, parcel) if has_rows => {
+                    self.apply(stretch, stream, parcel, &mut ran.outcomes)?;
+                    ran.weight += self.bytes(&ran) - before;
+                }
+                Transaction::Read | Transaction::Event(..) => break,
+                Transaction::Undeclared(..) => {
+                    return Err(Malformed("an undeclared event was planned").into());
+                }
+            }
+            ran.count += 1;
         }
         self.outcome_bytes += ran.outcomes.len();
         Ok(ran)
     }
 
-    pub fn begin(&mut self, stretch: &Stretch) -> Ran {
-        Ran { outcomes: Vec::with_capacity(stretch.transactions.len()), ..Ran::default() }
-    }
-
-    /// Runs the next transaction as part of a strand, unless a row that it needs was withheld.
-    /// Returns the bytes that it produced: its outcome, and the rows that outgrew their places.
-    #[inline]
-    pub fn run_one(
-        &mut self,
-        stretch: &Stretch,
-        transaction: Transaction,
-        strand: u8,
-        ran: &mut Ran,
-    ) -> Result<Option<usize>, Unfinished> {
-        let before = self.bytes(ran);
-        let has_rows = self.find_rows(strand)?;
-        let with_rows = self.bytes(ran);
-        match transaction {
-            Transaction::Read if self.read(has_rows, &mut ran.outcomes) => {}
-            Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
-            Transaction::Event(stream, parcel) if has_rows => {
-                self.apply(stretch, stream, parcel, &mut ran.outcomes)?;
-                ran.weight += self.bytes(ran) - before;
-            }
-            Transaction::Read | Transaction::Event(..) => return Ok(None),
-            Transaction::Undeclared(..) => {
-                return Err(Malformed("an undeclared event was planned").into());
-            }
-        }
-        ran.count += 1;
-        Ok(Some(self.bytes(ran) - with_rows))
-    }
-
     pub fn finish(self) -> Worked {
-        Worked { strands: vec![self.rows], loans: self.loans }
+        self.rows
     }
 
     #[inline]
     fn bytes(&self, ran: &Ran) -> usize {
-        self.rows.values.len() + self.outcome_bytes + ran.outcomes.len()
+        self.rows.bytes() + self.outcome_bytes + ran.outcomes.len()
     }
 
     #[inline]
@@ -201,7 +175,7 @@ impl<'a> Executor<'a> {
     ) -> Result<(), Unfinished> {
         let most_bytes = self.limits.transaction_bytes;
         // The first test spares nearly every event the sum.
-        if self.rows.values.len() > most_bytes && self.declared_bytes() > most_bytes {
+        if self.rows.bytes() > most_bytes && self.declared_bytes() > most_bytes {
             outcomes.put_bytes(ROWS_TOO_LARGE);
             return Ok(());
         }
@@ -232,45 +206,24 @@ impl<'a> Executor<'a> {
         Ok(())
     }
 
-    /// Passes over the next transaction, which is another strand's. The values of the rows that it
-    /// is the first to use are dropped, unless they `are_needed` here too.
-    #[inline]
-    pub fn pass_over(&mut self, strand: u8, are_needed: bool) -> Result<(), Malformed> {
-        let mut uses = self.uses;
-        for _ in 0..uses.count()? {
-            if let RowRef::NextFrom(lender) = Use::read(&mut uses)?.row {
-                self.borrow(lender, strand, are_needed)?;
-            }
-        }
-        self.uses = uses;
-        Ok(())
-    }
-
-    /// Takes a lender's next row, and returns its number.
-    #[inline(always)]
-    fn borrow(&mut self, lender: usize, strand: u8, is_needed: bool) -> Result<usize, Malformed> {
-        let lent = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
-        let number = self.rows.entries.len();
-        self.has_withheld_rows |= matches!(lent, Lent::Withheld);
-        self.rows.add(lent, strand, is_needed);
-        self.loans[lender].1.push(number as u32);
-        Ok(number)
-    }
-
     /// Works out which rows the next transaction declared, and says whether they are all here.
     #[inline]
-    fn find_rows(&mut self, strand: u8) -> Result<bool, Malformed> {
+    fn find_rows(&mut self) -> Result<bool, Malformed> {
         self.declared.clear();
         for _ in 0..self.uses.count()? {
             let Use { row, writes } = Use::read(&mut self.uses)?;
             let number = match row {
-                RowRef::Again(number) if number < self.rows.entries.len() => number,
+                RowRef::Again(number) if number < self.rows.len() => number,
                 RowRef::Again(_) => return Err(NOT_LENT),
-                RowRef::NextFrom(lender) => self.borrow(lender, strand, true)?,
+                RowRef::NextFrom(lender) => {
+                    let lent = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
+                    self.has_withheld_rows |= matches!(lent, Lent::Withheld);
+                    self.rows.add(lender, lent)
+                }
             };
             self.declared.push((number, writes));
         }
-        let rows = &self.rows.entries;
-        Ok(!self.has_withheld_rows || self.declared.iter().all(|&(row, _)| !rows[row].withheld))
+        let is_here = |&(row, _): &(usize, bool)| !self.rows.is_withheld(row);
+        Ok(!self.has_withheld_rows || self.declared.iter().all(is_here))
     }
 }

@@ -22,7 +22,7 @@ use super::lending::Lent;
 use super::worked::Worked;
 use crate::codec::{Malformed, Put, Reader};
 use crate::rows::Addresses;
-use crate::{Epoch, Layout, Name, Payload, Setup, ShardId, Step, Threads};
+use crate::{Epoch, ExecutorId, Layout, Name, Payload, Setup, ShardId, Step, Threads};
 
 /// Smaller epochs come back soon enough, and are spared the messages.
 const LEAST_EXECUTORS_WORTH: usize = 3;
@@ -40,14 +40,14 @@ pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
 pub(crate) struct Away {
     seed: u64,
     /// Each holder, with its loan.
-    holders: Vec<(ShardId, Arc<Addresses>)>,
+    holders: Vec<(ExecutorId, Arc<Addresses>)>,
 }
 
 /// The rows of one loan that the executor gets from elsewhere.
 #[derive(Default)]
 pub(crate) struct Redirected {
     /// The last epoch's executors that have any.
-    holders: Vec<ShardId>,
+    holders: Vec<ExecutorId>,
     /// In order, each row's place in the loan, and its holder's index.
     rows: Vec<(usize, usize)>,
 }
@@ -63,7 +63,7 @@ struct Common {
 
 impl Away {
     /// `holders` have the loans whose rows may be written. `seed` is for hashing their keys.
-    pub fn new(holders: Vec<(ShardId, Arc<Addresses>)>, seed: u64) -> Away {
+    pub fn new(holders: Vec<(ExecutorId, Arc<Addresses>)>, seed: u64) -> Away {
         Away { seed, holders }
     }
 
@@ -71,7 +71,7 @@ impl Away {
     pub fn redirect(
         &self,
         (epoch, owner): (Epoch, ShardId),
-        loans: &[(ShardId, &Addresses)],
+        loans: &[(ExecutorId, &Addresses)],
         threads: &Threads,
     ) -> (Vec<Redirected>, Vec<Payload>) {
         let shares = threads.worth(loans.iter().map(|(_, loan)| loan.len()).sum());
@@ -85,7 +85,7 @@ impl Away {
 
         let mut common = common.into_iter().peekable();
         let mut bodies = vec![Vec::new(); self.holders.len()];
-        let redirect_loan = |(loan, (executor, _)): (usize, &(ShardId, _))| {
+        let redirect_loan = |(loan, (executor, _)): (usize, &(ExecutorId, _))| {
             let mut redirected = Redirected::default();
             let mut wanted = vec![Vec::new(); self.holders.len()];
             while let Some(Common { place, held: (holder, held_at), .. }) =
@@ -101,8 +101,13 @@ impl Away {
             redirected
         };
         let redirected = loans.iter().enumerate().map(redirect_loan).collect();
-        let name =
-            |to: &ShardId| Name { epoch, slice: 0, step: Step::Redirect, from: owner.0, to: to.0 };
+        let name = |to: &ExecutorId| Name {
+            epoch,
+            slice: 0,
+            step: Step::Redirect,
+            from: owner.0,
+            to: to.0,
+        };
         let requests =
             self.holders.iter().zip(bodies).map(|((to, _), body)| Payload::new(name(to), body));
         (redirected, requests.collect())
@@ -111,7 +116,7 @@ impl Away {
     /// Joins the two epochs' keys in one share of the slots. `shares` is a power of two.
     fn find_common(
         &self,
-        loans: &[(ShardId, &Addresses)],
+        loans: &[(ExecutorId, &Addresses)],
         share: usize,
         shares: usize,
     ) -> Vec<Common> {
@@ -143,7 +148,7 @@ impl Away {
 }
 
 impl Redirected {
-    fn add(&mut self, place: usize, holder: ShardId) {
+    fn add(&mut self, place: usize, holder: ExecutorId) {
         let index = self.holders.iter().position(|&known| known == holder).unwrap_or_else(|| {
             self.holders.push(holder);
             self.holders.len() - 1
@@ -174,7 +179,7 @@ impl Redirected {
 
 /// A holder's answer to its lenders' requests: for each new executor, the rows of each owner.
 pub(crate) fn forward(
-    (epoch, holder): (Epoch, ShardId),
+    (epoch, holder): (Epoch, ExecutorId),
     worked: &Worked,
     requests: impl Iterator<Item = (ShardId, Bytes)>,
     layout: &Layout,
@@ -184,7 +189,7 @@ pub(crate) fn forward(
     for (owner, request) in requests {
         let (loan, mut request) = (worked.loan_of(owner), Reader(&request));
         while !request.is_empty() {
-            let body = bodies.entry(request.below(layout.shards)?).or_default();
+            let body = bodies.entry(request.below(layout.executors())?).or_default();
             let mut places = Reader(request.bytes()?);
             rows.clear();
             while !places.is_empty() {
@@ -200,11 +205,11 @@ pub(crate) fn forward(
     Ok(bodies.into_iter().map(|(to, body)| Payload::new(name(to), body)).collect())
 }
 
-/// The shards that forward any rows of these loans.
-pub(crate) fn holders_of(loans: &[Bytes], shards: u16) -> Result<Vec<ShardId>, Malformed> {
+/// The executors that forward any rows of these loans.
+pub(crate) fn holders_of(loans: &[Bytes], executors: u16) -> Result<Vec<ExecutorId>, Malformed> {
     let mut holders = Vec::new();
     for loan in loans {
-        holders.extend(Reader(loan).list(|item| item.below(shards).map(ShardId))?);
+        holders.extend(Reader(loan).list(|item| item.below(executors).map(ExecutorId))?);
     }
     holders.sort_unstable();
     holders.dedup();

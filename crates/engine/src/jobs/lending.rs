@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-use crate::ShardId;
 use crate::codec::{Malformed, Put, Reader};
+use crate::{ExecutorId, ShardId};
 
 /// What an executor wants of the rows that it names.
 #[derive(Clone, Copy)]
@@ -79,11 +79,11 @@ impl<'a> LoanReader<'a> {
     pub fn new(
         owner: ShardId,
         loan: &'a [u8],
-        forwards: &'a BTreeMap<ShardId, Bytes>,
+        forwards: &'a BTreeMap<ExecutorId, Bytes>,
     ) -> Result<LoanReader<'a>, Malformed> {
         let mut lent = Reader(loan);
         let forwarded = lent.list(|item| {
-            let body = forwards.get(&ShardId(item.number()?)).ok_or(NOT_FORWARDED)?;
+            let body = forwards.get(&ExecutorId(item.number()?)).ok_or(NOT_FORWARDED)?;
             let mut sections = Reader(body);
             loop {
                 let (from, rows) = (ShardId(sections.number()?), sections.bytes()?);

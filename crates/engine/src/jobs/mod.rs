@@ -1,8 +1,7 @@
 //! Work that needs none of a replica's state, and so can run beside it.
 //!
 //! In the order of an epoch: `declare` has the application name each event's keys, `planner` forms
-//! the conflict groups, `executor` runs them, perhaps as several `strands`, and
-//! `answer` turns their outcomes into results.
+//! the conflict groups, `executor` runs them, and `answer` turns their outcomes into results.
 
 pub(crate) mod answer;
 mod conflicts;
@@ -16,15 +15,13 @@ pub(crate) mod plan;
 pub(crate) mod planner;
 mod remainder;
 pub(crate) mod slices;
-pub(crate) mod strands;
 pub(crate) mod worked;
 
 pub(crate) use self::answer::{Answers, Outcomes};
 pub(crate) use self::declare::Declared;
 pub(crate) use self::lines::Passage;
 pub(crate) use self::planner::Planned;
-pub(crate) use self::slices::{Dealt, Executed};
-use self::strands::Deal;
+pub(crate) use self::slices::Executed;
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::{Epoch, LaneId, Malformed};
 
@@ -50,9 +47,6 @@ pub(crate) enum Product {
     Planned(Planned),
     /// From speculative declarations.
     PlannedEarly(Planned),
-    Dealt(Deal),
-    /// A strand has ended, and was not the last to.
-    Strand,
     Executed(Executed),
     Answers(LaneId, Answers),
 }
@@ -63,8 +57,6 @@ impl Finished {
         match self.product {
             Ok(Product::Declared(..) | Product::DeclaredEarly(..)) => "declare",
             Ok(Product::Planned(_) | Product::PlannedEarly(_)) => "plan",
-            Ok(Product::Dealt(_)) => "deal",
-            Ok(Product::Strand | Product::Executed(Executed { strands: 1.., .. })) => "strands",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
             Err(_) => "failed",

@@ -1,6 +1,5 @@
-//! Joining transactions into groups, and packing whole groups into bins of about equal size.
-//!
-//! A planner's bins are executors, and an executor's are [strands](super::strands).
+//! Joining transactions into groups, and packing whole groups into bins of about equal size, one
+//! for each executor.
 
 /// A union-find forest of transactions, in which a parent always comes before its child.
 pub(super) struct Groups {

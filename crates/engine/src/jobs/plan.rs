@@ -6,12 +6,15 @@ use ledgerline_api::erased::LedgerTime;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::limits::KEY_OVERHEAD_BYTES;
-use crate::{LaneId, Layout, ShardId};
+use crate::{ExecutorId, LaneId, Layout, ShardId};
 
 #[derive(Default)]
 pub(crate) struct Plan {
     pub boundary: Boundary,
     pub time: LedgerTime,
+    /// False, on every shard, if the epoch declares too much to be planned. One executor then runs
+    /// all of it, and every shard lends to it.
+    pub is_planned: bool,
     /// Whether the next epoch gets rows [forwarded](super::forwarding) from this one.
     pub forwards_rows: bool,
     /// How many transactions the whole epoch has, and its largest group.
@@ -21,13 +24,13 @@ pub(crate) struct Plan {
     pub loans: Vec<Loan>,
     /// As a sequencer: where each lane's transactions run.
     pub routes: Vec<Route>,
-    /// As an executor: what to run. It has no lanes if the shard runs nothing.
-    pub work: Work,
+    /// What its executors run, if any has work.
+    pub works: Vec<Work>,
 }
 
 /// The rows that one owner lends to one executor.
 pub(crate) struct Loan {
-    pub executor: ShardId,
+    pub executor: ExecutorId,
     /// Whether any of them may be written.
     pub writes: bool,
     /// How many there are.
@@ -47,29 +50,21 @@ impl Loan {
 
 pub(crate) struct Route {
     pub lane: LaneId,
-    /// The shards that run any of the lane's transactions.
-    pub executors: Vec<ShardId>,
+    /// Those that run any of the lane's transactions.
+    pub executors: Vec<ExecutorId>,
     /// For each transaction, a number: its index into `executors`.
     pub executor_of: Bytes,
 }
 
-#[derive(Default)]
 pub(crate) struct Work {
-    /// False, on every shard, if the epoch declares too much to be planned. One executor then runs
-    /// all of it, every shard lends to it, and there are no uses.
-    pub is_planned: bool,
+    pub executor: ExecutorId,
     /// The lanes that send transactions, in order, and how many each sends.
     pub lanes: Vec<(LaneId, u32)>,
     /// The owners that lend rows, and whether any of each one's may be written.
     pub lenders: Vec<(ShardId, bool)>,
-    /// For each transaction, a count and that many [`Use`]s, one for each declared key.
-    pub uses: Bytes,
-}
-
-impl Work {
-    pub fn transactions(&self) -> usize {
-        self.lanes.iter().map(|&(_, count)| count as usize).sum()
-    }
+    /// For each transaction, a count and that many [`Use`]s, one for each declared key. An
+    /// epoch that is not planned has none.
+    pub uses: Option<Bytes>,
 }
 
 /// Tells an executor which row a declared key stands for, so that it needs no keys.
@@ -111,9 +106,11 @@ impl Plan {
     pub fn encode(&self) -> Vec<u8> {
         let key_bytes: usize = self.loans.iter().map(|loan| loan.keys.len()).sum();
         let route_bytes: usize = self.routes.iter().map(|route| route.executor_of.len()).sum();
-        let mut out = Vec::with_capacity(key_bytes + route_bytes + self.work.uses.len() + 256);
+        let use_bytes: usize = self.works.iter().flat_map(|work| &work.uses).map(Bytes::len).sum();
+        let mut out = Vec::with_capacity(key_bytes + route_bytes + use_bytes + 256);
         out.push(self.boundary as u8);
         out.put_number(self.time.0);
+        out.push(self.is_planned.into());
         out.push(self.forwards_rows.into());
         out.put_number(self.transactions.into());
         out.put_number(self.largest_group.into());
@@ -126,48 +123,54 @@ impl Plan {
         });
         out.put_list(&self.routes, |out, route| {
             out.put_number(route.lane.0.into());
-            out.put_list(&route.executors, |out, shard| out.put_number(shard.0.into()));
+            out.put_list(&route.executors, |out, it| out.put_number(it.0.into()));
             out.put_bytes(&route.executor_of);
         });
-        out.push(self.work.is_planned.into());
-        out.put_list(&self.work.lanes, |out, (lane, count)| {
-            out.put_number(lane.0.into());
-            out.put_number((*count).into());
+        out.put_list(&self.works, |out, work| {
+            out.put_number(work.executor.0.into());
+            out.put_list(&work.lanes, |out, (lane, count)| {
+                out.put_number(lane.0.into());
+                out.put_number((*count).into());
+            });
+            out.put_list(&work.lenders, |out, (shard, writes)| {
+                out.put_number(shard.0.into());
+                out.push((*writes).into());
+            });
+            out.put_optional(work.uses.as_deref());
         });
-        out.put_list(&self.work.lenders, |out, (shard, writes)| {
-            out.put_number(shard.0.into());
-            out.push((*writes).into());
-        });
-        out.put_bytes(&self.work.uses);
         out
     }
 
     pub fn decode(body: &Bytes, layout: &Layout) -> Result<Plan, Malformed> {
         let reader = &mut Reader(body);
         let shard = |reader: &mut Reader| reader.below(layout.shards).map(ShardId);
+        let executor = |reader: &mut Reader| reader.below(layout.executors()).map(ExecutorId);
         let lane = |reader: &mut Reader| reader.below(layout.lanes).map(LaneId);
         let bytes = |reader: &mut Reader| reader.bytes().map(|bytes| body.slice_ref(bytes));
         Ok(Plan {
             boundary: Boundary::read(reader)?,
             time: LedgerTime(reader.number()?),
+            is_planned: reader.flag()?,
             forwards_rows: reader.flag()?,
             transactions: reader.number()?,
             largest_group: reader.number()?,
             loans: reader.list(|item| {
-                let (executor, writes, rows) = (shard(item)?, item.flag()?, item.number()?);
+                let (executor, writes, rows) = (executor(item)?, item.flag()?, item.number()?);
                 let most_bytes = item.number::<u32>()? as usize;
                 Ok(Loan { executor, writes, rows, most_bytes, keys: bytes(item)? })
             })?,
             routes: reader.list(|item| {
                 let lane = lane(item)?;
-                Ok(Route { lane, executors: item.list(shard)?, executor_of: bytes(item)? })
+                Ok(Route { lane, executors: item.list(executor)?, executor_of: bytes(item)? })
             })?,
-            work: Work {
-                is_planned: reader.flag()?,
-                lanes: reader.list(|item| Ok((lane(item)?, item.number()?)))?,
-                lenders: reader.list(|item| Ok((shard(item)?, item.flag()?)))?,
-                uses: bytes(reader)?,
-            },
+            works: reader.list(|work| {
+                Ok(Work {
+                    executor: executor(work)?,
+                    lanes: work.list(|item| Ok((lane(item)?, item.number()?)))?,
+                    lenders: work.list(|item| Ok((shard(item)?, item.flag()?)))?,
+                    uses: work.optional()?.map(|uses| body.slice_ref(uses)),
+                })
+            })?,
         })
     }
 }

@@ -7,7 +7,7 @@ use super::forwarding;
 use super::packing::Packing;
 use super::plan::{Loan, Plan, Route, RowRef, Use, Work};
 use crate::codec::{Malformed, Put};
-use crate::{Epoch, LaneId, Layout, Name, Payload, Setup, ShardId, Step};
+use crate::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, Setup, ShardId, Step};
 
 pub(crate) struct Planned {
     /// One for each shard.
@@ -24,23 +24,23 @@ pub(crate) fn plan(
     let layout = &setup.layout;
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let is_planned = !conflicts.is_incomplete;
-    let shards = if is_planned { layout.shards.into() } else { 1 };
-    let packing = conflicts.groups().pack(shards, layout.events_per_executor as usize);
+    let executors = if is_planned { layout.executors().into() } else { 1 };
+    let packing = conflicts.groups().pack(executors, layout.events_per_executor as usize);
     let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
         && forwarding::is_worthwhile(setup, conflicts.transactions());
     let blank = |_| Plan {
+        is_planned,
         forwards_rows,
         boundary: conflicts.boundary,
         time: conflicts.time,
         transactions: conflicts.transactions() as u32,
         largest_group: packing.largest_group,
-        work: Work { is_planned, ..Work::default() },
         ..Plan::default()
     };
     let mut planner = Planner {
         layout,
-        shards: executor_shards(layout, epoch, packing.bins),
+        executors: choose_executors(layout, epoch, packing.bins),
         plans: layout.all_shards().map(blank).collect(),
         numbers: vec![(u16::MAX, 0); conflicts.rows.len()],
         conflicts: &conflicts,
@@ -56,19 +56,18 @@ pub(crate) fn plan(
 }
 
 /// Executors are evenly spaced, and move on by one shard each epoch, as the planner does.
-fn executor_shards(layout: &Layout, epoch: Epoch, executors: usize) -> Vec<ShardId> {
-    let shards = usize::from(layout.shards);
-    let first = usize::from(layout.planner_of(epoch).0) + shards - 1;
-    let shard = |executor| ShardId(((first + executor * shards / executors) % shards) as u16);
-    (0..executors).map(shard).collect()
+fn choose_executors(layout: &Layout, epoch: Epoch, bins: usize) -> Vec<ExecutorId> {
+    let (shards, all) = (usize::from(layout.shards), usize::from(layout.executors()));
+    let first = (usize::from(layout.planner_of(epoch).0) + shards - 1) * (all / shards);
+    (0..bins).map(|bin| ExecutorId(((first + bin * all / bins) % all) as u16)).collect()
 }
 
 struct Planner<'a> {
     layout: &'a Layout,
     conflicts: &'a Conflicts<'a>,
     packing: &'a Packing,
-    /// Each executor's shard.
-    shards: Vec<ShardId>,
+    /// Each bin's executor.
+    executors: Vec<ExecutorId>,
     /// Each shard's part.
     plans: Vec<Plan>,
     /// For each row, the last executor that it was lent to, and its number there.
@@ -84,7 +83,8 @@ impl Planner<'_> {
         for &executor in &self.packing.bin_of[transactions] {
             executor_of.put_count(executors.index_of(executor));
         }
-        let executors = executors.seen.iter().map(|&seen| self.shards[usize::from(seen)]).collect();
+        let executors =
+            executors.seen.iter().map(|&seen| self.executors[usize::from(seen)]).collect();
         let route = Route { lane, executors, executor_of: executor_of.into() };
         self.plans[usize::from(self.layout.sequencer_of(lane).0)].routes.push(route);
     }
@@ -105,7 +105,7 @@ impl Planner<'_> {
             }
             lanes.extend((count > 0).then_some((lane, count)));
         }
-        let executor = self.shards[usize::from(executor)];
+        let executor = self.executors[usize::from(executor)];
         if !is_planned {
             self.layout.all_shards().for_each(|owner| _ = assignment.loan_from(owner));
         }
@@ -116,8 +116,11 @@ impl Planner<'_> {
             let loan = Loan { executor, writes, rows, most_bytes, keys: keys.into() };
             self.plans[usize::from(owner)].loans.push(loan);
         }
-        let work = Work { is_planned, lanes, lenders, uses: assignment.uses.into() };
-        self.plans[usize::from(executor.0)].work = work;
+        let has_work = !lanes.is_empty();
+        let work =
+            Work { executor, lanes, lenders, uses: is_planned.then(|| assignment.uses.into()) };
+        let plan = &mut self.plans[usize::from(self.layout.shard_of(executor).0)];
+        plan.works.extend(has_work.then_some(work));
     }
 
     #[inline]

@@ -12,24 +12,21 @@
 //! the only one. Each step follows from the payloads before it, so all replicas cut the same
 //! slices.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
-
 use bytes::Bytes;
 
 use super::executor::{Borrowing, Executor, ROWS_TOO_LARGE, Ran, Stretch};
 use super::lending::{Ask, Request};
 use super::plan::Work;
 use super::remainder::{Remainder, Slice};
-use super::strands::{Deal, Strand};
 use super::worked::Worked;
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Guard, Unfinished};
-use crate::{Epoch, LaneId, Name, Payload, Setup, ShardId, Step};
+use crate::{Epoch, ExecutorId, LaneId, Name, Payload, Setup, ShardId, Step};
 
 /// An executor's work in one epoch, between two slices.
 pub(crate) struct Slices {
     epoch: Epoch,
+    pub(crate) executor: ExecutorId,
     pub(crate) lenders: Vec<ShardId>,
     /// The number of the slice that runs next.
     pub(crate) number: u32,
@@ -54,23 +51,12 @@ enum Stage {
 
 /// What a slice gave.
 pub(crate) struct Executed {
+    pub executor: ExecutorId,
     /// Returns, and then outcomes.
     pub payloads: Vec<Payload>,
     /// The rows to forward to the next epoch's executors.
     pub worked: Worked,
     pub rest: Option<Box<Slices>>,
-    /// How many strands it ran in; 0 if it ran serially.
-    pub strands: u8,
-    pub strands_gave_up: bool,
-}
-
-/// A first slice that runs in [strands](super::strands), whose jobs share this.
-pub(crate) struct Dealt {
-    slices: Box<Slices>,
-    borrowing: Borrowing,
-    deal: Deal,
-    /// The strands that have ended, by their numbers. One that gave up is `None`.
-    ended: Mutex<BTreeMap<u8, Option<Strand>>>,
 }
 
 /// What ends a body of outcomes.
@@ -100,16 +86,14 @@ impl Slices {
             transactions: body.clone(),
         };
         let stretches: Vec<_> = work.lanes.iter().zip(events).map(stretch).collect();
-        let next = match work.is_planned {
-            true => Slice { stretches: stretches.clone(), uses: work.uses.clone() },
-            false => Slice::default(),
-        };
+        let planned = work.uses.clone().map(|uses| Slice { stretches: stretches.clone(), uses });
         Ok(Slices {
             epoch,
-            remainder: Remainder::new(stretches, work.is_planned.then_some(work.uses)),
+            executor: work.executor,
+            remainder: Remainder::new(stretches, work.uses),
             lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
             number: 0,
-            next,
+            next: planned.unwrap_or_default(),
             stage: Stage::Shares,
             outcomes_sent: None,
             read_bytes: 0,
@@ -148,7 +132,7 @@ impl Slices {
     ) -> Result<Executed, Malformed> {
         let slice = std::mem::take(&mut self.next);
         let count: usize = all_ran.iter().map(|ran| ran.count as usize).sum();
-        let outcomes = self.outcomes(setup, &slice, all_ran);
+        let outcomes = self.outcomes(&slice, all_ran);
         let requests = match self.remainder.is_left_after(count) {
             true => self.prepare_next(setup, count)?,
             false => Vec::new(),
@@ -161,19 +145,19 @@ impl Slices {
             Request::write(requests.get(index), &mut body);
             worked.put_changes(index, &mut body);
             let body = setup.spill_if_huge(body);
-            payloads.push(Payload::new(self.name(setup, Step::Return, owner.0, self.number), body));
+            payloads.push(Payload::new(self.name(Step::Return, owner.0, self.number), body));
         }
         payloads.extend(outcomes);
         let is_over = self.next.stretches.is_empty();
-        if !is_over || self.number > 0 {
+        // Several executors' rows may wait on one node to be forwarded, so huge ones don't.
+        if !is_over || self.number > 0 || worked.bytes() > 2 * setup.layout.limits.slice_bytes {
             worked = Worked::default();
         }
         self.number += 1;
-        let rest = (!is_over).then_some(self);
-        Ok(Executed { payloads, worked, rest, strands: 0, strands_gave_up: false })
+        Ok(Executed { executor: self.executor, payloads, worked, rest: (!is_over).then_some(self) })
     }
 
-    fn outcomes(&mut self, setup: &Setup, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {
+    fn outcomes(&mut self, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {
         let mut all = Vec::new();
         for (stretch, Ran { count, mut outcomes, weight }) in slice.stretches.iter().zip(all_ran) {
             if count == 0 {
@@ -184,10 +168,7 @@ impl Slices {
             let sent = self.outcomes_sent.filter(|(lane, _)| *lane == stretch.lane);
             let sent = sent.map_or(0, |(_, times)| times);
             self.outcomes_sent = Some((stretch.lane, sent + 1));
-            all.push(Payload::new(
-                self.name(setup, Step::Outcomes, stretch.lane.0, sent),
-                outcomes,
-            ));
+            all.push(Payload::new(self.name(Step::Outcomes, stretch.lane.0, sent), outcomes));
         }
         all
     }
@@ -222,48 +203,8 @@ impl Slices {
         Ok(wanted.into_iter().map(request).collect())
     }
 
-    fn name(&self, setup: &Setup, step: Step, to: u16, slice: u32) -> Name {
-        Name { epoch: self.epoch, slice, step, from: setup.node.shard.0, to }
-    }
-}
-
-impl Dealt {
-    /// One share for each strand, with its number.
-    pub(crate) fn share(
-        slices: Box<Slices>,
-        borrowing: Borrowing,
-        deal: Deal,
-    ) -> Vec<(u8, Arc<Dealt>)> {
-        let dealt = Arc::new(Dealt { slices, borrowing, deal, ended: Mutex::default() });
-        (0..dealt.deal.strands).map(|number| (number, dealt.clone())).collect()
-    }
-
-    /// Runs one strand. The last to end also ends the slice, as the engine's thread may be busy.
-    pub(crate) fn run(
-        self: Arc<Self>,
-        (setup, guard): (&Setup, &dyn Guard),
-        number: u8,
-    ) -> Result<Option<Executed>, Unfinished> {
-        let Slices { epoch, next, .. } = &*self.slices;
-        let work = (*epoch, &next.stretches[..], &next.uses[..]);
-        let strand = self.deal.run(number, (setup, guard), work, &self.borrowing);
-        // The shell drops what a fenced job returns, but this would leave through another job.
-        if !guard.is_fenced() {
-            self.ended.lock().expect("inserting does not panic").insert(number, strand);
-        }
-        let Some(Dealt { slices, borrowing, deal, ended }) = Arc::into_inner(self) else {
-            return Ok(None);
-        };
-        let ended = ended.into_inner().expect("inserting does not panic");
-        if ended.len() < deal.strands.into() {
-            return Err(Unfinished::Held);
-        }
-        let Some(strands) = ended.into_values().collect() else {
-            let executed = slices.run((setup, guard), &borrowing)?;
-            return Ok(Some(Executed { strands_gave_up: true, ..executed }));
-        };
-        let (worked, all_ran) = deal.join(strands)?;
-        Ok(Some(Executed { strands: deal.strands, ..slices.hand_on(setup, worked, all_ran)? }))
+    fn name(&self, step: Step, to: u16, slice: u32) -> Name {
+        Name { epoch: self.epoch, slice, step, from: self.executor.0, to }
     }
 }
 

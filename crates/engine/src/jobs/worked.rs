@@ -8,56 +8,74 @@ use crate::codec::{Malformed, Put};
 
 pub(super) const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
-/// An executor's rows, once a slice has run.
+/// The rows of an executor's slice.
 #[derive(Default)]
 pub(crate) struct Worked {
-    /// The rows as each [strand](super::strands) left them. A serial run is one strand.
-    pub(super) strands: Vec<Rows>,
+    /// In order of first use, which gives them their numbers.
+    rows: Vec<Borrowed>,
+    values: Vec<u8>,
     /// For each lender, the numbers of its rows. Empty if all rows have gone back to their owners.
-    pub(super) loans: Vec<(ShardId, Vec<u32>)>,
+    loans: Vec<(ShardId, Vec<u32>)>,
 }
 
-/// One strand's rows. It has an entry for every row of the slice, and the values of those it uses.
-#[derive(Default)]
-pub(super) struct Rows {
-    /// In order of first use.
-    pub entries: Vec<Borrowed>,
-    pub values: Vec<u8>,
-}
-
-pub(super) struct Borrowed {
-    /// Where its value is. That is empty if it is absent, withheld, or only another strand's.
+struct Borrowed {
+    /// Where its value is. That is empty if it is absent or withheld.
     place: Range<u32>,
     is_present: bool,
     changed: bool,
-    pub withheld: bool,
-    /// The strand that uses it first. No other can write it.
-    strand: u8,
+    withheld: bool,
 }
 
-impl Rows {
-    /// Adds a row that `strand` is the first to use, with its value if that is needed here.
+impl Worked {
+    /// Has room for about so many rows, and bytes of their values.
+    pub fn new(
+        lenders: impl ExactSizeIterator<Item = ShardId>,
+        rows: usize,
+        bytes: usize,
+    ) -> Worked {
+        let rows_each = rows / lenders.len().max(1);
+        let loans = lenders.map(|owner| (owner, Vec::with_capacity(rows_each))).collect();
+        Worked { rows: Vec::with_capacity(rows), values: Vec::with_capacity(bytes), loans }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// What the values take, those that were outgrown included.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.values.len()
+    }
+
+    /// Adds the next row of the lender with this index, and returns its number.
     #[inline(always)]
-    pub fn add(&mut self, lent: Lent, strand: u8, is_needed: bool) {
+    pub fn add(&mut self, lender: usize, lent: Lent) -> usize {
         let (value, withheld) = match lent {
-            Lent::Row(value) => (value.filter(|_| is_needed), false),
+            Lent::Row(value) => (value, false),
             Lent::Withheld => (None, true),
         };
         let place = value.map_or(0..0, |value| append(&mut self.values, value));
-        let is_present = value.is_some();
-        self.entries.push(Borrowed { place, is_present, changed: false, withheld, strand });
+        self.loans[lender].1.push(self.rows.len() as u32);
+        self.rows.push(Borrowed { place, is_present: value.is_some(), changed: false, withheld });
+        self.rows.len() - 1
+    }
+
+    pub fn is_withheld(&self, number: usize) -> bool {
+        self.rows[number].withheld
     }
 
     #[inline]
     pub fn get(&self, number: usize) -> Option<&[u8]> {
-        let Borrowed { place, is_present, .. } = &self.entries[number];
+        let Borrowed { place, is_present, .. } = &self.rows[number];
         is_present.then(|| &self.values[place.start as usize..place.end as usize])
     }
 
     /// Puts a value where the old one was if it fits, and otherwise at the end.
     #[inline]
     pub fn set(&mut self, number: usize, value: Option<&[u8]>) {
-        let row = &mut self.entries[number];
+        let row = &mut self.rows[number];
         (row.is_present, row.changed) = (value.is_some(), true);
         let value = value.unwrap_or_default();
         if value.len() <= row.place.len() {
@@ -67,21 +85,9 @@ impl Rows {
             row.place = append(&mut self.values, value);
         }
     }
-}
 
-#[inline]
-fn append(values: &mut Vec<u8>, value: &[u8]) -> Range<u32> {
-    values.extend_from_slice(value);
-    let end = u32::try_from(values.len()).expect("a slice and one event's rows are under 4 GiB");
-    end - value.len() as u32..end
-}
-
-impl Worked {
     /// Looks an owner's rows up by their place in its loan.
-    pub(crate) fn loan_of<'a>(
-        &'a self,
-        owner: ShardId,
-    ) -> impl Fn(usize) -> Result<Lent<'a>, Malformed> {
+    pub fn loan_of<'a>(&'a self, owner: ShardId) -> impl Fn(usize) -> Result<Lent<'a>, Malformed> {
         let loan = self.loans.iter().find(|(lender, _)| *lender == owner);
         move |place| {
             if self.loans.is_empty() {
@@ -89,34 +95,29 @@ impl Worked {
             }
             let number =
                 *loan.and_then(|(_, numbers)| numbers.get(place)).ok_or(NOT_LENT)? as usize;
-            let rows = self.rows_with(number);
-            Ok(match rows.entries[number].withheld {
-                true => Lent::Withheld,
-                false => Lent::Row(rows.get(number)),
-            })
+            Ok(if self.is_withheld(number) { Lent::Withheld } else { Lent::Row(self.get(number)) })
         }
     }
 
     /// Appends a lender's changed rows: how many lent rows to skip, and then the new value.
-    pub(crate) fn put_changes(&self, lender: usize, body: &mut Vec<u8>) {
+    pub fn put_changes(&self, lender: usize, body: &mut Vec<u8>) {
         let Some((_, loan)) = self.loans.get(lender) else { return };
-        let bytes: usize = self.strands.iter().map(|rows| rows.values.len()).sum();
-        body.reserve(3 * bytes / (2 * self.loans.len()));
+        body.reserve(3 * self.bytes() / (2 * self.loans.len()));
         let mut skipped = 0;
         for number in loan.iter().map(|&number| number as usize) {
-            let rows = self.rows_with(number);
-            if rows.entries[number].changed {
+            if self.rows[number].changed {
                 body.put_count(std::mem::take(&mut skipped));
-                body.put_optional(rows.get(number));
+                body.put_optional(self.get(number));
             } else {
                 skipped += 1;
             }
         }
     }
+}
 
-    /// The strand's rows that hold this row's last value.
-    #[inline]
-    fn rows_with(&self, number: usize) -> &Rows {
-        &self.strands[usize::from(self.strands[0].entries[number].strand)]
-    }
+#[inline]
+fn append(values: &mut Vec<u8>, value: &[u8]) -> Range<u32> {
+    values.extend_from_slice(value);
+    let end = u32::try_from(values.len()).expect("a slice and one event's rows are under 4 GiB");
+    end - value.len() as u32..end
 }

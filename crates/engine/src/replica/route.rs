@@ -175,8 +175,6 @@ impl Replica {
             Product::PlannedEarly(planned) => {
                 self.groups.handle_planned_early(epoch, planned, shard)
             }
-            Product::Dealt(deal) => self.groups.handle_dealt(epoch, deal, shard),
-            Product::Strand => Ok(()),
             Product::Executed(executed) => self.groups.handle_executed(epoch, executed, shard),
             Product::Answers(lane, answers) => {
                 if let Some(lane) = find(&mut self.lanes, lane) {

@@ -13,7 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
-use crate::{Epoch, Inquiry, LaneId, Layout, Post, PostReply, Proposal, ShardId, Ticket};
+use crate::{
+    Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, ShardId, Ticket,
+};
 
 /// One of the hops of an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,9 +48,9 @@ pub struct Name {
     pub slice: u32,
     /// The hop.
     pub step: Step,
-    /// The sending shard, or lane if the step starts at one.
+    /// The sending shard, or the lane or executor if the step starts at one.
     pub from: u16,
-    /// The receiving shard, or lane if the step ends at one.
+    /// The receiving shard, or the lane or executor if the step ends at one.
     pub to: u16,
 }
 
@@ -57,7 +59,8 @@ impl Name {
     pub fn sender(&self, layout: &Layout) -> ShardId {
         match self.step {
             Step::Declare | Step::Events => layout.sequencer_of(LaneId(self.from)),
-            _ => ShardId(self.from),
+            Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
+            Step::Plan | Step::Lend | Step::Redirect => ShardId(self.from),
         }
     }
 
@@ -65,7 +68,10 @@ impl Name {
     pub fn receiver(&self, layout: &Layout) -> ShardId {
         match self.step {
             Step::Outcomes => layout.sequencer_of(LaneId(self.to)),
-            _ => ShardId(self.to),
+            Step::Declare | Step::Plan | Step::Return => ShardId(self.to),
+            Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
+                layout.shard_of(ExecutorId(self.to))
+            }
         }
     }
 }

@@ -62,6 +62,7 @@ pub(crate) struct Workers {
 impl Workers {
     pub fn start(
         cores: usize,
+        executors: usize,
         state_store: Arc<StateStore>,
         memory: MemoryGauge,
         sentry: Arc<Sentry>,
@@ -77,7 +78,7 @@ impl Workers {
             Ok(Some(Input::Fetched(fetched)))
         };
         Ok(Workers {
-            urgent_jobs: Pool::start("urgent-job", cores.min(8), inputs, run.clone())?,
+            urgent_jobs: Pool::start("urgent-job", cores.min(executors), inputs, run.clone())?,
             other_jobs: Pool::start("job", cores.min(8), inputs, run)?,
             // A fetch may wait for the disk, so there are more of these than cores.
             fetches: Pool::start("fetch", (cores * 2).clamp(4, 16), inputs, fetch)?,

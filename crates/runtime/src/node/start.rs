@@ -91,6 +91,7 @@ impl Node {
             checkpointer: start_checkpointer(role, checkpoint_store, &log, &inputs),
             workers: Workers::start(
                 self.config.cores(),
+                self.budget(role).executors_at_once(),
                 state_store.clone(),
                 self.memory(),
                 sentry.clone(),

@@ -236,10 +236,6 @@ impl Guard for Post<'_> {
         ruling
     }
 
-    fn is_fenced(&self) -> bool {
-        self.is_fenced.get()
-    }
-
     fn leave(&self) {
         let steps = self.slot.steps.load(Relaxed);
         self.slot.steps.store(steps + 1, Release);

@@ -118,10 +118,6 @@ impl World<'_> {
         let (mut settings, publishing) =
             scenario.settings[self.dice.index(scenario.settings.len())].clone();
         settings.publishes = self.publishes();
-        // Replicas compare their payloads, so whatever depends on these shows as a disagreement.
-        let mut own_dice = Dice::new(!scenario.seed.rotate_left(32) ^ id as u64);
-        settings.most_strands = own_dice.pick(&[1, 2, 3, 8]);
-        settings.strand_events = own_dice.pick(&[1, 1, 3, settings.strand_events]);
         if scenario.flaw.is_some() {
             // A replica whose state sync skipped the flawed event would have nothing to disagree
             // about.
@@ -299,11 +295,11 @@ impl World<'_> {
             }
             Output::Done(trace) => {
                 (0..trace.later_slices).for_each(|_| self.coverage.note("later slices"));
-                if trace.strands > 0 {
-                    self.coverage.note("strands joined");
+                if trace.executors > 1 {
+                    self.coverage.note("executors side by side");
                 }
-                if trace.strands_gave_up {
-                    self.coverage.note("strands gave up");
+                if trace.executors > 1 && trace.later_slices > 0 {
+                    self.coverage.note("executors side by side in slices");
                 }
                 if self.process(id).filter.has_ruled_out() {
                     self.coverage.note("keys ruled out");

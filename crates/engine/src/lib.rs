@@ -53,7 +53,9 @@ pub use ledgerline_protocol::chain::{Chain, LogPosition};
 pub use ledgerline_protocol::checkpoint::{Checkpoint, LaneState, SourceState};
 pub use ledgerline_protocol::codec::Malformed;
 pub use ledgerline_protocol::decision::{Decision, Proposal};
-pub use ledgerline_protocol::ids::{Epoch, ExecutorId, LaneId, NodeId, Partition, ShardId, Ticket};
+pub use ledgerline_protocol::ids::{
+    Epoch, ExecutorId, LaneId, NodeId, Partition, RangeId, ShardId, Ticket,
+};
 pub use ledgerline_protocol::layout::{LEAST_EXECUTORS, Layout};
 pub use ledgerline_protocol::limits::Limits;
 pub use ledgerline_protocol::mark::{Mark, Marks, Place, Published, Sequence};

@@ -34,10 +34,6 @@ impl Threads {
         Threads { count, least_rows, share: Arc::new(share) }
     }
 
-    pub(crate) fn count(&self) -> usize {
-        self.count
-    }
-
     /// How many threads are worth waking for so many rows.
     pub(crate) fn worth(&self, rows: usize) -> usize {
         (rows / self.least_rows).clamp(1, self.count)

@@ -31,6 +31,11 @@ number! {
 }
 
 number! {
+    /// Some of one shard's slots, whose rows one thread lends and takes back.
+    RangeId(u16)
+}
+
+number! {
     /// A place where some of an epoch's groups run, on one thread of one shard.
     ExecutorId(u16)
 }

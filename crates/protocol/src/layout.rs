@@ -6,11 +6,13 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{SLOTS, slot_of};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, ExecutorId, LaneId, Limits, NodeId, Partition, RequestKey, ShardId};
+use crate::{Epoch, ExecutorId, LaneId, Limits, NodeId, Partition, RangeId, RequestKey, ShardId};
 
 /// A ledger with fewer shards than this has several executors on each. With so many, running an
 /// epoch takes no longer than lending its rows and taking them back.
 pub const LEAST_EXECUTORS: u16 = 4;
+/// Such a ledger also cuts its shards into ranges, up to this many in all.
+const MOST_SMALL_RANGES: u16 = 8;
 
 /// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,10 +102,7 @@ impl Layout {
 
     /// The slots that a shard owns.
     pub fn slots_of(&self, shard: ShardId) -> Range<u16> {
-        let start = |shard: u16| {
-            (u32::from(shard) * u32::from(SLOTS)).div_ceil(u32::from(self.shards)) as u16
-        };
-        start(shard.0)..start(shard.0 + 1)
+        share_of_slots(shard.0, self.shards)
     }
 
     /// The shard that owns a slot.
@@ -116,6 +115,32 @@ impl Layout {
     #[inline]
     pub fn owner_of(&self, key: &[u8]) -> ShardId {
         self.owner_of_slot(slot_of(key))
+    }
+
+    /// How many ranges the slots are cut into. Each shard has the same number.
+    #[inline]
+    pub fn ranges(&self) -> u16 {
+        match self.shards < LEAST_EXECUTORS {
+            true => MOST_SMALL_RANGES - MOST_SMALL_RANGES % self.shards,
+            false => self.shards,
+        }
+    }
+
+    /// A shard's ranges, in order, each with its slots.
+    pub fn ranges_of(&self, shard: ShardId) -> impl Iterator<Item = (RangeId, Range<u16>)> + use<> {
+        let (all, each) = (self.ranges(), self.ranges() / self.shards);
+        (shard.0 * each..(shard.0 + 1) * each).map(move |it| (RangeId(it), share_of_slots(it, all)))
+    }
+
+    /// The range that lends a stored key.
+    #[inline]
+    pub fn range_of(&self, key: &[u8]) -> RangeId {
+        RangeId((u32::from(slot_of(key)) * u32::from(self.ranges()) / u32::from(SLOTS)) as u16)
+    }
+
+    /// The shard that a range is part of.
+    pub fn owner_of_range(&self, range: RangeId) -> ShardId {
+        ShardId(range.0 / (self.ranges() / self.shards))
     }
 
     /// The lane that orders a partition. Adding partitions moves none of the others.
@@ -161,4 +186,10 @@ impl Layout {
     pub fn planner_of(&self, epoch: Epoch) -> ShardId {
         ShardId((epoch.0 % u64::from(self.shards)) as u16)
     }
+}
+
+/// The slots of one of so many even shares.
+fn share_of_slots(share: u16, shares: u16) -> Range<u16> {
+    let start = |share| (u32::from(share) * u32::from(SLOTS)).div_ceil(u32::from(shares)) as u16;
+    start(share)..start(share + 1)
 }

@@ -26,7 +26,7 @@ pub use chain::{Chain, LogPosition};
 pub use checkpoint::{Checkpoint, LaneState, SourceState};
 pub use codec::Malformed;
 pub use decision::{Decision, Proposal};
-pub use ids::{Epoch, ExecutorId, LaneId, NodeId, Partition, ShardId, Ticket};
+pub use ids::{Epoch, ExecutorId, LaneId, NodeId, Partition, RangeId, ShardId, Ticket};
 pub use layout::Layout;
 pub use limits::Limits;
 pub use mark::{Mark, Marks, Place, Published, Sequence};

@@ -10,7 +10,7 @@ use crate::jobs::plan::Work;
 use crate::jobs::slices::Slices;
 use crate::jobs::{Product, forwarding};
 use crate::shard::Shard;
-use crate::{Epoch, ExecutorId, Name, ShardId, Step, Stop};
+use crate::{Epoch, ExecutorId, Name, RangeId, Step, Stop};
 
 /// An executor that has a slice yet to run.
 pub(super) struct Borrower {
@@ -39,7 +39,7 @@ impl Borrower {
     /// An executor that has asked for another slice.
     pub fn resuming(epoch: Epoch, rest: Box<Slices>, shard: &mut Shard) -> Borrower {
         let (slice, to) = (rest.number, rest.executor.0);
-        let name = |from: &ShardId| Name { epoch, slice, step: Step::Lend, from: from.0, to };
+        let name = |from: &RangeId| Name { epoch, slice, step: Step::Lend, from: from.0, to };
         let awaited = Some(shard.gather(rest.lenders.iter().map(name)));
         Borrower { awaited, stage: Stage::Loans(rest) }
     }

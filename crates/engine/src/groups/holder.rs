@@ -6,13 +6,13 @@ use crate::jobs::forwarding;
 use crate::jobs::plan::Work;
 use crate::jobs::worked::Worked;
 use crate::shard::Shard;
-use crate::{Epoch, ExecutorId, Name, ShardId, Step, Stop};
+use crate::{Epoch, ExecutorId, Name, RangeId, Step, Stop};
 
 /// An executor that owes the next epoch some of its rows.
 pub(super) struct Holder {
     pub executor: ExecutorId,
     /// The lenders whose rows may change. Each sends a request, even an empty one.
-    owners: Vec<ShardId>,
+    owners: Vec<RangeId>,
     requests: Option<Gather>,
     pub worked: Option<Worked>,
 }
@@ -30,7 +30,7 @@ impl Holder {
     pub fn await_requests(&mut self, epoch: Epoch, shard: &mut Shard) {
         let to = self.executor.0;
         let name =
-            |from: &ShardId| Name { epoch, slice: 0, step: Step::Redirect, from: from.0, to };
+            |from: &RangeId| Name { epoch, slice: 0, step: Step::Redirect, from: from.0, to };
         self.requests = Some(shard.gather(self.owners.iter().map(name)));
     }
 

@@ -100,7 +100,7 @@ impl Groups {
             planning.advance(epoch, shard)?;
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
-            let mut plan = Plan::decode(&bodies[0], shard.context.layout())?;
+            let mut plan = Plan::decode(&bodies[0], &shard.context.setup)?;
             if plan.boundary == Boundary::Configuration {
                 shard.context.last = Some(epoch);
             }
@@ -117,7 +117,7 @@ impl Groups {
             && let Some(body) = shard.exchange.likely(plan_name(epoch, shard))
         {
             duties.has_speculated_plan = true;
-            self.owner.handle_speculation(epoch, Plan::decode(&body, shard.context.layout())?);
+            self.owner.handle_speculation(epoch, Plan::decode(&body, &shard.context.setup)?);
         }
         for borrower in std::mem::take(&mut duties.borrowers) {
             duties.borrowers.extend(borrower.advance(epoch, shard)?);

@@ -8,15 +8,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 
 use super::loan::Loan;
-use crate::codec::Malformed;
+use crate::codec::{Malformed, Reader};
 use crate::exchange::Gather;
-use crate::jobs::forwarding::Away;
+use crate::jobs::forwarding::{self, Away};
+use crate::jobs::lending::Request;
 use crate::jobs::plan::Plan;
 use crate::shard::Shard;
-use crate::{Epoch, Name, Payload, Step, Stop};
+use crate::{Epoch, Name, Payload, RangeId, Step, Stop};
+
+/// Only for judging how many threads some keys are worth.
+const USUAL_KEY_BYTES: usize = 12;
 
 pub(super) struct Owner {
     /// The last epoch whose rows have all come back.
@@ -29,7 +34,7 @@ pub(super) struct Owner {
     /// The epochs right after `returned`.
     reserved: VecDeque<Lending>,
     /// What the last epoch to find its cells lends, if rows are forwarded from it.
-    away: Option<Away>,
+    away: Vec<(RangeId, Away)>,
 }
 
 struct Lending {
@@ -53,15 +58,14 @@ struct Lending {
 enum Stage {
     /// An epoch without a plan has had a slice returned, and reserves anew for the next.
     BetweenSlices,
-    Reserving,
     Fetching,
     Lent,
 }
 
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
-        let (planned, speculated, reserved) = Default::default();
-        Owner { returned, planned, speculated, reserved, away: None }
+        let (planned, speculated, reserved, away) = Default::default();
+        Owner { returned, planned, speculated, reserved, away }
     }
 
     /// Takes a plan's loans.
@@ -75,7 +79,7 @@ impl Owner {
             loans: plan.loans.drain(..).map(Loan::new).collect(),
             slice: 0,
             written: Vec::new(),
-            stage: Stage::Reserving,
+            stage: Stage::Fetching,
             returns: None,
         };
         self.planned.insert(epoch, lending);
@@ -92,24 +96,15 @@ impl Owner {
         Ok(self.lend(shard)? || self.take_back(shard)? || self.reserve(shard)?)
     }
 
-    /// Goes on reserving the next epoch's or slice's rows, and says whether it could.
+    /// Reserves the next epoch's or slice's rows, and says whether there was anything to do for that.
     fn reserve(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
-        let newest = match self.reserved.back_mut() {
-            Some(newest) if newest.stage == Stage::Reserving => newest,
-            Some(only) if only.stage == Stage::BetweenSlices => {
-                if shard.rows.need_room(&shard.context) {
-                    return Ok(shard.rows.make_room(&mut shard.context));
-                }
-                only.stage = Stage::Reserving;
-                only
-            }
-            _ => return self.begin_next_epoch(shard),
-        };
-        if !newest.reserve_more(shard)? {
-            newest.fetch_and_redirect(self.away.take(), shard)?;
-            self.away = newest.away(shard.context.setup.ledger);
+        let between = self.reserved.back_mut().filter(|it| it.stage == Stage::BetweenSlices);
+        let Some(only) = between else { return self.reserve_next_epoch(shard) };
+        if shard.rows.need_room(&shard.context) {
+            return Ok(shard.rows.make_room(&mut shard.context));
         }
-        Ok(true)
+        only.stage = Stage::Fetching;
+        reserve(only.epoch, &mut only.loans, Vec::new(), shard).map(|()| true)
     }
 
     /// Goes on lending the next epoch's or slice's rows, and says whether it could.
@@ -130,11 +125,7 @@ impl Owner {
         let Some(oldest) = oldest else { return Ok(false) };
         let epoch = oldest.epoch;
         let Some(bodies) = shard.exchange.collect(&mut oldest.returns) else { return Ok(false) };
-        for (mut loan, body) in std::mem::take(&mut oldest.loans).into_iter().zip(&bodies) {
-            if loan.take_back(body, oldest.is_planned, (epoch, oldest.time), shard)? {
-                oldest.loans.push(loan);
-            }
-        }
+        oldest.take_back(&bodies, shard)?;
         if !oldest.loans.is_empty() {
             oldest.slice += 1;
             oldest.stage = if oldest.is_planned { Stage::Fetching } else { Stage::BetweenSlices };
@@ -151,8 +142,7 @@ impl Owner {
         Ok(true)
     }
 
-    /// Lets the next epoch begin to reserve, and says whether there was anything to do for that.
-    fn begin_next_epoch(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
+    fn reserve_next_epoch(&mut self, shard: &mut Shard) -> Result<bool, Stop> {
         // An address is good only for as long as its table and its generation stay where they are.
         if shard.rows.need_room(&shard.context) {
             return Ok(self.reserved.is_empty() && shard.rows.make_room(&mut shard.context));
@@ -172,69 +162,64 @@ impl Owner {
             return Ok(false);
         }
         let Some(mut lending) = self.planned.remove(&epoch) else {
-            return Ok(self.fetch_speculated(epoch, shard)?);
+            let mut loans = self.speculated.remove(&epoch).unwrap_or_default();
+            return reserve(epoch, &mut loans, Vec::new(), shard).map(|()| true);
         };
         lending.await_returns(shard);
+        reserve(epoch, &mut lending.loans, std::mem::take(&mut self.away), shard)?;
+        let away = lending.loans.iter().filter(|loan| loan.writes && lending.forwards_rows);
+        self.away = away.map(|loan| (loan.range, (loan.executor, loan.rows.clone()))).collect();
         self.reserved.push_back(lending);
-        Ok(true)
-    }
-
-    /// Starts fetching some more rows of the next epoch's speculative plan, and says whether there
-    /// were any.
-    fn fetch_speculated(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<bool, Malformed> {
-        let mut loans = self.speculated.get_mut(&epoch).into_iter().flatten();
-        let Some(loan) = loans.find(|loan| !loan.is_reserved()) else { return Ok(false) };
-        loan.reserve_some(epoch, shard)?;
-        shard.rows.fetch_reserved(epoch, &mut shard.context);
         Ok(true)
     }
 }
 
+/// Finds the loans' cells, and sends for the rows that are in the state store or away.
+fn reserve(
+    epoch: Epoch,
+    loans: &mut [Loan],
+    away: Vec<(RangeId, Away)>,
+    shard: &mut Shard,
+) -> Result<(), Stop> {
+    let keys = loans.iter().map(|loan| loan.keys.len() / USUAL_KEY_BYTES).sum();
+    let by_range = loans.iter_mut().map(|loan| (loan.range, loan));
+    let requests = shard.rows.in_each_range(by_range, keys, |id, range, mut loans| {
+        loans.iter_mut().try_for_each(|loan| loan.reserve(range))?;
+        let away: Vec<_> = away.iter().filter(|it| it.0 == id).map(|it| it.1.clone()).collect();
+        let loans = loans.into_iter().map(|it| (it.executor, &*it.rows, &mut it.redirected));
+        Ok::<_, Malformed>(forwarding::redirect((epoch, id), &away, loans))
+    });
+    for requests in requests {
+        requests?.into_iter().try_for_each(|request| shard.send(request))?;
+    }
+    loans.iter_mut().for_each(|loan| loan.prefetch(epoch, shard));
+    shard.rows.fetch_reserved(epoch, &mut shard.context);
+    Ok(())
+}
+
 impl Lending {
-    fn next_unreserved(&mut self) -> Option<&mut Loan> {
-        self.loans.iter_mut().find(|loan| !loan.is_reserved())
-    }
-
-    /// Finds cells for some more keys, and says whether any are left after those.
-    fn reserve_more(&mut self, shard: &mut Shard) -> Result<bool, Malformed> {
-        let epoch = self.epoch;
-        let Some(loan) = self.next_unreserved() else { return Ok(false) };
-        loan.reserve_some(epoch, shard)?;
-        Ok(self.next_unreserved().is_some())
-    }
-
-    /// Sends for the rows that are in the state store, and for those that are away.
-    fn fetch_and_redirect(&mut self, away: Option<Away>, shard: &mut Shard) -> Result<(), Stop> {
-        self.stage = Stage::Fetching;
-        shard.rows.fetch_reserved(self.epoch, &mut shard.context);
-        let Some(away) = away else { return Ok(()) };
-        let loans: Vec<_> = self.loans.iter().map(|loan| (loan.executor, &*loan.planned)).collect();
-        let (owner, threads) = (shard.context.shard(), &shard.context.setup.threads);
-        let (redirected, requests) = away.redirect((self.epoch, owner), &loans, threads);
-        self.loans.iter_mut().zip(redirected).for_each(|(loan, rows)| loan.redirected = rows);
-        requests.into_iter().try_for_each(|request| shard.send(request))
-    }
-
-    /// The rows that the next epoch gets from this one's executors, if any are forwarded.
-    fn away(&self, seed: u64) -> Option<Away> {
-        let writing = self.loans.iter().filter(|loan| loan.writes);
-        let holders = writing.map(|loan| (loan.executor, loan.planned.clone()));
-        self.forwards_rows.then(|| Away::new(holders.collect(), seed))
-    }
-
     /// Even an executor that only reads answers, as it may need another slice.
     fn await_returns(&mut self, shard: &mut Shard) {
-        let (epoch, slice, to) = (self.epoch, self.slice, shard.context.shard().0);
-        let name = |it: &Loan| Name { epoch, slice, step: Step::Return, from: it.executor.0, to };
+        let (epoch, slice, step) = (self.epoch, self.slice, Step::Return);
+        let name = |it: &Loan| Name { epoch, slice, step, from: it.executor.0, to: it.range.0 };
         self.returns = Some(shard.gather(self.loans.iter().map(name)));
     }
 
     /// Lends the current slice, or else gets as far as it can and asks the state store for rows.
     fn lend(&mut self, shard: &mut Shard) -> Result<(), Stop> {
-        let (epoch, slice, from) = (self.epoch, self.slice, shard.context.shard().0);
+        let Lending { epoch, slice, time, .. } = *self;
+        // The loans of later slices may be huge, so only one of those is in memory at a time.
+        if slice == 0 && self.written.is_empty() {
+            let rows = self.loans.iter().map(|loan| loan.rows.len()).sum();
+            let loans = self.loans.iter_mut().map(|loan| (loan.range, loan));
+            shard.rows.in_each_range(loans, rows, |_, range, loans| {
+                loans.into_iter().for_each(|loan| _ = loan.write(range, time));
+            });
+        }
         for loan in &mut self.loans[self.written.len()..] {
-            let Some(body) = loan.write(epoch, self.time, shard) else { return Ok(()) };
-            let name = Name { epoch, slice, step: Step::Lend, from, to: loan.executor.0 };
+            let Some(body) = loan.finish(epoch, time, shard) else { return Ok(()) };
+            let name =
+                Name { epoch, slice, step: Step::Lend, from: loan.range.0, to: loan.executor.0 };
             self.written.push(Payload::new(name, shard.context.setup.spill_if_huge(body)));
         }
         let loans = std::mem::take(&mut self.written);
@@ -244,5 +229,23 @@ impl Lending {
         }
         shard.context.trace(epoch).lent = Some(shard.context.now);
         shard.exchange.lend(epoch, loans, &mut shard.context)
+    }
+
+    /// Takes the current slice's rows back, and keeps the loans whose executors ask for another.
+    fn take_back(&mut self, bodies: &[Bytes], shard: &mut Shard) -> Result<(), Malformed> {
+        let (mut requests, mut returns) = (Vec::new(), Vec::new());
+        for (loan, body) in self.loans.iter().zip(bodies) {
+            let mut reader = Reader(body);
+            requests.push(Request::read(body, &mut reader)?);
+            returns.push((loan.range, &*loan.rows, reader.0));
+        }
+        shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
+        for (mut loan, request) in std::mem::take(&mut self.loans).into_iter().zip(requests) {
+            if let Some(request) = request {
+                loan.renew(request, self.is_planned)?;
+                self.loans.push(loan);
+            }
+        }
+        Ok(())
     }
 }

@@ -16,7 +16,7 @@ use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::transaction::{Transaction, put_read_outcome};
-use crate::{Epoch, ExecutorId, LaneId, Limits, Setup, ShardId};
+use crate::{Epoch, ExecutorId, LaneId, Limits, RangeId, Setup};
 
 /// The outcome of an event that writes a key which it did not declare as written at its sequencer.
 const DECLARED_DIFFERENTLY: &[u8] = br#""status":"rejected","reason":"undeclared_access","detail":"the event declares other keys once it has been packed and unpacked""#;
@@ -36,7 +36,7 @@ pub(crate) struct Stretch {
 #[derive(Default)]
 pub(crate) struct Borrowing {
     /// A body from each lender.
-    pub loans: Vec<(ShardId, Bytes)>,
+    pub loans: Vec<(RangeId, Bytes)>,
     /// What executors of the epoch before have forwarded.
     pub forwards: BTreeMap<ExecutorId, Bytes>,
 }

@@ -16,13 +16,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lending::Lent;
 use super::worked::Worked;
 use crate::codec::{Malformed, Put, Reader};
 use crate::rows::Addresses;
-use crate::{Epoch, ExecutorId, Layout, Name, Payload, Setup, ShardId, Step, Threads};
+use crate::{Epoch, ExecutorId, Layout, Name, Payload, RangeId, Setup, Step};
 
 /// Smaller epochs come back soon enough, and are spared the messages.
 const LEAST_EXECUTORS_WORTH: usize = 3;
@@ -36,12 +35,8 @@ pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
         && setup.application.expiring_tables().next().is_none()
 }
 
-/// The rows that an owner has lent in one epoch and that may have changed.
-pub(crate) struct Away {
-    seed: u64,
-    /// Each holder, with its loan.
-    holders: Vec<(ExecutorId, Arc<Addresses>)>,
-}
+/// The rows that a range has lent to an executor of the epoch before, and that may have changed.
+pub(crate) type Away = (ExecutorId, Arc<Addresses>);
 
 /// The rows of one loan that the executor gets from elsewhere.
 #[derive(Default)]
@@ -52,99 +47,44 @@ pub(crate) struct Redirected {
     rows: Vec<(usize, usize)>,
 }
 
-/// A row that is away, and that the next epoch needs. They sort into the order of the loans.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Common {
-    loan: usize,
-    place: usize,
-    /// Its holder's index, and its place in that holder's loan.
-    held: (u16, u32),
-}
-
-impl Away {
-    /// `holders` have the loans whose rows may be written. `seed` is for hashing their keys.
-    pub fn new(holders: Vec<(ExecutorId, Arc<Addresses>)>, seed: u64) -> Away {
-        Away { seed, holders }
+/// Finds what is away of each of a range's loans, and asks every holder to forward that.
+pub(crate) fn redirect<'a>(
+    (epoch, range): (Epoch, RangeId),
+    away: &[Away],
+    loans: impl Iterator<Item = (ExecutorId, &'a Addresses, &'a mut Redirected)>,
+) -> Vec<Payload> {
+    if away.is_empty() {
+        return Vec::new();
     }
-
-    /// Finds what is away of each of the next epoch's loans, and asks every holder to forward that.
-    pub fn redirect(
-        &self,
-        (epoch, owner): (Epoch, ShardId),
-        loans: &[(ExecutorId, &Addresses)],
-        threads: &Threads,
-    ) -> (Vec<Redirected>, Vec<Payload>) {
-        let shares = threads.worth(loans.iter().map(|(_, loan)| loan.len()).sum());
-        let shares = 1 << shares.ilog2();
-        let mut found: Vec<_> = (0..shares).map(|share| (share, Vec::new())).collect();
-        threads.for_each(shares, &mut found, |(share, common)| {
-            *common = self.find_common(loans, *share, shares);
-        });
-        let mut common: Vec<_> = found.into_iter().flat_map(|(_, common)| common).collect();
-        common.sort();
-
-        let mut common = common.into_iter().peekable();
-        let mut bodies = vec![Vec::new(); self.holders.len()];
-        let redirect_loan = |(loan, (executor, _)): (usize, &(ExecutorId, _))| {
-            let mut redirected = Redirected::default();
-            let mut wanted = vec![Vec::new(); self.holders.len()];
-            while let Some(Common { place, held: (holder, held_at), .. }) =
-                common.next_if(|row| row.loan == loan)
-            {
-                wanted[usize::from(holder)].put_number(held_at.into());
-                redirected.add(place, self.holders[usize::from(holder)].0);
-            }
-            for (body, places) in bodies.iter_mut().zip(wanted).filter(|(_, it)| !it.is_empty()) {
-                body.put_number(executor.0.into());
-                body.put_bytes(&places);
-            }
-            redirected
-        };
-        let redirected = loans.iter().enumerate().map(redirect_loan).collect();
-        let name = |to: &ExecutorId| Name {
-            epoch,
-            slice: 0,
-            step: Step::Redirect,
-            from: owner.0,
-            to: to.0,
-        };
-        let requests =
-            self.holders.iter().zip(bodies).map(|((to, _), body)| Payload::new(name(to), body));
-        (redirected, requests.collect())
+    // Each row as its holder's index, and its place in that holder's loan.
+    let mut held = HashTable::with_capacity(away.iter().map(|(_, loan)| loan.len()).sum());
+    let address_at = |&(holder, at): &(u16, u32)| away[usize::from(holder)].1.get(at as usize);
+    for (holder, (_, loan)) in (0..).zip(away) {
+        for (at, address) in (0..).zip(loan.iter()) {
+            let is_same = |it: &_| address_at(it).key == address.key;
+            let entry = held.entry(address.table_hash(), is_same, |it| address_at(it).table_hash());
+            // A row that several executors hold is written by none, so any copy will do.
+            entry.or_insert((holder, at));
+        }
     }
-
-    /// Joins the two epochs' keys in one share of the slots. `shares` is a power of two.
-    fn find_common(
-        &self,
-        loans: &[(ExecutorId, &Addresses)],
-        share: usize,
-        shares: usize,
-    ) -> Vec<Common> {
-        let is_ours = |slot: u16| usize::from(slot) & (shares - 1) == share;
-        let key_at = |&(holder, place): &(u16, u32)| {
-            self.holders[usize::from(holder)].1.get(place as usize).key
-        };
-        let hash = |key: &[u8]| xxh3_64_with_seed(key, self.seed);
-        let rows: usize = self.holders.iter().map(|(_, loan)| loan.len()).sum();
-        let mut away = HashTable::with_capacity(rows / shares * 9 / 8);
-        for (holder, (_, loan)) in (0..).zip(&self.holders) {
-            for place in loan.places_where(is_ours) {
-                let key = loan.get(place as usize).key;
-                // A row that several executors hold is written by none, so any copy will do.
-                let entry = away.entry(hash(key), |it| key_at(it) == key, |it| hash(key_at(it)));
-                entry.or_insert((holder, place));
+    let mut bodies = vec![Vec::new(); away.len()];
+    for (executor, addresses, redirected) in loans {
+        let mut wanted = vec![Vec::new(); away.len()];
+        for (place, address) in addresses.iter().enumerate() {
+            let is_same = |it: &_| address_at(it).key == address.key;
+            if let Some(&(holder, at)) = held.find(address.table_hash(), is_same) {
+                wanted[usize::from(holder)].put_number(at.into());
+                redirected.add(place, away[usize::from(holder)].0);
             }
         }
-        let mut common = Vec::new();
-        for (loan, (_, addresses)) in loans.iter().enumerate() {
-            for place in addresses.places_where(is_ours).into_iter().map(|it| it as usize) {
-                let key = addresses.get(place).key;
-                let held = away.find(hash(key), |it| key_at(it) == key);
-                common.extend(held.map(|&held| Common { loan, place, held }));
-            }
+        for (body, places) in bodies.iter_mut().zip(wanted).filter(|(_, it)| !it.is_empty()) {
+            body.put_number(executor.0.into());
+            body.put_bytes(&places);
         }
-        common
     }
+    let name =
+        |to: &ExecutorId| Name { epoch, slice: 0, step: Step::Redirect, from: range.0, to: to.0 };
+    away.iter().zip(bodies).map(|((to, _), body)| Payload::new(name(to), body)).collect()
 }
 
 impl Redirected {
@@ -181,7 +121,7 @@ impl Redirected {
 pub(crate) fn forward(
     (epoch, holder): (Epoch, ExecutorId),
     worked: &Worked,
-    requests: impl Iterator<Item = (ShardId, Bytes)>,
+    requests: impl Iterator<Item = (RangeId, Bytes)>,
     layout: &Layout,
 ) -> Result<Vec<Payload>, Malformed> {
     let mut bodies: BTreeMap<u16, Vec<u8>> = BTreeMap::new();

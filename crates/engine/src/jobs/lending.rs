@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::{ExecutorId, ShardId};
+use crate::{ExecutorId, RangeId};
 
 /// What an executor wants of the rows that it names.
 #[derive(Clone, Copy)]
@@ -15,6 +15,12 @@ pub(crate) enum Ask {
     Rows(usize),
     /// Only their size in all.
     Size,
+}
+
+impl Ask {
+    pub fn most_bytes(self) -> usize {
+        if let Ask::Rows(most_bytes) = self { most_bytes } else { usize::MAX }
+    }
 }
 
 /// What an executor asks of a lender for its next slice. It precedes the rows of a return.
@@ -77,7 +83,7 @@ pub(crate) struct LoanReader<'a> {
 
 impl<'a> LoanReader<'a> {
     pub fn new(
-        owner: ShardId,
+        owner: RangeId,
         loan: &'a [u8],
         forwards: &'a BTreeMap<ExecutorId, Bytes>,
     ) -> Result<LoanReader<'a>, Malformed> {
@@ -86,7 +92,7 @@ impl<'a> LoanReader<'a> {
             let body = forwards.get(&ExecutorId(item.number()?)).ok_or(NOT_FORWARDED)?;
             let mut sections = Reader(body);
             loop {
-                let (from, rows) = (ShardId(sections.number()?), sections.bytes()?);
+                let (from, rows) = (RangeId(sections.number()?), sections.bytes()?);
                 if from == owner {
                     return Ok(Reader(rows));
                 }

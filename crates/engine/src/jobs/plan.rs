@@ -6,7 +6,7 @@ use ledgerline_api::erased::LedgerTime;
 use crate::boundary::Boundary;
 use crate::codec::{Malformed, Put, Reader};
 use crate::limits::KEY_OVERHEAD_BYTES;
-use crate::{ExecutorId, LaneId, Layout, ShardId};
+use crate::{ExecutorId, LaneId, RangeId, Setup};
 
 #[derive(Default)]
 pub(crate) struct Plan {
@@ -28,8 +28,9 @@ pub(crate) struct Plan {
     pub works: Vec<Work>,
 }
 
-/// The rows that one owner lends to one executor.
+/// The rows that one range lends to one executor.
 pub(crate) struct Loan {
+    pub range: RangeId,
     pub executor: ExecutorId,
     /// Whether any of them may be written.
     pub writes: bool,
@@ -60,8 +61,8 @@ pub(crate) struct Work {
     pub executor: ExecutorId,
     /// The lanes that send transactions, in order, and how many each sends.
     pub lanes: Vec<(LaneId, u32)>,
-    /// The owners that lend rows, and whether any of each one's may be written.
-    pub lenders: Vec<(ShardId, bool)>,
+    /// The ranges that lend rows, and whether any of each one's may be written.
+    pub lenders: Vec<(RangeId, bool)>,
     /// For each transaction, a count and that many [`Use`]s, one for each declared key. An
     /// epoch that is not planned has none.
     pub uses: Option<Bytes>,
@@ -115,6 +116,7 @@ impl Plan {
         out.put_number(self.transactions.into());
         out.put_number(self.largest_group.into());
         out.put_list(&self.loans, |out, loan| {
+            out.put_number(loan.range.0.into());
             out.put_number(loan.executor.0.into());
             out.push(loan.writes.into());
             out.put_count(loan.rows);
@@ -132,8 +134,8 @@ impl Plan {
                 out.put_number(lane.0.into());
                 out.put_number((*count).into());
             });
-            out.put_list(&work.lenders, |out, (shard, writes)| {
-                out.put_number(shard.0.into());
+            out.put_list(&work.lenders, |out, (range, writes)| {
+                out.put_number(range.0.into());
                 out.push((*writes).into());
             });
             out.put_optional(work.uses.as_deref());
@@ -141,9 +143,9 @@ impl Plan {
         out
     }
 
-    pub fn decode(body: &Bytes, layout: &Layout) -> Result<Plan, Malformed> {
+    pub fn decode(body: &Bytes, Setup { layout, node, .. }: &Setup) -> Result<Plan, Malformed> {
         let reader = &mut Reader(body);
-        let shard = |reader: &mut Reader| reader.below(layout.shards).map(ShardId);
+        let range = |reader: &mut Reader| reader.below(layout.ranges()).map(RangeId);
         let executor = |reader: &mut Reader| reader.below(layout.executors()).map(ExecutorId);
         let lane = |reader: &mut Reader| reader.below(layout.lanes).map(LaneId);
         let bytes = |reader: &mut Reader| reader.bytes().map(|bytes| body.slice_ref(bytes));
@@ -155,9 +157,13 @@ impl Plan {
             transactions: reader.number()?,
             largest_group: reader.number()?,
             loans: reader.list(|item| {
-                let (executor, writes, rows) = (executor(item)?, item.flag()?, item.number()?);
+                let (range, executor) = (range(item)?, executor(item)?);
+                let (writes, rows) = (item.flag()?, item.number()?);
                 let most_bytes = item.number::<u32>()? as usize;
-                Ok(Loan { executor, writes, rows, most_bytes, keys: bytes(item)? })
+                if layout.owner_of_range(range) != node.shard {
+                    return Err(Malformed("a plan has another shard's loan"));
+                }
+                Ok(Loan { range, executor, writes, rows, most_bytes, keys: bytes(item)? })
             })?,
             routes: reader.list(|item| {
                 let lane = lane(item)?;
@@ -167,7 +173,7 @@ impl Plan {
                 Ok(Work {
                     executor: executor(work)?,
                     lanes: work.list(|item| Ok((lane(item)?, item.number()?)))?,
-                    lenders: work.list(|item| Ok((shard(item)?, item.flag()?)))?,
+                    lenders: work.list(|item| Ok((range(item)?, item.flag()?)))?,
                     uses: work.optional()?.map(|uses| body.slice_ref(uses)),
                 })
             })?,

@@ -7,7 +7,7 @@ use super::forwarding;
 use super::packing::Packing;
 use super::plan::{Loan, Plan, Route, RowRef, Use, Work};
 use crate::codec::{Malformed, Put};
-use crate::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, Setup, ShardId, Step};
+use crate::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, RangeId, Setup, Step};
 
 pub(crate) struct Planned {
     /// One for each shard.
@@ -107,14 +107,15 @@ impl Planner<'_> {
         }
         let executor = self.executors[usize::from(executor)];
         if !is_planned {
-            self.layout.all_shards().for_each(|owner| _ = assignment.loan_from(owner));
+            (0..self.layout.ranges()).for_each(|range| _ = assignment.loan_from(RangeId(range)));
         }
         let (mut lenders, count) = (Vec::new(), assignment.loans.len());
-        for (&owner, (keys, rows, writes)) in assignment.lenders.seen.iter().zip(assignment.loans) {
-            lenders.push((ShardId(owner), writes));
+        for (&range, (keys, rows, writes)) in assignment.lenders.seen.iter().zip(assignment.loans) {
+            let range = RangeId(range);
+            lenders.push((range, writes));
             let most_bytes = self.layout.limits.loan_bytes(rows, assignment.rows as usize, count);
-            let loan = Loan { executor, writes, rows, most_bytes, keys: keys.into() };
-            self.plans[usize::from(owner)].loans.push(loan);
+            let loan = Loan { range, executor, writes, rows, most_bytes, keys: keys.into() };
+            self.plans[usize::from(self.layout.owner_of_range(range).0)].loans.push(loan);
         }
         let has_work = !lanes.is_empty();
         let work =
@@ -136,7 +137,7 @@ impl Planner<'_> {
             (*lent_to, *number) = (assignment.executor, assignment.rows);
             assignment.rows += 1;
             let row = &self.conflicts.rows[row as usize];
-            let lender = assignment.loan_from(self.layout.owner_of(row.key));
+            let lender = assignment.loan_from(self.layout.range_of(row.key));
             let (loan_keys, loan_rows, loan_writes) = &mut assignment.loans[lender];
             loan_keys.put_bytes(row.key);
             *loan_rows += 1;
@@ -158,14 +159,14 @@ struct Assignment {
 
 impl Assignment {
     fn new(executor: u16, layout: &Layout) -> Assignment {
-        let lenders = FirstSeen::new(layout.shards.into());
+        let lenders = FirstSeen::new(layout.ranges().into());
         Assignment { executor, rows: 0, lenders, loans: Vec::new(), uses: Vec::new() }
     }
 
-    /// The index of an owner's loan, which is begun if there is none.
+    /// The index of a range's loan, which is begun if there is none.
     #[inline]
-    fn loan_from(&mut self, owner: ShardId) -> usize {
-        let lender = self.lenders.index_of(owner.0);
+    fn loan_from(&mut self, range: RangeId) -> usize {
+        let lender = self.lenders.index_of(range.0);
         if lender == self.loans.len() {
             self.loans.push(Default::default());
         }

@@ -136,7 +136,7 @@ impl Remainder {
                 transaction.write(&mut transactions);
                 cutting.uses.put_count(keys.len() + places.len());
                 for Key { bytes, writes } in keys {
-                    cutting.add(setup.layout.owner_of(bytes).0.into(), bytes, writes)?;
+                    cutting.add(setup.layout.range_of(bytes).0.into(), bytes, writes)?;
                 }
                 for (lender, place, writes) in places {
                     cutting.add(lender, &place.to_le_bytes(), writes)?;

@@ -21,13 +21,13 @@ use super::remainder::{Remainder, Slice};
 use super::worked::Worked;
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Guard, Unfinished};
-use crate::{Epoch, ExecutorId, LaneId, Name, Payload, Setup, ShardId, Step};
+use crate::{Epoch, ExecutorId, LaneId, Name, Payload, RangeId, Setup, Step};
 
 /// An executor's work in one epoch, between two slices.
 pub(crate) struct Slices {
     epoch: Epoch,
     pub(crate) executor: ExecutorId,
-    pub(crate) lenders: Vec<ShardId>,
+    pub(crate) lenders: Vec<RangeId>,
     /// The number of the slice that runs next.
     pub(crate) number: u32,
     next: Slice,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::lending::Lent;
-use crate::ShardId;
+use crate::RangeId;
 use crate::codec::{Malformed, Put};
 
 pub(super) const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
@@ -15,7 +15,7 @@ pub(crate) struct Worked {
     rows: Vec<Borrowed>,
     values: Vec<u8>,
     /// For each lender, the numbers of its rows. Empty if all rows have gone back to their owners.
-    loans: Vec<(ShardId, Vec<u32>)>,
+    loans: Vec<(RangeId, Vec<u32>)>,
 }
 
 struct Borrowed {
@@ -29,7 +29,7 @@ struct Borrowed {
 impl Worked {
     /// Has room for about so many rows, and bytes of their values.
     pub fn new(
-        lenders: impl ExactSizeIterator<Item = ShardId>,
+        lenders: impl ExactSizeIterator<Item = RangeId>,
         rows: usize,
         bytes: usize,
     ) -> Worked {
@@ -87,7 +87,7 @@ impl Worked {
     }
 
     /// Looks an owner's rows up by their place in its loan.
-    pub fn loan_of<'a>(&'a self, owner: ShardId) -> impl Fn(usize) -> Result<Lent<'a>, Malformed> {
+    pub fn loan_of<'a>(&'a self, owner: RangeId) -> impl Fn(usize) -> Result<Lent<'a>, Malformed> {
         let loan = self.loans.iter().find(|(lender, _)| *lender == owner);
         move |place| {
             if self.loans.is_empty() {

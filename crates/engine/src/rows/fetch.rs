@@ -1,7 +1,7 @@
 //! Reading rows from the state store, which happens beside the replica and ahead of need.
 
-use crate::Epoch;
 use crate::codec::{Put, Reader};
+use crate::{Epoch, RangeId};
 
 /// Distinct stored keys whose rows a replica needs.
 ///
@@ -11,7 +11,7 @@ use crate::codec::{Put, Reader};
 pub struct Fetch {
     pub(crate) epoch: Epoch,
     /// Each key's range of slots and its cell there. Empty if the rows are not to be kept.
-    pub(crate) cells: Vec<(u8, u32)>,
+    pub(crate) cells: Vec<(RangeId, u32)>,
     pub(crate) most_bytes: usize,
     pub(crate) count: usize,
     pub(crate) keys: Vec<u8>,
@@ -53,7 +53,7 @@ impl Fetch {
 #[derive(Clone, Debug)]
 pub struct Fetched {
     pub(crate) epoch: Epoch,
-    pub(crate) cells: Vec<(u8, u32)>,
+    pub(crate) cells: Vec<(RangeId, u32)>,
     rows: Vec<u8>,
 }
 

@@ -142,7 +142,7 @@ impl Generations {
 
     /// A row or its absence, if a generation knows it.
     #[inline]
-    pub fn get(&self, Address { key, cell }: Address) -> Option<Option<&[u8]>> {
+    pub fn get(&self, Address { key, cell, .. }: Address) -> Option<Option<&[u8]>> {
         let hash = || xxh3_64_with_seed(key, self.seed);
         match cell.or_else(|| self.lending().find(hash(), key)) {
             Some(cell) => self.lending().get(cell),
@@ -151,7 +151,7 @@ impl Generations {
     }
 
     #[inline]
-    pub fn set(&mut self, Address { key, cell }: Address, row: Option<&[u8]>) {
+    pub fn set(&mut self, Address { key, cell, .. }: Address, row: Option<&[u8]>) {
         let (seed, rows) = (self.seed, self.lending_mut());
         let cell = cell.unwrap_or_else(|| rows.find_or_add(xxh3_64_with_seed(key, seed), key));
         rows.set(cell, row);

@@ -1,5 +1,5 @@
-//! A shard's rows, behind one interface. An owner [reserves](Rows::reserve) an epoch's rows,
-//! [reads](Rows::get_each) them to lend them, and [writes](Rows::set_all) those that come back.
+//! A shard's rows, behind one interface. An owner [reserves](SlotRange::reserve) an epoch's rows,
+//! [reads](SlotRange::get_each) them to lend them, and [writes](Rows::set_all) those that come back.
 //!
 //! Each table has one home, which no result and no payload depends on.
 //!
@@ -13,9 +13,8 @@
 //! Rows of expiring tables get their deadlines here, and lose them as they are lent. An expired
 //! one is lent as absent, so nobody can tell whether this replica's state store has dropped it yet.
 //!
-//! The shard's slots are cut into one range for each of the [`Threads`], and every range has
-//! generations of its own. This file deals keys out to the ranges, and puts their answers back in
-//! order.
+//! The shards of a small ledger are cut into several ranges of slots. Each has its own loans and
+//! generations, so [`Threads`] can work on them side by side, and share nothing.
 
 mod address;
 mod changes;
@@ -31,40 +30,33 @@ mod resident;
 mod write_log;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::sync::Arc;
 
-use ledgerline_api::Application;
-use ledgerline_api::erased::{KEY_PREFIX_BYTES, LedgerTime, SLOTS, slot_of, table_of};
+use ledgerline_api::erased::{LedgerTime, slot_of, table_of};
 
 pub(crate) use self::address::{Address, Addresses};
 pub use self::changes::Changes;
 pub use self::fetch::{Fetch, Fetched};
-use self::generations::{Generations, Reserved};
-use self::index::CellId;
+use self::generations::Generations;
 pub use self::key_filter::KeyFilter;
 use self::moves::Moves;
-use self::packed::{PackedRows, WARMED_TOGETHER};
-use self::range::{SlotRange, schema_of};
+pub(crate) use self::range::SlotRange;
+use self::range::read_returned;
 pub use self::resident::{
     EvictedTable, MOST_RESIDENT_ROW_BYTES, MOST_RESIDENT_SLOT_BYTES, ResidentTable,
 };
-use crate::codec::{Malformed, Reader};
+use crate::codec::Malformed;
 use crate::context::Context;
-use crate::{Epoch, Output, Setup, Threads};
+use crate::{Epoch, Output, RangeId, Setup, Threads};
 
 /// Fetches are split so that several threads can share an epoch's cold reads.
 const KEYS_PER_FETCH: usize = 256;
-
-const MOST_KEPT_ROW_BYTES: usize = 128;
 
 /// Every sealed generation makes lookups slower, so only a few may wait for the state store.
 const MOST_UNSTORED: usize = 4;
 
 pub(crate) struct Rows {
     ranges: Vec<SlotRange>,
-    /// By slot, the number of its range.
-    range_numbers: Box<[u8; SLOTS as usize]>,
+    first_range: RangeId,
     threads: Threads,
     moves: Moves,
     /// Whether the state store is taking in a flush, so that it must not be read.
@@ -77,36 +69,51 @@ pub(crate) struct Rows {
     fetching: Vec<Epoch>,
     /// For each epoch, rows that a loan has asked for and has yet to take.
     demanded: BTreeMap<Epoch, Fetched>,
-    /// The application, if any of its tables expires.
-    expiring: Option<Arc<Application>>,
 }
 
 impl Rows {
     pub fn new(setup: &Setup) -> Rows {
-        let Setup { application, layout, node, threads, .. } = setup;
-        let slots = layout.slots_of(node.shard);
-        let count = threads.count().min(slots.len()).min(u8::MAX.into());
-        let mut range_numbers = Box::new([0; SLOTS as usize]);
-        for (index, slot) in slots.clone().enumerate() {
-            range_numbers[usize::from(slot)] = (index * count / slots.len()) as u8;
-        }
+        let ranges: Vec<_> = setup.layout.ranges_of(setup.node.shard).collect();
+        let range = |(_, slots): &(_, std::ops::Range<u16>)| {
+            SlotRange::new(setup, slots.clone(), ranges.len())
+        };
         Rows {
-            ranges: (0..count).map(|_| SlotRange::new(setup, count)).collect(),
-            range_numbers,
-            threads: threads.clone(),
-            moves: Moves::new(slots),
+            ranges: ranges.iter().map(range).collect(),
+            first_range: ranges[0].0,
+            threads: setup.threads.clone(),
+            moves: Moves::default(),
             is_flushing: false,
             written: Epoch(0),
             fetch: Fetch::default(),
             fetching: Vec::new(),
             demanded: BTreeMap::new(),
-            expiring: application.expiring_tables().next().map(|_| application.clone()),
         }
     }
 
-    #[inline]
-    fn range_number(&self, key: &[u8]) -> u8 {
-        self.range_numbers[usize::from(slot_of(key))]
+    /// One of this shard's ranges.
+    pub fn range(&mut self, range: RangeId) -> &mut SlotRange {
+        &mut self.ranges[usize::from(range.0 - self.first_range.0)]
+    }
+
+    /// Has every range work on its own items, on as many threads as so many rows are worth.
+    pub fn in_each_range<Item: Send, Answer: Send>(
+        &mut self,
+        items: impl Iterator<Item = (RangeId, Item)>,
+        rows: usize,
+        work: impl Fn(RangeId, &mut SlotRange, Vec<Item>) -> Answer + Sync,
+    ) -> Vec<Answer> {
+        let ids = (self.first_range.0..).map(RangeId);
+        let mut tasks: Vec<_> =
+            ids.zip(&mut self.ranges).map(|it| (it, Vec::new(), None)).collect();
+        items.for_each(|(id, item)| tasks[usize::from(id.0 - self.first_range.0)].1.push(item));
+        self.threads.for_each(
+            self.threads.worth(rows),
+            &mut tasks,
+            |((id, range), items, answer)| {
+                *answer = Some(work(*id, range, std::mem::take(items)));
+            },
+        );
+        tasks.into_iter().filter_map(|(.., answer)| answer).collect()
     }
 
     fn generations(&self) -> impl Iterator<Item = &Generations> {
@@ -117,51 +124,28 @@ impl Rows {
         self.ranges.iter_mut().map(|range| &mut range.generations)
     }
 
-    /// An empty list for each range, with room for its share of so many items.
-    fn shares<T>(&self, items: usize) -> Vec<Vec<T>> {
-        let share = items / self.ranges.len();
-        self.ranges.iter().map(|_| Vec::with_capacity(share + share / 8 + 16)).collect()
-    }
-
-    /// Finds or makes each key's cell, which is good for this epoch, unless its table is resident.
-    /// Epochs reserve in order, each ending with [`Rows::fetch_reserved`]. It prefetches up to
-    /// `row_bytes` a row, on average.
-    pub fn reserve(
+    /// Fetches reserved rows that no generation had, up to `row_bytes` a row on average. Epochs
+    /// reserve in order, each ending with [`Rows::fetch_reserved`].
+    pub fn prefetch(
         &mut self,
-        keys: &[&[u8]],
+        range: RangeId,
+        mut unfilled: Vec<Address>,
         (epoch, row_bytes): (Epoch, usize),
         context: &mut Context,
-    ) -> Vec<Option<CellId>> {
-        let mut shares = self.shares(keys.len());
-        let stored = keys.iter().filter(|key| self.moves.has_cells(table_of(key)));
-        stored.for_each(|&key| shares[usize::from(self.range_number(key))].push(key));
-        let threads = self.threads.worth(shares.iter().map(Vec::len).sum());
-        let ranges = self.ranges.iter_mut().zip(shares);
-        let mut tasks: Vec<_> = ranges.map(|(range, keys)| (range, keys, Vec::new())).collect();
-        let reserve = |(range, keys, reserved): &mut (&mut SlotRange, Vec<&[u8]>, _)| {
-            *reserved = range.generations.reserve(keys);
-        };
-        self.threads.for_each(threads, &mut tasks, reserve);
-
-        let mut reserved: Vec<_> = tasks.into_iter().map(|(.., it)| it.into_iter()).collect();
-        let cell_of = |&key: &&[u8]| {
-            if !self.moves.has_cells(table_of(key)) {
-                return None;
+    ) {
+        // The state store finds very many rows several times faster in the order of their keys.
+        if unfilled.len() > 16 * KEYS_PER_FETCH {
+            unfilled.sort_unstable_by_key(|address| (table_of(address.key), slot_of(address.key)));
+        }
+        for Address { key, cell, .. } in unfilled {
+            let cell = cell.expect("only a cell can be unfilled");
+            self.fetch.cells.push((range, cell));
+            self.fetch.push(key);
+            self.fetch.most_bytes += row_bytes;
+            if self.fetch.count == KEYS_PER_FETCH {
+                self.fetch_reserved(epoch, context);
             }
-            let range = self.range_number(key);
-            let next = reserved[usize::from(range)].next();
-            let Reserved { cell, is_unfilled } = next.expect("a range answers each of its keys");
-            if is_unfilled {
-                self.fetch.cells.push((range, cell));
-                self.fetch.push(key);
-                self.fetch.most_bytes += row_bytes;
-                if self.fetch.count == KEYS_PER_FETCH {
-                    self.fetch_reserved(epoch, context);
-                }
-            }
-            Some(cell)
-        };
-        keys.iter().map(cell_of).collect()
+        }
     }
 
     /// Asks the state store for the reserved rows that no generation had.
@@ -192,16 +176,6 @@ impl Rows {
         self.demanded.remove(&epoch)
     }
 
-    /// Gives a cell the row that was demanded for it, if that takes little more than the cell does.
-    pub fn keep_if_small(&mut self, address: Address, row: Option<&[u8]>) {
-        if let Some(cell) = address.cell
-            && row.is_none_or(|row| row.len() <= MOST_KEPT_ROW_BYTES)
-        {
-            let range = usize::from(self.range_number(address.key));
-            self.ranges[range].generations.keep(cell, row);
-        }
-    }
-
     pub fn fill(&mut self, fetched: Fetched) {
         assert!(fetched.bytes() > 0, "the state store must answer the first key of a fetch");
         let index = self.fetching.iter().position(|&epoch| epoch == fetched.epoch);
@@ -212,8 +186,7 @@ impl Rows {
         }
         let mut rows = fetched.rows();
         for &(range, cell) in &fetched.cells {
-            let generation =
-                self.ranges[usize::from(range)].generations.generation_of(fetched.epoch);
+            let generation = self.range(range).generations.generation_of(fetched.epoch);
             match rows.next() {
                 Some(row) => generation.fill(cell, row),
                 None => generation.leave_in_store(cell),
@@ -226,90 +199,37 @@ impl Rows {
         self.fetching.iter().all(|&fetching| fetching > epoch)
     }
 
-    /// A row as it is stored, or its absence. `None` if only the state store knows.
-    #[inline]
-    pub fn get(&self, address: Address) -> Option<Option<&[u8]>> {
-        self.ranges[usize::from(self.range_number(address.key))].get(address)
-    }
-
-    /// Gives `each` what [`Rows::get`] would for some places, until it returns `None`. The waits
-    /// for resident rows overlap.
-    #[inline]
-    pub fn get_each<'a>(
-        &'a self,
-        addresses: &Addresses,
-        places: Range<usize>,
-        mut each: impl FnMut(usize, Option<Option<&'a [u8]>>) -> Option<()>,
-    ) -> Option<()> {
-        let mut lookups = Vec::with_capacity(WARMED_TOGETHER);
-        for first in places.clone().step_by(WARMED_TOGETHER) {
-            let (places, mut in_place) = (first..places.end.min(first + WARMED_TOGETHER), 0u64);
-            for place in places.clone() {
-                let address = addresses.get(place);
-                let range = &self.ranges[usize::from(self.range_number(address.key))];
-                if let Some(lookup) = range.locate(address.key) {
-                    lookups.push(lookup);
-                    in_place |= 1 << (place - first);
-                }
-            }
-            PackedRows::aim(&mut lookups);
-            let mut lookups = lookups.drain(..);
-            for place in places {
-                let address = addresses.get(place);
-                let lookup = (in_place >> (place - first) & 1 == 1).then(|| lookups.next());
-                let row = match lookup.flatten() {
-                    Some((slot, aim)) => {
-                        Some(slot.get_aimed(aim, &address.key[KEY_PREFIX_BYTES..]))
-                    }
-                    None => self.get(address),
-                };
-                each(place, row)?;
-            }
-        }
-        Some(())
-    }
-
-    /// A stored row without its deadline, unless that has passed.
-    #[inline]
-    pub fn live<'a>(&self, key: &[u8], stored: &'a [u8], now: LedgerTime) -> Option<&'a [u8]> {
-        let Some(application) = &self.expiring else { return Some(stored) };
-        schema_of(application, key)?.live_row(stored, now)
-    }
-
-    /// Writes the rows that have come back for these addresses. For each, `returned` has how many
-    /// addresses to skip, and then the row. After an error none is written.
+    /// Writes the rows that have come back for these addresses.
     pub fn set_all(
         &mut self,
-        addresses: &Addresses,
-        returned: &[u8],
+        returns: &[(RangeId, &Addresses, &[u8])],
         (epoch, now): (Epoch, LedgerTime),
         context: &mut Context,
     ) -> Result<(), Malformed> {
-        let (mut shares, mut reader, mut next) =
-            (self.shares(addresses.len()), Reader(returned), 0usize);
-        while !reader.is_empty() {
-            let place = next.saturating_add(reader.number()?);
-            if place >= addresses.len() {
-                return Err(Malformed("a row was returned that was not lent"));
+        let bytes: usize = returns.iter().map(|(.., body)| body.len()).sum();
+        let slice_bytes = context.layout().limits.slice_bytes;
+        // Huge returns could overfill one slot together, so a table may leave between any two.
+        for returns in returns.chunks(if bytes > 4 * slice_bytes { 1 } else { usize::MAX }) {
+            // Large rows could take a table far past its room at once, so it leaves before they come.
+            let mut growth = [0; 256];
+            for &(_, addresses, body) in returns.iter().filter(|_| bytes > slice_bytes / 4) {
+                for (place, row) in read_returned(addresses, body)? {
+                    growth[usize::from(table_of(addresses.get(place).key).0)] +=
+                        row.map_or(0, <[u8]>::len);
+                }
             }
-            let range = self.range_numbers[usize::from(addresses.slot(place))];
-            shares[usize::from(range)].push((place, reader.optional()?));
-            next = place + 1;
+            self.evict_unfit(&growth, context);
+            self.written = epoch;
+            let rows = returns.iter().map(|(_, addresses, _)| addresses.len()).sum();
+            let returns =
+                returns.iter().map(|&(range, addresses, body)| (range, (addresses, body)));
+            let written = self.in_each_range(returns, rows, |_, range, returns| {
+                returns.into_iter().try_for_each(|(addresses, body)| {
+                    read_returned(addresses, body).map(|rows| range.set_all(addresses, &rows, now))
+                })
+            });
+            written.into_iter().collect::<Result<(), _>>()?;
         }
-        // Large rows could take a table far past its room at once, so it leaves before they come.
-        let mut bytes = [0; 256];
-        if returned.len() > context.layout().limits.slice_bytes / 8 {
-            for &(place, row) in shares.iter().flatten() {
-                bytes[usize::from(table_of(addresses.get(place).key).0)] +=
-                    row.map_or(0, <[u8]>::len);
-            }
-        }
-        self.evict_unfit(&bytes, context);
-        let threads = self.threads.worth(shares.iter().map(Vec::len).sum());
-        let mut tasks: Vec<_> = self.ranges.iter_mut().zip(shares).collect();
-        self.threads
-            .for_each(threads, &mut tasks, |(range, rows)| range.set_all(addresses, rows, now));
-        self.written = epoch;
         self.evict_unfit(&[0; 256], context);
         Ok(())
     }
@@ -359,7 +279,7 @@ impl Rows {
             return false;
         }
         if self.moves.are_due() {
-            self.moves.handle_idle(context);
+            self.handle_idle(context);
             return true;
         }
         // The state store takes changes in order, and an earlier checkpoint may free enough.

@@ -8,49 +8,27 @@
 //! them. No later epoch reserves before those are over.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use ledgerline_api::erased::{TableId, slot_of};
+use ledgerline_api::erased::{SLOTS, TableId, slot_of};
 
 use super::packed::PackedRows;
 use super::range::SlotRange;
 use super::resident::Resident;
 use super::{EvictedTable, MOST_RESIDENT_SLOT_BYTES, ResidentTable, Rows};
 use crate::context::Context;
-use crate::{Epoch, Output};
+use crate::{Epoch, Output, RangeId};
 
+#[derive(Default)]
 pub(super) struct Moves {
-    slots: Range<u16>,
     /// What each resident table may take.
     most_bytes: BTreeMap<u8, usize>,
-    /// By table: whether it is resident, or has left since the epochs in flight reserved.
-    has_no_cells: [bool; 256],
     is_offered: bool,
     has_any_left: bool,
 }
 
 impl Moves {
-    pub fn new(slots: Range<u16>) -> Moves {
-        let (most_bytes, is_offered, has_any_left) = Default::default();
-        Moves { slots, most_bytes, has_no_cells: [false; 256], is_offered, has_any_left }
-    }
-
-    #[inline]
-    pub fn has_cells(&self, table: TableId) -> bool {
-        !self.has_no_cells[usize::from(table.0)]
-    }
-
     pub fn are_due(&self) -> bool {
         self.is_offered || self.has_any_left
-    }
-
-    /// No epoch has reserved rows.
-    pub fn handle_idle(&mut self, context: &mut Context) {
-        self.has_no_cells = std::array::from_fn(|it| self.most_bytes.contains_key(&(it as u8)));
-        self.has_any_left = false;
-        if std::mem::take(&mut self.is_offered) {
-            context.output(Output::ReadyForTables);
-        }
     }
 
     fn resident_tables(&self) -> Vec<TableId> {
@@ -63,14 +41,20 @@ impl Rows {
         self.moves.is_offered = true;
     }
 
+    /// No epoch has reserved rows.
+    pub(super) fn handle_idle(&mut self, context: &mut Context) {
+        self.ranges.iter_mut().for_each(SlotRange::handle_idle);
+        self.moves.has_any_left = false;
+        if std::mem::take(&mut self.moves.is_offered) {
+            context.output(Output::ReadyForTables);
+        }
+    }
+
     /// Makes a table resident, unless it has no room for what the generations have written.
     pub fn adopt(&mut self, resident: ResidentTable) -> Result<(), ResidentTable> {
-        assert_eq!(
-            resident.slots.len(),
-            self.moves.slots.len(),
-            "a table comes with all its slots"
-        );
-        let mut growth = vec![0; self.moves.slots.end.into()];
+        let slots: usize = self.ranges.iter().map(|range| range.slots.len()).sum();
+        assert_eq!(resident.slots.len(), slots, "a table comes with all its slots");
+        let mut growth = vec![0; SLOTS.into()];
         for (key, row) in self.generations().flat_map(|it| it.writes_to(resident.table)) {
             growth[usize::from(slot_of(key))] += key.len() + row.map_or(0, <[u8]>::len);
         }
@@ -80,20 +64,16 @@ impl Rows {
             return Err(resident);
         }
         let ResidentTable { table, slots, spare_bytes, is_settled } = resident;
-        let Range { start: mut first_slot, end } = self.moves.slots;
-        let (numbers, mut slots) =
-            (&self.range_numbers[first_slot.into()..end.into()], slots.into_iter());
-        let pieces = numbers.chunk_by(u8::eq).map(|range| {
-            let slots = slots.by_ref().take(range.len()).collect();
-            let piece = Resident::new(first_slot, slots, is_settled);
-            first_slot += range.len() as u16;
-            Some(piece)
+        let mut slots = slots.into_iter();
+        let piece = |range: &SlotRange| {
+            let slots = slots.by_ref().take(range.slots.len()).collect();
+            Resident::new(range.slots.start, slots, is_settled)
+        };
+        let pieces: Vec<_> = self.ranges.iter().map(piece).collect();
+        let pieces = (self.first_range.0..).map(RangeId).zip(pieces);
+        self.in_each_range(pieces, usize::MAX, |_, range, piece| {
+            piece.into_iter().for_each(|piece| range.adopt(table, piece));
         });
-        let mut tasks: Vec<_> = self.ranges.iter_mut().zip(pieces).collect();
-        self.threads.for_each(tasks.len(), &mut tasks, |(range, piece)| {
-            range.adopt(table, piece.take().expect("a task runs once"));
-        });
-        self.moves.has_no_cells[usize::from(table.0)] = true;
         self.moves.most_bytes.insert(table.0, self.resident_bytes(table) + spare_bytes);
         Ok(())
     }
@@ -105,7 +85,7 @@ impl Rows {
 
     /// One slot of a resident table, and the last epoch whose writes it may hold.
     pub fn resident_slot(&self, table: TableId, slot: u16) -> Option<(&PackedRows, Epoch)> {
-        let range = &self.ranges[usize::from(self.range_numbers[usize::from(slot)])];
+        let range = self.ranges.iter().find(|range| range.slots.contains(&slot))?;
         Some((range.resident(table)?.slot(slot), self.written))
     }
 

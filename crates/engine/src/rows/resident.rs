@@ -76,10 +76,9 @@ impl Resident {
         &self.slots[usize::from(slot - self.first_slot)]
     }
 
-    /// A key's slot, and an aim that has yet to be [taken](PackedRows::aim).
     #[inline]
-    pub fn locate(&self, key: &[u8]) -> (&PackedRows, Aim) {
-        (self.slot(slot_of(key)), Aim::at(&key[KEY_PREFIX_BYTES..]))
+    pub fn slot_of(&self, key: &[u8]) -> &PackedRows {
+        self.slot(slot_of(key))
     }
 
     /// Changes a row in place.

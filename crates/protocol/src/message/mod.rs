@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
 use crate::{
-    Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, ShardId, Ticket,
+    Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, ShardId, Ticket,
 };
 
 /// One of the hops of an epoch.
@@ -26,13 +26,13 @@ pub enum Step {
     Plan,
     /// Lane to executor: the events that it runs.
     Events,
-    /// Owner to executor: the rows that they need.
+    /// An owner's range to executor: the rows that they need.
     Lend,
-    /// Owner to an executor of the epoch before: which of its rows to forward, and where.
+    /// Range to an executor of the epoch before: which of its rows to forward, and where.
     Redirect,
     /// That executor to one of this epoch: those rows.
     Forward,
-    /// Executor to owner: the rows that changed, and any that it needs next.
+    /// Executor to range: the rows that changed, and any that it needs next.
     Return,
     /// Executor to lane: the events' outcomes.
     Outcomes,
@@ -48,9 +48,9 @@ pub struct Name {
     pub slice: u32,
     /// The hop.
     pub step: Step,
-    /// The sending shard, or the lane or executor if the step starts at one.
+    /// The shard, lane, range or executor that the step starts at.
     pub from: u16,
-    /// The receiving shard, or the lane or executor if the step ends at one.
+    /// The shard, lane, range or executor that the step ends at.
     pub to: u16,
 }
 
@@ -60,7 +60,8 @@ impl Name {
         match self.step {
             Step::Declare | Step::Events => layout.sequencer_of(LaneId(self.from)),
             Step::Forward | Step::Return | Step::Outcomes => layout.shard_of(ExecutorId(self.from)),
-            Step::Plan | Step::Lend | Step::Redirect => ShardId(self.from),
+            Step::Lend | Step::Redirect => layout.owner_of_range(RangeId(self.from)),
+            Step::Plan => ShardId(self.from),
         }
     }
 
@@ -68,7 +69,8 @@ impl Name {
     pub fn receiver(&self, layout: &Layout) -> ShardId {
         match self.step {
             Step::Outcomes => layout.sequencer_of(LaneId(self.to)),
-            Step::Declare | Step::Plan | Step::Return => ShardId(self.to),
+            Step::Return => layout.owner_of_range(RangeId(self.to)),
+            Step::Declare | Step::Plan => ShardId(self.to),
             Step::Events | Step::Lend | Step::Redirect | Step::Forward => {
                 layout.shard_of(ExecutorId(self.to))
             }

@@ -5,16 +5,15 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use anyhow::{Context, Result};
 use ledgerline_engine::Threads;
 
-/// With more, the part of each step that only the engine's thread can do is most of its time.
-const MOST_THREADS: usize = 8;
 /// The other cores declare, plan, execute and save meanwhile.
 const CORES_PER_THREAD: usize = 2;
 /// Waking a thread costs about as much as working on a few hundred rows.
-const LEAST_ROWS_PER_TASK: usize = 4096;
+const LEAST_ROWS_PER_TASK: usize = 2048;
 
-/// Starts the helpers that a node with so many cores is worth. They end with the replica.
-pub(crate) fn start_threads(cores: usize) -> Result<Threads> {
-    let count = MOST_THREADS.min(cores / CORES_PER_THREAD);
+/// Starts the helpers that a node with so many cores and ranges of slots is worth. They end with
+/// the replica.
+pub(crate) fn start_threads(cores: usize, ranges: usize) -> Result<Threads> {
+    let count = ranges.min(cores / CORES_PER_THREAD);
     if count <= 1 {
         return Ok(Threads::default());
     }

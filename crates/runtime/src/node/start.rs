@@ -110,7 +110,10 @@ impl Node {
                 self.budget(role).spill_bytes(),
                 self.memory(),
             ),
-            threads: start_threads(self.config.cores())?,
+            threads: start_threads(
+                self.config.cores(),
+                identity.layout.ranges_of(node.shard).count(),
+            )?,
             filter: state_store.key_filter(),
         };
         if self.only_replays {

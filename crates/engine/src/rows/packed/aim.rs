@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{OCCUPIED, PackedRows, is_same, key_hash};
+use super::{OCCUPIED, PackedRows, is_same};
 
 /// How many lookups are worth loading into the CPU's cache together.
 pub(crate) const WARMED_TOGETHER: usize = 64;
@@ -17,8 +17,8 @@ pub(crate) struct Aim {
 
 impl Aim {
     #[inline]
-    pub fn at(key: &[u8]) -> Aim {
-        Aim { hash: key_hash(key), cell: 0 }
+    pub fn at(hash: u64) -> Aim {
+        Aim { hash, cell: 0 }
     }
 }
 

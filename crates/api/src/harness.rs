@@ -10,8 +10,7 @@ use std::time::Duration;
 use serde_json::Value;
 
 use crate::erased::{
-    Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, Slots, StreamId, TableSchema,
-    table_of,
+    Cell, Declaration, Effects, EventPayload, LedgerTime, RowError, StreamId, TableSchema, table_of,
 };
 use crate::{Application, Record, Table, columns, panics, stored};
 
@@ -182,7 +181,7 @@ impl Harness {
     fn stored_key<K: Record, R: Record>(&self, table: Table<K, R>, key: &K) -> Vec<u8> {
         let mut bytes = Vec::new();
         TableSchema::of(self.application.tables(), table)
-            .and_then(|schema| schema.append_key::<K, R>(key, Slots::Placed, &mut bytes))
+            .and_then(|schema| schema.append_key::<K, R>(key, &mut bytes))
             .expect("the key fits a table of the application");
         bytes
     }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::erased::{KEY_PREFIX_BYTES, KEYS_DIGEST_BYTES, Slots, TableId, TableSchema};
+use crate::erased::{KEY_PREFIX_BYTES, TableId, TableSchema};
 use crate::{Record, Rejection, Table, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
@@ -85,7 +85,6 @@ impl KeySet {
         &mut self,
         tables: &[TableSchema],
         (table, key): (Table<K, R>, &K),
-        slots: Slots,
         access: Access,
     ) -> Result<(), Rejection> {
         let schema = TableSchema::of(tables, table)?;
@@ -98,7 +97,7 @@ impl KeySet {
         // A key that could not be stored may have left a part of itself.
         let start = self.keys.last().map_or(0, |last| last.place.end);
         self.bytes.truncate(start as usize);
-        schema.append_key::<K, R>(key, slots, &mut self.bytes)?;
+        schema.append_key::<K, R>(key, &mut self.bytes)?;
         self.keys.push(Key { table: schema.id(), access, place: start..self.bytes.len() as u32 });
         if self.keys.len() > SCANNED_KEYS {
             self.index_new_keys();
@@ -106,7 +105,7 @@ impl KeySet {
         Ok(())
     }
 
-    /// Gives the keys their positions. Slots play no part, since an executor computes none.
+    /// Gives the keys their positions.
     pub fn sort(&mut self) {
         let bytes = &self.bytes;
         self.keys.sort_unstable_by(|a, b| {
@@ -118,12 +117,39 @@ impl KeySet {
         }
     }
 
-    /// Tells an executor whether it has the keys that the sequencer had.
-    pub fn digest(&self) -> [u8; KEYS_DIGEST_BYTES] {
-        let mix = |digest: u64, key: &Key| {
-            (digest ^ u64::from(key.table.0)).wrapping_mul(31) ^ xxh3_64(key.own(&self.bytes))
-        };
-        (self.keys.iter().fold(0, mix) as u32).to_le_bytes()
+    /// Appends the keys in the form in which they travel to an executor: their size in four bytes,
+    /// and for each two bytes with its length and rights, and then its stored form.
+    pub fn pack(&self, out: &mut Vec<u8>) {
+        let bytes = self.iter().map(|(key, _)| 2 + key.len()).sum::<usize>() as u32;
+        out.extend(bytes.to_le_bytes());
+        for (key, Access { reads, writes }) in self.iter() {
+            let head = (key.len() as u16) << 2 | u16::from(reads) << 1 | u16::from(writes);
+            out.extend(head.to_le_bytes());
+            out.extend_from_slice(key);
+        }
+    }
+
+    /// Replaces the keys with packed ones, without their size.
+    #[inline]
+    pub fn unpack(&mut self, packed: &[u8]) -> Option<()> {
+        self.clear();
+        self.bytes.extend_from_slice(packed);
+        let mut rest = packed;
+        while let Some((head, after)) = rest.split_first_chunk() {
+            let (head, start) = (u16::from_le_bytes(*head), (packed.len() - after.len()) as u32);
+            let key;
+            (key, rest) = after.split_at_checked(usize::from(head >> 2).max(KEY_PREFIX_BYTES))?;
+            let access = Access { reads: head & 2 != 0, writes: head & 1 != 0 };
+            self.keys.push(Key {
+                table: TableId(key[0]),
+                access,
+                place: start..start + key.len() as u32,
+            });
+        }
+        if self.keys.len() > SCANNED_KEYS {
+            self.index_new_keys();
+        }
+        Some(())
     }
 
     fn index_new_keys(&mut self) {

@@ -1,6 +1,6 @@
 //! How an event names its keys.
 
-use crate::erased::{MAX_KEYS, Slots, TableSchema};
+use crate::erased::{MAX_KEYS, TableSchema};
 use crate::key_set::{Access, KeySet};
 use crate::{Event, Record, Rejection, Table, panics};
 
@@ -8,7 +8,6 @@ use crate::{Event, Record, Rejection, Table, panics};
 /// mentions.
 pub struct Keys<'a> {
     tables: &'a [TableSchema],
-    slots: Slots,
     declared: &'a mut KeySet,
     fault: Option<Rejection>,
 }
@@ -19,12 +18,11 @@ impl<'a> Keys<'a> {
     #[inline]
     pub(crate) fn collect(
         tables: &'a [TableSchema],
-        slots: Slots,
         event: &impl Event,
         declared: &'a mut KeySet,
     ) -> Result<(), Rejection> {
         declared.clear();
-        let mut keys = Self { tables, slots, declared, fault: None };
+        let mut keys = Self { tables, declared, fault: None };
         // Which of several panics comes first may depend on the order, so none is quoted.
         panics::contain(|| event.declare(&mut keys))
             .map_err(|it| it.with_detail(panics::UNQUOTED))?;
@@ -62,7 +60,7 @@ impl<'a> Keys<'a> {
         access: Access,
     ) -> &mut Self {
         if self.declared.len() <= MAX_KEYS {
-            let add = || self.declared.add(self.tables, (table, key), self.slots, access);
+            let add = || self.declared.add(self.tables, (table, key), access);
             if let Err(fault) = panics::contain(add).flatten() {
                 fault.note_in(&mut self.fault);
             }

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use ledgerline_api::erased::{KEYS_DIGEST_BYTES, StreamId};
+use ledgerline_api::erased::{StreamId, split_packed};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::POSITIONS_PER_LANE;
@@ -66,8 +66,10 @@ impl<'a> Call<'a> {
     /// What the application's codec is given of the event.
     #[inline]
     pub fn payload(&self) -> &'a [u8] {
-        let digest_bytes = if self.id.kind == CallKind::Apply { KEYS_DIGEST_BYTES } else { 0 };
-        &self.event[..self.event.len().saturating_sub(digest_bytes)]
+        match self.id.kind {
+            CallKind::Apply => split_packed(self.event).unwrap_or_default().1,
+            CallKind::Declare { .. } => self.event,
+        }
     }
 }
 

@@ -15,8 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
-pub use self::stream::{Declaration, Effects, StreamSchema};
-pub(crate) use self::table::Slots;
+pub use self::stream::{Declaration, Effects, StreamSchema, split_packed};
 pub use self::table::TableSchema;
 pub use crate::columns::{Cell, Column, ColumnKind, RowError};
 
@@ -38,8 +37,6 @@ pub const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 pub const MAX_RESULT_BYTES: usize = 64 << 10;
 /// The table and slot with which every stored key starts.
 pub const KEY_PREFIX_BYTES: usize = 3;
-/// The digest of its keys with which every [packed](Declaration::packed) event ends.
-pub const KEYS_DIGEST_BYTES: usize = 4;
 
 /// An index into [`Application::tables`](crate::Application::tables).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use std::fmt::Write;
 use std::marker::PhantomData;
 
-use super::{EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, Slots, TableSchema};
+use super::{EventPayload, MAX_EVENT_BYTES, MAX_ID_BYTES, TableSchema};
 use crate::key_set::KeySet;
 use crate::transaction::Writes;
 use crate::{Codec, Event, Keys, Rejection, Transaction, outcome, panics};
@@ -28,7 +28,7 @@ impl Declaration {
         self.keys.iter().map(|(key, access)| (key, access.writes))
     }
 
-    /// The event as its executor needs it: what its codec packed, and a digest of its keys.
+    /// The event as its executor needs it: its keys, and what its codec packed.
     pub fn packed(&self) -> &[u8] {
         &self.packed
     }
@@ -42,6 +42,13 @@ impl Declaration {
     pub fn rejection(&self) -> Option<&[u8]> {
         (!self.rejection.is_empty()).then_some(&self.rejection)
     }
+}
+
+/// Splits a [packed](Declaration::packed) event into its keys and what its codec packed.
+#[inline]
+pub fn split_packed(packed: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (key_bytes, rest) = packed.split_first_chunk()?;
+    rest.split_at_checked(u32::from_le_bytes(*key_bytes) as usize)
 }
 
 /// What applying an event did.
@@ -172,13 +179,14 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
             }
             out.has_id = true;
         }
-        Keys::collect(tables, Slots::Placed, &event, &mut out.keys)?;
+        Keys::collect(tables, &event, &mut out.keys)?;
+        out.keys.pack(&mut out.packed);
+        let start = out.packed.len();
         self.codec.pack(&event, value, &mut out.packed);
-        if out.packed.len() > MAX_EVENT_BYTES {
-            let bytes = out.packed.len() as u64;
-            return Err(Rejection::too_large("the packed event", bytes, MAX_EVENT_BYTES));
+        let bytes = out.packed.len() - start;
+        if bytes > MAX_EVENT_BYTES {
+            return Err(Rejection::too_large("the packed event", bytes as u64, MAX_EVENT_BYTES));
         }
-        out.packed.extend(out.keys.digest());
         Ok(())
     }
 
@@ -191,15 +199,12 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let parts = packed.split_last_chunk();
-        let unpacked = parts.and_then(|(packed, _)| self.codec.unpack(packed));
-        let (Some(event), Some((_, digest))) = (&unpacked, parts) else {
+        let packed = split_packed(packed).filter(|(keys, _)| out.keys.unpack(keys).is_some());
+        let Some(event) = &packed.and_then(|(_, event)| self.codec.unpack(event)) else {
             return Err(Rejection::encoding_failed("the event can't be unpacked"));
         };
-        Keys::collect(tables, Slots::Zero, event, &mut out.keys)?;
-        // Rows come by position, so with other keys than the sequencer's they would be the wrong ones.
-        if (out.keys.len(), out.keys.digest()) != (keys, *digest) {
-            let detail = "the event declares other keys once it has been packed and unpacked";
+        if out.keys.len() != keys {
+            let detail = "the event has been given another number of rows than it has keys";
             return Err(Rejection::new(Rejection::UNDECLARED_ACCESS).with_detail(detail));
         }
         let row = |index| row(index);

@@ -254,7 +254,6 @@ impl TableSchema {
     pub(crate) fn append_key<K: Record, R: Record>(
         &self,
         key: &K,
-        slots: Slots,
         out: &mut Vec<u8>,
     ) -> Result<(), Rejection> {
         let (start, name) = (out.len(), self.name);
@@ -268,26 +267,16 @@ impl TableSchema {
             let what = format!("a key of {name}");
             return Err(Rejection::too_large(&what, stored.len() as u64, MAX_KEY_BYTES));
         }
-        if slots == Slots::Placed {
-            stored::check_readable::<K>(&stored[KEY_PREFIX_BYTES..])
-                .map_err(|it| unstorable(&it))?;
-            let typed: &dyn Any = &*self.typed;
-            let table: &Table<K, R> = typed.downcast_ref().expect("these are the table's types");
-            let placement = match table.placement {
-                Some(place) => place(key),
-                None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
-            };
-            stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
-        }
+        stored::check_readable::<K>(&stored[KEY_PREFIX_BYTES..]).map_err(|it| unstorable(&it))?;
+        let typed: &dyn Any = &*self.typed;
+        let table: &Table<K, R> = typed.downcast_ref().expect("these are the table's types");
+        let placement = match table.placement {
+            Some(place) => place(key),
+            None => Placement::of_stored(&stored[KEY_PREFIX_BYTES..]),
+        };
+        stored[1..KEY_PREFIX_BYTES].copy_from_slice(&placement.slot.to_be_bytes());
         Ok(())
     }
-}
-
-/// Whether keys get their slots. An executor only compares keys with each other, so it needs none.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Slots {
-    Placed,
-    Zero,
 }
 
 #[cold]
@@ -337,7 +326,7 @@ impl<K: Record, R: Record> TypedTable for Table<K, R> {
         let key: K = columns::read(schema.key_columns(), cells)?;
         out.clear();
         schema
-            .append_key::<K, R>(&key, Slots::Placed, out)
+            .append_key::<K, R>(&key, out)
             .map_err(|rejection| RowError::new(rejection.detail.unwrap_or_default()))
     }
 

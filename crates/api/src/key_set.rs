@@ -1,7 +1,7 @@
 //! The keys that an event declares: distinct, and in an order that depends only on which they are.
 //!
 //! Plans refer to a key by its position, and replicas compare their payloads byte for byte. An
-//! event is parsed and declared anew by every sequencer and executor, and may name its keys in
+//! event is parsed and declared anew by every replica of its sequencer, and may name its keys in
 //! another order each time, as it does from a `HashMap`. So each of them sorts the keys.
 
 use std::ops::Range;
@@ -14,6 +14,8 @@ use crate::{Record, Rejection, Table, stored};
 
 /// Up to this many keys are found by scanning, which beats a hash table.
 const SCANNED_KEYS: usize = 16;
+/// In place of a packed key's length, this says that the length follows in two bytes.
+const LONG_KEY: u8 = 63;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Access {
@@ -117,39 +119,40 @@ impl KeySet {
         }
     }
 
-    /// Appends the keys in the form in which they travel to an executor: their size in four bytes,
-    /// and for each two bytes with its length and rights, and then its stored form.
+    /// Appends the keys as [`PackedKeys`] reads them.
     pub fn pack(&self, out: &mut Vec<u8>) {
-        let bytes = self.iter().map(|(key, _)| 2 + key.len()).sum::<usize>() as u32;
-        out.extend(bytes.to_le_bytes());
         for (key, Access { reads, writes }) in self.iter() {
-            let head = (key.len() as u16) << 2 | u16::from(reads) << 1 | u16::from(writes);
-            out.extend(head.to_le_bytes());
+            let head = u8::from(reads) << 1 | u8::from(writes);
+            match u8::try_from(key.len()).ok().filter(|&bytes| bytes < LONG_KEY) {
+                Some(bytes) => out.push(bytes << 2 | head),
+                None => {
+                    out.push(LONG_KEY << 2 | head);
+                    out.extend((key.len() as u16).to_le_bytes());
+                }
+            }
             out.extend_from_slice(key);
         }
+        out.push(0);
     }
 
-    /// Replaces the keys with packed ones, without their size.
+    /// Replaces the keys with those at the front of a packed event, and returns the rest of it.
     #[inline]
-    pub fn unpack(&mut self, packed: &[u8]) -> Option<()> {
+    pub fn unpack<'a>(&mut self, packed: &'a [u8]) -> Option<&'a [u8]> {
         self.clear();
-        self.bytes.extend_from_slice(packed);
-        let mut rest = packed;
-        while let Some((head, after)) = rest.split_first_chunk() {
-            let (head, start) = (u16::from_le_bytes(*head), (packed.len() - after.len()) as u32);
-            let key;
-            (key, rest) = after.split_at_checked(usize::from(head >> 2).max(KEY_PREFIX_BYTES))?;
-            let access = Access { reads: head & 2 != 0, writes: head & 1 != 0 };
+        let mut keys = PackedKeys(packed);
+        while let Some((key, access)) = keys.next_with_access() {
+            let end = (packed.len() - keys.0.len()) as u32;
             self.keys.push(Key {
                 table: TableId(key[0]),
                 access,
-                place: start..start + key.len() as u32,
+                place: end - key.len() as u32..end,
             });
         }
+        self.bytes.extend_from_slice(&packed[..packed.len() - keys.0.len()]);
         if self.keys.len() > SCANNED_KEYS {
             self.index_new_keys();
         }
-        Some(())
+        keys.into_event()
     }
 
     fn index_new_keys(&mut self) {
@@ -157,6 +160,42 @@ impl KeySet {
         for index in self.lookup.len()..self.keys.len() {
             self.lookup.insert_unique(hash(&index), index, hash);
         }
+    }
+}
+
+/// The stored keys with which a [packed](crate::erased::Declaration::packed) event begins, each with
+/// whether it may be written. A byte with its length and rights precedes each, and a zero ends them.
+pub struct PackedKeys<'a>(pub &'a [u8]);
+
+impl<'a> PackedKeys<'a> {
+    /// Passes over the keys that are left, and returns what the event's codec packed.
+    #[inline]
+    pub fn into_event(mut self) -> Option<&'a [u8]> {
+        while self.next_with_access().is_some() {}
+        self.0.strip_prefix(&[0])
+    }
+
+    #[inline]
+    fn next_with_access(&mut self) -> Option<(&'a [u8], Access)> {
+        let (head, bytes, rest) = match *self.0 {
+            [head, low, high, ref rest @ ..] if head >> 2 == LONG_KEY => {
+                (head, u16::from_le_bytes([low, high]), rest)
+            }
+            [head, ref rest @ ..] => (head, (head >> 2).into(), rest),
+            [] => return None,
+        };
+        let key;
+        (key, self.0) =
+            rest.split_at_checked(bytes.into()).filter(|it| it.0.len() >= KEY_PREFIX_BYTES)?;
+        Some((key, Access { reads: head & 2 != 0, writes: head & 1 != 0 }))
+    }
+}
+
+impl<'a> Iterator for PackedKeys<'a> {
+    type Item = (&'a [u8], bool);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.next_with_access().map(|(key, access)| (key, access.writes))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use ledgerline_api::erased::{StreamId, split_packed};
+use ledgerline_api::erased::{PackedKeys, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::POSITIONS_PER_LANE;
@@ -67,7 +67,7 @@ impl<'a> Call<'a> {
     #[inline]
     pub fn payload(&self) -> &'a [u8] {
         match self.id.kind {
-            CallKind::Apply => split_packed(self.event).unwrap_or_default().1,
+            CallKind::Apply => PackedKeys(self.event).into_event().unwrap_or_default(),
             CallKind::Declare { .. } => self.event,
         }
     }

@@ -38,8 +38,8 @@ pub(crate) enum Transaction<'a> {
     Event(StreamId, &'a [u8]),
     /// An event whose keys its sequencer had no room for: its origin, and then its record's value.
     Undeclared(StreamId, &'a [u8]),
-    /// Its outcome is the rows themselves.
-    Read,
+    /// A count and that many [`Key`]s. Its outcome is their rows.
+    Read(&'a [u8]),
     /// A read that its executor has no room for.
     DeferredRead,
 }
@@ -48,7 +48,10 @@ impl<'a> Transaction<'a> {
     #[inline]
     pub fn write(self, out: &mut Vec<u8>) {
         match self {
-            Transaction::Read => out.put_number(0),
+            Transaction::Read(keys) => {
+                out.put_number(0);
+                out.put_bytes(keys);
+            }
             Transaction::DeferredRead => out.put_number(1),
             Transaction::Event(stream, bytes) | Transaction::Undeclared(stream, bytes) => {
                 let is_undeclared = matches!(self, Transaction::Undeclared(..));
@@ -61,7 +64,7 @@ impl<'a> Transaction<'a> {
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Transaction<'a>, Malformed> {
         let bits = match reader.number::<u32>()? {
-            0 => return Ok(Transaction::Read),
+            0 => return Ok(Transaction::Read(reader.bytes()?)),
             1 => return Ok(Transaction::DeferredRead),
             number => number - 2,
         };

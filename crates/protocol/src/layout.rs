@@ -11,8 +11,6 @@ use crate::{Epoch, ExecutorId, LaneId, Limits, NodeId, Partition, RangeId, Reque
 /// A ledger with fewer shards than this has several executors on each. With so many, running an
 /// epoch takes no longer than lending its rows and taking them back.
 pub const LEAST_EXECUTORS: u16 = 4;
-/// Such a ledger also cuts its shards into ranges, up to this many in all.
-const MOST_SMALL_RANGES: u16 = 8;
 
 /// The shape of a ledger. The embedded ledger has one shard, one replica and one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,12 +115,15 @@ impl Layout {
         self.owner_of_slot(slot_of(key))
     }
 
-    /// How many ranges the slots are cut into. Each shard has the same number.
+    /// How many ranges the slots are cut into. Each shard has the same number. More ranges let more
+    /// threads lend at once, but take more messages between shards.
     #[inline]
     pub fn ranges(&self) -> u16 {
-        match self.shards < LEAST_EXECUTORS {
-            true => MOST_SMALL_RANGES - MOST_SMALL_RANGES % self.shards,
-            false => self.shards,
+        match self.shards {
+            1 => 16,
+            2 => 8,
+            3 => 6,
+            shards => shards,
         }
     }
 

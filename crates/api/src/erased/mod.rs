@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::expiry::LedgerTime;
 pub use self::generated::{GeneratedRows, Generator, default_slot};
-pub use self::stream::{Declaration, Effects, StreamSchema, split_packed};
+pub use self::stream::{Declaration, Effects, StreamSchema};
 pub use self::table::TableSchema;
 pub use crate::columns::{Cell, Column, ColumnKind, RowError};
+pub use crate::key_set::PackedKeys;
 
 /// How many slots keys are spread over.
 pub const SLOTS: u16 = 4096;

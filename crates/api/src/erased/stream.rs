@@ -28,7 +28,7 @@ impl Declaration {
         self.keys.iter().map(|(key, access)| (key, access.writes))
     }
 
-    /// The event as its executor needs it: its keys, and what its codec packed.
+    /// The event as its executor needs it: its [keys](super::PackedKeys), and then what its codec packed.
     pub fn packed(&self) -> &[u8] {
         &self.packed
     }
@@ -42,13 +42,6 @@ impl Declaration {
     pub fn rejection(&self) -> Option<&[u8]> {
         (!self.rejection.is_empty()).then_some(&self.rejection)
     }
-}
-
-/// Splits a [packed](Declaration::packed) event into its keys and what its codec packed.
-#[inline]
-pub fn split_packed(packed: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (key_bytes, rest) = packed.split_first_chunk()?;
-    rest.split_at_checked(u32::from_le_bytes(*key_bytes) as usize)
 }
 
 /// What applying an event did.
@@ -199,8 +192,8 @@ impl<E: Event, C: Codec<E>> Logic for TypedLogic<E, C> {
         out: &mut Effects,
         fault: &mut Option<Rejection>,
     ) -> Result<(), Rejection> {
-        let packed = split_packed(packed).filter(|(keys, _)| out.keys.unpack(keys).is_some());
-        let Some(event) = &packed.and_then(|(_, event)| self.codec.unpack(event)) else {
+        let Some(event) = &out.keys.unpack(packed).and_then(|event| self.codec.unpack(event))
+        else {
             return Err(Rejection::encoding_failed("the event can't be unpacked"));
         };
         if out.keys.len() != keys {

@@ -5,15 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::codec::{Malformed, Reader};
+use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::plan::Route;
 use crate::jobs::slices::Trailer;
-use crate::jobs::{Declared, Outcomes};
+use crate::jobs::{Declared, Outcomes, Product, Split};
 use crate::limits::USUAL_OUTCOME_BYTES;
 use crate::shard::Shard;
-use crate::transaction::{Key, Transaction};
-use crate::{Epoch, ExecutorId, LaneId, Name, Payload, Step, Stop};
+use crate::{Epoch, ExecutorId, LaneId, Name, Step, Stop};
 
 /// One batch's trip to its executors and back. Its route can come before it is declared here, if a
 /// sibling declared it first.
@@ -21,8 +20,6 @@ use crate::{Epoch, ExecutorId, LaneId, Name, Payload, Step, Stop};
 pub(super) struct Dispatch {
     pub declared: Option<Arc<Declared>>,
     pub route: Option<Route>,
-    /// Whether the plan tells the executors their rows. If not, keys travel with the transactions.
-    pub is_planned: bool,
     executor_of: Vec<u16>,
     /// From sending the transactions until their outcomes are all here.
     executors: Option<Vec<Awaited>>,
@@ -41,15 +38,15 @@ impl Dispatch {
         if let Some(declared) = self.declared.take_if(|_| self.route.is_some())
             && let Some(route) = self.route.take()
         {
-            let mut executors = Vec::new();
-            for (&executor, body) in route.executors.iter().zip(self.split(&declared, &route)?) {
-                let (step, from, to) = (Step::Events, lane.0, executor.0);
-                shard.send(Payload::new(Name { epoch, slice: 0, step, from, to }, body))?;
-                let mut awaited = Awaited { executor, bodies: Vec::new(), next: None };
-                awaited.await_next(epoch, lane, shard);
-                executors.push(awaited);
+            // A small batch is split in less time than it takes to wake a thread for that.
+            let is_small = declared.count < shard.context.layout().events_per_executor as usize;
+            if is_small || route.executors.len() == 1 {
+                self.send(epoch, lane, declared.split((epoch, lane), &route)?, shard)?;
+            } else {
+                shard.context.spawn(epoch, Urgency::RunsBeside, move |_| {
+                    Ok(Product::Split(lane, declared.split((epoch, lane), &route)?))
+                });
             }
-            self.executors = Some(executors);
         }
         for awaited in self.executors.iter_mut().flatten() {
             while let Some(mut body) =
@@ -75,31 +72,23 @@ impl Dispatch {
         Ok(())
     }
 
-    /// Deals a batch's transactions out to the route's executors.
-    fn split(&mut self, declared: &Declared, route: &Route) -> Result<Vec<Bytes>, Malformed> {
-        if self.is_planned && route.executors.len() == 1 {
-            self.executor_of = vec![0; declared.count];
-            return Ok(vec![declared.for_executor.clone()]);
+    pub fn send(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        split: Split,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.executor_of = split.executor_of;
+        let executors = self.executors.insert(Vec::new());
+        for payload in split.payloads {
+            let mut awaited =
+                Awaited { executor: ExecutorId(payload.name.to), bodies: Vec::new(), next: None };
+            shard.send(payload)?;
+            awaited.await_next(epoch, lane, shard);
+            executors.push(awaited);
         }
-        let (mut transactions, mut keys) = (Reader(&declared.for_executor), Reader(&declared.keys));
-        let share_bytes = transactions.0.len() / route.executors.len().max(1);
-        let mut bodies: Vec<_> =
-            route.executors.iter().map(|_| Vec::with_capacity(share_bytes)).collect();
-        let mut executor_of = Reader(&route.executor_of);
-        self.executor_of.reserve(declared.count);
-        for _ in 0..declared.count {
-            let executor: u16 = executor_of.number()?;
-            let body = bodies.get_mut(usize::from(executor));
-            let body = body.ok_or(Malformed("a route names no executor"))?;
-            if !self.is_planned {
-                let start = keys.0;
-                (0..keys.count()?).try_for_each(|_| Key::read(&mut keys).map(drop))?;
-                body.extend_from_slice(&start[..start.len() - keys.0.len()]);
-            }
-            Transaction::read(&mut transactions)?.write(body);
-            self.executor_of.push(executor);
-        }
-        Ok(bodies.into_iter().map(Bytes::from).collect())
+        Ok(())
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ledgerline_api::erased::LedgerTime;
 
-use crate::codec::{Malformed, Put, Reader};
+use crate::codec::{Malformed, Put};
 use crate::jobs::forwarding::Redirected;
 use crate::jobs::lending::{Ask, Lent, Request};
 use crate::jobs::plan;
@@ -32,8 +32,6 @@ pub(super) struct Loan {
     row_bytes: usize,
     /// The places of the reserved rows that are yet to be prefetched.
     unfilled: Vec<usize>,
-    /// The rows that were last reserved, which are the plan's if there is one.
-    reserved: Arc<Addresses>,
     /// The rows of the current slice.
     pub rows: Arc<Addresses>,
     pub redirected: Redirected,
@@ -58,27 +56,14 @@ impl Loan {
     pub fn new(planned: plan::Loan) -> Loan {
         let (row_bytes, ask) = (planned.row_bytes(), Ask::Rows(planned.most_bytes));
         let plan::Loan { range, executor, writes, keys, .. } = planned;
-        let (unfilled, reserved, rows, redirected, writing) = Default::default();
-        Loan {
-            range,
-            executor,
-            writes,
-            keys,
-            row_bytes,
-            unfilled,
-            reserved,
-            rows,
-            redirected,
-            ask,
-            writing,
-        }
+        let (unfilled, rows, redirected, writing) = Default::default();
+        Loan { range, executor, writes, keys, row_bytes, unfilled, rows, redirected, ask, writing }
     }
 
     /// Finds the cells of its keys.
     pub fn reserve(&mut self, range: &mut SlotRange) -> Result<(), Malformed> {
         let (addresses, unfilled) = range.reserve(std::mem::take(&mut self.keys))?;
-        (self.reserved, self.unfilled) = (Arc::new(addresses), unfilled);
-        self.rows = self.reserved.clone();
+        (self.rows, self.unfilled) = (Arc::new(addresses), unfilled);
         Ok(())
     }
 
@@ -146,24 +131,19 @@ impl Loan {
         None
     }
 
-    /// Its executor has returned the current slice's rows, and asks for others.
-    pub fn renew(&mut self, request: Request, is_planned: bool) -> Result<(), Malformed> {
+    /// Its executor has returned the current slice's rows, and asks for others. If the epoch has a
+    /// plan, they are reserved already.
+    pub fn renew(
+        &mut self,
+        request: Request,
+        is_planned: bool,
+        shard: &mut Shard,
+    ) -> Result<(), Malformed> {
         match is_planned {
-            true => self.rows = Arc::new(read_asked(&request.addresses, &self.reserved)?),
-            false => (self.keys, self.row_bytes) = (request.addresses, KEY_OVERHEAD_BYTES),
+            true => self.rows = Arc::new(shard.rows.range(self.range).addresses(request.keys)?),
+            false => (self.keys, self.row_bytes) = (request.keys, KEY_OVERHEAD_BYTES),
         }
         (self.redirected, self.ask) = (Redirected::default(), request.ask);
         Ok(())
     }
-}
-
-/// The rows that an executor asks for by their places in the plan's loan.
-fn read_asked(addresses: &[u8], planned: &Addresses) -> Result<Addresses, Malformed> {
-    const NOT_PLANNED: Malformed = Malformed("a row is asked for that is not in the plan");
-    let (mut reader, mut places) = (Reader(addresses), Vec::new());
-    while !reader.is_empty() {
-        let place = reader.bytes()?.try_into().map_err(|_| NOT_PLANNED)?;
-        places.push(u32::from_le_bytes(place) as usize);
-    }
-    planned.select(places.into_iter()).ok_or(NOT_PLANNED)
 }

@@ -31,7 +31,7 @@ use crate::boundary::Boundary;
 use crate::codec::Malformed;
 use crate::exchange::Gather;
 use crate::jobs::plan::Plan;
-use crate::jobs::{Declared, Executed, Planned};
+use crate::jobs::{Declared, Executed, Planned, Split};
 use crate::shard::Shard;
 use crate::{Epoch, LaneId, Name, Step, Stop};
 
@@ -87,10 +87,25 @@ impl Groups {
             true => shard.confirm(declaration)?,
             false => shard.send(declaration)?,
         }
-        let dispatch = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
-        dispatch.expect("only this sequencer's batches of open epochs are declared").declared =
-            Some(declared);
+        self.dispatch(epoch, lane).declared = Some(declared);
         self.handle_payloads(epoch, shard)
+    }
+
+    /// A job has dealt a batch out. Its outcomes may be here already, if a sibling was quicker.
+    pub fn handle_split(
+        &mut self,
+        epoch: Epoch,
+        lane: LaneId,
+        split: Split,
+        shard: &mut Shard,
+    ) -> Result<(), Stop> {
+        self.dispatch(epoch, lane).send(epoch, lane, split, shard)?;
+        self.handle_payloads(epoch, shard)
+    }
+
+    fn dispatch(&mut self, epoch: Epoch, lane: LaneId) -> &mut Dispatch {
+        let dispatch = self.epochs.get_mut(&epoch).and_then(|duties| duties.lanes.get_mut(&lane));
+        dispatch.expect("only this sequencer's batches of open epochs are worked on")
     }
 
     /// Payloads may have arrived for an epoch.
@@ -201,7 +216,7 @@ impl Duties {
         for route in plan.routes {
             let dispatch = self.lanes.get_mut(&route.lane);
             let dispatch = dispatch.ok_or(Malformed("the plan routes another sequencer's lane"))?;
-            (dispatch.route, dispatch.is_planned) = (Some(route), plan.is_planned);
+            dispatch.route = Some(route);
         }
         shard.context.trace(epoch).executors = plan.works.len() as u8;
         self.borrowers = plan.works.into_iter().map(|it| Borrower::new(epoch, it, shard)).collect();

@@ -43,7 +43,7 @@ struct Lending {
     checkpoint: bool,
     /// Whether the next epoch gets rows forwarded from this one.
     forwards_rows: bool,
-    /// Whether the plan names its rows. If not, its executor names them by key, slice by slice.
+    /// Whether the plan names its rows. If not, they are reserved slice by slice.
     is_planned: bool,
     /// The loans whose executors have yet to return the last slice.
     loans: Vec<Loan>,
@@ -242,7 +242,7 @@ impl Lending {
         shard.rows.set_all(&returns, (self.epoch, self.time), &mut shard.context)?;
         for (mut loan, request) in std::mem::take(&mut self.loans).into_iter().zip(requests) {
             if let Some(request) = request {
-                loan.renew(request, self.is_planned)?;
+                loan.renew(request, self.is_planned, shard)?;
                 self.loans.push(loan);
             }
         }

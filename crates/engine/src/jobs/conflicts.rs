@@ -28,8 +28,8 @@ pub(super) struct Conflicts<'a> {
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
-    /// Every declared key, as its row's number and whether it is written.
-    declared: Vec<(u32, bool)>,
+    /// Every declared key, as its row's number.
+    declared: Vec<u32>,
     /// Where in `declared` each transaction's keys start, and where the last one's end.
     starts: Vec<u32>,
 }
@@ -84,7 +84,7 @@ impl<'a> Conflicts<'a> {
             Some(known) => known.written |= key.writes,
             None => rows.push(Row { key: key.bytes, written: key.writes, first_user }),
         }
-        self.declared.push((row, key.writes));
+        self.declared.push(row);
     }
 
     pub fn transactions(&self) -> usize {
@@ -92,7 +92,7 @@ impl<'a> Conflicts<'a> {
     }
 
     #[inline]
-    pub fn keys_of(&self, transaction: usize) -> &[(u32, bool)] {
+    pub fn keys_of(&self, transaction: usize) -> &[u32] {
         &self.declared[self.starts[transaction] as usize..self.starts[transaction + 1] as usize]
     }
 
@@ -101,8 +101,8 @@ impl<'a> Conflicts<'a> {
         let step = self.transactions().div_ceil(SAMPLED_TRANSACTIONS).max(SAMPLE_ONE_IN);
         let first = xxh3_64_with_seed(&[], epoch.0) as usize % step;
         let written_keys = |transaction| {
-            let written = self.keys_of(transaction).iter().filter(|(_, writes)| *writes);
-            written.take(SAMPLED_KEYS).map(|&(row, _)| self.rows[row as usize].key.into()).collect()
+            let rows = self.keys_of(transaction).iter().map(|&row| &self.rows[row as usize]);
+            rows.filter(|row| row.written).take(SAMPLED_KEYS).map(|row| row.key.into()).collect()
         };
         (first..self.transactions()).step_by(step).map(written_keys).collect()
     }
@@ -111,7 +111,7 @@ impl<'a> Conflicts<'a> {
     pub fn groups(&self) -> Groups {
         let mut groups = Groups::new(self.transactions());
         for transaction in 0..self.transactions() {
-            for &(row, _) in self.keys_of(transaction) {
+            for &row in self.keys_of(transaction) {
                 let Row { written, first_user, .. } = self.rows[row as usize];
                 if written && first_user as usize != transaction {
                     groups.join(transaction as u32, first_user);

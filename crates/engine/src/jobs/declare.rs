@@ -4,13 +4,14 @@ use bytes::Bytes;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, LedgerTime};
 
+use super::plan::Route;
 use crate::batch::{Batch, Header};
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::source::Record;
 use crate::transaction::{Key, Transaction};
-use crate::{LaneId, Name, Partition, Payload, Setup, Step, Ticket};
+use crate::{Epoch, ExecutorId, LaneId, Name, Partition, Payload, Setup, Step, Ticket};
 
 /// A batch, made ready to be planned and run.
 ///
@@ -18,12 +19,10 @@ use crate::{LaneId, Name, Partition, Payload, Setup, Step, Ticket};
 pub(crate) struct Declared {
     /// How many transactions there are.
     pub count: usize,
-    /// What the planner needs: the epoch's boundary and time, whether keys are left out, and `keys`.
+    /// What the planner needs: the epoch's boundary and time, whether keys are left out, and for each
+    /// transaction a count and that many [`Key`]s.
     pub for_planner: Payload,
-    /// For each transaction, a count and that many [`Key`]s.
-    pub keys: Bytes,
-    /// What an executor needs to run them all: whether the limits on a transaction's bytes apply,
-    /// and then each [`Transaction`].
+    /// What an executor needs to run them all: each [`Transaction`].
     pub for_executor: Bytes,
     /// How many keys the events declare in all.
     pub event_keys: usize,
@@ -41,7 +40,42 @@ pub(crate) struct Declared {
     pub(super) pieces: Vec<u16>,
 }
 
+/// A batch's transactions, dealt out to their executors.
+pub(crate) struct Split {
+    pub payloads: Vec<Payload>,
+    /// For each transaction, the index of its payload.
+    pub executor_of: Vec<u16>,
+}
+
 impl Declared {
+    pub fn split(&self, (epoch, lane): (Epoch, LaneId), route: &Route) -> Result<Split, Malformed> {
+        let name =
+            |to: &ExecutorId| Name { epoch, slice: 0, step: Step::Events, from: lane.0, to: to.0 };
+        if let [only] = &route.executors[..] {
+            let payloads = vec![Payload::new(name(only), self.for_executor.clone())];
+            return Ok(Split { payloads, executor_of: vec![0; self.count] });
+        }
+        // Payloads are charged only for their length, so each gets no more room than it needs.
+        let (mut transactions, mut routed) =
+            (Reader(&self.for_executor), Reader(&route.executor_of));
+        let (mut parts, mut executor_of) = (vec![Vec::new(); route.executors.len()], Vec::new());
+        for _ in 0..self.count {
+            let (executor, start): (u16, _) = (routed.number()?, transactions.0);
+            Transaction::read(&mut transactions)?;
+            let part = parts
+                .get_mut(usize::from(executor))
+                .ok_or(Malformed("a route names no executor"))?;
+            part.push(&start[..start.len() - transactions.0.len()]);
+            executor_of.push(executor);
+        }
+        let payloads = route
+            .executors
+            .iter()
+            .zip(parts)
+            .map(|(to, part)| Payload::new(name(to), part.concat()));
+        Ok(Split { payloads: payloads.collect(), executor_of })
+    }
+
     pub fn events(&self) -> usize {
         self.runs.iter().map(|(_, count)| *count as usize).sum()
     }
@@ -81,7 +115,7 @@ pub(crate) fn declare(
     let record_bytes: usize = batch.runs.iter().map(|run| run.records.len()).sum();
     let mut out = Buffers {
         keys: Vec::with_capacity(record_bytes / 2),
-        transactions: Vec::with_capacity(record_bytes / 2),
+        transactions: Vec::with_capacity(record_bytes),
         envelopes: Vec::with_capacity(record_bytes / 3),
         most_bytes: layout.declared_bytes(),
         ..Buffers::default()
@@ -102,9 +136,10 @@ pub(crate) fn declare(
     }
     for read in &batch.reads {
         out.count += 1;
+        let start = out.keys.len();
         out.keys.put_count(read.keys.len());
         read.keys.iter().for_each(|bytes| Key { bytes, writes: false }.write(&mut out.keys));
-        Transaction::Read.write(&mut out.transactions);
+        Transaction::Read(&out.keys[start..]).write(&mut out.transactions);
     }
     let posted = batch.runs.iter().filter(|run| run.partition.is_posted());
     // If the keys took too much, the later events are `Transaction::Undeclared`.
@@ -116,7 +151,6 @@ pub(crate) fn declare(
     let for_planner = Payload::new(Name { epoch, slice: 0, step: Step::Declare, from, to }, keys);
     Ok(Declared {
         count: out.count,
-        keys: for_planner.body.slice(keys_start..),
         for_planner,
         for_executor: transactions.into(),
         event_keys: out.event_keys,
@@ -180,9 +214,12 @@ impl Buffers {
             for (bytes, writes) in declaration.keys() {
                 Key { bytes, writes }.write(&mut self.keys);
             }
-            self.event_bytes += self.keys.len() - start
-                + declaration.keys().len() * KEY_OVERHEAD_BYTES
-                + declaration.packed().len().saturating_sub(event.len());
+            let key_bytes = self.keys.len() - start;
+            // The packed event has a copy of the keys.
+            self.event_bytes += declaration.keys().len() * KEY_OVERHEAD_BYTES
+                + (key_bytes + declaration.packed().len())
+                    .saturating_sub(event.len())
+                    .max(key_bytes);
             self.parcel.clear();
             origin.write(&mut self.parcel);
             if self.event_bytes <= self.most_bytes {

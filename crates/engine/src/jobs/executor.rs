@@ -10,16 +10,13 @@ use ledgerline_api::Application;
 use ledgerline_api::erased::{Effects, StreamId};
 
 use super::lending::{Lent, LoanReader};
-use super::plan::{RowRef, Use};
+use super::plan::Use;
 use super::worked::{NOT_LENT, Worked};
 use crate::codec::{Malformed, Put, Reader};
 use crate::guard::{Call, CallKind, Guard, Origin, POISON, Ruling, Unfinished};
 use crate::limits::KEY_OVERHEAD_BYTES;
 use crate::transaction::{Transaction, put_read_outcome};
 use crate::{Epoch, ExecutorId, LaneId, Limits, RangeId, Setup};
-
-/// The outcome of an event that writes a key which it did not declare as written at its sequencer.
-const DECLARED_DIFFERENTLY: &[u8] = br#""status":"rejected","reason":"undeclared_access","detail":"the event declares other keys once it has been packed and unpacked""#;
 
 /// The outcome of an event whose rows are over [`Limits::transaction_bytes`].
 pub(crate) const ROWS_TOO_LARGE: &[u8] = br#""status":"rejected","reason":"too_large","detail":"the rows that the event declares have more than 64 MiB in all""#;
@@ -65,8 +62,8 @@ pub(crate) struct Executor<'a> {
     uses: Reader<'a>,
     lenders: Vec<LoanReader<'a>>,
     rows: Worked,
-    /// For each key of the running transaction, its row's number and whether it may be written.
-    declared: Vec<(usize, bool)>,
+    /// For each key of the running transaction, its row's number.
+    declared: Vec<usize>,
     effects: Effects,
     /// The slice is over once its rows and outcomes take more than this.
     most_bytes: usize,
@@ -112,13 +109,13 @@ impl<'a> Executor<'a> {
             let before = self.bytes(&ran);
             let has_rows = self.find_rows()?;
             match Transaction::read(&mut transactions)? {
-                Transaction::Read if self.read(has_rows, &mut ran.outcomes) => {}
+                Transaction::Read(_) if self.read(has_rows, &mut ran.outcomes) => {}
                 Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
                 Transaction::Event(stream, parcel) if has_rows => {
                     self.apply(stretch, stream, parcel, &mut ran.outcomes)?;
                     ran.weight += self.bytes(&ran) - before;
                 }
-                Transaction::Read | Transaction::Event(..) => break,
+                Transaction::Read(_) | Transaction::Event(..) => break,
                 Transaction::Undeclared(..) => {
                     return Err(Malformed("an undeclared event was planned").into());
                 }
@@ -145,7 +142,7 @@ impl<'a> Executor<'a> {
 
     /// The size of the running transaction's rows.
     fn declared_bytes(&self) -> usize {
-        let values = self.declared.iter().filter_map(|&(row, _)| self.rows.get(row));
+        let values = self.declared.iter().filter_map(|&row| self.rows.get(row));
         values.map(<[u8]>::len).sum()
     }
 
@@ -158,7 +155,7 @@ impl<'a> Executor<'a> {
         }
         if has_rows {
             let start = outcomes.len();
-            let rows = self.declared.iter().map(|&(row, _)| (row, self.rows.get(row)));
+            let rows = self.declared.iter().map(|&row| (row, self.rows.get(row)));
             put_read_outcome(outcomes, rows);
             self.read_bytes += outcomes.len() - start + self.declared.len() * KEY_OVERHEAD_BYTES;
         }
@@ -183,7 +180,7 @@ impl<'a> Executor<'a> {
         if usize::from(stream.0) >= application.streams().len() {
             return Err(Malformed("an event is of an unknown stream").into());
         }
-        let row = |key: usize| rows.get(declared[key].0);
+        let row = |key: usize| rows.get(declared[key]);
         let mut parcel = Reader(parcel);
         let origin @ Origin { partition, offset, .. } = Origin::read(stream, &mut parcel)?;
         let id = origin.call_id((self.epoch, stretch.lane), CallKind::Apply);
@@ -197,11 +194,7 @@ impl<'a> Executor<'a> {
             Ruling::Hold => return Err(Unfinished::Held),
         }
         guard.leave();
-        if effects.writes().any(|(key, _)| !declared[key].1) {
-            outcomes.put_bytes(DECLARED_DIFFERENTLY);
-            return Ok(());
-        }
-        effects.writes().for_each(|(key, value)| rows.set(declared[key].0, value));
+        effects.writes().for_each(|(key, value)| rows.set(declared[key], value));
         outcomes.put_bytes(effects.outcome());
         Ok(())
     }
@@ -211,19 +204,18 @@ impl<'a> Executor<'a> {
     fn find_rows(&mut self) -> Result<bool, Malformed> {
         self.declared.clear();
         for _ in 0..self.uses.count()? {
-            let Use { row, writes } = Use::read(&mut self.uses)?;
-            let number = match row {
-                RowRef::Again(number) if number < self.rows.len() => number,
-                RowRef::Again(_) => return Err(NOT_LENT),
-                RowRef::NextFrom(lender) => {
+            let number = match Use::read(&mut self.uses)? {
+                Use::Again(number) if number < self.rows.len() => number,
+                Use::Again(_) => return Err(NOT_LENT),
+                Use::NextFrom(lender) => {
                     let lent = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
                     self.has_withheld_rows |= matches!(lent, Lent::Withheld);
                     self.rows.add(lender, lent)
                 }
             };
-            self.declared.push((number, writes));
+            self.declared.push(number);
         }
-        let is_here = |&(row, _): &(usize, bool)| !self.rows.is_withheld(row);
+        let is_here = |&row: &usize| !self.rows.is_withheld(row);
         Ok(!self.has_withheld_rows || self.declared.iter().all(is_here))
     }
 }

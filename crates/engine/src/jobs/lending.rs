@@ -26,13 +26,13 @@ impl Ask {
 /// What an executor asks of a lender for its next slice. It precedes the rows of a return.
 pub(crate) struct Request {
     pub ask: Ask,
-    /// As byte strings: each row's key or, if the epoch has a plan, its place in the plan's loan.
-    pub addresses: Bytes,
+    /// The rows' keys, as byte strings.
+    pub keys: Bytes,
 }
 
 impl Request {
     pub fn write(request: Option<&Request>, out: &mut Vec<u8>) {
-        out.put_optional(request.map(|request| &request.addresses[..]));
+        out.put_optional(request.map(|request| &request.keys[..]));
         match request.map(|request| request.ask) {
             Some(Ask::Rows(most_bytes)) => out.put_count(most_bytes.max(1)),
             Some(Ask::Size) => out.put_count(0),
@@ -41,9 +41,9 @@ impl Request {
     }
 
     pub fn read(body: &Bytes, reader: &mut Reader) -> Result<Option<Request>, Malformed> {
-        let Some(addresses) = reader.optional()? else { return Ok(None) };
+        let Some(keys) = reader.optional()? else { return Ok(None) };
         let ask = Some(reader.number()?).filter(|&bytes| bytes > 0).map_or(Ask::Size, Ask::Rows);
-        Ok(Some(Request { ask, addresses: body.slice_ref(addresses) }))
+        Ok(Some(Request { ask, keys: body.slice_ref(keys) }))
     }
 }
 

@@ -18,7 +18,7 @@ pub(crate) mod slices;
 pub(crate) mod worked;
 
 pub(crate) use self::answer::{Answers, Outcomes};
-pub(crate) use self::declare::Declared;
+pub(crate) use self::declare::{Declared, Split};
 pub(crate) use self::lines::Passage;
 pub(crate) use self::planner::Planned;
 pub(crate) use self::slices::Executed;
@@ -47,6 +47,7 @@ pub(crate) enum Product {
     Planned(Planned),
     /// From speculative declarations.
     PlannedEarly(Planned),
+    Split(LaneId, Split),
     Executed(Executed),
     Answers(LaneId, Answers),
 }
@@ -57,6 +58,7 @@ impl Finished {
         match self.product {
             Ok(Product::Declared(..) | Product::DeclaredEarly(..)) => "declare",
             Ok(Product::Planned(_) | Product::PlannedEarly(_)) => "plan",
+            Ok(Product::Split(..)) => "split",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
             Err(_) => "failed",

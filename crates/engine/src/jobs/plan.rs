@@ -68,16 +68,9 @@ pub(crate) struct Work {
     pub uses: Option<Bytes>,
 }
 
-/// Tells an executor which row a declared key stands for, so that it needs no keys.
+/// Tells an executor which row a declared key stands for, so that it need not look keys up.
 #[derive(Clone, Copy)]
-pub(crate) struct Use {
-    pub row: RowRef,
-    pub writes: bool,
-}
-
-/// How an executor finds a row.
-#[derive(Clone, Copy)]
-pub(crate) enum RowRef {
+pub(crate) enum Use {
     /// The next row from the lender with this index. Rows are numbered in order of first use.
     NextFrom(usize),
     /// The row with this number.
@@ -87,19 +80,16 @@ pub(crate) enum RowRef {
 impl Use {
     #[inline]
     pub fn write(self, out: &mut Vec<u8>) {
-        let row = match self.row {
-            RowRef::NextFrom(lender) => lender << 1,
-            RowRef::Again(number) => number << 1 | 1,
-        };
-        out.put_count(row << 1 | usize::from(self.writes));
+        out.put_count(match self {
+            Use::NextFrom(lender) => lender << 1,
+            Use::Again(number) => number << 1 | 1,
+        });
     }
 
     #[inline]
     pub fn read(reader: &mut Reader) -> Result<Use, Malformed> {
         let bits: usize = reader.number()?;
-        let row =
-            if bits & 2 == 0 { RowRef::NextFrom(bits >> 2) } else { RowRef::Again(bits >> 2) };
-        Ok(Use { row, writes: bits & 1 == 1 })
+        Ok(if bits & 1 == 0 { Use::NextFrom(bits >> 1) } else { Use::Again(bits >> 1) })
     }
 }
 

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::conflicts::Conflicts;
 use super::forwarding;
 use super::packing::Packing;
-use super::plan::{Loan, Plan, Route, RowRef, Use, Work};
+use super::plan::{Loan, Plan, Route, Use, Work};
 use crate::codec::{Malformed, Put};
 use crate::{Epoch, ExecutorId, LaneId, Layout, Name, Payload, RangeId, Setup, Step};
 
@@ -128,10 +128,10 @@ impl Planner<'_> {
     fn borrow_rows(&mut self, transaction: usize, assignment: &mut Assignment) {
         let keys = self.conflicts.keys_of(transaction);
         assignment.uses.put_count(keys.len());
-        for &(row, writes) in keys {
+        for &row in keys {
             let (lent_to, number) = &mut self.numbers[row as usize];
             if *lent_to == assignment.executor {
-                Use { row: RowRef::Again(*number as usize), writes }.write(&mut assignment.uses);
+                Use::Again(*number as usize).write(&mut assignment.uses);
                 continue;
             }
             (*lent_to, *number) = (assignment.executor, assignment.rows);
@@ -142,7 +142,7 @@ impl Planner<'_> {
             loan_keys.put_bytes(row.key);
             *loan_rows += 1;
             *loan_writes |= row.written;
-            Use { row: RowRef::NextFrom(lender), writes }.write(&mut assignment.uses);
+            Use::NextFrom(lender).write(&mut assignment.uses);
         }
     }
 }

@@ -86,11 +86,11 @@ impl Slices {
             transactions: body.clone(),
         };
         let stretches: Vec<_> = work.lanes.iter().zip(events).map(stretch).collect();
-        let planned = work.uses.clone().map(|uses| Slice { stretches: stretches.clone(), uses });
+        let planned = work.uses.map(|uses| Slice { stretches: stretches.clone(), uses });
         Ok(Slices {
             epoch,
             executor: work.executor,
-            remainder: Remainder::new(stretches, work.uses),
+            remainder: Remainder { lanes: stretches.into() },
             lenders: work.lenders.into_iter().map(|(owner, _)| owner).collect(),
             number: 0,
             next: planned.unwrap_or_default(),
@@ -189,16 +189,16 @@ impl Slices {
             Stage::Sizes | Stage::Whole => 1,
         };
         let defers_reads = self.read_bytes >= setup.layout.limits.read_bytes;
-        let (slice, wanted) = self.remainder.cut(setup, self.lenders.len(), most, defers_reads)?;
+        let (slice, wanted) = self.remainder.cut(setup, &self.lenders, most, defers_reads)?;
         self.next = slice;
         let (all_rows, lenders) = (wanted.iter().map(|it| it.0).sum(), wanted.len());
-        let request = |(rows, addresses): (usize, Vec<u8>)| {
+        let request = |(rows, keys): (usize, Vec<u8>)| {
             let ask = match self.stage {
                 Stage::Shares => Ask::Rows(setup.layout.limits.loan_bytes(rows, all_rows, lenders)),
                 Stage::Sizes => Ask::Size,
                 Stage::Whole => Ask::Rows(usize::MAX),
             };
-            Request { ask, addresses: addresses.into() }
+            Request { ask, keys: keys.into() }
         };
         Ok(wanted.into_iter().map(request).collect())
     }

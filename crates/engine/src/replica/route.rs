@@ -175,6 +175,7 @@ impl Replica {
             Product::PlannedEarly(planned) => {
                 self.groups.handle_planned_early(epoch, planned, shard)
             }
+            Product::Split(lane, split) => self.groups.handle_split(epoch, lane, split, shard),
             Product::Executed(executed) => self.groups.handle_executed(epoch, executed, shard),
             Product::Answers(lane, answers) => {
                 if let Some(lane) = find(&mut self.lanes, lane) {

@@ -11,7 +11,7 @@ use crate::codec::{Malformed, Reader};
 
 const NO_CELL: CellId = CellId::MAX;
 
-/// A row's key, and its cell if one was reserved. A resident table's rows have none.
+/// A row's key, and its cell if that is known. A resident table's rows have none.
 #[derive(Clone, Copy)]
 pub(crate) struct Address<'a> {
     pub key: &'a [u8],
@@ -62,12 +62,6 @@ impl Addresses {
     #[inline]
     pub(super) fn set_cell(&mut self, place: usize, cell: CellId) {
         self.places[place].cell = cell;
-    }
-
-    /// The addresses at some places. `None` if there is no such place.
-    pub fn select(&self, places: impl Iterator<Item = usize>) -> Option<Addresses> {
-        let places = places.map(|place| self.places.get(place).copied()).collect::<Option<_>>()?;
-        Some(Addresses { keys: self.keys.clone(), places })
     }
 
     pub fn len(&self) -> usize {

@@ -133,20 +133,24 @@ impl Generations {
         self.closing.as_mut().map_or(&mut self.open, |closing| &mut closing.rows)
     }
 
-    /// Gives a cell its row, unless it has one.
-    pub fn keep(&mut self, cell: CellId, row: Option<&[u8]>) {
-        if self.lending().get(cell).is_none() {
+    #[inline]
+    fn cell_of(&self, Address { key, cell, .. }: Address) -> Option<CellId> {
+        cell.or_else(|| self.lending().find(xxh3_64_with_seed(key, self.seed), key))
+    }
+
+    /// Gives a key's cell its row, unless it has one.
+    pub fn keep(&mut self, address: Address, row: Option<&[u8]>) {
+        if let Some(cell) = self.cell_of(address).filter(|&it| self.lending().get(it).is_none()) {
             self.lending_mut().fill(cell, row);
         }
     }
 
     /// A row or its absence, if a generation knows it.
     #[inline]
-    pub fn get(&self, Address { key, cell, .. }: Address) -> Option<Option<&[u8]>> {
-        let hash = || xxh3_64_with_seed(key, self.seed);
-        match cell.or_else(|| self.lending().find(hash(), key)) {
+    pub fn get(&self, address @ Address { key, .. }: Address) -> Option<Option<&[u8]>> {
+        match self.cell_of(address) {
             Some(cell) => self.lending().get(cell),
-            None => find_sealed(&self.sealed, hash(), key),
+            None => find_sealed(&self.sealed, xxh3_64_with_seed(key, self.seed), key),
         }
     }
 

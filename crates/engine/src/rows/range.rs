@@ -57,10 +57,15 @@ impl SlotRange {
         }
     }
 
+    /// Reads keys, which must be this range's. Their cells are looked up whenever they are used.
+    pub fn addresses(&self, keys: Bytes) -> Result<Addresses, Malformed> {
+        Addresses::read(keys, &self.slots)
+    }
+
     /// Finds or makes each key's cell, which is good for this epoch, unless its table is resident.
     /// Also returns the places of the rows that must be [fetched](super::Rows::prefetch).
     pub fn reserve(&mut self, keys: Bytes) -> Result<(Addresses, Vec<usize>), Malformed> {
-        let mut addresses = Addresses::read(keys, &self.slots)?;
+        let mut addresses = self.addresses(keys)?;
         let has_cell = |key| matches!(self.homes[usize::from(table_of(key).0)], Home::Stored);
         let stored = addresses.iter().map(|address| address.key).enumerate();
         let (places, keys): (Vec<_>, Vec<_>) = stored.filter(|&(_, key)| has_cell(key)).unzip();
@@ -136,10 +141,8 @@ impl SlotRange {
 
     /// Gives a cell the row that was demanded for it, if that takes little more than the cell does.
     pub fn keep_if_small(&mut self, address: Address, row: Option<&[u8]>) {
-        if let Some(cell) = address.cell
-            && row.is_none_or(|row| row.len() <= MOST_KEPT_ROW_BYTES)
-        {
-            self.generations.keep(cell, row);
+        if row.is_none_or(|row| row.len() <= MOST_KEPT_ROW_BYTES) {
+            self.generations.keep(address, row);
         }
     }
 

@@ -206,13 +206,14 @@ fn the_harness_fails_an_event_that_writes_something_else_each_time() {
     Harness::new(application()).send("credits", [0]);
 }
 
-/// All that replicas compare of a declaration: keys, the packed form's end, and any rejection.
+/// All that replicas compare of a declaration: keys, the packed form's keys, and any rejection.
 fn declared(mentions: &[Mention]) -> impl PartialEq + use<> {
     let (event, mut declaration) = (serde_json::to_vec(mentions).unwrap(), Declaration::default());
     application().declare(StreamId(0), EventPayload::Value(&event), &mut declaration);
     let keys = Vec::from_iter(declaration.keys().map(|(key, writes)| (key.to_vec(), writes)));
-    let end = declaration.packed().strip_prefix(&event[..]).map(<[u8]>::to_vec);
-    (keys, end, declaration.rejection().map(<[u8]>::to_vec))
+    let packed = declaration.packed().strip_suffix(&event[..]).map(<[u8]>::to_vec);
+    assert!(packed.is_some() || declaration.rejection().is_some());
+    (keys, packed, declaration.rejection().map(<[u8]>::to_vec))
 }
 
 fn mentions() -> impl Strategy<Value = Vec<Mention>> {

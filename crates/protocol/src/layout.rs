@@ -120,8 +120,7 @@ impl Layout {
     #[inline]
     pub fn ranges(&self) -> u16 {
         match self.shards {
-            1 => 16,
-            2 => 8,
+            1 | 2 => 8,
             3 => 6,
             shards => shards,
         }

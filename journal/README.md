@@ -12,6 +12,7 @@ Older entries use the project's first words, which gave way to the field's:
 | home; author | sequencer; its leading replica |
 | era; a change, `--changes` | configuration; a reconfiguration, `--reconfigure` |
 | jump | state sync |
+| strand | a further executor on the same shard, which replaced it |
 | data; guess; the short cut | payload; speculation; row forwarding |
 | desk; errand | gateway; dispatch |
 | tidying; holding | compaction and garbage collection; backpressure |
@@ -25,7 +26,8 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
 - [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, and brought back.
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
-- [strands](strands.md): an executor's groups run on several cores, and give up for a serial run when bytes matter.
+- [strands](strands.md): an executor's groups ran on several cores, until a shard got several executors.
+- [a-million-a-second](a-million-a-second.md): a small ledger gets more executors and ranges of slots, and keys travel with their events.
 - [fresh-memory](fresh-memory.md): the stalls that we blamed on the VMs were page faults.
 - [fixed-costs](fixed-costs.md): wake-ups, idle log servers, and why posted events stopped scaling with most cores idle.
 - [commuting-credits](commuting-credits.md): splitting the largest group by letting credits commute; tried, and not kept.

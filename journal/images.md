@@ -56,7 +56,7 @@ resident, now starts with a cold cache.
 
 ## The engine's thread
 
-The embedded ledger topped out at about 1,030,000 events/s on such a machine at 7126e64 (one run), and at 1,092,000 and 1,100,000 at d5690bb, in unverified runs of 24 s. Its epochs have 16,000 events. **The goal of 1,300,000 is missed.** An epoch is returned two periods after it is lent, so
+The embedded ledger topped out at about 1,030,000 events/s on such a machine at 7126e64 (one run), and at 1,092,000 and 1,100,000 at d5690bb, in unverified runs of 24 s. Its epochs have 16,000 events. **The goal of 1,300,000 was missed** [at that commit](a-million-a-second.md). An epoch is returned two periods after it is lent, so
 the largest strand sets the pace, and the engine's thread is close behind. That thread's profile is flat: no function has a tenth of it.
 
 | step | result |

@@ -39,3 +39,8 @@ An application can still be impure, for instance by returning at the first entry
 All seven of its tests failed before the change.
 
 **Wrong guess.** Hashing each key once looked cheaper than comparing it with several. An event has about one key in each table, so there is little to compare.
+
+## Revisited: the keys travel with the event
+
+An executor no longer declares an event again, and the digest is gone. [That takes a sixth off executing,](a-million-a-second.md) for 45 more bytes an event on one hop.
+The sequencer still sorts the keys, and `get` and `put` still find them by value. So an event that its codec changes can reach only the rows that were declared, each under its own key.

@@ -82,3 +82,7 @@ join was a job of its own. Now the last strand does it (cda306e), which removes 
 | escaping an event for `.posted` without branches (dropped, not committed): answer | 214 | 235 |
 
 **Wrong guesses.** The example promised that strands would halve the serial path, and the ledger gained 8%. The last two steps looked like the largest items in their profiles, and gained nothing.
+
+## Revisited: strands are deleted
+
+The first of the options above, which we had only reasoned away, turned out faster and smaller. [A small ledger now has several executors on each shard.](a-million-a-second.md)

@@ -1,8 +1,8 @@
 //! The thread that writes and reads the embedded order log.
 //!
-//! All batches that arrive during one fsync share the next. A batch leaves the queue only once it
-//! is durable, so a full disk holds results back, loses nothing, and is tried again until it has
-//! room.
+//! Batches are compressed, and all that arrive during one fsync share the next. A batch leaves the
+//! queue only once it is durable, so a full disk holds results back, loses nothing, and is tried
+//! again until it has room.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use ledgerline_support::{Inputs, background};
 use parking_lot::{Condvar, Mutex};
 
 use super::segments::{AppendError, Segments};
+use crate::log::order::{Packer, Unpacker};
 
 /// Far more than a replica has in flight. A batch that is dropped beyond this is appended again by
 /// the replica.
@@ -51,6 +52,8 @@ impl OrderLog {
         let shared = Arc::new(Shared::default());
         let worker = Worker {
             segments,
+            packer: Packer::quick(),
+            unpacker: Unpacker::default(),
             shared: shared.clone(),
             inputs: inputs.clone(),
             unread: VecDeque::new(),
@@ -101,9 +104,12 @@ impl Drop for OrderLog {
 
 struct Worker {
     segments: Segments,
+    packer: Packer,
+    unpacker: Unpacker,
     shared: Arc<Shared>,
     inputs: Inputs,
-    /// Durable batches from `unread_offset` on, kept so that only a replay reads the disk.
+    /// Durable batches from `unread_offset` on, kept so that only a replay reads the disk. Those
+    /// from the disk are still compressed.
     unread: VecDeque<Bytes>,
     unread_offset: u64,
     /// The read that has no answer yet.
@@ -140,7 +146,8 @@ impl Worker {
             return Ok(());
         }
         let first_offset = self.segments.end_offset();
-        match self.segments.append(&batches) {
+        let records: Vec<_> = batches.iter().map(|batch| self.packer.pack(batch)).collect();
+        match self.segments.append(&records) {
             Ok(()) => {}
             Err(full @ AppendError::NoSpace(_)) => {
                 let problem = format!("{full}. Results resume once the disk has room");
@@ -175,7 +182,8 @@ impl Worker {
             return Ok(());
         }
         let (mut records, mut bytes) = (Vec::new(), 0);
-        while let Some(batch) = self.unread.pop_front_if(|_| bytes < ANSWER_BYTES) {
+        while let Some(record) = self.unread.pop_front_if(|_| bytes < ANSWER_BYTES) {
+            let batch = self.unpacker.unpack(record);
             bytes += batch.len();
             records.push((self.unread_offset as i64, batch));
             self.unread_offset += 1;

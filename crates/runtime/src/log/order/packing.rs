@@ -6,6 +6,8 @@ use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::get_frame_content_size;
 
 const LEVEL: i32 = 1;
+/// It only leaves out repeats, which takes 60% of the time and leaves 60% more bytes.
+const QUICK_LEVEL: i32 = -1;
 const PACK_FROM_BYTES: usize = 1024;
 /// No batch is this large.
 const MOST_UNPACKED_BYTES: u64 = 16 << 20;
@@ -22,6 +24,11 @@ impl Default for Packer {
 }
 
 impl Packer {
+    /// For a log that has only one copy of each batch.
+    pub fn quick() -> Packer {
+        Packer(Compressor::new(QUICK_LEVEL).expect("the level is valid"))
+    }
+
     /// A small batch is left as it is.
     pub fn pack(&mut self, batch: &Bytes) -> Bytes {
         if batch.len() < PACK_FROM_BYTES {

@@ -27,8 +27,10 @@ impl Shard {
     }
 }
 
+/// An owner and an executor may have used different replicas' copies of a plan. If those differ, a
+/// payload that does not fit can show it before the copies are compared.
 impl From<Malformed> for Stop {
     fn from(error: Malformed) -> Stop {
-        Stop::Corrupt(format!("a payload is malformed: {error}"))
+        Stop::Diverged(format!("a payload does not fit its epoch, as {error}"))
     }
 }

@@ -19,6 +19,7 @@ use crate::{
 struct Site {
     binary: PathBuf,
     variables: Vec<(&'static str, &'static str)>,
+    memory_mib: &'static str,
     server: Option<Child>,
     ports: Ports,
     reaper: Reaper,
@@ -30,7 +31,8 @@ impl Site {
     fn new() -> Site {
         let (ports, reaper) = (Ports::reserve(1).unwrap(), Reaper::start().unwrap());
         let (binary, folder) = (std::env::current_exe().unwrap(), TempDir::new().unwrap());
-        let mut site = Site { binary, variables: Vec::new(), server: None, ports, reaper, folder };
+        let (variables, memory_mib) = (Vec::new(), "512");
+        let mut site = Site { binary, variables, memory_mib, server: None, ports, reaper, folder };
         site.restart();
         site.wait_until_ready();
         checkpoint_only_on_request(&site.path("ledger/ledgerline.toml"));
@@ -60,7 +62,7 @@ impl Site {
     fn restart(&mut self) {
         self.kill();
         let mut serve = Command::new(&self.binary);
-        serve.args(["serve", "--memory-mib", "512", "--dir"]).arg(self.path("ledger"));
+        serve.args(["serve", "--memory-mib", self.memory_mib, "--dir"]).arg(self.path("ledger"));
         serve.envs(self.variables.clone());
         serve.arg("--listen").arg(format!("127.0.0.1:{}", self.ports.base()));
         self.reaper.adopt(serve.stderr(File::create(self.path("log")).unwrap()));
@@ -189,6 +191,8 @@ pub fn crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn() {
 pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order() {
     let mut site = Site::new();
     tune(&site.path("ledger/ledgerline.toml"), "cores", 4);
+    // With less, a node runs one executor at a time.
+    site.memory_mib = "1024";
     site.restart();
     // Each batch may be twice as large as the one before.
     (2..=5).for_each(|count| assert_eq!(site.bump(), count));

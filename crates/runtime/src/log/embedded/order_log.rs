@@ -147,8 +147,9 @@ impl Worker {
         }
         let first_offset = self.segments.end_offset();
         let records: Vec<_> = batches.iter().map(|batch| self.packer.pack(batch)).collect();
+        let size = |all: &[Bytes]| all.iter().map(|it| it.len() as u64).sum::<u64>();
         match self.segments.append(&records) {
-            Ok(()) => {}
+            Ok(()) => self.segments.saved_bytes += size(&batches).saturating_sub(size(&records)),
             Err(full @ AppendError::NoSpace(_)) => {
                 let problem = format!("{full}. Results resume once the disk has room");
                 if self.shared.problem.lock().replace(problem.clone()).is_none() {

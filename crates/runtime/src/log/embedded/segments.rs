@@ -14,7 +14,8 @@ use bytes::Bytes;
 
 use super::frame::{self, Contents, HEADER_BYTES, LABEL_BYTES, Salt};
 
-/// Segments are retired whole and replayed whole, so this bounds both dead space and memory.
+/// Segments are retired whole and replayed whole, so this bounds both dead space and memory. It
+/// counts batches as they were before they were compressed.
 const SEGMENT_BYTES: u64 = 32 << 20;
 
 const DAMAGE_ADVICE: &str = "Acknowledged events may be missing, so the ledger will not run. \
@@ -50,6 +51,8 @@ pub struct Segments {
     first_offsets: VecDeque<u64>,
     newest: File,
     synced_bytes: u64,
+    /// By how much compression has shortened the newest segment since it was opened.
+    pub(super) saved_bytes: u64,
     end_offset: u64,
 }
 
@@ -102,6 +105,7 @@ impl Segments {
             ledger,
             first_offsets,
             synced_bytes: contents.intact_bytes,
+            saved_bytes: 0,
             end_offset: first_offset + contents.batches.len() as u64,
         };
         segments.seal();
@@ -142,10 +146,10 @@ impl Segments {
 
     /// Appends all of `batches` with one fsync, or none of them.
     pub fn append(&mut self, batches: &[Bytes]) -> Result<(), AppendError> {
-        if self.synced_bytes >= SEGMENT_BYTES {
+        if self.synced_bytes + self.saved_bytes >= SEGMENT_BYTES {
             self.newest = create_segment(&self.folder, self.ledger, self.end_offset)?;
             self.first_offsets.push_back(self.end_offset);
-            self.synced_bytes = LABEL_BYTES as u64;
+            (self.synced_bytes, self.saved_bytes) = (LABEL_BYTES as u64, 0);
         }
         match self.write_and_sync(batches) {
             Ok(end_bytes) => {

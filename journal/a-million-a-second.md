@@ -19,7 +19,7 @@ as each may come to the largest legal event.
 | shared machine, 16 cores, one run each | executing, µs of CPU an event |
 | --- | --- |
 | strands (`8287bdd`) | 1.74 |
-| executors (`EXECUTORS`) | 1.52 |
+| executors (`66c2339`) | 1.52 |
 
 A ledger of four shards or more now has one executor on each, where it had up to four strands. With every event in a group of its own, that still allows over 3,000,000 events/s (inferred).
 
@@ -28,14 +28,14 @@ A ledger of four shards or more now has one executor on each, where it had up to
 The owner's eight threads took 1.9 µs of CPU an event, and gave a speed-up of under two. Each thread picked its own rows out of lists that all of them shared, so every
 cache line went to every core. Finding the rows that two epochs both use took 0.45 µs by itself.
 
-The planner already sorts an executor's rows by shard. It now sorts them by *range,* of which one shard has eight, and each range has loans of its own (`RANGES`). So a thread reads and writes only its own bytes. The code that
+The planner already sorts an executor's rows by shard. It now sorts them by *range,* of which one shard has eight, and each range has loans of its own (`d536821`). So a thread reads and writes only its own bytes. The code that
 dealt keys out and merged the answers is gone, as is the second way to write a loan, and reserving in steps. Finding the common rows takes 0.12 µs.
 
 | ranges; threads, on the quiet machine | top rate | the engine's thread is busy, ns an event | the owner's other threads, µs |
 | --- | --- | --- | --- |
 | 4; 4 | 1,533,000 | 598 | 1.15 |
 | **8; 8** | 1,560,000 | 521 | 1.44 |
-| 16; 16 (`SIXTEEN`) | 1,536,000 | 519 | 1.78 |
+| 16; 16 (`55f2398`) | 1,536,000 | 519 | 1.78 |
 
 Two shards have four ranges each, and three have two. More would take more messages between them. A larger ledger has one range on each shard, and no such threads.
 
@@ -44,7 +44,7 @@ Remembering where a row was found would save one of them, and only if its length
 
 ## Keys travel with their events
 
-That left the largest group, which is 38% of an epoch, as the limit. Its executor declared each event again, sorted the keys, and checked them against a digest. Now the sequencer sends the keys along (`KEYS`).
+That left the largest group, which is 38% of an epoch, as the limit. Its executor declared each event again, sorted the keys, and checked them against a digest. Now the sequencer sends the keys along (`eb3a3aa`).
 
 | shared machine, run by run | executing, µs of CPU an event | top rate |
 | --- | --- | --- |

@@ -92,6 +92,10 @@ A broker rejoins as soon as one fetch reaches a log's end, and must then be kick
 All partitions share one rate. On a slow disk the results, which are not fsynced, used it up while the sources' threads waited. A rate of one byte a second cannot overshoot,
 since each thread's first answer uses it up. It carries one fetch in each window, which is about 800 KB/s for each partition, so the rate remains for partitions that take more.
 
+That *bulk* rate at first fed only the worst partition and those within a quarter of it, from a lag of 8 fetches on, and fsynced partitions apart from the others. In the main job a broker with a slow network
+then fell 880 MiB behind in 300 s, as too few partitions were fed at a time. Since `ac65455` bulk feeding begins at 5 fetches, covers a third of the lag, and takes whichever set of partitions moves the most bytes.
+[Such a broker](runs/benchmarks-sidelining.md#a-sidelined-broker-falls-behind) now stayed 59 to 111 MiB behind, and got back there from 517 MiB in 38 s. We have not measured that rule with a slow disk, where the results could again overshoot.
+
 ### What went wrong
 
 - **A partition got no results for 65 s.** A leader's high watermark also waits for a replica that is out of sync but was up to date a moment ago. If that replica stops just then, the leader looks

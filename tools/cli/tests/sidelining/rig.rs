@@ -245,7 +245,7 @@ impl Rig {
         });
     }
 
-    /// Ends the load. The source must hold every event in order, and the watcher must be content.
+    /// Ends the load. The source must hold every event once, in order, and the watcher must be content.
     pub fn finish(mut self) {
         let (sent, mut config) = (self.load.stop(), ClientConfig::new());
         config.set("bootstrap.servers", self.ledger.kafka.bootstrap()).set("group.id", "test");
@@ -259,12 +259,12 @@ impl Rig {
             while let Some(Ok(event)) = consumer.poll(POLL_INTERVAL) {
                 let number: i64 = serde_json::from_slice(event.payload().unwrap()).unwrap();
                 let count = &mut counts[event.partition() as usize];
-                // librdkafka may repeat an event when it starts a new epoch after a change of leader.
-                assert!(number <= *count, "partition {} lacks event {count}", event.partition());
-                *count += i64::from(number == *count);
+                assert_eq!(number, *count, "the next event of partition {}", event.partition());
+                *count += 1;
             }
             counts.iter().all(|count| *count == sent)
         });
+        self.eventually("it has nothing more", || self.ends(SOURCE) == counts);
         let watch = self.watch();
         assert!(watch.samples > 0 && watch.broken_rules.is_empty(), "{watch:?}");
     }
@@ -357,10 +357,12 @@ impl Actor<'_> {
     }
 }
 
-/// A stock producer, which retries until Kafka has each record.
+/// A stock producer, which retries until Kafka has each record once.
 pub fn producer(ledger: &TestLedger) -> Producer {
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", ledger.kafka.bootstrap()).set("enable.idempotence", "true");
+    // With more, librdkafka may begin a new epoch after a change of leader, and repeat an event.
+    config.set("max.in.flight", "1");
     config.set("topic.metadata.refresh.interval.ms", "1000").set("socket.timeout.ms", "5000");
     config.set("request.timeout.ms", "4000").set("message.timeout.ms", "0").create().unwrap()
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_kafka::{BrokerId, Edit, NewTopic, TopicPartition};
+use ledgerline_kafka::{BrokerId, Edit, LeaderChanges, NewTopic, TopicPartition};
 use ledgerline_kafka_connector::brokers::Verdicts;
 use ledgerline_kafka_connector::sideline::Goal;
 use ledgerline_local::{Slowness, TestCluster};
@@ -29,6 +29,18 @@ fn expect_refusal(rig: &Rig, command: &str, words: &[&str]) {
     assert_eq!(epochs(), before.1, "after `{command}`");
 }
 
+/// Kafka would hold these elections at any moment, and they would pass for a command's doing.
+fn hold_due_elections(rig: &Rig) {
+    rig.eventually("the first replicas lead", || {
+        let due = rig.partitions().into_iter().filter(|(_, it)| it.leader != Some(it.replicas[0]));
+        let due: LeaderChanges =
+            due.map(|(name, it)| (name, (it.leader_epoch, it.replicas))).collect();
+        let is_done = due.is_empty();
+        rig.block_on(async { rig.client.connect(0)?.prefer_leaders(due).await }).unwrap();
+        is_done
+    });
+}
+
 #[test]
 fn an_unknown_broker_or_a_triple_that_lacks_a_copy_is_refused_and_nothing_changes() {
     let rig = Rig::on(mortal_brokers());
@@ -50,6 +62,7 @@ fn an_unknown_broker_or_a_triple_that_lacks_a_copy_is_refused_and_nothing_change
     rig.mend();
 
     rig.sideline(1).unwrap();
+    hold_due_elections(&rig);
     expect_refusal(&rig, "kafka sideline 0", &["broker 1", "sidelined"]);
     rig.sideline(1).expect("an order can be repeated");
     rig.restore_all();
@@ -187,10 +200,7 @@ fn triples_are_sidelined_apart_and_an_operators_reassignments_are_left_alone() {
     reassign(&rig, &reordered, &originals[0]);
     reassign(&rig, &moved, &originals[1]);
     rig.await_as_before();
-    // Otherwise Kafka would hold these elections at any moment.
-    let due = rig.partitions().into_iter().filter(|(_, it)| it.leader != Some(it.replicas[0]));
-    let due = due.map(|(name, it)| (name, (it.leader_epoch, it.replicas))).collect();
-    rig.block_on(async { rig.client.connect(1)?.prefer_leaders(due).await }).unwrap();
+    hold_due_elections(&rig);
 
     // A reassignment to a frozen broker goes on until that broker wakes.
     rig.fail(5, TestCluster::pause_broker);

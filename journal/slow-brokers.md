@@ -106,9 +106,37 @@ then fell 880 MiB behind in 300 s, as too few partitions were fed at a time. Sin
   A trial now waits while the disk is slow to take its rations, and a broker that is not back in sync within seconds is sidelined again (`9399ed1`).
 - **Without demotion our clients' timeouts were too short.** In shared mode a slow broker goes on leading. Behind it, franz-go and Java gave up each request after 200 ms, and were never answered at all.
   They now wait 500 ms (`99d057f`).
+- **The command could undo a sideline that worked.** Under `chaos` it had a broker out of 148 of 152 partitions in 10 s, and spent 30 s more on four that seldom took a record. At 60 s it would have failed and
+  restored the broker, which is probably how seed 8691335516771927 failed at `30345fb`. After 45 s it now leaves the rest to the nodes.
+
+### When the last broker in sync loses its disk
+
+**Problem.** Broker 0 is sidelined, broker 1 crashes, and broker 2 returns with an empty disk before 0 is back in sync. Kafka elects the empty broker, and the others cut their logs to match,
+although broker 1 had every acknowledged event. At first we only documented that.
+
+| option | |
+| --- | --- |
+| The nodes hold an unclean election as soon as broker 1 is back | Not built. They cannot know which disk is lost. If it is broker 1's, they would lose events that waiting keeps. Nor would it help if the empty broker returns first. |
+| The nodes take broker 2 out of the replicas | Not possible: a reassignment ends only under a leader. |
+| **A command that runs before an empty broker starts** | `kafka lost-disk`. Only whoever starts the broker knows that its disk is empty. `local up` runs it by itself. |
+
+The command compares the surviving replicas by their last leader epoch, and then by their length, since the longer log alone could be a deposed leader's tail. A follower gives both in its answer to a fetch that
+claims to be past its end. The tests stage the loss with and without the command. Without it the nodes raise `source_lost_tail`. A broker of your own that starts empty without the command still loses those partitions.
+
+### The tests on a starved machine
+
+Ten of the 17 tests of sidelining failed in one run of all checks at `8287bdd`, at a load average of 400, where a controller's single write took up to 3 s.
+
+- In two, Kafka dropped a second follower that nobody had throttled, while the brokers' heartbeats were timing out. The nodes brought the sidelined broker back, as they should.
+- In at least four, a broker showed a change to the cluster's metadata a minute or more late, or not while the test ran. We infer that its one thread for such changes was waiting for the disk or a core. Pausing a broker or its controller for up to 3 s did not bring this about.
+  One was `init`, which gave up after two minutes, and whose error now says why. In the others we kept reading from one broker, and so made the same change again and again. A node or command
+  now reads from another broker once it has repeated an accepted change for 2 s.
+- In the rest a broker was as slow as that to be dropped, or to show a restore, or was named but never demoted, for which the logs give no reason. One command then reported partitions as idle that Kafka had only not dropped yet.
 
 ### What remains
 
 - **If a peer fails while a broker with a very slow disk is out, the triple stalls until the peer returns:** 22 to 27 s in three trials, though in the last the lag was only 85 MB. A disk of 100 operations a second cannot serve that load.
-- While a broker is out, its triple has two copies, and [a second failure that takes a disk](../docs/sidelining.md#what-two-copies-risk) can lose whole partitions.
+- Two runs of `chaos` with slow brokers, of seeds 41 and 391, once had waits of 54 and 73 s. Their options were not noted, so we could not repeat them. With all faults of brokers, on eight overloaded cores, those seeds passed with waits of 39 and 35 s.
+  In the longest stall that we traced, Kafka had dropped a broker with a slow disk, and another was wiped. So for 40 s only the leader was in sync, until the fault had ended and a second copy had caught up. The nodes had sidelined nobody.
+- While a broker is out, its triple has two copies, and [a second failure that takes a disk](../docs/sidelining.md#what-two-copies-risk) can lose whole partitions, unless `kafka lost-disk` is run.
 - A partition that takes no records stays in sync, because Kafka has no reason to drop it.

@@ -25,6 +25,8 @@ use crate::{BrokerId, Connection, Metadata, Result, TopicPartition};
 pub type ReplicaOrders = BTreeMap<TopicPartition, Vec<BrokerId>>;
 
 const SUBJECT: &str = "a change of replicas or leaders";
+const PREFERRED_ELECTION: i8 = 0;
+const UNCLEAN_ELECTION: i8 = 1;
 
 /// For some partitions, the leader epoch that was seen and the order that is wanted.
 pub type LeaderChanges = BTreeMap<TopicPartition, (i32, Vec<BrokerId>)>;
@@ -49,12 +51,23 @@ impl Connection {
     pub async fn prefer_leaders(&self, changes: LeaderChanges) -> Result<()> {
         let orders = self.unchanged(changes, true).await?;
         self.reassign(&orders).await?;
-        let elect = by_topic(&orders).into_iter().map(|(topic, partitions)| {
+        self.elect(&orders, PREFERRED_ELECTION).await
+    }
+
+    /// Gives each of these partitions that has no leader to the first of its replicas that is alive,
+    /// even if that is out of sync. Whatever that replica lacks is lost.
+    pub async fn elect_uncleanly(&self, partitions: &ReplicaOrders) -> Result<()> {
+        self.elect(partitions, UNCLEAN_ELECTION).await
+    }
+
+    async fn elect(&self, partitions: &ReplicaOrders, kind: i8) -> Result<()> {
+        let topics = by_topic(partitions).into_iter().map(|(topic, partitions)| {
             let named = TopicPartitions::default().with_topic(topic_name(topic));
             named.with_partitions(partitions.iter().map(|(index, _)| *index).collect())
         });
-        let elect = ElectLeadersRequest::default().with_topic_partitions(Some(elect.collect()));
-        check(SUBJECT, self.send(&elect, PATIENCE).await?.error_code, None)
+        let request = ElectLeadersRequest::default().with_election_type(kind);
+        let request = request.with_topic_partitions(Some(topics.collect()));
+        check(SUBJECT, self.send(&request, PATIENCE).await?.error_code, None)
     }
 
     /// Makes these partitions' leaders work out their high watermarks again, as they do at any change

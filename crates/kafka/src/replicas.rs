@@ -9,7 +9,10 @@ use kafka_protocol::messages::{DescribeLogDirsRequest, ListOffsetsRequest};
 
 use crate::error::check;
 use crate::metadata::topic_name;
-use crate::{Connection, Result, TopicPartition};
+use crate::{
+    Connection, ErrorCode, FetchLimits, FetchOutcome, FetchPartition, Position, Result, TopicId,
+    TopicPartition,
+};
 
 /// With this replica id, followers answer too, and go by their logs' very ends.
 const DEBUGGING_REPLICA: i32 = -2;
@@ -41,7 +44,38 @@ impl Connection {
         Ok(ends.collect())
     }
 
-    /// The same for their bytes on disk. It needs the right `Describe` on the cluster.
+    /// The last leader epoch in this broker's copy of a partition, and the offset at which that copy
+    /// ends, unless it is empty. Of two copies, the one with the greater pair has all that the other
+    /// has of what Kafka acknowledged. The end alone could be that of a deposed leader's tail.
+    pub async fn log_tip(
+        &self,
+        partition: &TopicPartition,
+        topic_id: TopicId,
+        current_epoch: i32,
+    ) -> Result<Option<(i32, i64)>> {
+        const NOTHING: FetchLimits =
+            FetchLimits { wait: Duration::ZERO, partition_bytes: 1, total_bytes: 1 };
+        // A follower tells where an epoch ends only to a reader that claims to be past it, and
+        // calls any epoch after its last out of range.
+        for epoch in (0..=current_epoch).rev() {
+            let asked = FetchPartition {
+                partition: partition.clone(),
+                topic_id,
+                current_leader_epoch: -1,
+                from: Position { offset: i64::MAX, leader_epoch: Some(epoch) },
+            };
+            match self.fetch(&[asked], NOTHING).await?.swap_remove(0) {
+                Ok(FetchOutcome::Diverged(end)) => return Ok(Some((epoch, end.offset))),
+                Err(error) if error.code() != Some(ErrorCode::OffsetOutOfRange) => {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// The bytes on disk of each of these sorted partitions. It needs the right `Describe` on the cluster.
     pub async fn log_sizes(
         &self,
         partitions: &[TopicPartition],

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-use ledgerline_local::{Ports, Reaper, Servers, Service, Size, port_is_free};
+use ledgerline_kafka::{BatchWriter, Client, Compression, OffsetOf, Partition, TopicPartition};
+use ledgerline_local::{Ports, Reaper, Server, Servers, Service, Size, find, port_is_free};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -142,6 +143,46 @@ fn up_restarts_whatever_is_down_and_down_keeps_the_data() {
     assert_eq!(folder.process("node-0-1")["pid"], Value::Null);
     assert_succeeds(folder.create());
     assert_eq!(folder.transfer("node-0-1", "c"), 700);
+}
+
+#[test]
+fn up_loses_no_record_when_the_last_broker_in_sync_has_lost_its_folder() {
+    let mut folder = Folder::new("1,USD,1000\n2,USD,0\n");
+    folder.ports = Ports::reserve(Servers::port_count(3) + 8).unwrap();
+    let base = folder.ports.base();
+    let flags = format!("--shards 1 --replicas 1 --brokers 3 --from tables --port-base {base}");
+    assert_succeeds(folder.local("up", &flags));
+    let brokers = Servers::new(&folder.dir(), 3, base, Size::Full).brokers;
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _in_runtime = runtime.enter();
+    let client = Client::new(brokers.iter().map(Server::address));
+    let partition = TopicPartition::new("transfers", 0);
+    let await_replicas = |holds: &dyn Fn(&Partition) -> bool| {
+        let deadline = Instant::now() + Duration::from_secs(180);
+        while !runtime.block_on(client.topic("transfers")).is_ok_and(|it| holds(&it.partitions[0]))
+        {
+            assert!(Instant::now() < deadline, "the replicas are not as the test needs them");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    let write = async {
+        let mut writer = BatchWriter::default();
+        writer.push(None, Some(b"the only record"), &[]);
+        let batch = writer.finish(None, Compression::None);
+        client.connect_to_leader(&partition).await?.produce_one(&partition, batch).await
+    };
+    await_replicas(&|it| it.in_sync.len() == 3);
+    runtime.block_on(write).unwrap();
+
+    for (broker, left) in [(0, 2), (1, 1)] {
+        find(&brokers[broker]).unwrap().kill();
+        await_replicas(&|it| it.in_sync.len() == left && it.in_sync.contains(&2));
+    }
+    find(&brokers[2]).unwrap().kill();
+    fs::remove_dir_all(&brokers[2].dir).unwrap();
+    assert_succeeds(folder.local("up", ""));
+    await_replicas(&|it| it.in_sync.len() == 3);
+    assert_eq!(runtime.block_on(client.offsets("transfers", OffsetOf::End)).unwrap()[0], 1);
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Kafka's brokers and controllers, and S3Proxy, as [`Service`]s.
 //!
 //! A server's folder holds only what can be made again: every start rewrites its settings, and
-//! formats its data folder if that is empty. So a wiped broker simply rejoins.
+//! formats its data folder if that is empty. So a wiped broker rejoins, which is safe only while all
+//! of its partitions have other leaders.
 
 use std::ffi::OsString;
 use std::fs;
@@ -75,6 +76,8 @@ pub struct Server {
     pub port: u16,
     /// The port that a broker listens on, if a relay has the other.
     pub port_behind_relay: Option<u16>,
+    /// How many of the other brokers a broker may serve without.
+    pub absent_brokers: u32,
     /// Further variables for its process.
     pub environment: Vec<(&'static str, PathBuf)>,
     /// Its folder, as an absolute path.
@@ -96,6 +99,11 @@ impl Server {
     /// The folder for its logs of records, or its buckets.
     pub fn data_dir(&self) -> PathBuf {
         self.dir.join("data")
+    }
+
+    /// Whether a Kafka server has never run on its data folder.
+    pub fn is_empty(&self) -> bool {
+        !self.data_dir().join("meta.properties").exists()
     }
 
     pub(crate) fn listen_host(&self) -> &'static str {
@@ -224,8 +232,8 @@ impl Service for Server {
         private.open(self.properties_file())?.write_all(settings::properties(self)?.as_bytes())?;
         match self.role {
             Role::S3 => fs::create_dir_all(self.data_dir().join(BUCKET))?,
-            _ if self.data_dir().join("meta.properties").exists() => {}
-            _ => self.format()?,
+            _ if self.is_empty() => self.format()?,
+            _ => {}
         }
         let mut command = self.java()?;
         command.args(settings::java_options(self)).envs(self.environment.clone());
@@ -246,7 +254,9 @@ impl Service for Server {
             // Asked about no topics, it answers: length, correlation id, throttle, broker count.
             Role::Broker { brokers, .. } => (self
                 .probe::<16>(&kafka_request(METADATA, 4, &[0; 5])))
-            .is_ok_and(|[.., a, b, c, d]| u32::from_be_bytes([a, b, c, d]) >= brokers),
+            .is_ok_and(|[.., a, b, c, d]| {
+                u32::from_be_bytes([a, b, c, d]) + self.absent_brokers >= brokers
+            }),
             Role::S3 => self.probe(b"GET / HTTP/1.0\r\n\r\n").is_ok_and(|start| &start == b"HTTP/"),
         }
     }

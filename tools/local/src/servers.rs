@@ -37,6 +37,7 @@ impl Servers {
                 settings: Vec::new(),
                 secured: None,
                 port_behind_relay: None,
+                absent_brokers: 0,
                 environment: Vec::new(),
             };
             Server { dir: dir.join(server.name()), ..server }

@@ -19,6 +19,8 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(2);
 /// TLS and SASL take up to five round trips, which to a slow broker is longer than one call may wait.
 /// So a connection is kept this long even if calls on it time out.
 const LOGIN_TIME: Duration = Duration::from_secs(5);
+/// A reader that has not shown a change this long after it was accepted is given up for another.
+const STALE_AFTER: Duration = Duration::from_secs(2);
 const TOPIC_KEYS: [&str; 3] = [LEADER_LIST, FOLLOWER_LIST, view::MIN_IN_SYNC];
 const BROKER_KEYS: [&str; 7] = [
     LEADER_RATE,
@@ -50,6 +52,8 @@ pub struct Link {
     /// The broker that we read from and that passes our changes on to the controller. If it is cut
     /// off from the controller, its view is old, but then no change that follows from it is made.
     reader: Option<Connection>,
+    /// The last change that Kafka accepted, and when it first did so through this reader.
+    accepted: Option<(Change, Instant)>,
     /// Each with the time at which it was opened.
     connections: BTreeMap<BrokerId, (Connection, Instant)>,
     /// Decides whom we read from next.
@@ -60,7 +64,14 @@ pub struct Link {
 
 impl Link {
     pub fn new(client: Client, turn: usize) -> Link {
-        Link { client, reader: None, connections: BTreeMap::new(), turn, patience: 1 }
+        Link {
+            client,
+            reader: None,
+            accepted: None,
+            connections: BTreeMap::new(),
+            turn,
+            patience: 1,
+        }
     }
 
     /// Reads these topics, from a broker that is not among `slow` if there is one.
@@ -170,6 +181,19 @@ impl Link {
             }
         };
         self.ask_reader(async |it| it.alter_topics(&edits, dry_run).await).await
+    }
+
+    /// Notes that Kafka has accepted a change. If we keep making the same one, the reader is behind
+    /// with the cluster's metadata, as a broker with a busy disk can be for minutes.
+    pub fn note_accepted(&mut self, change: &Change) {
+        match &self.accepted {
+            Some((last, since)) if last == change => {
+                if since.elapsed() > STALE_AFTER {
+                    (self.reader, self.accepted) = (None, None);
+                }
+            }
+            _ => self.accepted = Some((change.clone(), Instant::now())),
+        }
     }
 
     fn connect(&mut self, broker: BrokerId) -> Result<Connection> {

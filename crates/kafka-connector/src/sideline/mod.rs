@@ -18,6 +18,7 @@ mod hold;
 mod keeper;
 mod leaders;
 mod link;
+mod lost_disk;
 mod orders;
 mod rations;
 mod rights;
@@ -39,7 +40,8 @@ pub(crate) use self::keeper::Keeper;
 pub use self::keeper::guard;
 pub use self::link::Change;
 use self::link::Link;
-pub use self::orders::{restore, sideline};
+pub use self::lost_disk::give_up_disks;
+pub use self::orders::{restore, sideline, sidelined};
 pub(crate) use self::rights::missing_right;
 use self::view::View;
 pub use self::view::unfit_settings;
@@ -152,7 +154,9 @@ impl Sideliner {
 
     /// Makes one of those changes. After a failure, drop the rest and ask for the next again.
     pub async fn apply(&mut self, change: &Change) -> Result<()> {
-        Ok(self.link.apply(change, false).await?)
+        self.link.apply(change, false).await?;
+        self.link.note_accepted(change);
+        Ok(())
     }
 
     /// Takes a new view, and returns the brokers that should be out, with the claim to make on each.

@@ -10,17 +10,37 @@ use super::keeper::SPREADING;
 use super::{Goal, Sideliner, missing_right};
 use crate::TopicNames;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 const RIGHTS_PATIENCE: Duration = Duration::from_secs(2);
-const PAUSE: Duration = Duration::from_millis(100);
+pub(super) const PAUSE: Duration = Duration::from_millis(100);
 /// Longer than Kafka takes to drop a follower, under any settings that we accept.
 const DROPPING: Duration = Duration::from_millis(3500);
+/// A partition that seldom takes a record can escape many kicks. After this long the command leaves such
+/// partitions to the nodes, since running out of [`PATIENCE`] would undo a sideline that works.
+const CHASING: Duration = Duration::from_secs(45);
 /// A copy counts as missing only after this long. Busy brokers drop out for moments, most of all after
 /// elections, and Kafka may fence a slow one again and again.
 const MOMENT: Duration = Duration::from_secs(5);
+const PROGRESS_PAUSE: Duration = Duration::from_secs(1);
+
+/// Is told in a sentence how far an order has come, once it has taken a while.
+type Progress<'a> = &'a (dyn Fn(&str) + Sync);
+
+/// The brokers that are sidelined now.
+pub async fn sidelined(client: &Client, names: &TopicNames) -> Result<Vec<BrokerId>> {
+    let mut sideliner = Sideliner::new(client, names);
+    sideliner.link.patience = 4;
+    sideliner.look(Goal::Restore(None)).await?;
+    Ok(sideliner.holds.into_keys().collect())
+}
 
 /// Takes a broker out of sync until [`restore`], or until its triple needs it. Says what came of it.
-pub async fn sideline(client: &Client, names: &TopicNames, broker: BrokerId) -> Result<String> {
+pub async fn sideline(
+    client: &Client,
+    names: &TopicNames,
+    broker: BrokerId,
+    progress: Progress<'_>,
+) -> Result<String> {
     let mut sideliner = start(client, names).await?;
     let deadline = Instant::now() + MOMENT;
     while !sideliner.view.live.contains(&broker) && !sideliner.view.peers(broker).is_empty() {
@@ -33,16 +53,22 @@ pub async fn sideline(client: &Client, names: &TopicNames, broker: BrokerId) -> 
         _ = sideliner.look(Goal::Sideline(broker)).await;
     }
     let was_demoted = sideliner.view.demoted().contains(&broker);
+    let began = Instant::now();
     let is_out = |it: &Sideliner, quiet: Duration| {
-        let is_dropped = it.view.held_by(broker).all(|(_, it)| !it.in_sync.contains(&broker));
-        it.holds.get(&broker).is_some_and(|hold| !hold.needs_kick && quiet > DROPPING || is_dropped)
+        let dropped = || it.view.held_by(broker).map(|(_, it)| !it.in_sync.contains(&broker));
+        let has_chased_enough = began.elapsed() > CHASING && dropped().any(|it| it);
+        it.holds.get(&broker).is_some_and(|hold| {
+            !hold.needs_kick && quiet > DROPPING || dropped().all(|it| it) || has_chased_enough
+        })
     };
-    let outcome = pursue(&mut sideliner, Goal::Sideline(broker), is_out).await;
+    let outcome = pursue(&mut sideliner, Goal::Sideline(broker), progress, is_out).await;
     if let Err(error) = outcome {
         // It was refused halfway, as when another broker of the triple fails meanwhile.
         if !was_demoted && sideliner.view.demoted().contains(&broker) {
-            _ = pursue(&mut sideliner, Goal::Restore(Some(broker)), |it, _| is_back(it, broker))
-                .await;
+            _ = pursue(&mut sideliner, Goal::Restore(Some(broker)), progress, |it, _| {
+                is_back(it, broker)
+            })
+            .await;
         }
         return Err(error);
     }
@@ -54,8 +80,7 @@ pub async fn sideline(client: &Client, names: &TopicNames, broker: BrokerId) -> 
         held.len()
     );
     if idle > 0 {
-        report +=
-            " The others take no records now; the nodes will take it out of those when they do.";
+        report += " The nodes will take it out of the others, which Kafka allows only while they take records.";
     }
     Ok(format!(
         "{report}\nRunning nodes keep it a few seconds behind, and bring it back if another broker of \
@@ -68,6 +93,7 @@ pub async fn restore(
     client: &Client,
     names: &TopicNames,
     broker: Option<BrokerId>,
+    progress: Progress<'_>,
 ) -> Result<String> {
     let mut sideliner = start(client, names).await?;
     sideliner.ordered_at = Some(Instant::now());
@@ -81,7 +107,7 @@ pub async fn restore(
         brokers.retain(|it| *it == broker);
     }
     let is_over = |it: &Sideliner, _| brokers.iter().all(|broker| is_back(it, *broker));
-    pursue(&mut sideliner, Goal::Restore(broker), is_over).await?;
+    pursue(&mut sideliner, Goal::Restore(broker), progress, is_over).await?;
     let report = |broker: &BrokerId| match sideliner.view.demoted().contains(broker) {
         false => format!("Broker {broker} is in sync, and leads its partitions again."),
         true if sideliner.holds.contains_key(broker) => format!(
@@ -111,7 +137,7 @@ fn is_back(sideliner: &Sideliner, broker: BrokerId) -> bool {
         || must_wait && view.is_in_sync(broker)
 }
 
-async fn start(client: &Client, names: &TopicNames) -> Result<Sideliner> {
+pub(super) async fn start(client: &Client, names: &TopicNames) -> Result<Sideliner> {
     client.describe(&[""; 0]).await.context(crate::topics::UNREACHABLE)?;
     let mut sideliner = Sideliner::new(client, names);
     sideliner.link.patience = 4;
@@ -138,10 +164,11 @@ async fn start(client: &Client, names: &TopicNames) -> Result<Sideliner> {
 async fn pursue(
     sideliner: &mut Sideliner,
     goal: Goal<'_>,
+    progress: Progress<'_>,
     is_over: impl Fn(&Sideliner, Duration) -> bool,
 ) -> Result<()> {
     let (began, mut changed_at) = (Instant::now(), Instant::now());
-    let mut lacking_since = None;
+    let (mut lacking_since, mut told) = (None, (began, String::new()));
     loop {
         let step = async {
             let earlier = sideliner.view.partitions.clone();
@@ -170,6 +197,11 @@ async fn pursue(
             }
             Err(error) => return Err(error),
         }
+        let standing = standing(sideliner, goal);
+        if told.0.elapsed() >= PROGRESS_PAUSE && told.1 != standing && !standing.is_empty() {
+            progress(&standing);
+            told = (Instant::now(), standing);
+        }
         if began.elapsed() > PATIENCE {
             bail!(
                 "it is not done after {PATIENCE:?}, as {cause}. It is safe to repeat the command"
@@ -179,6 +211,24 @@ async fn pursue(
     }
 }
 
+/// What the brokers of an order lead, and where they are in sync.
+fn standing(Sideliner { view, .. }: &Sideliner, goal: Goal) -> String {
+    let brokers = match goal {
+        Goal::Sideline(broker) | Goal::Restore(Some(broker)) => [broker].into(),
+        _ => view.demoted(),
+    };
+    let lines = brokers.into_iter().map(|broker| {
+        let held = || view.held_by(broker).map(|(_, partition)| partition);
+        format!(
+            "Broker {broker} leads {} of its {} partitions, and is in sync for {}.",
+            held().filter(|it| it.leader == Some(broker)).count(),
+            held().count(),
+            held().filter(|it| it.in_sync.contains(&broker)).count(),
+        )
+    });
+    Vec::from_iter(lines).join("\n")
+}
+
 /// Whether the triple needs this broker, for another reason than a sideline.
 fn lacks_a_copy(sideliner: &Sideliner, broker: BrokerId) -> bool {
     let view = &sideliner.view;
@@ -186,7 +236,7 @@ fn lacks_a_copy(sideliner: &Sideliner, broker: BrokerId) -> bool {
         && !view.peers(broker).iter().any(|it| sideliner.holds.contains_key(it))
 }
 
-fn may_pass(error: &anyhow::Error) -> bool {
+pub(super) fn may_pass(error: &anyhow::Error) -> bool {
     // A broker refuses a count of fetchers that is too far from one that a node has just given it.
     let has_lost_a_race = |it: &Error| it.code() == Some(ErrorCode::InvalidRequest);
     error.downcast_ref().is_some_and(|it: &Error| it.is_retriable() || has_lost_a_race(it))

@@ -331,6 +331,10 @@ async fn create(
                 config.replication,
                 client.metadata().brokers().len(),
             ),
+            Some(ErrorCode::UnknownTopicOrPartition) => anyhow!(error).context(format!(
+                "topic `{name}` was created, but a broker has not learned of it in two minutes. Its \
+                 disk or host is probably overloaded. It is safe to repeat the command"
+            )),
             _ => anyhow!(error).context(format!("cannot create topic `{name}`")),
         })?;
     }
@@ -390,7 +394,8 @@ impl Topics {
             let partition = TopicPartition::new(name.as_str(), index as i32);
             let brokers = &partitions[index].replicas;
             Some(format!(
-                "{partition} waits for its brokers {brokers:?}; start those that are down"
+                "{partition} waits for its brokers {brokers:?}; start those that are down. If one \
+                 has lost its disk, first run `kafka lost-disk BROKER --config FILE`"
             ))
         })
     }

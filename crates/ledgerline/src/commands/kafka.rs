@@ -1,4 +1,4 @@
-//! `kafka sideline` and `kafka restore`.
+//! `kafka sideline`, `kafka restore` and `kafka lost-disk`.
 
 use std::path::PathBuf;
 
@@ -30,16 +30,38 @@ pub enum Kafka {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Run this before you start a broker on an empty disk, and start it only if this succeeds.
+    /// Kafka would elect the empty broker wherever it was the last in sync, and so erase those
+    /// partitions. This gives each of them to the other replica that has the most. It is safe to
+    /// interrupt and repeat.
+    LostDisk {
+        /// The id of each broker whose disk is lost. They must be down.
+        #[arg(required = true)]
+        brokers: Vec<i32>,
+        /// The ledger's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 impl Kafka {
     pub(super) async fn run(self, application: &Application) -> Result<()> {
-        let (Self::Sideline { config, .. } | Self::Restore { config, .. }) = &self;
+        let (Self::Sideline { config, .. }
+        | Self::Restore { config, .. }
+        | Self::LostDisk { config, .. }) = &self;
         let kafka = Config::load(config)?.kafka.context("this ledger has no section [kafka]")?;
         let (client, names) = (kafka.client()?, TopicNames::new(&kafka, application));
+        let progress = &|line: &str| eprintln!("{line}");
         let report = match self {
-            Self::Sideline { broker, .. } => sideline::sideline(&client, &names, broker).await?,
-            Self::Restore { broker, .. } => sideline::restore(&client, &names, broker).await?,
+            Self::Sideline { broker, .. } => {
+                sideline::sideline(&client, &names, broker, progress).await?
+            }
+            Self::Restore { broker, .. } => {
+                sideline::restore(&client, &names, broker, progress).await?
+            }
+            Self::LostDisk { brokers, .. } => {
+                sideline::give_up_disks(&client, &names, &brokers.into_iter().collect()).await?
+            }
         };
         println!("{report}");
         Ok(())

@@ -57,7 +57,7 @@ pub enum Command {
     /// Acts on topics that were deleted or recreated.
     #[command(subcommand)]
     Topics(topics::Topics),
-    /// Sidelines a slow broker, or brings it back.
+    /// Sidelines a slow broker, brings it back, or readies Kafka for a broker with an empty disk.
     #[command(subcommand)]
     Kafka(kafka::Kafka),
     /// Lists the checkpoints that a checkpoint store keeps, from which `init --from-store` can

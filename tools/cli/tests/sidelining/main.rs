@@ -5,6 +5,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod lost_disk;
 mod nodes;
 mod refusals;
 mod rig;

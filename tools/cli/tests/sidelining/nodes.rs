@@ -102,6 +102,16 @@ fn shared_nodes_name_a_slow_broker_and_change_nothing_until_an_operator_does() {
 }
 
 #[test]
+fn doctor_does_not_advise_sidelining_a_broker_that_is_sidelined() {
+    let rig = Rig::on(steady_brokers(3).slowable());
+    rig.ledger.start();
+    rig.sideline(1).unwrap();
+    rig.ledger.kafka.slow_broker(1, SLOW_NETWORK);
+    let said = rig.ledger.succeeds(&["doctor"]);
+    assert!(said.contains("It is sidelined") && !said.contains("kafka sideline 1"), "{said}");
+}
+
+#[test]
 fn nodes_that_are_killed_after_every_change_still_sideline_a_slow_broker() {
     let rig = Rig::on(steady_brokers(3).slowable());
     rig.dedicate();

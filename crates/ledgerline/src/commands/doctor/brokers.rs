@@ -10,7 +10,7 @@ use ledgerline_config::identity::Identity;
 use ledgerline_kafka::{
     Acks, Appended, BatchWriter, BrokerId, Client, Compression, Operation, Settings, TopicPartition,
 };
-use ledgerline_kafka_connector::{Checkup, TopicNames, create_scratch_topic};
+use ledgerline_kafka_connector::{Checkup, TopicNames, create_scratch_topic, sideline};
 use tokio::time::{sleep, timeout};
 
 use super::report::{Kind, Server, Severity, Timing};
@@ -47,6 +47,9 @@ pub(super) async fn check(
                 checkup.rights(&client, config, &names, ids).await?;
                 checkup.topics(&client, config, &names, ids).await?;
             }
+            // This only spares the operator a needless piece of advice.
+            let sidelined = sideline::sidelined(&client, &names).await.unwrap_or_default();
+            exam.report().sidelined = sidelined.iter().map(BrokerId::to_string).collect();
             anyhow::Ok(())
         };
         let outcome = outcome.await;

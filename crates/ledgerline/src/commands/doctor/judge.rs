@@ -91,7 +91,9 @@ fn name_outliers(report: &mut Report, file: &Path) {
         let server = &report.servers[index];
         let Some((how, cause)) = slowness(report, server) else { continue };
         let mut message = format!("{server} {how}. Fix: look at its {cause}, or replace it");
-        if server.kind == Kind::Broker && report.initialized {
+        if server.kind == Kind::Broker && report.sidelined.contains(&server.name) {
+            message += ". It is sidelined, so events do not wait for it, though the estimate does";
+        } else if server.kind == Kind::Broker && report.initialized {
             let (id, file) = (&server.name, file.display());
             message += &format!(". Until then, run `kafka sideline {id} --config {file}`");
         }

@@ -84,6 +84,7 @@ impl Single {
             settings,
             secured: None,
             port_behind_relay: None,
+            absent_brokers: 0,
             environment: Vec::new(),
         };
         let error = server.prepare()?.args(server.signature()).exec();

@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_config::Tuning;
-use ledgerline_local::{Child, Jars};
+use ledgerline_local::{Child, Jars, Lifetime, Role, Server, bring_up, shut_down};
 use ledgerline_security::TestFiles;
 
-use super::cluster::{Cluster, STOP_PATIENCE, lock, no_cluster_in};
+use super::cluster::{Cluster, START_PATIENCE, STOP_PATIENCE, lock, no_cluster_in};
 use super::node::this_executable;
 use super::shape::ShapeFlags;
 use super::{order_log, resize};
@@ -95,7 +95,7 @@ impl Up {
         if !cluster.config_file().exists() {
             cluster.write_config(tuning)?;
         }
-        let started = cluster.start_servers();
+        let started = give_up_lost_disks(&cluster).and_then(|()| cluster.start_servers());
         let cluster = match started.and_then(|()| order_log::await_majorities(&cluster)) {
             Ok(()) => resize::finish(cluster, application)?,
             Err(error) => return cluster.write_listing().and(Err(error)),
@@ -149,6 +149,32 @@ impl Up {
         cluster.start_nodes()?;
         cluster.write_listing()
     }
+}
+
+/// Kafka would elect an empty broker wherever it was the last in sync. So if some brokers have lost
+/// their folders, the others start first, and take over those partitions.
+fn give_up_lost_disks(cluster: &Cluster) -> Result<()> {
+    let servers = &cluster.servers;
+    let (lost, mut others): (Vec<_>, Vec<_>) =
+        servers.brokers.iter().cloned().partition(Server::is_empty);
+    if lost.is_empty() || others.is_empty() {
+        return Ok(());
+    }
+    shut_down(&lost, Duration::ZERO);
+    others.iter_mut().for_each(|broker| broker.absent_brokers = lost.len() as u32);
+    others.extend_from_slice(&servers.controllers);
+    bring_up(&others, Lifetime::Detached, START_PATIENCE)?;
+
+    let ids = lost.iter().filter_map(|broker| match broker.role {
+        Role::Broker { id, .. } => Some(id.to_string()),
+        _ => None,
+    });
+    let mut command = this_executable()?;
+    command.args(["kafka", "lost-disk"]).args(ids).arg("--config").arg(cluster.config_file());
+    let ended = Child::spawn(command.stdin(Stdio::null())).and_then(Child::wait);
+    let status = ended.context("can't run `kafka lost-disk`")?.status;
+    ensure!(status.success(), "`kafka lost-disk` failed ({status}); its error is above");
+    Ok(())
 }
 
 pub fn down(dir: &Path) -> Result<()> {

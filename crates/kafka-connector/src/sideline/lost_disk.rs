@@ -1,0 +1,129 @@
+//! Makes it safe to start a broker on an empty disk.
+//!
+//! Kafka waits for the last in-sync replica of a partition, and elects it even if it returns with
+//! nothing. The others then cut their logs to match. So the partition must get another leader first.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use ledgerline_kafka::{BrokerId, Client, Partition, ReplicaOrders, TopicPartition};
+use tokio::time::{Instant, sleep};
+
+use super::orders::{PATIENCE, PAUSE, may_pass, start};
+use super::{Goal, Sideliner};
+use crate::TopicNames;
+
+/// Longer than Kafka takes by default to fence a broker that has stopped.
+const FENCING: Duration = Duration::from_secs(15);
+
+/// Returns once no partition of the ledger relies on these brokers, which must be down. One that waits
+/// for them is given to the other replica that has the most. Says what came of it.
+pub async fn give_up_disks(
+    client: &Client,
+    names: &TopicNames,
+    lost: &BTreeSet<BrokerId>,
+) -> Result<String> {
+    let mut rescue = Rescue {
+        sideliner: start(client, names).await?,
+        lost,
+        elected: BTreeSet::new(),
+        earlier_orders: ReplicaOrders::new(),
+    };
+    for broker in lost {
+        let holds_any = rescue.sideliner.view.held_by(*broker).next().is_some();
+        ensure!(holds_any, "broker {broker} holds none of the ledger's partitions");
+    }
+    let began = Instant::now();
+    loop {
+        let (obstacle, patience) = match rescue.step().await {
+            Ok(Step::Done) => break,
+            Ok(Step::Acted) => ("Kafka has not elected new leaders".to_owned(), PATIENCE),
+            Ok(Step::Blocked(obstacle)) => (obstacle, FENCING),
+            Err(error) if may_pass(&error) => (format!("{error:#}"), PATIENCE),
+            Err(error) => return Err(error),
+        };
+        if began.elapsed() > patience {
+            bail!("it is not yet safe to start a broker on an empty disk: {obstacle}");
+        }
+        sleep(PAUSE).await;
+    }
+    let Rescue { mut sideliner, elected, earlier_orders, .. } = rescue;
+    let mut report = String::new();
+    if !elected.is_empty() {
+        sideliner.link.ask_reader(async |it| it.reassign(&earlier_orders).await).await?;
+        report = format!(
+            "{} partitions waited for a lost disk, and are now led by the replica that had the most.\n",
+            elected.len()
+        );
+    }
+    let lines = lost.iter().map(|it| format!("Broker {it} may start on an empty disk."));
+    Ok(report + &Vec::from_iter(lines).join("\n"))
+}
+
+struct Rescue<'a> {
+    sideliner: Sideliner,
+    lost: &'a BTreeSet<BrokerId>,
+    elected: BTreeSet<TopicPartition>,
+    /// The orders of replicas that we have changed, and must put back.
+    earlier_orders: ReplicaOrders,
+}
+
+enum Step {
+    Done,
+    Acted,
+    /// Only an operator, or Kafka's fencing of a broker, can remove this obstacle.
+    Blocked(String),
+}
+
+impl Rescue<'_> {
+    async fn step(&mut self) -> Result<Step> {
+        self.sideliner.look(Goal::Restore(None)).await?;
+        let Sideliner { view, link, .. } = &mut self.sideliner;
+        if let Some(broker) = self.lost.intersection(&view.live).next() {
+            return Ok(Step::Blocked(format!("broker {broker} is running. Stop it first")));
+        }
+        let survivors = |partition: &Partition| {
+            Vec::from_iter(partition.replicas.iter().copied().filter(|it| !self.lost.contains(it)))
+        };
+        let stranded = view.partitions.iter().filter(|(_, it)| {
+            it.leader.is_none() && (1..it.replicas.len()).contains(&survivors(it).len())
+        });
+        let (mut orders, mut ready) = (ReplicaOrders::new(), ReplicaOrders::new());
+        let metadata = link.client.describe(&Vec::from_iter(view.topics())).await?;
+        for (name, partition) in stranded {
+            let survivors = &survivors(partition);
+            if let Some(absent) = survivors.iter().find(|it| !view.live.contains(it)) {
+                return Ok(Step::Blocked(format!(
+                    "{name} has no leader, and broker {absent} may hold records that no other does. \
+                     Start that broker, or name it too if its disk is lost as well"
+                )));
+            }
+            let (topic_id, epoch) = (metadata.topic(&name.topic)?.id, partition.leader_epoch);
+            let tips = link.ask_each(survivors.iter().copied(), |broker| async move {
+                broker.log_tip(name, topic_id, epoch).await
+            });
+            let mut best = None;
+            for (broker, tip) in tips.await {
+                best = best.max(Some((tip?, broker == survivors[0], broker)));
+            }
+            // Kafka elects the first replica that is alive.
+            let Some((_, is_first, best)) = best else { continue };
+            if is_first {
+                ready.insert(name.clone(), partition.replicas.clone());
+            } else {
+                let mut order = partition.replicas.clone();
+                order.sort_by_key(|it| *it != best);
+                orders.insert(name.clone(), order);
+                self.earlier_orders.entry(name.clone()).or_insert(partition.replicas.clone());
+            }
+        }
+        if orders.is_empty() && ready.is_empty() {
+            return Ok(Step::Done);
+        }
+        self.elected.extend(ready.keys().cloned());
+        link.ask_reader(async |it| it.reassign(&orders).await).await?;
+        link.ask_reader(async |it| it.elect_uncleanly(&ready).await).await?;
+        Ok(Step::Acted)
+    }
+}

@@ -1,0 +1,59 @@
+//! The last broker in sync loses its disk, while one other is sidelined and the third has crashed.
+
+use ledgerline_local::{Lifetime, Server, TestCluster, bring_up};
+
+use crate::rig::{PATIENCE, Rig, SOURCE, mortal_brokers};
+
+/// Broker 0 is sidelined and behind, broker 1 has crashed, and broker 2 has lost its disk. The nodes
+/// have read the events that broker 0 lacks, and are down, so that they cannot bring it back in time.
+fn strand() -> Rig {
+    let rig = Rig::on(mortal_brokers());
+    rig.ledger.start();
+    rig.sideline(0).unwrap();
+    rig.await_results();
+    rig.ledger.kill_nodes();
+    rig.await_writes();
+    rig.fail(1, TestCluster::kill_broker);
+    rig.eventually("it is fenced", || rig.partitions().values().all(|it| !it.in_sync.contains(&1)));
+    rig.fail(2, TestCluster::wipe_broker);
+    rig.eventually("the load has no leader", || {
+        rig.partitions().iter().any(|(name, it)| &*name.topic == SOURCE && it.leader.is_none())
+    });
+    rig
+}
+
+#[test]
+fn no_acknowledged_event_is_lost_if_the_command_runs_before_the_empty_broker_starts() {
+    let rig = strand();
+    let kafka = &rig.ledger.kafka;
+    let orders = || Vec::from_iter(rig.partitions().into_values().map(|it| it.replicas));
+    let at_first = (orders(), rig.partitions());
+    for (broker, words) in [("7", "holds none"), ("0", "is running"), ("2", "broker 1 may hold")] {
+        let error = rig.ledger.run(&["kafka", "lost-disk", broker]).unwrap_err();
+        assert!(error.contains(words), "{error}");
+    }
+    let leaders =
+        |all: crate::state::Partitions| Vec::from_iter(all.into_values().map(|it| it.leader));
+    assert_eq!(leaders(rig.partitions()), leaders(at_first.1), "a refusal elects nobody");
+
+    let crashed = Server { absent_brokers: 1, ..kafka.broker(1).clone() };
+    bring_up(&[crashed], Lifetime::TiedTo(kafka.reaper()), PATIENCE).unwrap();
+    let said = rig.ledger.succeeds(&["kafka", "lost-disk", "2"]);
+    assert!(said.contains("partitions waited for a lost disk"), "{said}");
+    rig.eventually("the replicas are in their old order", || orders() == at_first.0);
+    assert!(!rig.ledger.succeeds(&["kafka", "lost-disk", "2"]).contains("waited"));
+
+    rig.ledger.launch();
+    rig.mend();
+    rig.await_results();
+    assert!(!rig.alerts().contains(&"source_lost_tail".into()));
+    rig.finish();
+}
+
+#[test]
+fn the_nodes_report_the_loss_if_the_empty_broker_starts_without_the_command() {
+    let rig = strand();
+    rig.ledger.kafka.restart();
+    rig.ledger.launch();
+    rig.eventually("a node says so", || rig.alerts().contains(&"source_lost_tail".into()));
+}

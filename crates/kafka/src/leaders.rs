@@ -74,14 +74,8 @@ impl Connection {
     /// of a partition. Two replicas other than `spared` swap places, and then get back to this order.
     pub async fn nudge(&self, partitions: LeaderChanges, spared: BrokerId) -> Result<()> {
         let orders = self.unchanged(partitions, false).await?;
-        let mut swapped = orders.clone();
-        for order in swapped.values_mut() {
-            if let [.., a, b] =
-                Vec::from_iter((0..order.len()).filter(|at| order[*at] != spared))[..]
-            {
-                order.swap(a, b);
-            }
-        }
+        let swapped = orders.iter().map(|(name, order)| (name.clone(), swap_others(order, spared)));
+        let swapped = swapped.collect();
         // Both requests leave at once, so that the second is made even if we die.
         tokio::try_join!(biased; self.reassign(&swapped), self.reassign(&orders)).map(drop)
     }
@@ -128,6 +122,15 @@ impl Connection {
             .with_allow_auto_topic_creation(false);
         Ok(Metadata::default().updated(self.send(&request, Duration::ZERO).await?, ""))
     }
+}
+
+/// This order of replicas, with the last two other than `spared` in each other's places.
+pub fn swap_others(order: &[BrokerId], spared: BrokerId) -> Vec<BrokerId> {
+    let mut swapped = order.to_vec();
+    if let [.., a, b] = Vec::from_iter((0..order.len()).filter(|at| order[*at] != spared))[..] {
+        swapped.swap(a, b);
+    }
+    swapped
 }
 
 fn by_topic(orders: &ReplicaOrders) -> BTreeMap<&str, Vec<(i32, &[BrokerId])>> {

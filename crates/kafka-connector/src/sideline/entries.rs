@@ -25,6 +25,7 @@ const LED: i32 = 1_000_000_000;
 const DEMOTED: i32 = 2_000_000_000;
 const ORDERED_OUT: i32 = DEMOTED + STAMPS;
 const JUDGED_OUT: i32 = ORDERED_OUT + 1;
+const NUDGED: i32 = 2_100_000_000;
 const STAMPS: i32 = 1000;
 
 /// Tells one demotion's records from those of the next, which a late removal must spare. It comes from
@@ -40,6 +41,9 @@ pub enum Fact {
     Demoted(i32),
     /// It was the first replica of this partition. The second number is a stamp, as is that above.
     Led(i32, i32),
+    /// Two of this partition's other replicas were swapped for a moment. The flag says whether their
+    /// order was an odd permutation before that. Of a partition's records, the first stands.
+    Nudged(i32, bool),
     /// It is to be out of sync. Of the claims on brokers that share a partition, the first stands.
     Claim(Claim),
     /// It fetches this partition at no more than its rate, unless it is up to date.
@@ -74,7 +78,8 @@ impl Entry {
     }
 
     pub(super) fn is_demotion_of(&self, broker: BrokerId) -> bool {
-        self.broker == broker && matches!(self.fact, Fact::Demoted(_) | Fact::Led(..))
+        self.broker == broker
+            && matches!(self.fact, Fact::Demoted(_) | Fact::Led(..) | Fact::Nudged(..))
     }
 
     /// The list that holds it.
@@ -90,6 +95,7 @@ impl Entry {
             index @ ..LED => Fact::Throttled(index),
             number @ LED..DEMOTED => Fact::Led((number - LED) / STAMPS, number % STAMPS),
             number @ DEMOTED..ORDERED_OUT => Fact::Demoted(number - DEMOTED),
+            number @ NUDGED.. => Fact::Nudged((number - NUDGED) / 2, number % 2 == 1),
             ORDERED_OUT => Fact::Claim(Claim::Ordered),
             number => Fact::Claim(Claim::Judged((number - JUDGED_OUT).try_into().ok()?)),
         };
@@ -102,6 +108,7 @@ impl fmt::Display for Entry {
         let number = match self.fact {
             Fact::Throttled(index) | Fact::Withholds(index) => index,
             Fact::Led(index, stamp) => LED + index * STAMPS + stamp,
+            Fact::Nudged(index, is_odd) => NUDGED + index * 2 + i32::from(is_odd),
             Fact::Demoted(stamp) => DEMOTED + stamp,
             Fact::Claim(Claim::Ordered) => ORDERED_OUT,
             Fact::Claim(Claim::Judged(times)) => JUDGED_OUT + i32::from(times),

@@ -91,8 +91,9 @@ impl Hold {
             return vec![Change::Add(missing)];
         }
 
-        if let Some(nudge) = self.watermarks.nudge(link, view, broker).await {
-            return vec![nudge];
+        let nudge = self.watermarks.nudge(link, view, broker).await;
+        if !nudge.is_empty() {
+            return nudge;
         }
 
         let answers = link.settings(view.peers(broker).into_iter().chain([broker])).await;

@@ -243,7 +243,7 @@ impl Sideliner {
             }
         }
         let is_withdrawn = |entry: &&Entry| match entry.fact {
-            Fact::Demoted(_) | Fact::Led(..) => false,
+            Fact::Demoted(_) | Fact::Led(..) | Fact::Nudged(..) => false,
             Fact::Claim(_) | Fact::Throttled(_) => !standing.contains(&entry.broker),
             Fact::Withholds(index) => !self.view.partition(&entry.topic, index).is_some_and(|it| {
                 it.replicas.iter().any(|it| *it != entry.broker && standing.contains(it))
@@ -368,7 +368,8 @@ impl Sideliner {
         }
         match edits.is_empty() {
             false => vec![Change::Configure(edits)],
-            true if is_ready && is_clean => Vec::from_iter(leaders::promote(&self.view, broker)),
+            true if is_ready && is_clean => watermarks::unswap(&self.view, broker)
+                .unwrap_or_else(|| Vec::from_iter(leaders::promote(&self.view, broker))),
             true => Vec::new(),
         }
     }

@@ -5,9 +5,9 @@ use std::fs;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ledgerline_kafka::{BrokerId, Edit, TopicPartition};
+use ledgerline_kafka::{BrokerId, Edit, TopicPartition, swap_others};
 use ledgerline_kafka_connector::brokers::{Cause, Slowness, Verdicts};
-use ledgerline_kafka_connector::sideline::Goal;
+use ledgerline_kafka_connector::sideline::{Change, Goal};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rdkafka::producer::{BaseRecord, Producer};
@@ -159,6 +159,34 @@ fn a_change_that_comes_late_takes_no_second_broker_out_and_can_be_undone() {
     assert_eq!(Vec::from_iter(rig.watch().ever_out.clone()), [1]);
     rig.restore_all();
     expect_restored(&rig);
+    rig.finish();
+}
+
+#[test]
+fn a_nudge_that_is_cut_short_leaves_no_replicas_swapped_after_the_restore() {
+    const SLOW_DISK: ledgerline_local::Slowness =
+        ledgerline_local::Slowness::Disk(Duration::from_millis(400));
+    let rig = Rig::on(steady_brokers(3).slowable());
+    rig.sideline(0).unwrap();
+    // A follower with a slow disk makes high watermarks stand still too.
+    rig.fail(2, |kafka, id| kafka.slow_broker(id, SLOW_DISK));
+    let (mut node, mut planned) = (rig.actor(), Vec::new());
+    rig.eventually("a nudge is planned", || {
+        planned = node.plan(Goal::Keep(&Verdicts::default()));
+        matches!(planned.last(), Some(Change::Nudge(..)))
+    });
+    rig.ledger.kafka.release_broker(2);
+    rig.await_back(2);
+
+    let Some(Change::Nudge(spared, partitions)) = planned.pop() else { unreachable!() };
+    assert!(planned.iter().all(|change| node.apply(change)));
+    let swap = |(name, (_, order)): (_, (_, Vec<_>))| (name, swap_others(&order, spared));
+    let swapped = partitions.into_iter().map(swap).collect();
+    rig.state_after(|| {
+        rig.block_on(async { rig.client.connect(1)?.reassign(&swapped).await }).unwrap()
+    });
+    rig.restore_all();
+    rig.await_as_before();
     rig.finish();
 }
 

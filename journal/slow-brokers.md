@@ -106,7 +106,7 @@ then fell 880 MiB behind in 300 s, as too few partitions were fed at a time. Sin
   A trial now waits while the disk is slow to take its rations, and a broker that is not back in sync within seconds is sidelined again (`9399ed1`).
 - **Without demotion our clients' timeouts were too short.** In shared mode a slow broker goes on leading. Behind it, franz-go and Java gave up each request after 200 ms, and were never answered at all.
   They now wait 500 ms (`99d057f`).
-- **A restore left one partition's replicas in another order,** in a run of `chaos` on overloaded cores that had made 64 nudges. A nudge was the one change that we did not record first. We infer that its second
+- **A restore left one partition's replicas in another order,** in a run of `chaos` on overloaded cores that had nudged dozens of partitions. A nudge was the one change that we did not record first. We infer that its second
   request was lost, or that another node took the swapped order for the true one. The order's parity is now recorded before a nudge, and a restore puts it right. So it also undoes an operator's swap of those two replicas, if that partition was nudged.
 - **The command could undo a sideline that worked.** Under `chaos` it had a broker out of 148 of 152 partitions in 10 s, and spent 30 s more on four that seldom took a record. At 60 s it would have failed and
   restored the broker, which is probably how seed 8691335516771927 failed at `30345fb`. After 45 s it now leaves the rest to the nodes.

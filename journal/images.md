@@ -79,7 +79,7 @@ only missing from a checkpoint that was older than they were.
 
 ## A real power cut while images were written
 
-2 shards of 2, three log servers and an S3 server ran on eight AMD EPYC VMs (`BATCHES`), with 4M wallets and 80,000 posted events/s. The nodes' disks were capped at 5 MiB/s, so that an image took seconds. Twice, all eight lost
+2 shards of 2, three log servers and an S3 server ran on eight AMD EPYC VMs (`3c9cf12`), with 4M wallets and 80,000 posted events/s. The nodes' disks were capped at 5 MiB/s, so that an image took seconds. Twice, all eight lost
 their unsynced writes and their processes at once, while the clients went on retrying.
 
 | cut | found on the nodes' disks | after the restart |

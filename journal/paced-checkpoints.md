@@ -51,7 +51,7 @@ and rows for longer, which raised its peak by about 120 MiB of 2,100 where memor
 Pacing had never been timed alone on separate machines. And on busy cores the threads at nice 10 [starved](our-share-of-the-latency.md), until backpressure stopped the ledger.
 
 We ran 2 shards of 2 on AMD EPYC VMs, 2 ms apart: 4 cores for each node, and 2 for each of three log servers and one S3 server. They took 150,000 posted events/s on 20M wallets, for 44 s a run, with a checkpoint
-every 9 s or so. The nodes were restarted with another switch (`SWITCHES`) before each run, in a shuffled order. `verify` passed on all 88 million events. One node's host took 10 to 18% of its time in the first nine runs, and no other's took over 6%.
+every 9 s or so. The nodes were restarted with another switch (`060fea9`) before each run, in a shuffled order. `verify` passed on all 88 million events. One node's host took 10 to 18% of its time in the first nine runs, and no other's took over 6%.
 
 | checkpoints | p99 in ms, run by run | p99.9 | worst second's p99 |
 | --- | --- | --- | --- |
@@ -62,6 +62,9 @@ every 9 s or so. The nodes were restarted with another switch (`SWITCHES`) befor
 
 No row gains a tenth of the p99. The p99.9 goes by single stalls, which came with and without pacing, and three runs cannot rule out that pacing makes those rarer. Kafka and nodes of fewer than 4 cores were not tried.
 
-**So pacing is deleted,** with our own HTTP client for spreading uploads, and the sibling's wait before it sorts. Merges are still spread over time.
+**So pacing is deleted** (`89797f3`), with our own HTTP client for spreading uploads, and the sibling's wait before it sorts. Merges are still spread over time.
 **Whatever a checkpoint waits for has the usual priority:** sorting, uploading, ingesting, and writing out a table that leaves memory. Merges, images, restores, loading a table and scans for a filter keep nice 10.
 A second set of threads for late checkpoints was the other option, and was not built: the work has to be done for every event anyway, so a low priority can only move it.
+
+To starve it, we ran 2 shards of 2 with `memory_mib = 1024` and six busy loops on four cores of a busy EPYC VM, at 50,000 posted events/s for 40 s, in turn and unverified. Stolen time was not noted.
+At nice 10 the longest wait was 4,665 ms in one run and 63 in the other, with p99s of 4,620 and 56. Now it was 57 and 64, with p99s of 79 and 115. **So on full cores, a run that would not have starved has a higher p99.**

@@ -64,3 +64,15 @@ model says 170. We think that RocksDB's rate limit held it back, so that it was 
 These were reasoned, and not built. Packing many rows into one of RocksDB's values would cut its cost of about 1 µs a row, but amounts
 to a storage engine of our own. Keeping a table's key hashes beside it would spare a restart the scan of `entries`, which could then
 have many more runs.
+
+## Revisited: 433 bytes an event, and not 350
+
+`89797f3` ran 2 shards of 2 with three log servers and no Kafka, on eight busy cores of an EPYC VM. It was a quarter of the main job's size: 10M wallets, `checkpoint_mib = 64`, and 19M events, posted at 125,000/s.
+The run was not verified, and stolen time was not noted. These are the bytes that the system counted for each process in the last 100 s.
+
+| three log servers | four state stores | the checkpoint store | all |
+| --- | --- | --- | --- |
+| 183 | 168 | 82 | **433** |
+
+It was 644 at `9f36eb2`. No merge of layers had begun, and those add about 35. Nothing was changed for this goal. Writing images half as often would save about 35, and slow a restart, which only just meets its own goal.
+Zstandard for RocksDB's files would save about 15, for more CPU. Both were only reasoned, and together they would still miss it.

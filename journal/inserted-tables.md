@@ -55,9 +55,9 @@ The first three rows are from a program that merges 128 deltas of rows like Tall
 | --- | --- |
 | Before: a heap of 128 cursors, and four changes of thread for each block of a folder | 0.98 to 1.06 µs an event |
 | Sort batches of 4,096 rows as integers, read a folder on the reader's thread, and move bytes into columns in squares of 8 by 8 (`3c9cf12`, `77347dd`) | 0.70 to 0.75 |
-| **The same without the squares,** which were slower than single bytes (`15eb7e4`) | **0.50.** In a node with 20M wallets, the merging threads took about MERGE |
+| **The same without the squares,** which were slower than single bytes (`15eb7e4`) | **0.50.** In a busy node with 40M wallets the merging threads still take 1.0 µs while they run, so that gain is not shown there |
 | Checkpoints sort by the same integers | 0.37 to 0.48 µs in place of 0.53 to 0.57 in that program. A node's profile could not tell it from noise |
-| Filters are rebuilt at 19 bits a key, and not 16 (`89797f3`) | Fetching took 0.16 µs at 125 checkpoints with 20M wallets, where it had taken 0.3 with 10M |
+| Filters are rebuilt at 19 bits a key, and not 16 (`89797f3`) | At 125 checkpoints, fetching took 0.16 µs with 20M wallets and 0.20 with 40M. It had taken 0.3 with 10M |
 | Write a resident table's base from memory, and never read its deltas | Not built. It would save about half, but one node's damaged memory could then reach the checkpoint store |
 | Merge tables that only grow after 1,024 deltas | Not built. It only moves the cost out of the six minutes, and a merge would take 300 MiB more |
 
@@ -70,8 +70,8 @@ The first three rows are from a program that merges 128 deltas of rows like Tall
 
 **Both goals are missed.** The last minute cost 12% more than the first, and the two before it a third more. From the third minute on, memory grew by 18 bytes an event. It kept up, but was not held: 30 seconds had a p99 over 150 ms, and the whole run's was 8.2 s.
 
-The dearer stretch is exactly the first merge, from 189 s to 340 s. **Its 2.4 µs are about three times what the merging threads take elsewhere, and we do not know why.** That run had no profile, and we did not keep which seconds were slow. The earlier run also fell behind at about its
-128th checkpoint, so its disk may not have been the cause. Memory rose by 935 MiB in the half minute in which the merge began, and by 477 in the last. We infer that these were backlogs, which the allocator keeps. In the other half minutes from the third on it grew by 2 to 20 bytes an event.
+The dearer stretch is exactly the first merge, from 189 s to 340 s. **We can account for only half of its 2.4 µs.** That run had no profile, and we did not keep which seconds were slow. A profile of the same ledger on tmpfs, at 390,000/s on eight busy cores and unverified, had 1.0 µs in the merging threads, about 0.3 more elsewhere, and no stall. The earlier run also fell behind at about its
+128th checkpoint, so its disk may not have been the cause. Memory rose by 935 MiB in the half minute in which the merge began, and by 477 in the last. We infer that about half was the merge, and the rest backlogs, which the allocator keeps. In the other half minutes from the third on it grew by 2 to 20 bytes an event.
 
 **Sharing one file was measured by its bound, and dropped.** With `entries` left out of uploads altogether (`060fea9`), the uploading threads took 0.55 and 0.55 µs an event, against 0.70 and 0.91. Those are unverified runs of 25 s on eight busy cores, at 300,000 posted events/s.
 So a single node could gain 2 to 4%, before it paid for merging RocksDB's larger files.
@@ -79,7 +79,7 @@ So a single node could gain 2 to 4%, before it paid for merging RocksDB's larger
 ## What still grows with age
 
 - Merging layers begins after 128 checkpoints, and goes on for good. Half of it is `entries`.
-- A merge of 128 deltas took about 350 MiB, and now raised a node with four merging threads by about 200. A node gets one thread for each GiB of `memory_mib`.
+- A merge of 128 deltas on four threads raised a node with 40M wallets by about 500 MiB, and one with 20M by about 200. So a node now gets one thread for each GiB of `memory_mib`.
   With 1M wallets and 130,000 posted events/s offered on eight busy cores, verified, a node of 1,024 MiB peaked at 778, but may not have merged 128 deltas. One of 512, which took only 73,500/s, peaked at 567 while it merged. That is within the quarter more that [limits.md](../docs/limits.md) allows.
 - The one absent key in 8,000 that passes the filter asks every sorted run.
 - Compaction is put off, and not abolished. After 1,024 files, which is about twelve minutes at 500,000/s, each row is rewritten once, at about 1 µs. That was tested, and not timed.

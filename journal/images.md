@@ -73,7 +73,7 @@ the largest strand sets the pace, and the engine's thread is close behind. That 
 The engine's simulator answers fetches of an evicted table only from the rows that came back, and evicts within epochs. In a third of the seeds of real nodes, tables lose their memory every few
 seconds: 120 seeds wrote 591 tables out and loaded 99 images. Eight new planted bugs are caught, among them two stale images and two rows lost in a move.
 Seed 1311 of real nodes failed on a trial commit, with 1,714 of 1,737 results published. It has no brokers, and its trace shows 23 events whose retries ran after the run's last checkpoint, which is
-where the audit looks for results. The simulation took that checkpoint once no client would retry, but such a client may still listen to an earlier copy. It now waits for those, and a quarter of the runs hold one up on purpose.
+where the audit looks for results. The simulation took that checkpoint once no client would retry, but such a client may still listen to an earlier copy. It now waits for those, and a quarter of the runs hold one up on purpose. Without the wait, 4 of 131 seeds then failed in the same way.
 The audit is unchanged. A rebase lost that commit, so the seed could not be replayed, and in 500 other seeds no copy was so late by chance. We do not know what delayed it. But a late request breaks no promise, and its results were
 only missing from a checkpoint that was older than they were.
 

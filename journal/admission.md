@@ -33,6 +33,29 @@ A request that a lane's leading replica lacks needs no passing on, since the sib
 Two choices were reasoned, and not measured apart. While it refuses, a gateway admits the newest request first, because the oldest has been held for 3 s and its client may be about to give up.
 And it does not rank requests by `Idempotency-Time`, though that would serve retries first: a client with a slow clock would then outrank everybody.
 
+## What it does at 639b855
+
+The goal is nine tenths of the top rate when twice that is offered by clients that hedge without a budget. **These runs do not show it.** The machine's load average was 90 to 170 throughout,
+and the nodes got only 65 to 90% of their cores. Each run had a base rate of 50,000 events/s, or 60,000 if embedded, and nine times that for 6 s. The rates are results a second in the 7 s after the backlog had formed.
+The embedded ledger had two cores, and got all three copies of each batch.
+
+| ledger | clients | results/s in each run | I/O CPU for the engine's | verified |
+| --- | --- | --- | --- | --- |
+| 2 × 2 | 768, no hedging: the top rate | 162,000; 157,000; 184,000 | 0.43; 0.48; 0.37 | no |
+| 2 × 2 | 768, no budget | 155,000; 149,000 | 0.55; 0.60 | both |
+| 2 × 2 | 3,000, no budget | 190,000; 148,000 | 0.62; 0.56 | the first |
+| 2 × 2 at 8287bdd | 768, no budget | 136,000; 103,000 | 0.66; 0.61 | no |
+| 2 × 2 at 8287bdd | 3,000, no budget | 125,000 | 0.63 | no |
+| embedded | 768, no hedging: the top rate | 231,000; 234,000 | 0.16; 0.19 | no |
+| embedded | 768, no budget | **120,000; 129,000** | 0.33; 0.31 | the first |
+| embedded at 8287bdd | 768, no budget | 96,000 | 1.16 | no |
+
+- The cluster kept about nine tenths of its mean top rate, but equal runs differ by more than that tenth. With 6,000 clients and a longer burst it kept about half, 73,000 against 137,000, before `bench` ran out of file descriptors.
+  Each connection is refused at least every 3 s, so a node's 8,192 connections can cost it a third of a core. That matters on one core, and should not on four.
+- **The embedded ledger kept only 54%.** Its I/O threads explain about a tenth. The engine's and the allocator's threads also took more CPU for each event, and we did not find out why.
+- In the two runs without a budget whose backlog cleared before the load ended, the p99 of each second was under 150 ms within 2 s of that.
+- 8287bdd also starved its checkpoints of CPU at saturation, and then stalled for up to 9 s until one was complete. That was mended separately, in 89797f3, so not all of the gain over 8287bdd is the window's.
+
 ## Wrong guesses
 
 **We took a refusal to be free** once nothing was hashed or forwarded. It costs 100 to 200 µs on a busy core, because the body of 160 KB must still leave the socket, and a careless client

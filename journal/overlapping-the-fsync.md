@@ -84,6 +84,20 @@ of machines. Every result was checked, but not the final tables.
 **It is kept**, for about 15 ms at the median. The p99 still follows Kafka more than it does us: the third run's sources
 took 128 ms to acknowledge at their p99, and the fourth's 50.
 
+## Measured alone, with the quorum order log
+
+The order log now takes 4 to 11 ms where Kafka took over 20, so there is less to overlap with. [These runs](runs/benchmarks-scale.md) turned only speculation on and off, in turn, on 4-core AMD EPYC VMs with shared hosts.
+Events were posted for 12 s a run, on 40M wallets and two replicas. At 4 shards every answer was verified, and the hosts stole 1% at most on average. At 16 none was, and they stole 2 to 3%, and up to 41% from one machine.
+
+| shards; events/s | p50 ms: on | off | p99 ms: on | off | nodes' µs of CPU an event: on | off |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4; 250,000 | 27, 26, 24 | 26, 25, 24 | 56, 39, 135 | 39, 38, 38 | 26.1 | 24.8 |
+| 4; 750,000 | 63, 75, 52 | 67, 77, 51 | 213, 197, 729 | 166, 167, 668 | 16.8 | 16.7 |
+| 16; 1,250,000 | 63, 66, 65 | 69, 75, 71 | 125, 142, 118 | 125, 139, 130 | 23.3 | 22.2 |
+| 16; 1,500,000 | 142, 153, 182 | 94, 165, 122 | 240, 297, 490 | 159, 449, 206 | 19.9 | 19.5 |
+
+**It gains no tenth in rate, p99 or CPU in any of these.** Its one clear gain is 6 to 9 ms at the median on 16 shards, below their top rate. Log servers with slow disks were not tried.
+
 ## Wrong guesses
 
 - That any digest could confirm a guess. A planner then took its own early plan on its sibling's word, and finished

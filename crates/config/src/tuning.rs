@@ -52,9 +52,6 @@ pub struct Tuning {
     /// A payload of this size or more goes to one replica of a shard, and is only offered to the
     /// rest. By default 8,192. While epochs have under 5,000 events, it counts eightfold.
     pub offer_from_bytes: Option<usize>,
-    /// After an epoch of this many events, the next are planned while they are being logged. By
-    /// default 1,000.
-    pub speculate_from_events: Option<u32>,
     /// A checkpoint is begun early once a node has this much to save. By default 256.
     pub checkpoint_mib: Option<u64>,
     /// The time between checkpoints while events arrive. By default 10,000.
@@ -140,9 +137,6 @@ impl Config {
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
             offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),
-            speculate_from_events: tuning
-                .speculate_from_events
-                .unwrap_or(usual.speculate_from_events),
             checkpoint_interval: checkpoint_interval.unwrap_or(usual.checkpoint_interval),
             checkpoint_bytes: checkpoint_bytes.unwrap_or(usual.checkpoint_bytes),
             most_unpublished: posted_backlog.div_ceil(lanes as u64),

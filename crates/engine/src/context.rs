@@ -72,15 +72,6 @@ impl Context {
         self.last.is_some_and(|last| epoch > last)
     }
 
-    /// Whether batches are declared, and planned, while they are on their way into the order log.
-    /// That pays only for large epochs. Speculative payloads don't go through relays, and a replay
-    /// has none.
-    pub fn is_speculating(&self) -> bool {
-        self.done_events >= self.settings().speculate_from_events
-            && self.layout().shards <= self.layout().relay_above_shards
-            && self.begun <= self.done.plus(2 * self.settings().epochs_in_flight)
-    }
-
     pub fn learn_begun(&mut self, epoch: Epoch) {
         if epoch > self.begun {
             self.begun = epoch;

@@ -32,8 +32,8 @@ pub struct CallId {
 pub enum CallKind {
     /// Parse it and declare its keys.
     Declare {
-        /// Its batch's digest. A batch may be declared before it is in the order log, where a rival
-        /// with other events at the same positions can still win.
+        /// Its batch's digest. If an operator gives up a lost tail of the order log, another batch
+        /// takes the same epoch, with other events at the same positions.
         batch: u64,
     },
     /// Apply it.

@@ -2,13 +2,11 @@
 //! on its way back.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use crate::batch::Batch;
 use crate::context::{Context, Urgency};
 use crate::jobs::{Answers, Declared, Outcomes, Passage, Product, answer, declare};
-use crate::lane::{Cut, Ordered};
+use crate::lane::Ordered;
 use crate::{Awaited, Epoch, LaneId, LaneState, LogCommand, NodeId, Results};
 
 pub(crate) struct InFlight {
@@ -17,14 +15,11 @@ pub(crate) struct InFlight {
     /// For each of this shard's lanes, the last epoch whose answers have left.
     released: BTreeMap<LaneId, Epoch>,
     batches: BTreeMap<(Epoch, LaneId), Stay>,
-    /// This replica's batches by digest, from their cut on. `None` while one is being declared.
-    early: BTreeMap<(Epoch, LaneId, u64), Option<Declared>>,
 }
 
 struct Stay {
     /// Whether this replica appended the batch.
     ours: bool,
-    digest: u64,
     first_results: Vec<u64>,
     state_after: LaneState,
     stage: Stage,
@@ -46,72 +41,35 @@ impl InFlight {
             posted_answers: Vec::new(),
             released: lanes.map(|lane| (lane, context.done)).collect(),
             batches: BTreeMap::new(),
-            early: BTreeMap::new(),
         }
     }
 
     /// Whether to declare a batch of this epoch now. One that is being declared may be of any size.
     pub fn has_room(&self, epoch: Epoch, context: &Context) -> bool {
         let most = context.layout().declared_bytes();
-        let size = |it: &Declared| it.event_bytes.min(most) + it.batch_bytes;
-        let bytes = |declared: Option<&Declared>| declared.map_or(most, size);
-        let ordered = self.batches.values().map(|stay| match &stay.stage {
-            Stage::Declaring => bytes(None),
-            Stage::Running(declared) => bytes(Some(declared)),
+        let all = self.batches.values().map(|stay| match &stay.stage {
+            Stage::Declaring => most,
+            Stage::Running(declared) => declared.event_bytes.min(most) + declared.batch_bytes,
             _ => 0,
         });
-        let all = ordered.chain(self.early.values().map(|early| bytes(early.as_ref())));
         context.open.contains_key(&epoch)
             && (epoch == context.done.next() || all.sum::<usize>() < context.settings().ahead_bytes)
     }
 
-    /// Declares a batch that may never count.
-    pub fn handle_cut(&mut self, lane: LaneId, cut: Cut, context: &mut Context) {
-        let Cut { epoch, digest, record } = cut;
-        if self.has_room(epoch, context)
-            && let Entry::Vacant(entry) = self.early.entry((epoch, lane, digest))
-        {
-            entry.insert(None);
-            context.spawn_guarded(epoch, Urgency::RunsBeside, move |setup, guard| {
-                let batch = Batch::decode(setup.ledger, &record)?.expect("this replica wrote it");
-                let declared = declare::declare(setup, &batch, guard)?;
-                Ok(Product::DeclaredEarly(lane, digest, declared))
-            });
-        }
-    }
-
-    /// Keeps an early declaration, or gives it back if its batch has counted meanwhile.
-    pub fn handle_declared_early(
-        &mut self,
-        (epoch, lane, digest): (Epoch, LaneId, u64),
-        declared: Declared,
-    ) -> Option<Declared> {
-        if self.batches.get(&(epoch, lane)).is_some_and(|stay| stay.digest == digest) {
-            return Some(declared);
-        }
-        self.early.insert((epoch, lane, digest), Some(declared));
-        None
-    }
-
-    /// Returns the batch's declaration if that is already made.
-    pub fn handle_ordered(&mut self, ordered: Ordered, context: &mut Context) -> Option<Declared> {
+    /// Has a batch declared.
+    pub fn handle_ordered(&mut self, ordered: Ordered, context: &mut Context) {
         let Ordered { batch, first_results, state_after } = ordered;
         let (epoch, lane) = (batch.header.epoch, batch.header.lane);
         let ours = batch.header.leading_replica == context.setup.node.replica;
-        let digest = batch.digest;
-        let stay = Stay { ours, digest, first_results, state_after, stage: Stage::Declaring };
+        let stay = Stay { ours, first_results, state_after, stage: Stage::Declaring };
         self.batches.insert((epoch, lane), stay);
         let author = NodeId { replica: batch.header.leading_replica, ..context.setup.node };
         context.note_arrival(epoch, Awaited::Batch(lane, author));
         context.trace(epoch).logged = Some(context.now);
         context.trace(epoch).events += batch.events() as u32;
-        if let Some(early) = self.early.remove(&(epoch, lane, digest)) {
-            return early;
-        }
         context.spawn_guarded(epoch, Urgency::RunsBeside, move |setup, guard| {
             Ok(Product::Declared(lane, declare::declare(setup, &batch, guard)?))
         });
-        None
     }
 
     pub fn handle_declared(&mut self, epoch: Epoch, lane: LaneId, declared: Arc<Declared>) {
@@ -179,7 +137,6 @@ impl InFlight {
             states.push(state_after);
             all_results.extend(results);
         }
-        self.early.retain(|(cut, ..), _| *cut > epoch);
         (states, all_results)
     }
 

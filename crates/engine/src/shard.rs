@@ -18,10 +18,6 @@ impl Shard {
         self.exchange.send(payload, &mut self.context)
     }
 
-    pub fn confirm(&mut self, payload: Payload) -> Result<(), Stop> {
-        self.exchange.confirm(payload, &mut self.context)
-    }
-
     pub fn gather(&mut self, names: impl IntoIterator<Item = Name>) -> Gather {
         self.exchange.gather(names, &self.context)
     }

@@ -48,8 +48,6 @@ pub struct Settings {
     /// A payload of this size or more goes to one replica of its receiver, and is only offered to
     /// the rest. While epochs are small, it must be several times as large.
     pub offer_from_bytes: usize,
-    /// After an epoch of this many events, the next are planned while they are being logged.
-    pub speculate_from_events: u32,
     /// How long an offered payload may take to come unasked.
     pub hedge_after: Duration,
     /// How long a payload may be overdue before it is asked for. Most losses are noticed sooner.
@@ -93,7 +91,6 @@ impl Default for Settings {
             takeover_after: Duration::from_millis(25),
             append_again_after: Duration::from_millis(400),
             offer_from_bytes: 8 << 10,
-            speculate_from_events: 1000,
             hedge_after: Duration::from_millis(6),
             ask_after: Duration::from_millis(400),
             progress_interval: Duration::from_secs(1),

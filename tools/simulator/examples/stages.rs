@@ -99,7 +99,6 @@ impl Rig {
             batch_events: 60_000,
             batch_bytes: 64 << 20,
             batch_keys: 1 << 22,
-            speculate_from_events: u32::MAX,
             publishes: arguments.publish,
             ..Settings::default()
         };

@@ -320,7 +320,6 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         takeover_after: usual_or(dice, usual.takeover_after, &[millis(2), millis(100)]),
         append_again_after: usual_or(dice, usual.append_again_after, &[millis(30)]),
         offer_from_bytes: usual_or(dice, usual.offer_from_bytes, &[0, 5]),
-        speculate_from_events: if epochs_in_flight == 2 { 3 } else { 0 },
         ask_after: usual_or(dice, usual.ask_after, &[millis(20)]),
         state_sync_after: dice.pick(&[millis(50), millis(400), usual.state_sync_after]),
         checkpoint_interval: dice.pick(&[millis(50), millis(500), usual.checkpoint_interval]),

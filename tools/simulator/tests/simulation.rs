@@ -49,7 +49,6 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "keys reused",
         "late partitions",
         "later slices",
-        "speculative plans",
         "posts handed over",
         "posts turned away",
         "reads answered",

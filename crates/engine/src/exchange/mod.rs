@@ -6,13 +6,11 @@
 //! late.
 //!
 //! Nothing is acknowledged: senders keep what they sent (`sending`), and a receiver asks by name
-//! for whatever it still lacks (`waiting`). A payload may be preceded by a speculative copy
-//! (`speculation`).
+//! for whatever it still lacks (`waiting`).
 
 mod peers;
 mod relay;
 mod sending;
-mod speculation;
 mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,9 +36,6 @@ pub(crate) struct Exchange {
     /// `None` if there are too few shards to be worth a hop.
     relay: Option<Relay>,
     seen: BTreeMap<Name, Seen>,
-    /// The newest speculative payload for each name, with its digest if it may stand in for the
-    /// real one.
-    speculations: BTreeMap<Name, (Bytes, Option<u64>)>,
     /// The payloads that this replica waits for from other shards.
     wanted: BTreeMap<Name, Wanted>,
     /// Nothing is to be asked for before this.
@@ -87,7 +82,6 @@ impl Exchange {
             peers: Peers::new(context.layout(), context.settings().progress_interval),
             relay: (shards > relay_above_shards).then(|| Relay::new(Grid::new(shards))),
             seen: BTreeMap::new(),
-            speculations: BTreeMap::new(),
             wanted: BTreeMap::new(),
             ask_at: Duration::MAX,
             news: BTreeSet::new(),
@@ -168,7 +162,6 @@ impl Exchange {
         digest: u64,
         body: Option<Bytes>,
     ) -> Result<(), Stop> {
-        let body = body.or_else(|| self.confirmed_speculation(name, digest));
         let first = Seen { digest, witness: from, content: Content::Missing, was_asked_for: false };
         let seen = self.seen.entry(name).or_insert(first);
         if seen.digest != digest {
@@ -196,7 +189,6 @@ impl Exchange {
             context.mesh(MeshCommand::Send(node, Message::Digests(digests)));
         }
         self.promised.retain(|name, _| name.epoch > context.done);
-        self.speculations.retain(|name, _| name.epoch > context.done);
         let oldest = context.done.minus(COMPARED_EPOCHS);
         while let Some(entry) = self.seen.first_entry().filter(|entry| entry.key().epoch < oldest) {
             if let Content::Arrived(body) = entry.remove().content {

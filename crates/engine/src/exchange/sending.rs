@@ -13,18 +13,7 @@ const SMALL_EPOCH_FACTOR: usize = 8;
 impl Exchange {
     /// Sends a payload straight to its receiver.
     pub fn send(&mut self, payload: Payload, context: &mut Context) -> Result<(), Stop> {
-        self.keep([payload], context)?
-            .into_iter()
-            .for_each(|payload| self.push(payload, false, context));
-        Ok(())
-    }
-
-    /// The same for a payload whose receivers should have a speculative copy, so that an offer will
-    /// do.
-    pub fn confirm(&mut self, payload: Payload, context: &mut Context) -> Result<(), Stop> {
-        self.keep([payload], context)?
-            .into_iter()
-            .for_each(|payload| self.push(payload, true, context));
+        self.keep([payload], context)?.into_iter().for_each(|payload| self.push(payload, context));
         Ok(())
     }
 
@@ -72,7 +61,7 @@ impl Exchange {
         let most_bytes = context.layout().limits.bundled_bytes();
         let is_small = |payload: &Payload| payload.body.len() <= most_bytes;
         let (small, large): (Vec<_>, _) = self.keep(all, context)?.into_iter().partition(is_small);
-        large.into_iter().for_each(|payload| self.push(payload, false, context));
+        large.into_iter().for_each(|payload| self.push(payload, context));
         Ok(small)
     }
 
@@ -115,16 +104,14 @@ impl Exchange {
         context.mesh(MeshCommand::Resend(from, names));
     }
 
-    fn push(&mut self, payload: Payload, was_speculated: bool, context: &mut Context) {
+    fn push(&mut self, payload: Payload, context: &mut Context) {
         let factor = if context.done_events < SMALL_EPOCH_EVENTS { SMALL_EPOCH_FACTOR } else { 1 };
         // The next epoch waits for what is forwarded, so that takes the better of two copies.
         let is_large = payload.body.len() / factor >= context.settings().offer_from_bytes
             && payload.name.step != Step::Forward;
         for node in context.layout().nodes_of(payload.name.receiver(context.layout())) {
-            let has_another_source = match node.replica == context.setup.node.replica {
-                true => was_speculated,
-                false => !self.peers.is_covered(node, context.now),
-            };
+            let has_another_source = node.replica != context.setup.node.replica
+                && !self.peers.is_covered(node, context.now);
             if self.peers.is_done_with(node, payload.name.epoch) {
                 self.digests.entry(node).or_default().push((payload.name, payload.digest));
             } else if is_large && has_another_source {

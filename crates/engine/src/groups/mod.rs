@@ -16,7 +16,6 @@ mod dispatch;
 mod holder;
 mod loan;
 mod owner;
-mod planning;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,13 +24,12 @@ use self::borrower::Borrower;
 use self::dispatch::Dispatch;
 use self::holder::Holder;
 use self::owner::Owner;
-use self::planning::Planning;
-pub(crate) use self::planning::send as send_plan;
 use crate::boundary::Boundary;
 use crate::codec::Malformed;
+use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::plan::Plan;
-use crate::jobs::{Declared, Executed, Planned, Split};
+use crate::jobs::{Declared, Executed, Product, Split, planner};
 use crate::shard::Shard;
 use crate::{Epoch, LaneId, Name, Step, Stop};
 
@@ -46,9 +44,8 @@ pub(crate) struct Groups {
 #[derive(Default)]
 struct Duties {
     /// As the planner.
-    planning: Option<Planning>,
+    declarations: Option<Gather>,
     plan: Option<Gather>,
-    has_speculated_plan: bool,
     /// As a sequencer.
     lanes: BTreeMap<LaneId, Dispatch>,
     /// Its executors, each until all that it needs is here.
@@ -63,10 +60,13 @@ impl Groups {
     /// An epoch has begun and fits into the window. Epochs open and close in order.
     pub fn open(&mut self, epoch: Epoch, shard: &mut Shard) {
         let (layout, this) = (shard.context.layout(), shard.context.shard());
-        let planner = layout.planner_of(epoch);
+        let plans = layout.planner_of(epoch) == this;
+        let name =
+            |from: LaneId| Name { epoch, slice: 0, step: Step::Declare, from: from.0, to: this.0 };
+        let declarations = layout.all_lanes().map(name);
         let duties = Duties {
             lanes: layout.lanes_of(this).map(|lane| (lane, Dispatch::default())).collect(),
-            planning: (planner == this).then(|| Planning::new(epoch, shard)),
+            declarations: plans.then(|| shard.gather(declarations)),
             plan: Some(shard.gather([plan_name(epoch, shard)])),
             ..Duties::default()
         };
@@ -82,11 +82,7 @@ impl Groups {
         declared: Arc<Declared>,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
-        let declaration = declared.for_planner.clone();
-        match shard.context.is_speculating() {
-            true => shard.confirm(declaration)?,
-            false => shard.send(declaration)?,
-        }
+        shard.send(declared.for_planner.clone())?;
         self.dispatch(epoch, lane).declared = Some(declared);
         self.handle_payloads(epoch, shard)
     }
@@ -111,8 +107,11 @@ impl Groups {
     /// Payloads may have arrived for an epoch.
     pub fn handle_payloads(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
-        if let Some(planning) = &mut duties.planning {
-            planning.advance(epoch, shard)?;
+        if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
+            shard.context.trace(epoch).gathered = Some(shard.context.now);
+            shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+                planner::plan(setup, epoch, &declarations).map(Product::Planned)
+            });
         }
         if let Some(bodies) = shard.exchange.collect(&mut duties.plan) {
             let mut plan = Plan::decode(&bodies[0], &shard.context.setup)?;
@@ -127,12 +126,6 @@ impl Groups {
                 holders.iter_mut().for_each(|holder| holder.await_requests(epoch.next(), shard));
             }
             self.holders.extend((!holders.is_empty()).then_some((epoch.next(), holders)));
-        } else if duties.plan.is_some()
-            && !duties.has_speculated_plan
-            && let Some(body) = shard.exchange.likely(plan_name(epoch, shard))
-        {
-            duties.has_speculated_plan = true;
-            self.owner.handle_speculation(epoch, Plan::decode(&body, &shard.context.setup)?);
         }
         for borrower in std::mem::take(&mut duties.borrowers) {
             duties.borrowers.extend(borrower.advance(epoch, shard)?);
@@ -141,18 +134,6 @@ impl Groups {
             dispatch.advance(epoch, lane, shard)?;
         }
         self.forward(epoch, shard)
-    }
-
-    pub fn handle_planned_early(
-        &mut self,
-        epoch: Epoch,
-        planned: Planned,
-        shard: &mut Shard,
-    ) -> Result<(), Stop> {
-        let planning = self.epochs.get_mut(&epoch).and_then(|duties| duties.planning.as_mut());
-        planning
-            .expect("an epoch stays open for its jobs")
-            .handle_planned_early(epoch, planned, shard)
     }
 
     /// One of this shard's executors has run a slice of its groups of an epoch.

@@ -28,9 +28,6 @@ pub(super) struct Owner {
     pub returned: Epoch,
     /// Epochs whose loans have no cells yet.
     planned: BTreeMap<Epoch, Lending>,
-    /// For epochs that have no plan yet, the loans of a speculative plan that are still to be
-    /// fetched.
-    speculated: BTreeMap<Epoch, Vec<Loan>>,
     /// The epochs right after `returned`.
     reserved: VecDeque<Lending>,
     /// What the last epoch to find its cells lends, if rows are forwarded from it.
@@ -64,8 +61,8 @@ enum Stage {
 
 impl Owner {
     pub fn new(returned: Epoch) -> Owner {
-        let (planned, speculated, reserved, away) = Default::default();
-        Owner { returned, planned, speculated, reserved, away }
+        let (planned, reserved, away) = Default::default();
+        Owner { returned, planned, reserved, away }
     }
 
     /// Takes a plan's loans.
@@ -83,12 +80,6 @@ impl Owner {
             returns: None,
         };
         self.planned.insert(epoch, lending);
-        self.speculated.remove(&epoch);
-    }
-
-    /// A wrong speculation only leaves some rows in memory that nobody writes.
-    pub fn handle_speculation(&mut self, epoch: Epoch, plan: Plan) {
-        self.speculated.insert(epoch, plan.loans.into_iter().map(Loan::new).collect());
     }
 
     /// Takes the most pressing of the three steps, and says whether there was one to take.
@@ -148,8 +139,7 @@ impl Owner {
             return Ok(self.reserved.is_empty() && shard.rows.make_room(&mut shard.context));
         }
         let epoch = self.returned.plus(self.reserved.len() as u64).next();
-        let is_known = self.planned.contains_key(&epoch) || self.speculated.contains_key(&epoch);
-        if !is_known
+        if !self.planned.contains_key(&epoch)
             || shard.context.is_beyond_configuration(epoch)
             || shard.rows.must_await_store(&shard.context)
             // An epoch without a plan may yet write any row, so no later one can fetch ahead.
@@ -161,10 +151,7 @@ impl Owner {
         {
             return Ok(false);
         }
-        let Some(mut lending) = self.planned.remove(&epoch) else {
-            let mut loans = self.speculated.remove(&epoch).unwrap_or_default();
-            return reserve(epoch, &mut loans, Vec::new(), shard).map(|()| true);
-        };
+        let mut lending = self.planned.remove(&epoch).expect("it was there just now");
         lending.await_returns(shard);
         reserve(epoch, &mut lending.loans, std::mem::take(&mut self.away), shard)?;
         let away = lending.loans.iter().filter(|loan| loan.writes && lending.forwards_rows);

@@ -20,7 +20,7 @@ pub(crate) mod worked;
 pub(crate) use self::answer::{Answers, Outcomes};
 pub(crate) use self::declare::{Declared, Split};
 pub(crate) use self::lines::Passage;
-pub(crate) use self::planner::Planned;
+use self::planner::Planned;
 pub(crate) use self::slices::Executed;
 use crate::guard::{Guard, Unfinished, Unguarded};
 use crate::{Epoch, LaneId, Malformed};
@@ -42,11 +42,7 @@ pub struct Finished {
 
 pub(crate) enum Product {
     Declared(LaneId, Declared),
-    /// The batch with this digest, which may never count.
-    DeclaredEarly(LaneId, u64, Declared),
     Planned(Planned),
-    /// From speculative declarations.
-    PlannedEarly(Planned),
     Split(LaneId, Split),
     Executed(Executed),
     Answers(LaneId, Answers),
@@ -56,8 +52,8 @@ impl Finished {
     /// The name of the stage that the job belongs to, for profiles.
     pub fn stage(&self) -> &'static str {
         match self.product {
-            Ok(Product::Declared(..) | Product::DeclaredEarly(..)) => "declare",
-            Ok(Product::Planned(_) | Product::PlannedEarly(_)) => "plan",
+            Ok(Product::Declared(..)) => "declare",
+            Ok(Product::Planned(_)) => "plan",
             Ok(Product::Split(..)) => "split",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",

@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use self::head::Head;
-pub(crate) use self::sequencer::{Cut, Pace, Sequencer};
+pub(crate) use self::sequencer::{Pace, Sequencer};
 use crate::batch::Batch;
 use crate::boundary::Boundary;
 use crate::context::Context;

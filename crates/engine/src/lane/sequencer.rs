@@ -56,15 +56,7 @@ pub(crate) struct Pace {
     pub ends_configuration: bool,
 }
 
-/// A batch that has just been appended, and may be declared speculatively.
-pub(crate) struct Cut {
-    pub epoch: Epoch,
-    pub digest: u64,
-    pub record: Bytes,
-}
-
 pub(crate) struct Sequencer {
-    pub cuts: Vec<Cut>,
     pub posts: Posts,
     lane: LaneId,
     queues: BTreeMap<Partition, Queue>,
@@ -101,7 +93,6 @@ impl Sequencer {
         let queues =
             state.sources.iter().map(|s| (s.partition, Queue::new(s.partition, s.position)));
         Sequencer {
-            cuts: Vec::new(),
             posts: Posts::new(keys, state),
             lane: state.lane,
             queues: queues.collect(),
@@ -393,9 +384,6 @@ impl Sequencer {
             Batch::encode(context.setup.ledger, header, &runs, &reads, &proposals, &pieces);
         runs.truncate(source_runs);
         context.log(LogCommand::Append { lane: self.lane, batch: record.clone() });
-        if context.is_speculating() {
-            self.cuts.push(Cut { epoch, digest, record: record.clone() });
-        }
         if self.under_way.is_empty() {
             self.appended_at = context.now;
         }

@@ -173,7 +173,7 @@ impl Replica {
             return Ok(true);
         }
         self.open_epochs();
-        self.take_batches()?;
+        self.take_batches();
         if let Some(epoch) = self.shard.exchange.next_news() {
             self.groups.handle_payloads(epoch, &mut self.shard)?;
             return Ok(true);
@@ -215,20 +215,15 @@ impl Replica {
         }
     }
 
-    /// Puts in flight the batches that the lanes have cut, or have read from the log.
-    fn take_batches(&mut self) -> Result<(), Stop> {
-        let (Shard { in_flight, context, .. }, mut declared) = (&mut self.shard, Vec::new());
+    /// Puts in flight the batches that the lanes have read from the log.
+    fn take_batches(&mut self) {
+        let Shard { in_flight, context, .. } = &mut self.shard;
         for lane in &mut self.lanes {
-            let id = lane.id();
-            lane.sequencer.cuts.drain(..).for_each(|cut| in_flight.handle_cut(id, cut, context));
             while let Some(ordered) = lane.next_ordered(|epoch| in_flight.has_room(epoch, context))
             {
-                let epoch = ordered.batch.header.epoch;
-                declared
-                    .extend(in_flight.handle_ordered(ordered, context).map(|it| (epoch, id, it)));
+                in_flight.handle_ordered(ordered, context);
             }
         }
-        declared.into_iter().try_for_each(|(epoch, lane, it)| self.handle_declared(epoch, lane, it))
     }
 
     fn close_epoch(&mut self) -> bool {

@@ -6,13 +6,12 @@ use ledgerline_api::erased::table_of;
 
 use super::Replica;
 use crate::codec::is_stored_key;
-use crate::groups;
 use crate::jobs::{Declared, Product};
 use crate::lane::Lane;
 use crate::shard::Shard;
 use crate::{
     Awaited, Epoch, Finished, Input, LaneId, Layout, LogCommand, Message, NodeId, Output, Proposal,
-    Read, ShardId, Stop,
+    Read, Stop,
 };
 
 impl Replica {
@@ -106,9 +105,6 @@ impl Replica {
                     context,
                 )?;
             }
-            Message::Speculation(speculation) => {
-                exchange.receive_speculation(speculation, context)?
-            }
             Message::Bundle(bundle) => exchange.handle_bundle(from, bundle, context)?,
             Message::Digests(digests) => {
                 digests
@@ -158,22 +154,9 @@ impl Replica {
         shard.context.note_arrival(epoch, Awaited::Job);
         match product? {
             Product::Declared(lane, declared) => self.handle_declared(epoch, lane, declared),
-            Product::DeclaredEarly(lane, digest, declared) => {
-                let speculation = declared.for_planner.clone();
-                for planner in shard.context.layout().nodes_of(ShardId(speculation.name.to)) {
-                    shard.exchange.send_speculation(
-                        speculation.clone(),
-                        planner,
-                        &mut shard.context,
-                    )?;
-                }
-                let counted =
-                    shard.in_flight.handle_declared_early((epoch, lane, digest), declared);
-                counted.map_or(Ok(()), |declared| self.handle_declared(epoch, lane, declared))
-            }
-            Product::Planned(planned) => groups::send_plan(epoch, planned, shard),
-            Product::PlannedEarly(planned) => {
-                self.groups.handle_planned_early(epoch, planned, shard)
+            Product::Planned(planned) => {
+                shard.context.trace(epoch).sample = planned.sample;
+                shard.exchange.spread(epoch, planned.parts, &mut shard.context)
             }
             Product::Split(lane, split) => self.groups.handle_split(epoch, lane, split, shard),
             Product::Executed(executed) => self.groups.handle_executed(epoch, executed, shard),
@@ -188,7 +171,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_declared(
+    fn handle_declared(
         &mut self,
         epoch: Epoch,
         lane: LaneId,

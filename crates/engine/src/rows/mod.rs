@@ -274,10 +274,10 @@ impl Rows {
 
     /// Moves tables or else flushes, and says whether it could. No loan may have cells.
     pub fn make_room(&mut self, context: &mut Context) -> bool {
-        // A speculative fetch would fill its cells with rows that may be stale by then.
-        if self.is_flushing || !self.fetching.is_empty() {
+        if self.is_flushing {
             return false;
         }
+        assert!(self.fetching.is_empty(), "a fetched row could be stale by the time it came");
         if self.moves.are_due() {
             self.handle_idle(context);
             return true;

@@ -102,7 +102,7 @@ async fn find(
         heard.iter().flat_map(|heard| &heard.testimonies).flat_map(|(_, it)| &it.suspects);
     let suspects = suspects.copied().chain(calls_with(None).map(|call| (call, false)));
     // Prefer a call that is held, since a replay really reaches it. Any other suspect may come from
-    // a speculative batch that never entered the order log.
+    // a batch that the order log has lost.
     let named = suspects.filter(|(call, _)| is_named(call) && !is_rejected(*call));
     let call = named.max_by_key(|(_, is_held)| *is_held).map(|(call, _)| call);
     if call.is_none() && calls_with(Some(Finding::Poison)).any(|call| is_named(&call)) {

@@ -217,8 +217,6 @@ impl ReadAnswer {
 pub enum Message {
     /// A copy of a payload. The first to arrive is used.
     Payload(Payload),
-    /// A speculative payload, made from batches that are not yet in the order log.
-    Speculation(Payload),
     /// Copies of payloads, to or from a relay.
     Bundle(Bundle),
     /// Digests of payloads that the receiver has, or makes itself, so that it can compare.

@@ -23,7 +23,6 @@ mod kind {
     pub const BUNDLE: u8 = 11;
     pub const OFFER: u8 = 12;
     pub const END_CONFIGURATION: u8 = 13;
-    pub const SPECULATION: u8 = 14;
     pub const COVER: u8 = 15;
     pub const PROPOSE: u8 = 16;
     pub const BULLETIN: u8 = 24;
@@ -37,12 +36,8 @@ impl Message {
     /// body is not copied. The transport adds the length and a checksum.
     pub fn encode(&self, out: &mut Vec<u8>) -> Bytes {
         match self {
-            Message::Payload(payload) | Message::Speculation(payload) => {
-                out.push(if matches!(self, Message::Payload(_)) {
-                    kind::PAYLOAD
-                } else {
-                    kind::SPECULATION
-                });
+            Message::Payload(payload) => {
+                out.push(kind::PAYLOAD);
                 payload.name.write(out);
                 out.put_fixed(payload.digest);
                 return payload.body.clone();
@@ -118,14 +113,10 @@ impl Message {
     pub fn decode(bytes: &Bytes) -> Result<Message, Malformed> {
         let reader = &mut Reader(bytes);
         let message = match reader.byte()? {
-            first @ (kind::PAYLOAD | kind::SPECULATION) => {
+            kind::PAYLOAD => {
                 let (name, digest) = (Name::read(reader)?, reader.fixed()?);
                 let payload = Payload { name, digest, body: bytes.slice_ref(reader.0) };
-                return Ok(if first == kind::PAYLOAD {
-                    Message::Payload(payload)
-                } else {
-                    Message::Speculation(payload)
-                });
+                return Ok(Message::Payload(payload));
             }
             kind::DIGESTS => {
                 Message::Digests(reader.list(|item| Ok((Name::read(item)?, item.fixed()?)))?)

@@ -101,7 +101,7 @@ fn operate(operations: &str) {
     assert!(output.stdout.starts_with(b"chaos passed"));
 }
 
-/// At the usual tuning, only epochs of thousands of events use speculation, offers or row
+/// At the usual tuning, only epochs of thousands of events use several executors, offers or row
 /// forwarding.
 #[test]
 fn every_promise_holds_through_faults_when_every_epoch_is_treated_as_large() {
@@ -110,14 +110,13 @@ fn every_promise_holds_through_faults_when_every_epoch_is_treated_as_large() {
     );
 }
 
-/// Speculation is at stake while a batch is not yet in the order log.
 #[test]
 fn every_promise_holds_when_the_order_log_fails_while_every_epoch_is_treated_as_large() {
     treat_every_epoch_as_large("cut-log,kill-log,pause-log");
 }
 
 fn treat_every_epoch_as_large(faults: &str) {
-    let tuning = ["events_per_executor=1", "speculate_from_events=0", "offer_from_bytes=0"];
+    let tuning = ["events_per_executor=1", "offer_from_bytes=0"];
     let dir = TempDir::new().unwrap();
     let mut chaos = Command::new(BINARY);
     chaos.args("chaos --shards 3 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));

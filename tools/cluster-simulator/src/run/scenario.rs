@@ -208,7 +208,6 @@ fn draw_tuning(dice: &mut Dice, shared: &Tuning) -> Tuning {
         epoch_events: dice.pick(&[None, None, Some(12), Some(60)]),
         epochs_in_flight: Some(dice.pick(&[1, 2, 5, 8, 16])),
         offer_from_bytes: dice.pick(&[None, None, Some(0), Some(5)]),
-        speculate_from_events: Some(dice.pick(&[0, 0, 3, 4_000])),
         checkpoint_interval_ms: Some(dice.pick(&[100, 400, 400, 2_000, 10_000])),
         ..shared.clone()
     }

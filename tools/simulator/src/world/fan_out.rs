@@ -31,7 +31,7 @@ impl Tally {
     /// A message that names no epoch counts for the one that its sender is working on.
     pub fn count(&mut self, ends: [NodeId; 2], message: &Message, working_on: Epoch) {
         let epoch = match message {
-            Message::Payload(payload) | Message::Speculation(payload) => payload.name.epoch,
+            Message::Payload(payload) => payload.name.epoch,
             Message::Bundle(bundle) => bundle.epoch,
             Message::Offer(name, ..) => name.epoch,
             Message::Begun(epoch) | Message::Appending(_, epoch) => *epoch,

@@ -25,9 +25,6 @@ impl World<'_> {
             Ok(Message::Payload(payload)) => {
                 Message::Payload(Payload::new(payload.name, payload.body))
             }
-            Ok(Message::Speculation(payload)) => {
-                Message::Speculation(Payload::new(payload.name, payload.body))
-            }
             forged => forged.unwrap_or(message),
         }
     }

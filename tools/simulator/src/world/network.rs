@@ -114,10 +114,6 @@ impl World<'_> {
     fn send(&mut self, id: ProcessId, peer: NodeId, message: &Message) -> Verdict {
         let (from, node) = (self.process(id).machine, self.process(id).node);
         check!(peer != node && self.layout_of(id).contains(peer), Conduct, "{node} sent to {peer}");
-        if matches!(message, Message::Speculation(speculation) if speculation.name.step == Step::Plan)
-        {
-            self.coverage.note("speculative plans");
-        }
         self.check_message_size(message)?;
         let working_on = self.process(id).done.next();
         self.tally.count([node, peer], message, working_on);
@@ -160,8 +156,7 @@ impl World<'_> {
 fn on_wire(message: &Message) -> Verdict<Message> {
     let mut bytes = Vec::new();
     let body = message.encode(&mut bytes);
-    let is_checked =
-        body.is_empty() || matches!(message, Message::Payload(_) | Message::Speculation(_));
+    let is_checked = body.is_empty() || matches!(message, Message::Payload(_));
     check!(is_checked, Conduct, "{message:?} has a body that no digest covers");
     bytes.extend_from_slice(&body);
     Message::decode(&Bytes::from(bytes)).or_else(|error| broken!(Conduct, "{message:?}: {error}"))

@@ -142,9 +142,6 @@ fn describe_output(output: &Output) -> String {
 
 fn describe_message(message: &Message) -> String {
     match message {
-        Message::Speculation(payload) => {
-            format!("a speculation on {}, {} bytes", payload.name, payload.body.len())
-        }
         Message::Payload(payload) => format!("{}, {} bytes", payload.name, payload.body.len()),
         other => format!("{other:?}"),
     }

@@ -73,6 +73,9 @@ The first three rows are from a program that merges 128 deltas of rows like Tall
 The dearer stretch is exactly the first merge, from 189 s to 340 s. **We can account for only half of its 2.4 µs.** That run had no profile, and we did not keep which seconds were slow. A profile of the same ledger on tmpfs, at 390,000/s on eight busy cores and unverified, had 1.0 µs in the merging threads, about 0.3 more elsewhere, and no stall. The earlier run also fell behind at about its
 128th checkpoint, so its disk may not have been the cause. Memory rose by 935 MiB in the half minute in which the merge began, and by 477 in the last. We infer that about half was the merge, and the rest backlogs, which the allocator keeps. In the other half minutes from the third on it grew by 2 to 20 bytes an event.
 
+On another VM's disk the merge caused no stall either. That run had 400,000 posted events/s on twelve busy cores, with `checkpoint_mib = 80` so that the merge began after 80 s, and was not verified.
+For the next 55 s no second's p99 passed 67 ms, and the disk wrote about 150 MB/s where it had written 118.
+
 **Sharing one file was measured by its bound, and dropped.** With `entries` left out of uploads altogether (`060fea9`), the uploading threads took 0.55 and 0.55 µs an event, against 0.70 and 0.91. Those are unverified runs of 25 s on eight busy cores, at 300,000 posted events/s.
 So a single node could gain 2 to 4%, before it paid for merging RocksDB's larger files.
 

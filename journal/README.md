@@ -24,7 +24,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 
 - [why-this-design](why-this-design.md): agree on the order first, fetch rows ahead, and stand on Kafka. Start here.
 - [schedulers](schedulers.md): Calvin's ordered locks against conflict groups, which replaced them.
-- [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, and brought back.
+- [overlapping-the-fsync](overlapping-the-fsync.md): planning an epoch before it is durable; dropped, brought back, and deleted.
 - [the-short-cut](the-short-cut.md): rows go from executor to executor, so that epochs lend ahead.
 - [strands](strands.md): an executor's groups ran on several cores, until a shard got several executors.
 - [a-million-a-second](a-million-a-second.md): a small ledger gets more executors and ranges of slots, and keys travel with their events.

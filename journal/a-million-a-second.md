@@ -63,7 +63,7 @@ The embedded one now does too, at a quicker level, since it keeps only one copy:
 ## What limits it now
 
 At the top rate the largest group runs for 9.0 ms of each epoch's 10.2, at 1.5 µs an event. The same code takes 0.86 µs on a core whose sibling thread is idle, and its profile is flat.
-So the next step is to run that group on several cores. These are the ways that we see, and none is built.
+So the next step is to run that group on several cores, though [on 16 shards](runs/benchmarks-scale.md) another limit is close behind. These are the ways that we see, and none is built.
 
 | way | what stays serial, of today's 38% (reasoned) |
 | --- | --- |

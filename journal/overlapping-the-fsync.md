@@ -98,6 +98,8 @@ Events were posted for 12 s a run, on 40M wallets and two replicas. At 4 shards 
 
 **It gains no tenth in rate, p99 or CPU in any of these.** Its one clear gain is 6 to 9 ms at the median on 16 shards, below their top rate. Log servers with slow disks were not tried.
 
+**So it is deleted** (`d1408e4`), which takes 307 lines out of the engine, and one kind of message out of the protocol. If the order log ever takes 20 ms again, this is the first thing to bring back.
+
 ## Wrong guesses
 
 - That any digest could confirm a guess. A planner then took its own early plan on its sibling's word, and finished

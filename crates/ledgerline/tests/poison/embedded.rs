@@ -188,11 +188,11 @@ pub fn crashes_at_every_stage_of_one_batch_are_named_and_rejected_in_turn() {
     assert_eq!(site.exported_rows(), ["1,6"]);
 }
 
-pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order() {
+/// A ledger whose one large epoch has a hanging event at each end, and so in two executors.
+fn with_two_hangs(memory_mib: &'static str) -> Site {
     let mut site = Site::new();
     tune(&site.path("ledger/ledgerline.toml"), "cores", 4);
-    // With less, a node runs one executor at a time.
-    site.memory_mib = "1024";
+    site.memory_mib = memory_mib;
     site.restart();
     // Each batch may be twice as large as the one before.
     (2..=5).for_each(|count| assert_eq!(site.bump(), count));
@@ -201,7 +201,28 @@ pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_orde
         _ => json!({"key": key}).to_string(),
     };
     site.post(&Vec::from_iter((0..2000).map(event)).join("\n"));
+    site
+}
 
+pub fn hangs_in_two_executors_that_take_turns_are_named_and_rejected_in_turn() {
+    // With so little memory, a node runs one executor at a time. A hung one must give up its turn.
+    let site = with_two_hangs("512");
+    let first = site.suspect();
+    assert_holds(&site.reject(&first).unwrap(), "did not return");
+    let other = || site.alert().map(|it| it.0).filter(|name| *name != first);
+    let second = eventually("the other event is named", other);
+    assert_holds(&site.reject(&second).unwrap(), "did not return");
+
+    let (epoch, _) = first.split_once(':').unwrap();
+    let mut names = [first.clone(), second];
+    names.sort();
+    assert_eq!(names, [format!("{epoch}:0"), format!("{epoch}:1999")]);
+    assert_eq!((site.bump(), site.alert()), (7, None));
+    assert_eq!(site.exported_rows().len(), 1998);
+}
+
+pub fn hangs_on_two_threads_of_one_epoch_are_both_named_and_rejected_in_any_order() {
+    let site = with_two_hangs("1024");
     // On one thread, the last event would never be reached.
     let suspect = site.suspect();
     let (epoch, _) = suspect.split_once(':').unwrap();

@@ -16,9 +16,11 @@ import batches
 import checks
 import model
 import stalls
+from caches import CACHES
 from clients import CODECS, POSTED_TOPICS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
 from crowd import MEMORY, Coverage, Crowd
 from faults import MASKED, STAGED, STAGED_MASKED, UNMASKED
+from floods import FLOODS
 from keyed import Poster
 from local import LOCAL, Local
 from log_faults import LOG_FAULTS, LOG_MASKED, await_rejoin
@@ -28,6 +30,7 @@ from posted_checks import point, unpack
 from posted_faults import POSTED_FAULTS
 from runbooks import RUNBOOKS
 from stage import Stage, wait_until
+from stragglers import LOST_DISKS, STRAGGLERS, STRAGGLERS_MASKED
 from takeovers import TAKEOVERS
 from upkeep import UPKEEP
 from workload import genesis
@@ -36,7 +39,8 @@ PATIENCE_S = 120
 FAULTS = MASKED | UNMASKED | OPERATIONS
 LATER_FAULTS = LOG_FAULTS | POSTED_FAULTS
 # These run only when they are named, so a seed draws what it always drew.
-ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS | MEMORY | RUNBOOKS
+ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS | MEMORY | RUNBOOKS | STRAGGLERS | CACHES | FLOODS
+LOCAL_STEPS = LOCAL | LOST_DISKS
 NEED_KAFKA = ("broker", "partitions", "result", "huge-record", "copy-ledger", "kafka", "topics")
 STEPS = FAULTS | LATER_FAULTS | STAGED | ON_REQUEST
 # Posted events must be answered during these too.
@@ -86,9 +90,9 @@ def break_things(cluster, clients, steps, names):
             clients.crowd.rush()
         steps[name](cluster, clients)
         time.sleep(cluster.random.uniform(0, 3))
-        if name in MASKED | LOG_MASKED | STAGED_MASKED | TAKEOVERS:
+        if name in MASKED | LOG_MASKED | STAGED_MASKED | TAKEOVERS | STRAGGLERS_MASKED:
             expect_results(clients, f"during {name}")
-        if name in (*MASKED, *LOG_MASKED, *STAGED_MASKED, *TAKEOVERS, *KAFKA_OUTAGES):
+        if name in (*MASKED, *LOG_MASKED, *STAGED_MASKED, *TAKEOVERS, *STRAGGLERS_MASKED, *KAFKA_OUTAGES):
             clients.probe.expect_answers(f"during {name}")
         cluster.expect_no_stop()
         cluster.up()
@@ -182,7 +186,7 @@ def run(cluster, options):
     threads = [start(record, *client) for client in work]
     names = options.faults or choose_faults(cluster, options)
     try:
-        break_things(cluster, clients, LOCAL if options.local else STEPS, names)
+        break_things(cluster, clients, LOCAL_STEPS if options.local else STEPS, names)
     except RuntimeError as error:
         print(error, flush=True)
         record.incidents.append(str(error))
@@ -233,12 +237,12 @@ def main():
     parser.add_argument("--cores", type=int, default=2, help="of each node; from 4 on, threads share a large epoch")
     parser.add_argument("--memory-mib", type=int, default=1024, help="of each node")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
-    parser.add_argument("--local", action="store_true", help=f"runs on `local up`, with the steps {', '.join(LOCAL)}")
+    parser.add_argument("--local", action="store_true", help=f"runs on `local up`, with the steps {', '.join(LOCAL_STEPS)}")
     parser.add_argument("--port-base", type=int, default=27000, help="for --local; the stage finds free ports")
-    parser.add_argument("--faults", nargs="+", choices=STEPS | LOCAL, help="default: the usual ones, once each")
+    parser.add_argument("--faults", nargs="+", choices=STEPS | LOCAL_STEPS, help="default: the usual ones, once each")
     parser.add_argument("--only-later-faults", action="store_true", help="only those of log servers and posted events")
     options = parser.parse_args()
-    if misfits := set(options.faults or ()) - set(LOCAL if options.local else STEPS):
+    if misfits := set(options.faults or ()) - set(LOCAL_STEPS if options.local else STEPS):
         parser.error(f"{', '.join(misfits)} can run only {'without' if options.local else 'with'} --local")
     folder = options.folder.resolve()
     model.write_tables(genesis(options.crowd), folder / "tables")

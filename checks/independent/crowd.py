@@ -18,7 +18,7 @@ from workload import CROWD_START
 
 BURST_EVENTS = 20_000
 BURST_EVERY_S = 20
-# A bound of the histograms. An executor runs its groups side by side from 1,500 events on.
+# A bound of the histograms. An epoch gets one executor for every 1,500 events.
 LARGE_EVENTS = 4096
 LEAST_MEMORY_MIB = 64
 

@@ -11,9 +11,10 @@ from pathlib import Path
 
 import model
 from clients import ACCOUNT_KEYS, export, read_rows, request
+from crowd import BURST_EVENTS
 from faults import free_address, send_garbage
 from stage import wait_until
-from workload import Workload, genesis
+from workload import CROWD_START, Workload, genesis
 
 failures = []
 
@@ -25,7 +26,8 @@ def expect(condition, complaint):
 
 
 class Server:
-    def __init__(self, binary, folder):
+    def __init__(self, binary, folder, crowd=0):
+        self.crowd = crowd
         self.binary, self.folder, self.address = binary, folder, free_address()
         self.ledger, self.log = folder / "ledger", open(folder / "output.log", "a")
 
@@ -33,7 +35,7 @@ class Server:
         return [self.binary, "serve", "--dir", ledger, "--from", tables, "--listen", address, "--memory-mib", str(memory_mib)]
 
     def start(self):
-        command = self.command(self.ledger, self.folder / "tables", self.address)
+        command = self.command(self.ledger, self.folder / "tables", self.address, 4096 if self.crowd else 1024)
         self.process = subprocess.Popen(command, stdout=self.log, stderr=self.log)
         if not wait_until(lambda: request(self.address, "GET", "/readyz")[0] == 200, 60):
             raise RuntimeError(f"serve did not start; see {self.log.name}")
@@ -58,10 +60,20 @@ class Server:
         expect(clear, f"with {story}, serve exited with {done.returncode}: {done.stderr}")
 
 
+def burst(random, crowd):
+    """Enough transfers for several executors. Some ids come twice, and a narrow burst has long chains of dependent events."""
+    width, name = min(crowd, random.choice((25_000, crowd))), random.randbytes(4).hex()
+    event = lambda line: {"id": f"{name}:{line % (BURST_EVENTS - 200)}", "time": 0, "amount": random.randint(1, 700), "currency": "USD"}
+    wallets = lambda: {end: CROWD_START + random.randrange(width) for end in ("from", "to")}
+    return [("transfers", json.dumps(event(line) | wallets()).encode()) for line in range(BURST_EVENTS)]
+
+
 def post_until_cut(server, ledger, workload):
     """Returns the batch whose outcome is unknown."""
     while True:
         drawn = [workload.next() for _ in range(600)]
+        if server.crowd and workload.random.random() < 0.5:
+            drawn = burst(workload.random, server.crowd)
         topic = drawn[0][0]
         values = [(value or b"").translate(None, b"\r\n") for name, value in drawn if name == topic]
         status, body = request(server.address, "POST", f"/v1/streams/{topic}/batch", b"\n".join(values) + b"\n")
@@ -213,10 +225,11 @@ def main():
     parser.add_argument("binary", type=Path)
     parser.add_argument("folder", type=Path, help="a new folder")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--crowd", type=int, default=0, help="so many more wallets, among which bursts are posted")
     options = parser.parse_args()
-    model.write_tables(genesis(), options.folder / "tables")
-    server = Server(options.binary.resolve(), options.folder.resolve())
-    ledger, workload = model.Ledger(genesis()), Workload(options.seed, "embedded")
+    model.write_tables(genesis(options.crowd), options.folder / "tables")
+    server = Server(options.binary.resolve(), options.folder.resolve(), options.crowd)
+    ledger, workload = model.Ledger(genesis(options.crowd)), Workload(options.seed, "embedded")
     try:
         server.start()
         for round_number in range(12):

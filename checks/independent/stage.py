@@ -94,6 +94,7 @@ class Stage(Cluster):
         done = self.read_report()
         if not quietly:
             print(time.strftime("    %T"), *words, done and f"({done})", flush=True)
+        return done
 
     def do(self, act, processes, quietly=False):
         began = time.monotonic()

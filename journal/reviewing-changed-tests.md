@@ -165,3 +165,24 @@ Of those of real nodes, only `a-table-is-written-over-its-old-rows` was run agai
   to RocksDB. If the engine then gave the table back for want of memory, that thread dropped its slots, which were by then the only copy. It takes a table with 256 times as many rows
   as a share of 12 MiB, which no simulation has. Now only a move drops slots, and a move waits for every change.
 - **`POST /v1/bases` waited for a running merge,** which is now spread over 110 checkpoints, or 18 minutes. That merge now hurries (0e5434d).
+
+## The changes after 8287bdd: executors in place of strands, admission, and lost disks
+
+A separate review compared every test, simulator and planted bug that changed up to 5e2f004. **Two tests had become weaker, and are mended.** No limit, patience or seed was loosened, and no test was deleted.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `hangs_on_two_threads_of_one_epoch_…` | Its node got 1,024 MiB, as one of 512 now runs its executors in turn. | **Weaker:** nothing showed that a small node gets past two hangs in one epoch. `hangs_in_two_executors_that_take_turns_…` has the same events at 512 MiB. Both are named and rejected, one after the other. |
+| the test of `bench --posted` in `cluster/posted.rs` | None, but `bench` now hedges only a fifth of its batches, after the first hundred. | **Weaker:** fewer copies raced while a node was killed. It now gives `--no-budget`, which hedges every batch after 1 ms, and so more than before. |
+| `Rig::finish` of the tests of sidelining | No event may be repeated, and the producer has one request in flight. | Stricter in what it demands. The load is gentler, but is the one that the documents advise, and the independent check keeps a producer with five in flight. |
+| `an_unknown_broker_or_a_triple_that_lacks_a_copy_…` | It holds Kafka's due elections first. | As strict: the same assertions. An election that the refused command caused would still fail it. |
+| the tests of sidelining in `check.sh` | They have the machine to themselves. | Accepted, but it is a gentler setting: they no longer meet brokers that starve for CPU. Such brokers are fenced again and again, and sidelining is then rightly refused; see [the fault runs](runs/fault-runs.md). |
+| the end of a simulation of real nodes | It waits until no client listens before it takes the last checkpoint. | As strict: the judge is unchanged. The wait is bounded by the clients' own timeout, and a quarter of the runs now post one late event on purpose. |
+| `declared` in `key_order.rs` | It compares the packed keys, and not their digest. | Stricter. |
+| the executor's checks of a second declaration | Deleted, with that declaration. | No test went with them. The plan and the executor now take their keys from one declaration, and a key that is not in it is still `undeclared_access`. |
+| the engine's simulation | It demands executors side by side, also in slices, where it demanded strands. | As strict for the results. Executors are part of the layout, so there is no setting left in which replicas could differ, as they did in their strands. |
+| tests of checkpoints | They lose the argument for pacing. | As strict. |
+| five planted bugs | Deleted with strands and with loans that threads shared. | Their code is gone, and seven take their place. `readers-join-no-group` now plants a cruder bug than it did: one reader of a row ungroups all its users. |
+
+Thirteen new or rewritten bugs of the engine's simulation were planted again by their author, and all were caught. The review planted seven of them itself, and each was caught within the first twenty seeds.
+`a-size-depends-on-neighbours` only follows a renamed call, and was read but not run. Nor were the unchanged ones, though seeds run differently now.

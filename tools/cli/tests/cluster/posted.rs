@@ -231,8 +231,9 @@ fn every_answer_to_two_hedging_loaders_verifies_though_a_node_dies() {
     };
     bench("--seconds 1");
     let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
-    let posted =
-        format!("--posted --hedge-ms 1 --seconds 4 --record {recording} --start-at {start}");
+    let posted = format!(
+        "--posted --hedge-ms 1 --no-budget --seconds 4 --record {recording} --start-at {start}"
+    );
     let node = find(&ledger.nodes[0]).unwrap();
     let reports = std::thread::scope(|threads| {
         let (bench, posted) = (&bench, &posted);

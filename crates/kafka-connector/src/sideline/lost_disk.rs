@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use ledgerline_kafka::{BrokerId, Client, Partition, ReplicaOrders, TopicPartition};
+use ledgerline_kafka::{
+    BrokerId, Client, Partition, ReplicaOrders, TRANSACTION_STATE_TOPIC, TopicPartition,
+};
 use tokio::time::{Instant, sleep};
 
 use super::orders::{PATIENCE, PAUSE, may_pass, start};
@@ -17,8 +19,9 @@ use crate::TopicNames;
 /// Longer than Kafka takes by default to fence a broker that has stopped.
 const FENCING: Duration = Duration::from_secs(15);
 
-/// Returns once no partition of the ledger relies on these brokers, which must be down. One that waits
-/// for them is given to the other replica that has the most. Says what came of it.
+/// Returns once no partition of the ledger, or of Kafka's log of transactions, relies on these brokers,
+/// which must be down. One that waits for them is given to the other replica that has the most.
+/// Says what came of it.
 pub async fn give_up_disks(
     client: &Client,
     names: &TopicNames,
@@ -86,11 +89,18 @@ impl Rescue<'_> {
         let survivors = |partition: &Partition| {
             Vec::from_iter(partition.replicas.iter().copied().filter(|it| !self.lost.contains(it)))
         };
-        let stranded = view.partitions.iter().filter(|(_, it)| {
+        // If Kafka forgets an open transaction, that holds its source partitions for ever.
+        let topics = Vec::from_iter(view.topics().chain([TRANSACTION_STATE_TOPIC]));
+        let metadata = link.client.describe(&topics).await?;
+        let mut partitions = view.partitions.clone();
+        if let Ok(topic) = metadata.topic(TRANSACTION_STATE_TOPIC) {
+            let names = (0..).map(|index| TopicPartition::new(TRANSACTION_STATE_TOPIC, index));
+            partitions.extend(names.zip(topic.partitions.iter().cloned()));
+        }
+        let stranded = partitions.iter().filter(|(_, it)| {
             it.leader.is_none() && (1..it.replicas.len()).contains(&survivors(it).len())
         });
         let (mut orders, mut ready) = (ReplicaOrders::new(), ReplicaOrders::new());
-        let metadata = link.client.describe(&Vec::from_iter(view.topics())).await?;
         for (name, partition) in stranded {
             let survivors = &survivors(partition);
             if let Some(absent) = survivors.iter().find(|it| !view.live.contains(it)) {

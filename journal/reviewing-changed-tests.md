@@ -168,7 +168,7 @@ Of those of real nodes, only `a-table-is-written-over-its-old-rows` was run agai
 
 ## The changes after 8287bdd: executors in place of strands, admission, and lost disks
 
-A separate review compared every test, simulator and planted bug that changed up to 5e2f004. **Two tests had become weaker, and are mended.** No limit, patience or seed was loosened, and no test was deleted.
+A separate review compared every test, simulator and planted bug that changed up to 594cfbb. **Two tests had become weaker, and are mended.** No limit, patience or seed was loosened, and no test was deleted.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -181,6 +181,7 @@ A separate review compared every test, simulator and planted bug that changed up
 | `declared` in `key_order.rs` | It compares the packed keys, and not their digest. | Stricter. |
 | the executor's checks of a second declaration | Deleted, with that declaration. | No test went with them. The plan and the executor now take their keys from one declaration, and a key that is not in it is still `undeclared_access`. |
 | the engine's simulation | It demands executors side by side, also in slices, where it demanded strands. | As strict for the results. Executors are part of the layout, so there is no setting left in which replicas could differ, as they did in their strands. |
+| what tested speculation | Its setting, its rare path, its forgery and its two planted bugs are deleted. | As strict: its code is gone. Both tests of `chaos` that treat every epoch as large keep their faults. The simulation of real nodes draws one number fewer, so its seeds run differently. |
 | tests of checkpoints | They lose the argument for pacing. | As strict. |
 | five planted bugs | Deleted with strands and with loans that threads shared. | Their code is gone, and seven take their place. `readers-join-no-group` now plants a cruder bug than it did: one reader of a row ungroups all its users. |
 

@@ -89,8 +89,10 @@ pub trait Guard {
     /// A call is about to be made.
     fn enter(&self, call: &Call) -> Ruling;
 
-    /// The call that got [`Ruling::Run`] has returned.
-    fn leave(&self);
+    /// The call that got [`Ruling::Run`] has returned. Says whether anything may come of it. If
+    /// not, the job is given up, as for [`Ruling::Hold`].
+    #[must_use]
+    fn leave(&self) -> bool;
 }
 
 pub(crate) struct Unguarded;
@@ -100,7 +102,9 @@ impl Guard for Unguarded {
         Ruling::Run
     }
 
-    fn leave(&self) {}
+    fn leave(&self) -> bool {
+        true
+    }
 }
 
 /// Why a job has no product.

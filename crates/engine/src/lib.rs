@@ -48,6 +48,7 @@ use ledgerline_protocol::{batch, boundary, codec, limits, mark, posted, results,
 
 pub use guard::{Call, CallId, CallKind, Guard, Ruling};
 pub use io::{Input, LogCommand, MeshCommand, Output, Stop};
+pub use jobs::schedule::MOST_TRACKS;
 pub use jobs::{Finished, Job};
 pub use ledgerline_protocol::chain::{Chain, LogPosition};
 pub use ledgerline_protocol::checkpoint::{Checkpoint, LaneState, SourceState};

@@ -1,21 +1,23 @@
 //! Prints what each stage of an epoch costs, for Tallyway's events posted to one real replica.
 //!
-//! Everything runs on one thread, with the order log in memory and every row made up when it is
+//! All but the executors run on one thread, with the order log in memory and every row made up when it is
 //! fetched. So the figures are the engine's own work, without disks, sockets or waiting.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clap::Parser;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{Declaration, EventPayload, StreamId, TableSchema, table_of};
 use ledgerline_engine::{
-    Checkpoint, Epoch, Fetch, Input, LaneId, Layout, LogCommand, NodeId, Output, Post, Replica,
-    Request, RequestKey, Settings, Setup, ShardId, Ticket,
+    Checkpoint, Epoch, Fetch, Input, Job, LaneId, Layout, LogCommand, NodeId, Output, Post,
+    Replica, Request, RequestKey, Settings, Setup, ShardId, Threads, Ticket,
 };
 use ledgerline_trials::load::{Accounts, Generator, Preset};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -39,6 +41,12 @@ struct Arguments {
     /// Also makes the records for Kafka.
     #[arg(long)]
     publish: bool,
+    /// On how many tracks the largest group may run.
+    #[arg(long, default_value_t = 1)]
+    tracks: usize,
+    /// For how many transactions a hand-over between tracks is taken to last.
+    #[arg(long, default_value_t = 4)]
+    hand_over_delay: u32,
 }
 
 struct Rig {
@@ -53,6 +61,7 @@ struct Rig {
     /// For each stage of the current epoch, the time of all its jobs and of the longest.
     spent: BTreeMap<&'static str, (Duration, Duration)>,
     rejected: u32,
+    executors: ThreadPool,
 }
 
 fn main() {
@@ -110,7 +119,7 @@ impl Rig {
             layout,
             settings,
             spill: Default::default(),
-            threads: Default::default(),
+            threads: Threads::default().with_tracks(arguments.tracks, arguments.hand_over_delay),
             filter: Default::default(),
         };
         let keys =
@@ -124,6 +133,7 @@ impl Rig {
             currencies: HashMap::new(),
             spent: BTreeMap::new(),
             rejected: 0,
+            executors: ThreadPoolBuilder::new().num_threads(8).build().expect("threads start"),
         }
     }
 
@@ -186,7 +196,14 @@ impl Rig {
             self.inputs.drain(..).for_each(|input| self.replica.handle(input, now));
             let outputs: Vec<_> = std::iter::from_fn(|| self.replica.poll(now)).collect();
             self.note("engine's thread", start);
-            outputs.into_iter().for_each(|output| self.carry_out(output));
+            let mut executors = Vec::new();
+            for output in outputs {
+                match output {
+                    Output::Job(job) if job.is_urgent() => executors.push(job),
+                    output => self.carry_out(output),
+                }
+            }
+            self.execute(executors);
             if self.log.1 && !self.log.0.is_empty() {
                 let (records, _) = std::mem::take(&mut self.log);
                 self.inputs.push_back(Input::Log { lane: LaneId(0), records, at_end: true });
@@ -194,6 +211,25 @@ impl Rig {
             if self.inputs.is_empty() {
                 return;
             }
+        }
+    }
+
+    /// Runs an epoch's executors side by side.
+    fn execute(&mut self, jobs: Vec<Job>) {
+        let began = Instant::now();
+        let runs: Vec<_> = (self.executors).install(|| {
+            let run = |job: Job| {
+                let start = cpu_time();
+                (job.run(), cpu_time() - start)
+            };
+            jobs.into_par_iter().with_max_len(1).map(run).collect()
+        });
+        if !runs.is_empty() {
+            self.add("executing lasts", began.elapsed());
+        }
+        for (finished, time) in runs {
+            self.add(finished.stage(), time);
+            self.inputs.push_back(Input::Finished(finished));
         }
     }
 
@@ -231,7 +267,11 @@ impl Rig {
     }
 
     fn note(&mut self, stage: &'static str, start: Duration) {
-        let (time, (all, longest)) = (cpu_time() - start, self.spent.entry(stage).or_default());
+        self.add(stage, cpu_time() - start);
+    }
+
+    fn add(&mut self, stage: &'static str, time: Duration) {
+        let (all, longest) = self.spent.entry(stage).or_default();
         (*all, *longest) = (*all + time, time.max(*longest));
     }
 }

@@ -34,5 +34,7 @@ impl Guard for Verdicts {
         if rejects { Ruling::Reject } else { Ruling::Run }
     }
 
-    fn leave(&self) {}
+    fn leave(&self) -> bool {
+        true
+    }
 }

@@ -71,6 +71,7 @@ fn every_promise_holds_under_faults_for_2000_seeds() {
         "rows spilled",
         "source records lost",
         "sources paused",
+        "a group on tracks",
         "executors side by side",
         "executors side by side in slices",
         "twins",

@@ -2,12 +2,14 @@
 //! For each later slice it waits only for its lenders.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use crate::context::Urgency;
 use crate::exchange::Gather;
 use crate::jobs::executor::Borrowing;
 use crate::jobs::plan::Work;
 use crate::jobs::slices::Slices;
+use crate::jobs::tracks::{Deal, Tracks};
 use crate::jobs::{Product, forwarding};
 use crate::shard::Shard;
 use crate::{Epoch, ExecutorId, Name, RangeId, Step, Stop};
@@ -16,6 +18,8 @@ use crate::{Epoch, ExecutorId, Name, RangeId, Step, Stop};
 pub(super) struct Borrower {
     awaited: Option<Gather>,
     stage: Stage,
+    /// If the slice is to run on several tracks.
+    deal: Option<Arc<Deal>>,
 }
 
 /// What is awaited.
@@ -27,13 +31,20 @@ enum Stage {
 }
 
 impl Borrower {
-    pub fn new(epoch: Epoch, work: Work, shard: &mut Shard) -> Borrower {
+    pub fn new(epoch: Epoch, work: Work, largest_group: u32, shard: &mut Shard) -> Borrower {
+        let deal = Deal::of(&work, largest_group, &shard.context.setup);
+        if let Some(deal) = deal.clone() {
+            shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
+                deal.make(setup);
+                Ok(Product::Scheduled)
+            });
+        }
         let to = work.executor.0;
         let name = |step, from| Name { epoch, slice: 0, step, from, to };
         let events = work.lanes.iter().map(|(lane, _)| name(Step::Events, lane.0));
         let rows = work.lenders.iter().map(|(owner, _)| name(Step::Lend, owner.0));
         let awaited = Some(shard.gather(events.chain(rows)));
-        Borrower { awaited, stage: Stage::EventsAndLoans(work) }
+        Borrower { awaited, stage: Stage::EventsAndLoans(work), deal }
     }
 
     /// An executor that has asked for another slice.
@@ -41,7 +52,7 @@ impl Borrower {
         let (slice, to) = (rest.number, rest.executor.0);
         let name = |from: &RangeId| Name { epoch, slice, step: Step::Lend, from: from.0, to };
         let awaited = Some(shard.gather(rest.lenders.iter().map(name)));
-        Borrower { awaited, stage: Stage::Loans(rest) }
+        Borrower { awaited, stage: Stage::Loans(rest), deal: None }
     }
 
     /// Starts to run if everything is here, and otherwise goes on waiting.
@@ -60,7 +71,7 @@ impl Borrower {
                 let name = |from: &ExecutorId| Name { epoch, slice: 0, step, from: from.0, to };
                 let awaited = Some(shard.gather(holders.iter().map(name)));
                 let stage = Stage::Forwards(slices, borrowing, holders);
-                return Borrower { awaited, stage }.advance(epoch, shard);
+                return Borrower { awaited, stage, deal: self.deal }.advance(epoch, shard);
             }
             Stage::Forwards(slices, mut borrowing, holders) => {
                 borrowing.forwards = holders.into_iter().zip(bodies).collect();
@@ -72,9 +83,19 @@ impl Borrower {
                 (slices, Borrowing { loans, forwards: BTreeMap::new() })
             }
         };
-        shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
-            slices.run((setup, guard), &borrowing).map(Product::Executed)
-        });
+        let Some(deal) = self.deal else {
+            shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
+                Ok(Product::Executed(Some(slices.run((setup, guard), &borrowing)?)))
+            });
+            return Ok(None);
+        };
+        let count = deal.tracks;
+        let tracks = Arc::new(Tracks::new(epoch, deal, slices, borrowing));
+        for (home, tracks) in std::iter::repeat_n(tracks, count).enumerate() {
+            shard.context.spawn_guarded(epoch, Urgency::NextEpochWaits, move |setup, guard| {
+                tracks.work(home, (setup, guard)).map(Product::Executed)
+            });
+        }
         Ok(None)
     }
 }

@@ -140,7 +140,7 @@ impl Groups {
     pub fn handle_executed(
         &mut self,
         epoch: Epoch,
-        Executed { executor, payloads, worked, rest }: Executed,
+        Executed { executor, payloads, worked, rest, is_from_tracks }: Executed,
         shard: &mut Shard,
     ) -> Result<(), Stop> {
         // The next epoch waits for what is forwarded, so that leaves first.
@@ -148,6 +148,7 @@ impl Groups {
             holder.worked = Some(worked);
         }
         self.forward(epoch.next(), shard)?;
+        shard.context.trace(epoch).used_tracks |= is_from_tracks;
         shard.exchange.spread(epoch, payloads, &mut shard.context)?;
         let Some(rest) = rest else { return Ok(()) };
         let duties = self.epochs.get_mut(&epoch).expect("an epoch stays open for its jobs");
@@ -200,7 +201,8 @@ impl Duties {
             dispatch.route = Some(route);
         }
         shard.context.trace(epoch).executors = plan.works.len() as u8;
-        self.borrowers = plan.works.into_iter().map(|it| Borrower::new(epoch, it, shard)).collect();
+        let borrower = |work| Borrower::new(epoch, work, plan.largest_group, shard);
+        self.borrowers = plan.works.into_iter().map(borrower).collect();
         Ok(())
     }
 }

@@ -28,7 +28,7 @@ pub(super) struct Conflicts<'a> {
     pub rows: Vec<Row<'a>>,
     /// The transactions of each lane.
     pub lanes: Vec<Range<usize>>,
-    /// Every declared key, as its row's number.
+    /// Every declared key, as twice its row's number, and one more if it may be written.
     declared: Vec<u32>,
     /// Where in `declared` each transaction's keys start, and where the last one's end.
     starts: Vec<u32>,
@@ -84,16 +84,18 @@ impl<'a> Conflicts<'a> {
             Some(known) => known.written |= key.writes,
             None => rows.push(Row { key: key.bytes, written: key.writes, first_user }),
         }
-        self.declared.push(row);
+        self.declared.push(row << 1 | u32::from(key.writes));
     }
 
     pub fn transactions(&self) -> usize {
         self.starts.len() - 1
     }
 
+    /// Each of a transaction's rows, and whether it may write it.
     #[inline]
-    pub fn keys_of(&self, transaction: usize) -> &[u32] {
-        &self.declared[self.starts[transaction] as usize..self.starts[transaction + 1] as usize]
+    pub fn keys_of(&self, transaction: usize) -> impl ExactSizeIterator<Item = (usize, bool)> {
+        let keys = self.starts[transaction] as usize..self.starts[transaction + 1] as usize;
+        self.declared[keys].iter().map(|&bits| (bits as usize >> 1, bits & 1 == 1))
     }
 
     /// The written keys of a few evenly spaced transactions, from which a shell finds hot keys.
@@ -101,7 +103,7 @@ impl<'a> Conflicts<'a> {
         let step = self.transactions().div_ceil(SAMPLED_TRANSACTIONS).max(SAMPLE_ONE_IN);
         let first = xxh3_64_with_seed(&[], epoch.0) as usize % step;
         let written_keys = |transaction| {
-            let rows = self.keys_of(transaction).iter().map(|&row| &self.rows[row as usize]);
+            let rows = self.keys_of(transaction).map(|(row, _)| &self.rows[row]);
             rows.filter(|row| row.written).take(SAMPLED_KEYS).map(|row| row.key.into()).collect()
         };
         (first..self.transactions()).step_by(step).map(written_keys).collect()
@@ -111,8 +113,8 @@ impl<'a> Conflicts<'a> {
     pub fn groups(&self) -> Groups {
         let mut groups = Groups::new(self.transactions());
         for transaction in 0..self.transactions() {
-            for &row in self.keys_of(transaction) {
-                let Row { written, first_user, .. } = self.rows[row as usize];
+            for (row, _) in self.keys_of(transaction) {
+                let Row { written, first_user, .. } = self.rows[row];
                 if written && first_user as usize != transaction {
                     groups.join(transaction as u32, first_user);
                 }

@@ -199,7 +199,9 @@ impl Buffers {
         let (id, rejection) = match guard.enter(&call) {
             Ruling::Run => {
                 application.declare(partition.stream, record.payload, declaration);
-                guard.leave();
+                if !guard.leave() {
+                    return Err(Unfinished::Held);
+                }
                 (declaration.id().map(str::as_bytes), declaration.rejection())
             }
             Ruling::Reject => (None, Some(POISON)),

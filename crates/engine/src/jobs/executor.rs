@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ledgerline_api::Application;
 use ledgerline_api::erased::{Effects, StreamId};
 
 use super::lending::{Lent, LoanReader};
@@ -39,8 +38,19 @@ pub(crate) struct Borrowing {
 }
 
 impl Borrowing {
-    fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         self.loans.iter().map(|(_, loan)| loan).chain(self.forwards.values()).map(Bytes::len).sum()
+    }
+
+    pub(super) fn lenders(&self) -> impl ExactSizeIterator<Item = RangeId> {
+        self.loans.iter().map(|(owner, _)| *owner)
+    }
+
+    pub(super) fn readers(&self) -> Result<Vec<LoanReader<'_>>, Malformed> {
+        self.loans
+            .iter()
+            .map(|(owner, loan)| LoanReader::new(*owner, loan, &self.forwards))
+            .collect()
     }
 }
 
@@ -54,50 +64,42 @@ pub(crate) struct Ran {
     pub weight: usize,
 }
 
-pub(crate) struct Executor<'a> {
-    application: &'a Application,
-    guard: &'a dyn Guard,
-    limits: Limits,
-    epoch: Epoch,
+/// On whose behalf, and under which guard, a thread calls the application.
+#[derive(Clone, Copy)]
+pub(super) struct Caller<'a> {
+    pub setup: &'a Setup,
+    pub guard: &'a dyn Guard,
+    pub epoch: Epoch,
+}
+
+pub(super) struct Executor<'a> {
+    caller: Caller<'a>,
     uses: Reader<'a>,
     lenders: Vec<LoanReader<'a>>,
-    rows: Worked,
-    /// For each key of the running transaction, its row's number.
-    declared: Vec<usize>,
-    effects: Effects,
+    pub runner: Runner,
     /// The slice is over once its rows and outcomes take more than this.
     most_bytes: usize,
     outcome_bytes: usize,
     has_withheld_rows: bool,
-    /// What the reads that were answered have taken so far, in all slices of the epoch.
-    pub read_bytes: usize,
 }
 
 impl<'a> Executor<'a> {
     pub fn new(
-        (setup, guard): (&'a Setup, &'a dyn Guard),
-        epoch: Epoch,
+        caller: Caller<'a>,
         uses: &'a [u8],
-        borrowing @ Borrowing { loans, forwards }: &'a Borrowing,
+        borrowing: &'a Borrowing,
     ) -> Result<Executor<'a>, Malformed> {
-        let lenders = loans.iter().map(|(owner, loan)| LoanReader::new(*owner, loan, forwards));
         let lent_bytes = borrowing.bytes();
-        let most_bytes = lent_bytes + setup.layout.limits.slice_bytes;
-        let owners = loans.iter().map(|(owner, _)| *owner);
+        let most_bytes = lent_bytes + caller.setup.layout.limits.slice_bytes;
+        let rows = Worked::new(borrowing.lenders(), uses.len(), most_bytes.min(4 * lent_bytes));
         Ok(Executor {
-            application: &setup.application,
-            guard,
-            limits: setup.layout.limits,
-            epoch,
+            caller,
             uses: Reader(uses),
-            lenders: lenders.collect::<Result<_, _>>()?,
-            rows: Worked::new(owners, uses.len(), most_bytes.min(4 * lent_bytes)),
-            declared: Vec::new(),
-            effects: Effects::default(),
+            lenders: borrowing.readers()?,
+            runner: Runner::new(rows),
             most_bytes,
             outcome_bytes: 0,
             has_withheld_rows: false,
-            read_bytes: 0,
         })
     }
 
@@ -108,17 +110,12 @@ impl<'a> Executor<'a> {
         while ran.count < stretch.count && self.has_room(&ran) {
             let before = self.bytes(&ran);
             let has_rows = self.find_rows()?;
-            match Transaction::read(&mut transactions)? {
-                Transaction::Read(_) if self.read(has_rows, &mut ran.outcomes) => {}
-                Transaction::DeferredRead => ran.outcomes.put_bytes(&[]),
-                Transaction::Event(stream, parcel) if has_rows => {
-                    self.apply(stretch, stream, parcel, &mut ran.outcomes)?;
-                    ran.weight += self.bytes(&ran) - before;
-                }
-                Transaction::Read(_) | Transaction::Event(..) => break,
-                Transaction::Undeclared(..) => {
-                    return Err(Malformed("an undeclared event was planned").into());
-                }
+            let next = (stretch.lane, Transaction::read(&mut transactions)?);
+            if !self.runner.run(self.caller, next, has_rows, &mut ran.outcomes)? {
+                break;
+            }
+            if matches!(next.1, Transaction::Event(..)) {
+                ran.weight += self.bytes(&ran) - before;
             }
             ran.count += 1;
         }
@@ -126,18 +123,77 @@ impl<'a> Executor<'a> {
         Ok(ran)
     }
 
-    pub fn finish(self) -> Worked {
-        self.rows
-    }
-
     #[inline]
     fn bytes(&self, ran: &Ran) -> usize {
-        self.rows.bytes() + self.outcome_bytes + ran.outcomes.len()
+        self.runner.rows.bytes() + self.outcome_bytes + ran.outcomes.len()
     }
 
     #[inline]
     fn has_room(&self, ran: &Ran) -> bool {
-        self.bytes(ran) <= self.most_bytes && ran.outcomes.len() <= self.limits.slice_bytes
+        let slice_bytes = self.caller.setup.layout.limits.slice_bytes;
+        self.bytes(ran) <= self.most_bytes && ran.outcomes.len() <= slice_bytes
+    }
+
+    /// Works out which rows the next transaction declared, and says whether they are all here.
+    #[inline]
+    fn find_rows(&mut self) -> Result<bool, Malformed> {
+        self.runner.declared.clear();
+        for _ in 0..self.uses.count()? {
+            let number = match Use::read(&mut self.uses)?.0 {
+                Use::Again(number) if number < self.runner.rows.len() => number,
+                Use::Again(_) => return Err(NOT_LENT),
+                Use::NextFrom(lender) => {
+                    let lent = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
+                    self.has_withheld_rows |= matches!(lent, Lent::Withheld);
+                    self.runner.rows.add(lender, lent)
+                }
+            };
+            self.runner.declared.push(number);
+        }
+        let is_here = |&row: &usize| !self.runner.rows.is_withheld(row);
+        Ok(!self.has_withheld_rows || self.runner.declared.iter().all(is_here))
+    }
+}
+
+/// Runs one transaction at a time on the rows that it holds.
+#[derive(Default)]
+pub(super) struct Runner {
+    pub rows: Worked,
+    /// For each key of the next transaction, its row's number.
+    pub declared: Vec<usize>,
+    effects: Effects,
+    /// What the reads that were answered have taken so far, in all slices of the epoch.
+    pub read_bytes: usize,
+}
+
+impl Runner {
+    pub fn new(rows: Worked) -> Runner {
+        Runner { rows, ..Runner::default() }
+    }
+
+    /// Appends a transaction's outcome, unless that needs rows which it lacks. Says whether it did.
+    #[inline]
+    pub fn run(
+        &mut self,
+        caller: Caller,
+        (lane, transaction): (LaneId, Transaction),
+        has_rows: bool,
+        outcomes: &mut Vec<u8>,
+    ) -> Result<bool, Unfinished> {
+        match transaction {
+            Transaction::Read(_) => {
+                return Ok(self.read(&caller.setup.layout.limits, has_rows, outcomes));
+            }
+            Transaction::DeferredRead => outcomes.put_bytes(&[]),
+            Transaction::Event(..) if !has_rows => return Ok(false),
+            Transaction::Event(stream, parcel) => {
+                self.apply(caller, (lane, stream), parcel, outcomes)?;
+            }
+            Transaction::Undeclared(..) => {
+                return Err(Malformed("an undeclared event was planned").into());
+            }
+        }
+        Ok(true)
     }
 
     /// The size of the running transaction's rows.
@@ -147,9 +203,9 @@ impl<'a> Executor<'a> {
     }
 
     /// Answers or defers a read, and says whether it could.
-    fn read(&mut self, has_rows: bool, outcomes: &mut Vec<u8>) -> bool {
-        let is_small = has_rows && self.declared_bytes() <= self.limits.small_read_bytes();
-        if self.read_bytes >= self.limits.read_bytes && !is_small {
+    fn read(&mut self, limits: &Limits, has_rows: bool, outcomes: &mut Vec<u8>) -> bool {
+        let is_small = has_rows && self.declared_bytes() <= limits.small_read_bytes();
+        if self.read_bytes >= limits.read_bytes && !is_small {
             outcomes.put_bytes(&[]);
             return true;
         }
@@ -165,25 +221,25 @@ impl<'a> Executor<'a> {
     #[inline]
     fn apply(
         &mut self,
-        stretch: &Stretch,
-        stream: StreamId,
+        Caller { setup, guard, epoch }: Caller,
+        (lane, stream): (LaneId, StreamId),
         parcel: &[u8],
         outcomes: &mut Vec<u8>,
     ) -> Result<(), Unfinished> {
-        let most_bytes = self.limits.transaction_bytes;
+        let most_bytes = setup.layout.limits.transaction_bytes;
         // The first test spares nearly every event the sum.
         if self.rows.bytes() > most_bytes && self.declared_bytes() > most_bytes {
             outcomes.put_bytes(ROWS_TOO_LARGE);
             return Ok(());
         }
-        let Executor { application, guard, declared, effects, rows, .. } = self;
+        let (application, Runner { declared, effects, rows, .. }) = (&setup.application, self);
         if usize::from(stream.0) >= application.streams().len() {
             return Err(Malformed("an event is of an unknown stream").into());
         }
         let row = |key: usize| rows.get(declared[key]);
         let mut parcel = Reader(parcel);
         let origin @ Origin { partition, offset, .. } = Origin::read(stream, &mut parcel)?;
-        let id = origin.call_id((self.epoch, stretch.lane), CallKind::Apply);
+        let id = origin.call_id((epoch, lane), CallKind::Apply);
         let (event, keys) = (parcel.0, declared.len());
         match guard.enter(&Call { id, partition, offset, event, keys, row: &row }) {
             Ruling::Run => application.apply(stream, event, keys, &row, effects),
@@ -193,29 +249,11 @@ impl<'a> Executor<'a> {
             }
             Ruling::Hold => return Err(Unfinished::Held),
         }
-        guard.leave();
+        if !guard.leave() {
+            return Err(Unfinished::Held);
+        }
         effects.writes().for_each(|(key, value)| rows.set(declared[key], value));
         outcomes.put_bytes(effects.outcome());
         Ok(())
-    }
-
-    /// Works out which rows the next transaction declared, and says whether they are all here.
-    #[inline]
-    fn find_rows(&mut self) -> Result<bool, Malformed> {
-        self.declared.clear();
-        for _ in 0..self.uses.count()? {
-            let number = match Use::read(&mut self.uses)? {
-                Use::Again(number) if number < self.rows.len() => number,
-                Use::Again(_) => return Err(NOT_LENT),
-                Use::NextFrom(lender) => {
-                    let lent = self.lenders.get_mut(lender).ok_or(NOT_LENT)?.next_row()?;
-                    self.has_withheld_rows |= matches!(lent, Lent::Withheld);
-                    self.rows.add(lender, lent)
-                }
-            };
-            self.declared.push(number);
-        }
-        let is_here = |&row: &usize| !self.rows.is_withheld(row);
-        Ok(!self.has_withheld_rows || self.declared.iter().all(is_here))
     }
 }

@@ -14,7 +14,9 @@ mod packing;
 pub(crate) mod plan;
 pub(crate) mod planner;
 mod remainder;
+pub(crate) mod schedule;
 pub(crate) mod slices;
+pub(crate) mod tracks;
 pub(crate) mod worked;
 
 pub(crate) use self::answer::{Answers, Outcomes};
@@ -44,7 +46,9 @@ pub(crate) enum Product {
     Declared(LaneId, Declared),
     Planned(Planned),
     Split(LaneId, Split),
-    Executed(Executed),
+    Scheduled,
+    /// Of the jobs that run an executor's tracks, only one has what they came to.
+    Executed(Option<Executed>),
     Answers(LaneId, Answers),
 }
 
@@ -55,6 +59,7 @@ impl Finished {
             Ok(Product::Declared(..)) => "declare",
             Ok(Product::Planned(_)) => "plan",
             Ok(Product::Split(..)) => "split",
+            Ok(Product::Scheduled) => "schedule",
             Ok(Product::Executed(_)) => "execute",
             Ok(Product::Answers(..)) => "answer",
             Err(_) => "failed",

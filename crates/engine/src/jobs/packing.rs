@@ -1,6 +1,8 @@
 //! Joining transactions into groups, and packing whole groups into bins of about equal size, one
 //! for each executor.
 
+use crate::Layout;
+
 /// A union-find forest of transactions, in which a parent always comes before its child.
 pub(super) struct Groups {
     parents: Vec<u32>,
@@ -36,7 +38,7 @@ impl Groups {
     }
 
     /// Spreads the groups evenly over as many bins as can be kept busy.
-    pub fn pack(self, most_bins: usize, transactions_per_bin: usize) -> Packing {
+    pub fn pack(self, most_bins: usize, layout: &Layout) -> Packing {
         // Each transaction's group is named by the group's first transaction.
         let mut groups = self.parents;
         let mut sizes = vec![0usize; groups.len()];
@@ -45,12 +47,16 @@ impl Groups {
             sizes[groups[transaction] as usize] += 1;
         }
         let largest = sizes.iter().copied().max().unwrap_or(0);
-        // The epoch lasts as long as its largest group, so smaller shares only add overhead.
-        let share = largest.max(transactions_per_bin).max(1);
-        let bins = groups.len().div_ceil(share).clamp(1, most_bins);
+        // The epoch lasts as long as its largest group, so smaller shares only add overhead. On
+        // tracks, that group takes about half the time.
+        let has_tracks = largest >= layout.least_group_on_tracks() as usize;
+        let time = if has_tracks { largest / 2 } else { largest };
+        let share = time.max(layout.events_per_executor as usize).max(1);
+        let bins = (groups.len() - largest + time).div_ceil(share).clamp(1, most_bins);
         let mut bin_of = vec![0u16; groups.len()];
         if bins > 1 {
-            fill_bins(&sizes, bins, &mut bin_of);
+            let others = (groups.len() - largest).div_ceil(bins - 1);
+            fill_bins(&sizes, (bins, others.min(groups.len().div_ceil(bins))), &mut bin_of);
             for (transaction, &group) in groups.iter().enumerate() {
                 bin_of[transaction] = bin_of[group as usize];
             }
@@ -60,8 +66,7 @@ impl Groups {
 }
 
 /// Chooses a bin for each group, given the sizes of the groups by their names.
-fn fill_bins(sizes: &[usize], bins: usize, bin_of: &mut [u16]) {
-    let even_share = sizes.len().div_ceil(bins);
+fn fill_bins(sizes: &[usize], (bins, even_share): (usize, usize), bin_of: &mut [u16]) {
     let (mut large, small): (Vec<_>, Vec<_>) = (0..sizes.len())
         .filter(|&group| sizes[group] > 0)
         .partition(|&group| sizes[group] > even_share / 16);

@@ -25,7 +25,7 @@ pub(crate) fn plan(
     let conflicts = Conflicts::read(declarations, setup.ledger)?;
     let is_planned = !conflicts.is_incomplete;
     let executors = if is_planned { layout.executors().into() } else { 1 };
-    let packing = conflicts.groups().pack(executors, layout.events_per_executor as usize);
+    let packing = conflicts.groups().pack(executors, layout);
     let forwards_rows = is_planned
         && !conflicts.boundary.is_checkpoint()
         && forwarding::is_worthwhile(setup, conflicts.transactions());
@@ -128,21 +128,21 @@ impl Planner<'_> {
     fn borrow_rows(&mut self, transaction: usize, assignment: &mut Assignment) {
         let keys = self.conflicts.keys_of(transaction);
         assignment.uses.put_count(keys.len());
-        for &row in keys {
-            let (lent_to, number) = &mut self.numbers[row as usize];
+        for (row, writes) in keys {
+            let (lent_to, number) = &mut self.numbers[row];
             if *lent_to == assignment.executor {
-                Use::Again(*number as usize).write(&mut assignment.uses);
+                Use::Again(*number as usize).write(writes, &mut assignment.uses);
                 continue;
             }
             (*lent_to, *number) = (assignment.executor, assignment.rows);
             assignment.rows += 1;
-            let row = &self.conflicts.rows[row as usize];
+            let row = &self.conflicts.rows[row];
             let lender = assignment.loan_from(self.layout.range_of(row.key));
             let (loan_keys, loan_rows, loan_writes) = &mut assignment.loans[lender];
             loan_keys.put_bytes(row.key);
             *loan_rows += 1;
             *loan_writes |= row.written;
-            Use::NextFrom(lender).write(&mut assignment.uses);
+            Use::NextFrom(lender).write(writes, &mut assignment.uses);
         }
     }
 }

@@ -14,7 +14,7 @@
 
 use bytes::Bytes;
 
-use super::executor::{Borrowing, Executor, ROWS_TOO_LARGE, Ran, Stretch};
+use super::executor::{Borrowing, Caller, Executor, ROWS_TOO_LARGE, Ran, Stretch};
 use super::lending::{Ask, Request};
 use super::plan::Work;
 use super::remainder::{Remainder, Slice};
@@ -57,6 +57,8 @@ pub(crate) struct Executed {
     /// The rows to forward to the next epoch's executors.
     pub worked: Worked,
     pub rest: Option<Box<Slices>>,
+    /// Whether it ran on several [tracks](super::tracks).
+    pub is_from_tracks: bool,
 }
 
 /// What ends a body of outcomes.
@@ -100,6 +102,10 @@ impl Slices {
         })
     }
 
+    pub(super) fn next_stretches(&self) -> &[Stretch] {
+        &self.next.stretches
+    }
+
     /// Runs the next slice on what its lenders have sent.
     pub(crate) fn run(
         mut self: Box<Self>,
@@ -110,21 +116,22 @@ impl Slices {
         if self.stage == Stage::Sizes {
             all_ran.extend(verdict_on_sizes(setup, borrowing)?);
         } else {
-            let mut executor = Executor::new((setup, guard), self.epoch, &slice.uses, borrowing)?;
-            executor.read_bytes = self.read_bytes;
+            let caller = Caller { setup, guard, epoch: self.epoch };
+            let mut executor = Executor::new(caller, &slice.uses, borrowing)?;
+            executor.runner.read_bytes = self.read_bytes;
             for stretch in &slice.stretches {
                 all_ran.push(executor.run(stretch)?);
                 if all_ran.last().is_some_and(|ran| ran.count < stretch.count) {
                     break;
                 }
             }
-            (self.read_bytes, worked) = (executor.read_bytes, executor.finish());
+            (self.read_bytes, worked) = (executor.runner.read_bytes, executor.runner.rows);
         }
         Ok(self.hand_on(setup, worked, all_ran)?)
     }
 
     /// Makes the payloads of the slice that has run.
-    fn hand_on(
+    pub(super) fn hand_on(
         mut self: Box<Self>,
         setup: &Setup,
         mut worked: Worked,
@@ -154,7 +161,8 @@ impl Slices {
             worked = Worked::default();
         }
         self.number += 1;
-        Ok(Executed { executor: self.executor, payloads, worked, rest: (!is_over).then_some(self) })
+        let (executor, rest) = (self.executor, (!is_over).then_some(self));
+        Ok(Executed { executor, payloads, worked, rest, is_from_tracks: false })
     }
 
     fn outcomes(&mut self, slice: &Slice, all_ran: Vec<Ran>) -> Vec<Payload> {

@@ -9,7 +9,7 @@ use crate::codec::{Malformed, Put};
 pub(super) const NOT_LENT: Malformed = Malformed("a row is used that was not lent");
 
 /// The rows of an executor's slice.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Worked {
     /// In order of first use, which gives them their numbers.
     rows: Vec<Borrowed>,
@@ -18,6 +18,7 @@ pub(crate) struct Worked {
     loans: Vec<(RangeId, Vec<u32>)>,
 }
 
+#[derive(Clone)]
 struct Borrowed {
     /// Where its value is. That is empty if it is absent or withheld.
     place: Range<u32>,
@@ -60,6 +61,19 @@ impl Worked {
         self.loans[lender].1.push(self.rows.len() as u32);
         self.rows.push(Borrowed { place, is_present: value.is_some(), changed: false, withheld });
         self.rows.len() - 1
+    }
+
+    /// Adds a track's copy of a row, and returns its number.
+    #[inline(always)]
+    pub fn add_copy(&mut self, value: Option<&[u8]>, changed: bool) -> usize {
+        let place = value.map_or(0..0, |value| append(&mut self.values, value));
+        self.rows.push(Borrowed { place, is_present: value.is_some(), changed, withheld: false });
+        self.rows.len() - 1
+    }
+
+    #[inline]
+    pub fn is_changed(&self, number: usize) -> bool {
+        self.rows[number].changed
     }
 
     pub fn is_withheld(&self, number: usize) -> bool {

@@ -159,7 +159,8 @@ impl Replica {
                 shard.exchange.spread(epoch, planned.parts, &mut shard.context)
             }
             Product::Split(lane, split) => self.groups.handle_split(epoch, lane, split, shard),
-            Product::Executed(executed) => self.groups.handle_executed(epoch, executed, shard),
+            Product::Scheduled | Product::Executed(None) => Ok(()),
+            Product::Executed(Some(it)) => self.groups.handle_executed(epoch, it, shard),
             Product::Answers(lane, answers) => {
                 if let Some(lane) = find(&mut self.lanes, lane) {
                     lane.sequencer.handle_ran(answers.ran, &shard.context);

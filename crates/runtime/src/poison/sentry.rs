@@ -3,7 +3,7 @@
 //! Before a call, its thread stores a few words that only it writes, with no lock and no clock.
 //! Others read them once a second, or when the process crashes.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -124,8 +124,8 @@ impl Sentry {
                 });
                 (slot, SignalStack::install())
             });
-            let post = Post { sentry: self, slot, is_fenced: Cell::new(false) };
-            crash::noting(&post, || job.run_guarded(&post)).filter(|_| !post.is_fenced.get())
+            let post = Post { sentry: self, slot };
+            crash::noting(&post, || job.run_guarded(&post))
         })
     }
 
@@ -208,8 +208,6 @@ impl Sentry {
 pub(super) struct Post<'a> {
     pub sentry: &'a Sentry,
     slot: &'a Slot,
-    /// Whether the job has found that its replica is behind a fence, so that nothing may come of it.
-    is_fenced: Cell<bool>,
 }
 
 impl Post<'_> {
@@ -236,14 +234,14 @@ impl Guard for Post<'_> {
         ruling
     }
 
-    fn leave(&self) {
+    fn leave(&self) -> bool {
         let steps = self.slot.steps.load(Relaxed);
         self.slot.steps.store(steps + 1, Release);
-        if self.slot.suspected.load(Relaxed) == steps
-            && self.sentry.note_finished(self.slot.glimpse().call())
-        {
-            self.is_fenced.set(true);
+        let is_fenced = self.slot.suspected.load(Relaxed) == steps
+            && self.sentry.note_finished(self.slot.glimpse().call());
+        if is_fenced {
             self.sentry.quarantine.prompt.notify_one();
         }
+        !is_fenced
     }
 }

@@ -61,6 +61,7 @@ impl Budget {
         Settings {
             unsaved_bytes: free_bytes as u64 / 4,
             batch_events: wanted.batch_events.min(batch_room / OPEN_EVENT_BYTES).max(1),
+            busy_batch_events: wanted.busy_batch_events.min(batch_room / OPEN_EVENT_BYTES),
             batch_bytes: wanted.batch_bytes.min(batch_room / OPEN_COPIES).max(LEAST_BUFFER_BYTES),
             batch_work_bytes: wanted.batch_work_bytes.min(batch_room),
             ahead_bytes: wanted.ahead_bytes.min(self.memory_bytes / 16),

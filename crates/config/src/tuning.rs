@@ -11,7 +11,6 @@ use super::{Budget, Config, NodeConfig};
 
 /// Past this size an epoch gains nothing, and its messages and buffers get in each other's way.
 const EPOCH_EVENTS: usize = 32_768;
-const MOST_BATCH_EVENTS: usize = 16_384;
 const POSTED_BACKLOG_EVENTS: u64 = 100_000_000;
 const IDEMPOTENCY_WINDOW_S: u64 = 120;
 const EMBEDDED_EPOCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -45,7 +44,8 @@ pub struct Tuning {
     pub cores: Option<usize>,
     /// The least time between two epochs. By default 10, or 2 on an embedded ledger.
     pub epoch_interval_ms: Option<u64>,
-    /// The most events in an epoch. By default 32,768, and never over 16,384 a lane.
+    /// About the most events in an epoch, shared among the lanes by their load.
+    /// By default 32,768, and never over 16,384 a lane.
     pub epoch_events: Option<usize>,
     /// How many epochs may be begun and not yet done. By default 8.
     pub epochs_in_flight: Option<u64>,
@@ -133,7 +133,7 @@ impl Config {
         let posted_backlog = tuning.posted_backlog_events.unwrap_or(POSTED_BACKLOG_EVENTS);
         budget.fit(Settings {
             publishes: self.kafka.is_some(),
-            batch_events: (epoch_events / lanes).clamp(1, MOST_BATCH_EVENTS),
+            batch_events: (epoch_events / lanes).clamp(1, usual.busy_batch_events),
             epoch_interval: epoch_interval.unwrap_or(usual_interval),
             epochs_in_flight: tuning.epochs_in_flight.unwrap_or(usual.epochs_in_flight),
             offer_from_bytes: tuning.offer_from_bytes.unwrap_or(usual.offer_from_bytes),

@@ -1,6 +1,6 @@
 //! One replica whose checkpoint store is out, with its log and store in memory.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,9 +21,9 @@ const NODE: NodeId = NodeId { shard: ShardId(0), replica: 0 };
 struct Bench {
     replica: Replica,
     now: Duration,
-    unread: Vec<(i64, Bytes)>,
+    unread: BTreeMap<LaneId, Vec<(i64, Bytes)>>,
     appended: i64,
-    is_reading: bool,
+    reading: BTreeSet<LaneId>,
     /// The numbers of the tickets that got a reply.
     answered: Vec<u64>,
     published: Vec<Results>,
@@ -35,8 +35,12 @@ struct Bench {
 
 impl Bench {
     fn new(settings: Settings) -> Bench {
+        Bench::with_lanes(1, settings)
+    }
+
+    fn with_lanes(lanes: u16, settings: Settings) -> Bench {
         let application = Arc::new(tallyway::application());
-        let layout = layout(&application);
+        let layout = Layout::new(&application, 1, 2, lanes);
         let genesis = Checkpoint::genesis(&layout, []);
         let settings = Settings { unsaved_bytes: UNSAVED_BYTES, batch_keys: 2000, ..settings };
         let setup = Setup {
@@ -50,7 +54,7 @@ impl Bench {
             threads: Default::default(),
             filter: Default::default(),
         };
-        let (now, unread, appended, is_reading, answered, published, saved) = Default::default();
+        let (now, unread, appended, reading, answered, published, saved) = Default::default();
         let keys = ledgerline_engine::RestoredKeys::new(&genesis, &setup.layout, setup.node.shard);
         let replica = Replica::resume(setup, &genesis, keys, now);
         let post_replies = Vec::new();
@@ -59,13 +63,13 @@ impl Bench {
             now,
             unread,
             appended,
-            is_reading,
+            reading,
             answered,
             published,
             saved,
             post_replies,
         };
-        bench.give(log_end(Vec::new()));
+        (0..lanes).for_each(|lane| bench.give(log_end(LaneId(lane), Vec::new())));
         bench
     }
 
@@ -112,9 +116,8 @@ impl Bench {
             while let Some(output) = self.replica.poll(self.now) {
                 inputs.extend(self.carry_out(output));
             }
-            if !self.unread.is_empty() && std::mem::take(&mut self.is_reading) {
-                inputs.push_back(log_end(std::mem::take(&mut self.unread)));
-            }
+            let read = self.unread.extract_if(.., |lane, _| self.reading.remove(lane));
+            inputs.extend(read.map(|(lane, records)| log_end(lane, records)));
         }
     }
 
@@ -126,9 +129,9 @@ impl Bench {
                 fetch.keys().for_each(|_| fetched.push(None));
                 return Some(Input::Fetched(fetched));
             }
-            Output::Log(LogCommand::ReadLog { .. }) => self.is_reading = true,
-            Output::Log(LogCommand::Append { batch, .. }) => {
-                self.unread.push((self.appended, batch));
+            Output::Log(LogCommand::ReadLog { lane, .. }) => _ = self.reading.insert(lane),
+            Output::Log(LogCommand::Append { lane, batch }) => {
+                self.unread.entry(lane).or_default().push((self.appended, batch));
                 self.appended += 1;
             }
             Output::Log(LogCommand::Publish { results, .. }) => self.published.extend(results),
@@ -163,8 +166,8 @@ fn post(node: NodeId, number: u64, (key, fingerprint): (u64, u128), event: &[u8]
     Post::new(request, [event].into_iter())
 }
 
-fn log_end(records: Vec<(i64, Bytes)>) -> Input {
-    Input::Log { lane: LaneId(0), records, at_end: true }
+fn log_end(lane: LaneId, records: Vec<(i64, Bytes)>) -> Input {
+    Input::Log { lane, records, at_end: true }
 }
 
 /// Reads go on for longer than events do, and other lanes may order any number of them.
@@ -228,6 +231,20 @@ fn posted_events_and_a_sources_backlog_share_every_batch() {
     };
     assert!((50..1000).contains(&count(true)), "{} posted events ran", count(true));
     assert_eq!(count(true), count(false));
+}
+
+#[test]
+fn a_busy_lane_takes_the_room_that_other_lanes_leave_in_an_epoch_and_no_more() {
+    let largest_batch = |busy_lanes: u32| {
+        let mut bench = Bench::with_lanes(4, Settings { batch_events: 10, ..Settings::default() });
+        for offset in 0..1000 {
+            let events = (0..busy_lanes).map(|partition| Bench::event(partition, offset, 2));
+            events.for_each(|event| bench.replica.handle(event, bench.now));
+        }
+        (0..20).for_each(|_| bench.give(Input::Backlog(false)));
+        bench.published.iter().map(|results| results.end() - results.first).max()
+    };
+    assert_eq!([1, 2, 4].map(largest_batch), [40, 20, 10].map(Some));
 }
 
 #[test]

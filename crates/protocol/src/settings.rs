@@ -11,8 +11,10 @@ pub struct Settings {
     pub epochs_in_flight: u64,
     /// How far beyond its last done epoch a replica takes payloads. More than `epochs_in_flight`.
     pub window_epochs: u64,
-    /// The most events in a batch.
+    /// The most events in a batch while all lanes are equally busy.
     pub batch_events: usize,
+    /// The most that a busy lane's batch grows to, in the room that other lanes leave in an epoch.
+    pub busy_batch_events: usize,
     /// A batch is closed once it holds this many bytes. Its last event may take it over.
     pub batch_bytes: usize,
     /// About the most keys that a batch declares, judged from the batches before it.
@@ -75,6 +77,7 @@ impl Default for Settings {
             epochs_in_flight: 8,
             window_epochs: 32,
             batch_events: 4096,
+            busy_batch_events: 16_384,
             batch_bytes: 3 << 20,
             batch_keys: 100_000,
             batch_work_bytes: 16 << 20,

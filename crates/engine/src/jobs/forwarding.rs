@@ -28,11 +28,18 @@ const LEAST_EXECUTORS_WORTH: usize = 3;
 
 /// Whether the epoch after one of this size uses row forwarding, unless a checkpoint lies between.
 pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
-    let layout = &setup.layout;
-    transactions >= LEAST_EXECUTORS_WORTH * layout.events_per_executor as usize
-        && layout.shards <= layout.relay_above_shards
-        // Only its owner can tell whether a row has expired from one epoch to the next.
-        && setup.application.expiring_tables().next().is_none()
+    transactions >= LEAST_EXECUTORS_WORTH * setup.layout.events_per_executor as usize
+        && obstacle(setup).is_none()
+        && std::env::var_os("X_NO_FORWARD").is_none()
+}
+
+/// Why this ledger never forwards rows, if it doesn't.
+pub(crate) fn obstacle(Setup { layout, application, .. }: &Setup) -> Option<&'static str> {
+    if layout.shards > layout.relay_above_shards {
+        return Some("the ledger has so many shards that their messages go through relays");
+    }
+    // Only its owner can tell whether a row has expired from one epoch to the next.
+    application.expiring_tables().next().map(|_| "the application has a table whose rows expire")
 }
 
 /// The rows that a range has lent to an executor of the epoch before, and that may have changed.

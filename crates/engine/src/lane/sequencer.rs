@@ -73,6 +73,8 @@ pub(crate) struct Sequencer {
     batch_events: usize,
     /// How many events like those that ran last fit into a batch.
     runnable_events: usize,
+    /// Its part of an epoch's room, going by its part of the last epoch that it ran any events in.
+    earned_events: usize,
     /// The last checkpoint that this lane named, and when that was read.
     checkpoint: (Epoch, Duration),
     /// The newest checkpoint that was complete when the lane last had a batch.
@@ -105,6 +107,7 @@ impl Sequencer {
             announced_at: context.now,
             batch_events: FIRST_BATCH_EVENTS.min(context.settings().batch_events),
             runnable_events: usize::MAX,
+            earned_events: 0,
             checkpoint: (context.done, context.now),
             last_turn: context.complete,
             deadline: Duration::MAX,
@@ -137,7 +140,8 @@ impl Sequencer {
     pub fn handle_declared(&mut self, events: usize, size: (usize, usize), context: &Context) {
         if events > 0 {
             let (settings, (keys, bytes)) = (context.settings(), size);
-            let most = settings.batch_events.min(POSITIONS_PER_LANE - MOST_READS);
+            let most =
+                settings.batch_events.max(self.earned_events).min(POSITIONS_PER_LANE - MOST_READS);
             let fitting = settings.batch_keys.saturating_mul(events) / keys.max(1);
             let plannable = context.layout().declared_bytes() * 2 / 3 * events / bytes.max(1);
             let fitting = fitting.min(plannable).min(self.runnable_events);
@@ -146,8 +150,14 @@ impl Sequencer {
     }
 
     /// Likewise the bytes of rows and outcomes, which are known only once a batch has run.
-    pub fn handle_ran(&mut self, (events, bytes): (usize, usize), context: &Context) {
+    pub fn handle_ran(&mut self, epoch: Epoch, (events, bytes): (usize, usize), context: &Context) {
         if events > 0 {
+            // A lane's room grows to no more than twice what it has just used.
+            let room = context.settings().batch_events * usize::from(context.layout().lanes);
+            let all_events =
+                (context.open[&epoch].trace.all_events as usize).max(room / 2).max(events);
+            self.earned_events =
+                (room * events / all_events).min(context.settings().busy_batch_events);
             let fitting = context.settings().batch_work_bytes.saturating_mul(events) / bytes.max(1);
             self.runnable_events = fitting.max(1);
             self.batch_events = self.batch_events.min(self.runnable_events);

@@ -1,6 +1,7 @@
 //! What a replica says of itself when asked: how far it is, and what it waits for.
 
 use super::Replica;
+use crate::jobs::forwarding;
 use crate::shard::Shard;
 use crate::{Report, Wait};
 
@@ -27,6 +28,7 @@ impl Replica {
                 .iter()
                 .map(|l| l.sequencer.posts.unpublished(context))
                 .sum(),
+            forwarding_is_off: forwarding::obstacle(&context.setup).map(String::from),
             waiting_for: self.waiting_for(),
             waiting_ms: opened.map_or(0, |at| (context.now - at).as_millis() as u64),
         }

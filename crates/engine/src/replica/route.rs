@@ -163,7 +163,7 @@ impl Replica {
             Product::Executed(Some(it)) => self.groups.handle_executed(epoch, it, shard),
             Product::Answers(lane, answers) => {
                 if let Some(lane) = find(&mut self.lanes, lane) {
-                    lane.sequencer.handle_ran(answers.ran, &shard.context);
+                    lane.sequencer.handle_ran(epoch, answers.ran, &shard.context);
                 }
                 shard.in_flight.handle_answers(epoch, lane, answers, &mut shard.context);
                 self.answer_posts();

@@ -17,6 +17,8 @@ struct Count {
 #[derive(Deserialize)]
 struct Fields {
     key: u32,
+    /// Another row that it declares, and only reads.
+    reads: Option<u32>,
     #[serde(default)]
     at: String,
     #[serde(default)]
@@ -67,6 +69,7 @@ impl Event for Bump {
     fn declare(&self, keys: &mut Keys) {
         self.0.fail_at("declare");
         keys.read_write(COUNTS, &self.0.key);
+        self.0.reads.inspect(|key| _ = keys.read(COUNTS, key));
     }
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Count, Rejection> {

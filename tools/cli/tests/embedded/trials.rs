@@ -46,6 +46,26 @@ fn recorded_runs_verify_until_an_event_is_missing_from_the_recording() {
 }
 
 #[test]
+fn groups_that_run_on_several_cores_give_the_serial_results() {
+    let (site, recording) = (generated_site(), tempfile::tempdir().unwrap());
+    drop(site.serve());
+    let tuning = "[tuning]\ncores = 8\nevents_per_executor = 10\nepoch_interval_ms = 100";
+    let config = fs::read_to_string(site.config()).unwrap().replace("[tuning]", tuning);
+    fs::write(site.config(), config).unwrap();
+    let server = site.serve();
+    let loads = ["--load", "standard,zipf-wallets,all-fx,one-group,moving", "--record"];
+    succeeds(bench(&server, "1000").args(loads).arg(recording.path()));
+    let metrics = server.client.get("/metrics");
+    let epochs =
+        metrics.lines().find_map(|it| it.strip_prefix("ledgerline_epochs_on_tracks_total "));
+    assert_ne!(epochs.unwrap(), "0");
+
+    let mut verify = ledgerline();
+    verify.args(["verify", "--stream-snapshot", "--config"]).arg(site.config());
+    succeeds(verify.arg("--from").arg(site.tables()).arg("--recording").arg(recording.path()));
+}
+
+#[test]
 fn a_run_on_other_tables_than_the_ledgers_is_refused() {
     let site = generated_site();
     let error = fails(&mut bench(&site.serve(), "100000"));

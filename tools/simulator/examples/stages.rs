@@ -45,7 +45,7 @@ struct Arguments {
     #[arg(long, default_value_t = 1)]
     tracks: usize,
     /// For how many transactions a hand-over between tracks is taken to last.
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 2)]
     hand_over_delay: u32,
 }
 

@@ -8,6 +8,7 @@ mod conflicts;
 pub(crate) mod declare;
 pub(crate) mod executor;
 pub(crate) mod forwarding;
+mod hand_over;
 pub(crate) mod lending;
 mod lines;
 mod packing;

@@ -14,7 +14,7 @@ pub const MOST_TRACKS: usize = 4;
 /// Times are estimated in units of which a transaction takes this many.
 const TRANSACTION_COST: u32 = 8;
 /// Tracks cost CPU, so they must promise to take at most this many tenths of a serial run's time.
-const MOST_TENTHS: u32 = 8;
+const MOST_TENTHS: u32 = 7;
 const NO_COPY: u32 = u32::MAX;
 
 pub(super) struct Schedule {
@@ -82,12 +82,16 @@ impl Schedule {
                 let rows = keys.iter().map(|&(row, ..)| &this.rows[row as usize]);
                 let is_elsewhere =
                     |row: &&Row| row.writer.is_some() && row.copies[usize::from(track)] == NO_COPY;
-                let start = rows.filter(is_elsewhere).fold(hand.busy_until, |start, row| {
-                    start.max(row.written_at + delay * TRANSACTION_COST) + delay.min(1)
-                });
-                (start + TRANSACTION_COST, track)
+                let (mut start, mut fetched) = (hand.busy_until, 0);
+                for row in rows.filter(is_elsewhere) {
+                    start = start.max(row.written_at + delay * TRANSACTION_COST);
+                    fetched += 1;
+                }
+                let end = start + TRANSACTION_COST + fetched * delay;
+                // A row that stays where it is will often be needed there again.
+                (end + 2 * fetched * delay * TRANSACTION_COST, end, track)
             });
-            let (end, track) = ends.min()?;
+            let (_, end, track) = ends.min()?;
             let hand = &mut hands[usize::from(track)];
             hand.busy_until = end;
             keys.iter().for_each(|&key| this.add_step(track, hand, key));

@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use bytes::Bytes;
 
 use super::executor::{Borrowing, Caller, Ran, Runner, Stretch};
+use super::hand_over::HandOver;
 use super::lending::Lent;
 use super::plan::Work;
 use super::schedule::{Schedule, Source, Step};
@@ -85,11 +86,6 @@ struct Run {
 /// Shares no cache line with its neighbours.
 #[repr(align(128))]
 struct Apart<T>(T);
-
-/// A row's value, and whether any transaction has changed it.
-#[derive(Default)]
-#[repr(align(64))]
-struct HandOver(OnceLock<(Option<Box<[u8]>>, bool)>);
 
 #[derive(Default)]
 struct Track {
@@ -338,8 +334,7 @@ impl Track {
                 rows.add_copy(value, false)
             }
             Source::HandOver(number) => {
-                let (value, is_changed) = run.hand_overs[number as usize].0.wait();
-                rows.add_copy(value.as_deref(), *is_changed)
+                run.hand_overs[number as usize].take(|value, changed| rows.add_copy(value, changed))
             }
         }));
         first_bytes
@@ -350,8 +345,7 @@ impl Track {
         let Runner { rows, declared, .. } = &self.runner;
         for (step, &row) in steps.iter().zip(declared) {
             if let Some(number) = step.hand_over {
-                let value = || (rows.get(row).map(Box::from), rows.is_changed(row));
-                run.hand_overs[number as usize].0.get_or_init(value);
+                run.hand_overs[number as usize].give(rows.get(row), rows.is_changed(row));
             }
         }
     }
@@ -361,6 +355,6 @@ impl Run {
     #[inline]
     fn has_row_for(&self, step: &Step) -> bool {
         let Source::HandOver(number) = step.source else { return true };
-        self.hand_overs[number as usize].0.get().is_some()
+        self.hand_overs[number as usize].is_given()
     }
 }

@@ -12,7 +12,7 @@ const LEAST_ROWS_PER_TASK: usize = 2048;
 
 /// A row's hand-over between tracks is far quicker than this many transactions, but tracks that are
 /// scheduled with no slack wait for each other whenever one is late.
-const HAND_OVER_DELAY: u32 = 4;
+const HAND_OVER_DELAY: u32 = 2;
 
 /// Starts the helpers that a node with so many cores and ranges of slots is worth. They end with
 /// the replica. Its memory has room for so many `executors` at once.

@@ -1,5 +1,5 @@
 //! What an executor waits for: its events, the rows that are lent, and then any that are forwarded.
-//! For each later slice it waits only for its lenders.
+//! For each later slice it waits only for its lenders. Then it hands out the jobs that run the slice.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,7 +1,8 @@
 //! Running an executor's groups: one transaction after another, in memory, on borrowed rows.
 //!
 //! It stops early at a transaction whose rows were withheld, or once it has produced a slice's
-//! worth of rows and outcomes. [`slices`](super::slices) then goes on from there.
+//! worth of rows and outcomes. [`slices`](super::slices) then goes on from there. A large group may
+//! run on several [`tracks`](super::tracks) instead.
 
 use std::collections::BTreeMap;
 

@@ -30,7 +30,6 @@ const LEAST_EXECUTORS_WORTH: usize = 3;
 pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
     transactions >= LEAST_EXECUTORS_WORTH * setup.layout.events_per_executor as usize
         && obstacle(setup).is_none()
-        && std::env::var_os("X_NO_FORWARD").is_none()
 }
 
 /// Why this ledger never forwards rows, if it doesn't.

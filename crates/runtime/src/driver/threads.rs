@@ -10,7 +10,7 @@ const CORES_PER_THREAD: usize = 2;
 /// Waking a thread costs about as much as working on a few hundred rows.
 const LEAST_ROWS_PER_TASK: usize = 2048;
 
-/// A row's hand-over between tracks is far quicker than this many transactions, but tracks that are
+/// A row's hand-over between tracks is quicker than this many transactions, but tracks that are
 /// scheduled with no slack wait for each other whenever one is late.
 const HAND_OVER_DELAY: u32 = 2;
 
@@ -18,11 +18,7 @@ const HAND_OVER_DELAY: u32 = 2;
 /// the replica. Its memory has room for so many `executors` at once.
 pub(crate) fn start_threads(cores: usize, ranges: usize, executors: usize) -> Result<Threads> {
     let worth = cores / CORES_PER_THREAD;
-    let knob = |name, usual: usize| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
-    Ok(start_owners(ranges.min(worth))?.with_tracks(
-        knob("X_TRACKS", worth.min(executors)),
-        knob("X_DELAY", HAND_OVER_DELAY as usize) as u32,
-    ))
+    Ok(start_owners(ranges.min(worth))?.with_tracks(worth.min(executors), HAND_OVER_DELAY))
 }
 
 fn start_owners(count: usize) -> Result<Threads> {

@@ -86,8 +86,12 @@ impl Bench {
 
     /// The event with this offset in a source partition.
     fn event(index: u32, offset: i64, bytes: usize) -> Input {
+        Bench::record(index, offset, &vec![b' '; bytes])
+    }
+
+    fn record(index: u32, offset: i64, value: &[u8]) -> Input {
         let mut chunk = ChunkBuilder::default();
-        chunk.push(offset, Some(&vec![b' '; bytes]));
+        chunk.push(offset, Some(value));
         let [from, to] = [offset, offset + 1].map(|offset| Position { offset, ..Position::START });
         Input::Source(chunk.finish(Partition { stream: StreamId(0), index }, from, to))
     }
@@ -235,10 +239,12 @@ fn posted_events_and_a_sources_backlog_share_every_batch() {
 
 #[test]
 fn a_busy_lane_takes_the_room_that_other_lanes_leave_in_an_epoch_and_no_more() {
+    // A malformed event is rejected by its sequencer, and takes no room in its epoch.
+    let event = br#"{"id":"a","time":0,"from":1,"to":2,"wallet":1,"merchant":1,"amount":1,"currency":"USD"}"#;
     let largest_batch = |busy_lanes: u32| {
         let mut bench = Bench::with_lanes(4, Settings { batch_events: 10, ..Settings::default() });
         for offset in 0..1000 {
-            let events = (0..busy_lanes).map(|partition| Bench::event(partition, offset, 2));
+            let events = (0..busy_lanes).map(|partition| Bench::record(partition, offset, event));
             events.for_each(|event| bench.replica.handle(event, bench.now));
         }
         (0..20).for_each(|_| bench.give(Input::Backlog(false)));

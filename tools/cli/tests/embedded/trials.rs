@@ -12,8 +12,12 @@ fn generated_site() -> Site {
 }
 
 fn bench(server: &Server, wallets: &str) -> Command {
+    bench_at(server, wallets, "2000")
+}
+
+fn bench_at(server: &Server, wallets: &str, rate: &str) -> Command {
     let mut command = ledgerline();
-    command.args(["bench", "--wallets", wallets, "--rate", "2000", "--seconds", "1"]);
+    command.args(["bench", "--wallets", wallets, "--rate", rate, "--seconds", "1"]);
     command.args(["--warmup", "1", "--max-wait", "120", "--patience", "120"]);
     command.arg("--url").arg(format!("http://{}", server.client.address));
     command
@@ -49,12 +53,12 @@ fn recorded_runs_verify_until_an_event_is_missing_from_the_recording() {
 fn groups_that_run_on_several_cores_give_the_serial_results() {
     let (site, recording) = (generated_site(), tempfile::tempdir().unwrap());
     drop(site.serve());
-    let tuning = "[tuning]\ncores = 8\nevents_per_executor = 10\nepoch_interval_ms = 100";
+    let tuning = "[tuning]\ncores = 8\nepoch_interval_ms = 250";
     let config = fs::read_to_string(site.config()).unwrap().replace("[tuning]", tuning);
     fs::write(site.config(), config).unwrap();
     let server = site.serve();
     let loads = ["--load", "standard,zipf-wallets,all-fx,one-group,moving", "--record"];
-    succeeds(bench(&server, "1000").args(loads).arg(recording.path()));
+    succeeds(bench_at(&server, "1000", "20000").args(loads).arg(recording.path()));
     let metrics = server.client.get("/metrics");
     let epochs =
         metrics.lines().find_map(|it| it.strip_prefix("ledgerline_epochs_on_tracks_total "));

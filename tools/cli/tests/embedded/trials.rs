@@ -51,7 +51,8 @@ fn recorded_runs_verify_until_an_event_is_missing_from_the_recording() {
 
 #[test]
 fn groups_that_run_on_several_cores_give_the_serial_results() {
-    let (site, recording) = (generated_site(), tempfile::tempdir().unwrap());
+    let (mut site, recording) = (generated_site(), tempfile::tempdir().unwrap());
+    site.memory_mib = 2048;
     drop(site.serve());
     let tuning = "[tuning]\ncores = 8\nepoch_interval_ms = 250";
     let config = fs::read_to_string(site.config()).unwrap().replace("[tuning]", tuning);

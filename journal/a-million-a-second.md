@@ -63,7 +63,7 @@ The embedded one now does too, at a quicker level, since it keeps only one copy:
 ## What limits it now
 
 At the top rate the largest group runs for 9.0 ms of each epoch's 10.2, at 1.5 µs an event. The same code takes 0.86 µs on a core whose sibling thread is idle, and its profile is flat.
-So the next step is to run that group on several cores, though [on 16 shards](runs/benchmarks-scale.md) another limit is close behind. These are the ways that we see, and none is built.
+So the next step is to run that group on several cores, though [on 16 shards](runs/benchmarks-scale.md) another limit is close behind. These are the ways that we saw.
 
 | way | what stays serial, of today's 38% (reasoned) |
 | --- | --- |
@@ -76,3 +76,7 @@ So the next step is to run that group on several cores, though [on 16 shards](ru
 - That more ranges would shorten the engine's thread. It waits for the slowest of its helpers, and on these VMs one of them is always 1.7 times slower than the rest.
 - That one thread could do the owner's work once it was cheaper. It took 1.7 µs an event, and the misses alone are 0.7.
 - That the C library's AVX-512 copies stalled short loads. Switching them off changed nothing that we could see.
+
+## Revisited: the largest group runs on several cores
+
+The third of those ways [was built](tracks.md). It helps where the group is most of an epoch, and did not raise the standard load's rate.

@@ -70,3 +70,16 @@ Answering at once and discarding slowly would not do, since the client then open
 
 A hedge or retry spends one of 100 tokens, and each request earns a fifth of one. That is twice the share that is hedged in a healthy run. A spent budget only delays a copy by a second, and never fails it.
 The first retry after a node's failure is free, so that an empty budget does not make a crash visible.
+
+## Revisited: with more cores for each node
+
+These runs are of `3a2b80e`, on a 32-core Xeon VM whose other cores were building and testing. There were 10M wallets, events were posted, and none was verified. Each run had a burst of 8 s at 1.8 to 2 times the top rate.
+The rates are the mean results a second while the backlog lasted, and the runs with and without hedging took turns on one ledger.
+
+| ledger | no hedging: the top rate | hedging without a budget | that is |
+| --- | --- | --- | --- |
+| 2 × 2 with its log servers on ten cores; 1,000 clients for each stream | 502,000; 483,000 | 465,000; 483,000 | 93%; 100% |
+| embedded on four cores, which got all three copies of each batch; 256 clients for each stream | 670,000 | 588,000; 584,000 | **88%; 87%** |
+
+So the cluster keeps nine tenths, and the embedded ledger just misses that. Where the load outlasted the backlog, the p99 was under 150 ms again within two seconds.
+With 1,000 clients and three copies, `bench` ran out of file descriptors against the embedded ledger.

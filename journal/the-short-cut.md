@@ -67,3 +67,15 @@ again. The live figures are from two runs of 6 s, and none of this was verified.
 
 Half a second of a rare replay is not worth a tenth more CPU all the time, so it stays as it was. About one epoch in seven of a replay also stalls
 for some 5 ms. That is what [a fresh page](fresh-memory.md) costs here, and a new process has many, but we did not prove it.
+
+## Revisited: one shard forwards from 750 events on
+
+On one shard the extra messages never leave the process, so the cost above does not apply. An embedded ledger with 10M wallets took 10 million posted events at 500,000/s, in epochs of about 1,950, and replayed them all after a kill.
+It had 20 cores of a Xeon VM whose other cores were overloaded, and its files were in memory. The runs took turns, and were not verified.
+
+| forwarding from | from the start until ready, s | live at 500,000/s: CPU, µs an event | p50, ms |
+| --- | --- | --- | --- |
+| 4,500 events (`3a2b80e`) | 14.4; 13.6 | 8.9; 7.6; 7.5 | 15.7; 12.4; 12.5 |
+| **750** | 11.9; 11.3 | 8.9; 7.6; 7.4 | 14.3; 11.6; 12.0 |
+
+Loading the tables takes 0.8 s of that, so replay went from about 760,000 events/s to 920,000. It still waits for each small epoch's turn to lend, and so **misses the goal of 1,000,000.**

@@ -28,8 +28,11 @@ const LEAST_EXECUTORS_WORTH: usize = 3;
 
 /// Whether the epoch after one of this size uses row forwarding, unless a checkpoint lies between.
 pub(crate) fn is_worthwhile(setup: &Setup, transactions: usize) -> bool {
-    transactions >= LEAST_EXECUTORS_WORTH * setup.layout.events_per_executor as usize
-        && obstacle(setup).is_none()
+    let share = setup.layout.events_per_executor as usize;
+    // On one shard those messages stay in the process, and a replay gains by them.
+    let least =
+        if setup.layout.shards == 1 { share.div_ceil(2) } else { LEAST_EXECUTORS_WORTH * share };
+    transactions >= least && obstacle(setup).is_none()
 }
 
 /// Why this ledger never forwards rows, if it doesn't.

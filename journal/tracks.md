@@ -50,6 +50,9 @@ An embedded ledger on 20 cores was offered more than it could run, at `d7e947a`.
 **With Zipf wallets, four tracks give at least 1.4 times the rate,** for up to an eighth more CPU an event, so they stay. A node has one for every two cores, and four at most.
 **The standard load gains nothing that we could tell from noise.** Another limit is just behind the group there; earlier profiles suggest the engine's thread. When every event crosses currencies, the eight positions leave no schedule that is worth using.
 
+Nor do they cost the standard load anything there. At 1,300,000 events/s, eight runs in turn took 7.9 to 8.8 µs an event without them (`f5463d6`), and 7.7 to 8.7 with them (`5d50da3`). On an EPYC VM
+[they may](runs/benchmarks-one-home.md): runs with them took about a tenth more than runs without, but those were on another VM.
+
 A ledger of 2 shards × 2 with three log servers shared all 32 cores with its load, and so was short of CPU. Tracks made no difference there. These are p99s in ms, from two runs each.
 
 | tracks | standard, 1,000,000/s | Zipf wallets, 750,000/s | all crossing, 750,000/s | one group, 750,000/s | Zipf wallets, thousands finished of 1,300 |

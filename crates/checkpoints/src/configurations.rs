@@ -127,7 +127,9 @@ impl CheckpointStore {
 
     /// Turns the manifest of a configuration's last checkpoint into the next configuration's first.
     pub(super) async fn open_next_configuration(&self, last: Manifest) -> Result<Manifest> {
-        let Manifest { mut checkpoint, configuration, tables: earlier_tables, lineage, .. } = last;
+        let Manifest {
+            mut checkpoint, configuration, layout, tables: earlier_tables, lineage, ..
+        } = last;
         let (number, proposal) = self.find_proposal(configuration).await?;
         let is_approved = self.verdict(number).await? == Some(Verdict::Approved);
         let Some(Proposal { identity, tables, expiring, starts, replacements }) =
@@ -140,6 +142,7 @@ impl CheckpointStore {
         for table in (0..=u8::MAX).take(tables.len()).skip(earlier_tables.len()) {
             self.write_empty_base(table, checkpoint.epoch).await?;
         }
+        checkpoint.deal_lanes(&layout, &identity.layout, number);
         checkpoint.add_sources(&identity.layout, starts);
         replacements.iter().for_each(|it| checkpoint.replace_topic(&identity.layout, it));
         Ok(Manifest {

@@ -40,10 +40,8 @@ impl CheckpointStore {
         shard: ShardId,
     ) -> Result<RestoredKeys> {
         let mut keys = RestoredKeys::new(checkpoint, layout, shard);
-        let Some(oldest) = layout.lanes_of(shard).filter_map(|it| keys.needed_from(it)).min()
-        else {
-            return Ok(keys);
-        };
+        let needed = (0..layout.lanes_ever()).filter_map(|lane| keys.needed_from(LaneId(lane)));
+        let Some(oldest) = needed.min() else { return Ok(keys) };
         // After a reconfiguration, any shard's part may hold some of these lanes' keys.
         let listed = self.objects.list(PARTS).await?;
         let mut names: Vec<_> =

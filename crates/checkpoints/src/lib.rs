@@ -67,7 +67,7 @@ use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use ledgerline_config::CheckpointsConfig;
-use ledgerline_engine::{LaneId, Partition};
+use ledgerline_engine::Partition;
 use parking_lot::Mutex;
 
 pub use self::cases::{Case, Finding};
@@ -121,8 +121,8 @@ pub struct CheckpointStore {
     /// For each part that is kept only for its results: the result count that must be released
     /// before the part can be deleted.
     awaited: Arc<Mutex<HashMap<LayerName, (Partition, u64)>>>,
-    /// How far each lane's results are published.
-    marks: Arc<Mutex<BTreeMap<LaneId, LaneMarks>>>,
+    /// How far each lane's results are published, by the path of its document.
+    marks: Arc<Mutex<BTreeMap<String, LaneMarks>>>,
     /// How many requests wait for the next merge to give every table a new base.
     bases_asked: Arc<AtomicUsize>,
     /// The shard whose part was last found missing. It is likely to be late again.

@@ -4,14 +4,20 @@
 //! beside the checkpoints, in one document for each lane, and the last writer wins. Any mark that
 //! was ever saved stays true, and an old one only costs the publisher a longer read. Each is
 //! saved with its topic's `LaneState::topic_since`, as it says nothing about a replacement.
+//!
+//! A lane that has been dealt other partitions begins a new document, from all that there are.
 
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use ledgerline_engine::{LaneId, LaneState, Partition, StreamTopic};
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_engine::{LaneState, Partition, StreamTopic};
 use ledgerline_publisher::Marks;
 
+use super::objects::REQUESTS_AT_ONCE;
 use super::{CheckpointStore, MARKS, Result, document};
+
+type Saved = Vec<(Partition, (u32, Marks))>;
 
 /// One lane's document as this node would write it.
 #[derive(Default)]
@@ -26,16 +32,13 @@ pub(super) struct LaneMarks {
 impl CheckpointStore {
     /// The marks that were last saved for a lane's results partitions.
     pub async fn load_marks(&self, state: &LaneState) -> Result<Vec<(Partition, Marks)>> {
-        let lane = state.lane;
-        let saved: Vec<(Partition, (u32, Marks))> = match self.objects.find(&path(lane)).await {
-            Err(error) if !error.is_retryable() => {
-                tracing::warn!("the results of lane {} will be counted afresh: {error}", lane.0);
-                Vec::new()
-            }
-            found => found?.unwrap_or_default(),
+        let (saved, is_inherited) = match self.read_marks(path(state)).await? {
+            None if state.dealt_in > 0 => (self.inherit_marks(state).await?, true),
+            found => (found.unwrap_or_default(), false),
         };
         let mut lanes = self.marks.lock();
-        let own = lanes.entry(lane).or_default();
+        let own = lanes.entry(path(state)).or_default();
+        own.changes += u64::from(is_inherited);
         let mut current = Vec::new();
         for (partition, (since, marks)) in saved {
             let known = own.marks.entry(partition).or_insert((since, marks));
@@ -50,12 +53,33 @@ impl CheckpointStore {
         Ok(current)
     }
 
+    async fn read_marks(&self, path: String) -> Result<Option<Saved>> {
+        match self.objects.find(&path).await {
+            Err(error) if !error.is_retryable() => {
+                tracing::warn!("the results of a lane will be counted afresh: {error}");
+                Ok(None)
+            }
+            found => found,
+        }
+    }
+
+    /// The newest marks that any lane has saved for this lane's partitions.
+    async fn inherit_marks(&self, state: &LaneState) -> Result<Saved> {
+        let paths = self.objects.list(MARKS).await?.into_iter().map(|object| object.path);
+        let reads = stream::iter(paths).map(|path| self.read_marks(path));
+        let all: Vec<_> = reads.buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        let mut all: Saved = all.into_iter().flatten().flatten().collect();
+        all.retain(|(partition, _)| state.result_counts().any(|(own, _)| own == *partition));
+        all.sort_by_key(|(_, (since, marks))| (*since, marks.newest.place.offset));
+        Ok(BTreeMap::from_iter(all).into_iter().collect())
+    }
+
     /// Notes a partition's marks for the next [`CheckpointStore::save_marks`] of this checkpoint
     /// store or a clone.
     pub fn note_marks(&self, state: &LaneState, partition: Partition, marks: Marks) {
         let marks = (state.topic_since(StreamTopic::for_results_of(partition)), marks);
         let mut lanes = self.marks.lock();
-        let own = lanes.entry(state.lane).or_default();
+        let own = lanes.entry(path(state)).or_default();
         own.changes += u64::from(own.marks.insert(partition, marks) != Some(marks));
     }
 
@@ -63,17 +87,20 @@ impl CheckpointStore {
     pub async fn save_marks(&self) -> Result<()> {
         let changed: Vec<_> = (self.marks.lock().iter())
             .filter(|(_, own)| own.is_loaded && own.changes > own.saved_changes)
-            .map(|(&lane, own)| (lane, own.changes, Vec::from_iter(own.marks.clone())))
+            .map(|(path, own)| (path.clone(), own.changes, Vec::from_iter(own.marks.clone())))
             .collect();
-        let saves = changed.into_iter().map(|(lane, changes, marks)| async move {
-            self.objects.put(&path(lane), document::encode(&marks)).await?;
-            self.marks.lock().entry(lane).or_default().saved_changes = changes;
+        let saves = changed.into_iter().map(|(path, changes, marks)| async move {
+            self.objects.put(&path, document::encode(&marks)).await?;
+            self.marks.lock().entry(path).or_default().saved_changes = changes;
             Ok(())
         });
         try_join_all(saves).await.map(drop)
     }
 }
 
-fn path(lane: LaneId) -> String {
-    format!("{MARKS}/{}.json", lane.0)
+fn path(&LaneState { lane, dealt_in, .. }: &LaneState) -> String {
+    match dealt_in {
+        0 => format!("{MARKS}/{lane}.json"),
+        _ => format!("{MARKS}/{lane}-since-{dealt_in}.json"),
+    }
 }

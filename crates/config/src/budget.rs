@@ -29,6 +29,8 @@ pub struct Budget {
     /// The most lanes that any shard has. All nodes use this same number, so that they size batches
     /// alike.
     lanes: usize,
+    /// How many lanes the ledger has. The configuration file may be older or newer than that.
+    pub(super) all_lanes: usize,
     /// About how many source partitions those lanes have.
     partitions: usize,
 }
@@ -45,6 +47,7 @@ impl Budget {
         Budget {
             memory_bytes: usize::try_from(memory_bytes).unwrap_or(usize::MAX),
             lanes,
+            all_lanes: layout.lanes.into(),
             partitions: (all * lanes).div_ceil(layout.lanes.into()),
         }
     }

@@ -149,19 +149,13 @@ impl Identity {
             config.checkpoints.url,
             if self.kafka.is_some() { "with" } else { "without" },
         );
-        let (ours, theirs) = (config.layout(application).lanes, self.layout.lanes);
-        ensure!(
-            ours == theirs,
-            "the ledger has {theirs} lanes, but the configuration file describes {ours}. Lanes cannot \
-             be changed; set `lanes` under [order_log] as the ledger was created with",
-        );
         Ok(())
     }
 
-    /// Refuses a configuration file that describes other shards or replicas than the ledger has.
+    /// Refuses a configuration file that describes other shards, replicas or lanes than the ledger has.
     pub fn check_layout(&self, application: &Application, config: &Config) -> Result<()> {
-        let shape = |Layout { shards, replicas, .. }: &Layout| {
-            format!("{shards} shards and {replicas} replicas")
+        let shape = |Layout { shards, replicas, lanes, .. }: &Layout| {
+            format!("{shards} shards and {replicas} replicas, with {lanes} lanes")
         };
         let (ours, theirs) = (shape(&config.layout(application)), shape(&self.layout));
         ensure!(

@@ -18,7 +18,8 @@ pub const NO_LOG_SERVERS: &str = "the configuration lists no [[log_servers]], wh
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OrderLogConfig {
-    /// How many lanes it has, by default 8. This is fixed when the ledger is created.
+    /// How many lanes it has. By default there is one for each shard, but at least 8 and at most 64.
+    /// After a change, run `layout apply`.
     pub lanes: Option<u16>,
     /// How many log servers hold each lane: 3 by default, or 5. A ledger with one log server is
     /// for trials only. After a change, run `order-log apply`.
@@ -83,6 +84,9 @@ impl LogServers {
     }
 }
 
+/// Every lane costs its log servers an append and an fsync in every epoch.
+const MOST_USUAL_LANES: u16 = 64;
+
 pub(super) fn usual_lanes() -> u16 {
     8
 }
@@ -101,7 +105,8 @@ impl Config {
 
     /// How many lanes the order log has.
     pub fn lanes(&self) -> u16 {
-        if self.is_cluster() { self.order_log.lanes.unwrap_or_else(usual_lanes) } else { 1 }
+        let usual = self.shards().clamp(usual_lanes(), MOST_USUAL_LANES);
+        if self.is_cluster() { self.order_log.lanes.unwrap_or(usual) } else { 1 }
     }
 
     /// How many log servers hold each lane.

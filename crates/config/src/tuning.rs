@@ -123,7 +123,7 @@ impl Config {
     /// The engine's pacing and bounds.
     pub fn settings(&self, budget: Budget) -> Settings {
         let (tuning, usual) = (&self.tuning, Settings::default());
-        let lanes = usize::from(self.lanes());
+        let lanes = budget.all_lanes;
         let usual_interval =
             if self.is_cluster() { usual.epoch_interval } else { EMBEDDED_EPOCH_INTERVAL };
         let epoch_events = tuning.epoch_events.unwrap_or(EPOCH_EVENTS);

@@ -4,6 +4,7 @@
 //! lane's [`KeyWindow`], so forgetting many keys is one step, and their memory is freed later.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
@@ -26,8 +27,18 @@ pub struct KeyRecords {
 /// The keys of one shard's lanes, on their way from a checkpoint into a new replica.
 pub struct RestoredKeys {
     epoch: Epoch,
-    /// With each lane's index, its window and how many pieces each cohort has been given.
-    lanes: BTreeMap<LaneId, (KeyTable, KeyWindow, Vec<u64>)>,
+    lanes: BTreeMap<LaneId, (KeyTable, KeyWindow)>,
+    /// By the lane that wrote them, and the id that their cohort had there.
+    wanted: BTreeMap<(LaneId, u32), Wanted>,
+}
+
+/// The records that one lane has written for one cohort.
+struct Wanted {
+    from: Epoch,
+    pieces: u64,
+    found: u64,
+    /// The lanes and cohorts of this shard that the keys belong to now, each with its slots.
+    heirs: Vec<(Range<u16>, LaneId, u32)>,
 }
 
 /// A piece, and where its results are.
@@ -37,13 +48,15 @@ pub(crate) struct Placed {
     pub stream: StreamId,
     pub first_line: u16,
     pub count: u16,
-    /// How many results the lane had made for the stream's posted events before these.
+    /// The lane that ordered it, which may not have its key any more.
+    pub lane: LaneId,
+    /// How many results that lane had made for the stream's posted events before these.
     pub first: u64,
 }
 
 /// Keys by slot. Each slot's table is small, so growing or sweeping it holds up no epoch.
-#[derive(Default)]
 pub(crate) struct KeyTable {
+    lane: LaneId,
     slots: BTreeMap<u16, Slot>,
     /// The next slot to sweep is this one, or the first after it.
     sweep_from: u16,
@@ -90,6 +103,10 @@ impl Known<'_> {
 }
 
 impl KeyTable {
+    fn new(lane: LaneId) -> KeyTable {
+        KeyTable { lane, slots: BTreeMap::new(), sweep_from: 0 }
+    }
+
     /// What is known of a request after the batch of epoch `logged`, or else why it must not run.
     /// A refusal without an outcome means that this replica is too far behind to speak for the lane.
     pub fn look_up(
@@ -119,12 +136,18 @@ impl KeyTable {
         }
     }
 
+    /// The first piece of the request that has this key.
+    pub fn first_piece(&self, key: RequestKey, window: &KeyWindow) -> Option<Placed> {
+        self.find(key, window)?.1.first
+    }
+
     fn find(&self, key: RequestKey, window: &KeyWindow) -> Option<(&Entry, Known<'_>)> {
         let slot = self.slots.get(&key.slot())?;
         let entry = slot.entries.find(hash(key), |entry| entry.key == key)?;
-        window.index_of(entry.cohort)?;
+        let cohort = &window.cohorts()[window.index_of(entry.cohort)?];
+        let lane = cohort.sources(self.lane).next()?.lane;
         let Entry { stream, count, first, .. } = *entry;
-        let first = Some(Placed { key, stream, first_line: 0, count, first });
+        let first = Some(Placed { key, stream, first_line: 0, count, lane, first });
         Some((entry, Known { first, later: slot.later.get(&key).map_or(&[], Vec::as_slice) }))
     }
 
@@ -139,7 +162,8 @@ impl KeyTable {
         let mut records = Vec::with_capacity(pieces.len() * Piece::BYTES);
         let place = |piece @ &Piece { key, fingerprint, stream, first_line, count, .. }| {
             let results = state.posted.entry(stream).or_default();
-            let placed = Placed { key, stream, first_line, count, first: *results };
+            let placed =
+                Placed { key, stream, first_line, count, lane: state.lane, first: *results };
             *results += u64::from(count);
             let cohort = match first_line {
                 0 => Some(state.keys.cohort_for(piece, *retention, (epoch, time))),
@@ -158,7 +182,7 @@ impl KeyTable {
     }
 
     fn add(&mut self, placed: Placed, fingerprint: u128, cohort: u32, window: &KeyWindow) {
-        let Placed { key, stream, count, first, first_line } = placed;
+        let Placed { key, stream, count, first, first_line, .. } = placed;
         let slot = self.slots.entry(key.slot()).or_default();
         if first_line > 0 {
             return slot.later.entry(key).or_default().push(placed);
@@ -215,11 +239,12 @@ fn write_record(out: &mut Vec<u8>, placed: Placed, fingerprint: u128, cohort: u3
     out.put_number(placed.first);
 }
 
-fn read_record(reader: &mut Reader) -> Result<(Placed, u128, u32), Malformed> {
+fn read_record(reader: &mut Reader, lane: LaneId) -> Result<(Placed, u128, u32), Malformed> {
     let (key, fingerprint, cohort) =
         (RequestKey::read(reader)?, reader.fixed_wide()?, reader.number()?);
     let (stream, (first_line, count)) = (StreamId(reader.number()?), read_lines(reader)?);
-    Ok((Placed { key, stream, first_line, count, first: reader.number()? }, fingerprint, cohort))
+    let placed = Placed { key, stream, first_line, count, lane, first: reader.number()? };
+    Ok((placed, fingerprint, cohort))
 }
 
 impl KeyRecords {
@@ -249,28 +274,39 @@ impl KeyRecords {
 impl RestoredKeys {
     /// No keys yet, for a replica of `shard` that resumes after `checkpoint`.
     pub fn new(checkpoint: &Checkpoint, layout: &Layout, shard: ShardId) -> RestoredKeys {
+        let (mut lanes, mut wanted) = (BTreeMap::new(), BTreeMap::new());
         let ours = checkpoint.lanes.iter().filter(|state| layout.sequencer_of(state.lane) == shard);
-        let lanes = ours.map(|LaneState { lane, keys, .. }| {
-            (*lane, (KeyTable::default(), keys.clone(), vec![0; keys.cohorts().len()]))
-        });
-        RestoredKeys { epoch: checkpoint.epoch, lanes: lanes.collect() }
+        for &LaneState { lane, ref keys, .. } in ours {
+            lanes.insert(lane, (KeyTable::new(lane), keys.clone()));
+            for cohort in keys.cohorts() {
+                for source in cohort.sources(lane) {
+                    let (from, pieces) = (cohort.first, source.pieces);
+                    let new = Wanted { from, pieces, found: 0, heirs: Vec::new() };
+                    let wanted = wanted.entry((source.lane, source.cohort)).or_insert(new);
+                    wanted.heirs.push((cohort.slots(), lane, cohort.id));
+                }
+            }
+        }
+        RestoredKeys { epoch: checkpoint.epoch, lanes, wanted }
     }
 
-    /// The first epoch whose records a lane needs, if it needs any.
+    /// The first epoch from which on it needs the records that a lane wrote, if it needs any. That
+    /// may be another shard's lane, or a retired one.
     pub fn needed_from(&self, lane: LaneId) -> Option<Epoch> {
-        self.lanes.get(&lane)?.1.oldest_epoch()
+        self.wanted.range((lane, 0)..=(lane, u32::MAX)).map(|(_, wanted)| wanted.from).min()
     }
 
-    /// Takes in records, which must come in the order of their epochs. Those of other lanes, of
-    /// later epochs and of forgotten keys are ignored.
+    /// Takes in records, which must come in the order of their epochs. Those of other shards' keys,
+    /// of later epochs and of forgotten keys are ignored.
     pub fn add(&mut self, records: &KeyRecords) -> Result<(), Malformed> {
-        let lane = self.lanes.get_mut(&records.lane).filter(|_| records.epoch <= self.epoch);
-        let Some((table, window, counts)) = lane else { return Ok(()) };
         let mut reader = Reader(&records.records);
-        while !reader.is_empty() {
-            let (placed, fingerprint, cohort) = read_record(&mut reader)?;
-            if let Some(index) = window.index_of(cohort) {
-                counts[index] += 1;
+        while !reader.is_empty() && records.epoch <= self.epoch {
+            let (placed, fingerprint, cohort) = read_record(&mut reader, records.lane)?;
+            let Some(wanted) = self.wanted.get_mut(&(records.lane, cohort)) else { continue };
+            wanted.found += 1;
+            let heir = wanted.heirs.iter().find(|(slots, ..)| slots.contains(&placed.key.slot()));
+            if let Some(&(_, lane, cohort)) = heir {
+                let (table, window) = self.lanes.get_mut(&lane).expect("an heir is of this shard");
                 table.add(placed, fingerprint, cohort, window);
             }
         }
@@ -279,9 +315,7 @@ impl RestoredKeys {
 
     /// Whether it holds every piece that the checkpoint counts. A replica starts from nothing less.
     pub fn is_complete(&self) -> bool {
-        self.lanes.values().all(|(_, window, counts)| {
-            window.cohorts().iter().map(|cohort| &cohort.pieces).eq(counts)
-        })
+        self.wanted.values().all(|wanted| wanted.found == wanted.pieces)
     }
 
     pub(crate) fn take(&mut self, lane: LaneId) -> KeyTable {

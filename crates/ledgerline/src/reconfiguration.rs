@@ -4,12 +4,13 @@
 //! have a part is ready for it, and then finished by the nodes alone. The caller holds no state, so
 //! calling again resumes a reconfiguration that was interrupted.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
-use ledgerline_checkpoints::{CheckpointStore, Proposal, Verdict};
+use ledgerline_checkpoints::{CheckpointStore, Manifest, Proposal, Verdict};
 use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_config::security::Role;
 use ledgerline_config::{Config, NodeConfig};
@@ -17,6 +18,7 @@ use ledgerline_engine::{Epoch, Layout, StreamTopic};
 use ledgerline_kafka_connector as kafka;
 pub use ledgerline_kafka_connector::Start;
 use ledgerline_kafka_connector::{NewTopics, TopicNames};
+use ledgerline_runtime::log::order;
 use ledgerline_runtime::status::{Phase, Stage, Status};
 use tokio::time::sleep;
 
@@ -37,24 +39,37 @@ const SHORT_ROUND: Duration = Duration::from_millis(500);
 /// bound on, a round that is about as short as any before it is enough.
 const ROUNDS: std::ops::RangeInclusive<usize> = 4..=12;
 
-/// Gives the ledger the shards, replicas and nodes that `config` lists, and returns once they
-/// serve. `progress` is told what it waits for. Returns whether there was anything to change.
+/// Gives the ledger the shards, replicas, lanes and nodes that `config` lists, and returns once they
+/// serve. If it `balances`, it also deals the source partitions out by their recent load.
+/// `progress` is told what it waits for. Returns whether there was anything to change.
 pub async fn apply_layout(
     application: &Arc<Application>,
     config: &Config,
-    progress: impl FnMut(&str),
+    balances: bool,
+    mut progress: impl FnMut(&str),
 ) -> Result<bool> {
     let reconfiguration = Reconfiguration::open(application, config).await?;
     let (running, version) =
         (&reconfiguration.running, reconfiguration.running.version_in(application)?);
-    let (layout, configuration) =
-        (config.layout(version), running.configuration.with_members(config));
+    let mut layout = config.layout(version).after(&running.layout);
+    if balances {
+        layout = reconfiguration.balance(layout, &mut progress).await?;
+    }
+    let configuration = running.configuration.with_members(config);
     if layout == running.layout && configuration.has_members_of(&running.configuration) {
         return reconfiguration.find_nothing_to_do().await;
     }
     ensure!(config.is_cluster(), "an embedded ledger's layout cannot be changed");
     check_addresses(&running.configure(config), config)?;
     let identity = Identity { layout, configuration, ..running.clone() };
+    if identity.layout.lanes > running.layout.lanes_ever() {
+        progress("creating the new lanes");
+        let store = &reconfiguration.checkpoint_store;
+        order::add_lanes(config, store, running, &identity.layout).await?;
+        if let Some(brokers) = &config.kafka {
+            kafka::prepare_lanes(brokers, version, &identity).await?;
+        }
+    }
     reconfiguration.carry_out(proposal(identity, version), progress).await.map(|()| true)
 }
 
@@ -208,9 +223,10 @@ fn describe(Identity { layout, configuration, .. }: &Identity) -> String {
     let counted = |count: u16, noun| format!("{count} {noun}{}", if count == 1 { "" } else { "s" });
     let shards = counted(layout.shards, "shard");
     format!(
-        "version {} on {shards} of {}",
+        "version {} on {shards} of {}, with {}",
         configuration.version,
-        counted(layout.replicas.into(), "replica")
+        counted(layout.replicas.into(), "replica"),
+        counted(layout.lanes, "lane")
     )
 }
 
@@ -253,6 +269,39 @@ impl<'a> Reconfiguration<'a> {
             Some(other) => Err(in_the_way(&other)),
             None => Ok(false),
         }
+    }
+
+    /// Deals the partitions out by the events between the oldest and the newest kept checkpoint, if
+    /// that relieves the busiest shard by a tenth.
+    async fn balance(&self, layout: Layout, progress: &mut impl FnMut(&str)) -> Result<Layout> {
+        let store = &self.checkpoint_store;
+        // A command that is repeated would measure other numbers than its proposal has.
+        if let Some(resumed) = store.proposal_after(self.running.configuration.number).await? {
+            return Ok(Layout { moved: resumed.identity.layout.moved, ..layout });
+        }
+        let counts = |manifest: Manifest| {
+            let sources = manifest.checkpoint.lanes.into_iter().flat_map(|lane| lane.sources);
+            sources.map(|source| (source.partition, source.results))
+        };
+        let kept = store.checkpoints().await?;
+        let mut events = BTreeMap::from_iter(counts(store.newest_manifest().await?));
+        for epoch in kept {
+            match store.manifest(epoch).await {
+                Err(error) if error.is_missing() => continue,
+                oldest => counts(oldest?).for_each(|(partition, count)| {
+                    events.entry(partition).and_modify(|it| *it = it.saturating_sub(count));
+                }),
+            }
+            break;
+        }
+        let balanced = layout.clone().balanced(&events);
+        let [all, before, after] =
+            [events.values().sum(), layout.busiest_share(&events), balanced.busiest_share(&events)];
+        progress(&format!(
+            "of the last {all} events from Kafka, the busiest shard would take {after} if they were \
+             balanced, and otherwise {before}"
+        ));
+        Ok(if after < before - before / 10 { balanced } else { layout })
     }
 
     /// Returns once the approved successor of the running configuration has begun.

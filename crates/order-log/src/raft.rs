@@ -36,6 +36,8 @@ pub(crate) enum Command {
     Record(#[serde(with = "record")] Bytes),
     /// From now on these servers should hold the lane.
     Assign(Vec<Member>),
+    /// The log has at least this many lanes now.
+    Lanes(u16),
     /// Stands in memory for a record that is only on disk. It cannot be encoded.
     #[serde(skip)]
     Evicted,
@@ -85,6 +87,7 @@ impl Snapshot {
                     StoredMembership::new(Some(entry.log_id), membership.clone());
             }
             EntryPayload::Normal(Command::Assign(members)) => self.assigned.clone_from(members),
+            EntryPayload::Normal(Command::Lanes(lanes)) => self.lanes = self.lanes.max(*lanes),
             EntryPayload::Normal(_) => self.history.append(entry.log_id),
             EntryPayload::Blank => {}
         }

@@ -83,7 +83,7 @@ impl ServerStatus {
 pub struct LaneStatus {
     /// The lane's number.
     pub lane: Lane,
-    /// How many lanes the log was created with.
+    /// How many lanes the log has, as far as this copy knows.
     pub lanes: u16,
     /// This server's part in the lane's group.
     pub role: Role,

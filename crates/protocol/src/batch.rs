@@ -174,9 +174,11 @@ impl Batch {
             && runs.map(|run| (run.partition, run.count.into())).eq(by_stream)
     }
 
-    /// Whether it is next in this lane, after the batch of this epoch and digest.
-    pub fn follows(&self, lane: LaneId, epoch: Epoch, digest: u64) -> bool {
+    /// Whether it is next in this lane, after the batch of this epoch and digest. It is not if it was
+    /// cut before the configuration that the lane was dealt its partitions in.
+    pub fn follows(&self, (lane, dealt_in): (LaneId, u32), epoch: Epoch, digest: u64) -> bool {
         self.header.lane == lane
+            && self.header.configuration >= dealt_in
             && self.header.epoch == epoch.next()
             && self.header.follows == digest
     }

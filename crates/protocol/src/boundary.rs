@@ -4,7 +4,7 @@
 //! ends in a checkpoint, from which the next configuration's replicas start like any others. Lanes
 //! other than lane 0 learn of the end too late to stop there, but batches mean the same in every
 //! configuration: the old replicas lend no rows and release no answers for them, and the new ones
-//! run them.
+//! run them. Only if the lanes are [dealt anew](crate::dealing) do those batches not count.
 
 use crate::codec::{Malformed, Reader};
 

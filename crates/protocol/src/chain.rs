@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::Batch;
-use crate::{Checkpoint, Epoch, LaneId, Malformed};
+use crate::{Checkpoint, Epoch, LaneId, LaneState, Malformed};
 
 /// Names a record of the order log, and all before it, among all the histories that its lane has had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,8 @@ pub struct LogPosition {
 #[derive(Clone, Copy, Debug)]
 pub struct Chain {
     ledger: u64,
-    lane: LaneId,
+    /// With [`LaneState::dealt_in`].
+    lane: (LaneId, u32),
     epoch: Epoch,
     digest: u64,
 }
@@ -32,8 +33,8 @@ pub struct Chain {
 impl Chain {
     /// The lane as of a checkpoint of the ledger with this id.
     pub fn after(ledger: u64, checkpoint: &Checkpoint, lane: LaneId) -> Chain {
-        let digest = checkpoint.lanes[usize::from(lane.0)].digest;
-        Chain { ledger, lane, epoch: checkpoint.epoch, digest }
+        let LaneState { dealt_in, digest, .. } = checkpoint.lanes[usize::from(lane.0)];
+        Chain { ledger, lane: (lane, dealt_in), epoch: checkpoint.epoch, digest }
     }
 
     /// The epoch of the last batch that counted.

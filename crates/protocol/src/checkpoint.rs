@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 use serde::{Deserialize, Serialize};
 
+use crate::dealing::RetiredLane;
 use crate::{
     Decision, Epoch, KeyWindow, LaneId, Layout, Partition, Position, Replacement, StreamTopic,
 };
@@ -66,10 +67,13 @@ impl Checkpoint {
 }
 
 /// Where a lane stands after one of its batches.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaneState {
     /// The lane.
     pub lane: LaneId,
+    /// The configuration in which the lanes were last [dealt](crate::dealing) their partitions and keys.
+    #[serde(default)]
+    pub dealt_in: u32,
     /// The order log's offset just past that batch. Replay needs nothing before it.
     pub log_offset: i64,
     /// That batch's digest, which the next batch must name.
@@ -90,6 +94,9 @@ pub struct LaneState {
     /// Which of their requests' keys it remembers.
     #[serde(default, skip_serializing_if = "KeyWindow::is_unused")]
     pub keys: KeyWindow,
+    /// The retired lanes whose results its sequencer publishes, and whose records it trims.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired: Vec<RetiredLane>,
 }
 
 /// How far one source partition has been ordered.
@@ -106,9 +113,7 @@ pub struct SourceState {
 impl LaneState {
     /// A lane before its first batch.
     pub fn empty(lane: LaneId) -> LaneState {
-        let (time, sources, decisions) = (LedgerTime::START, Vec::new(), Vec::new());
-        let (log_offset, digest, replacements, posted, keys) = Default::default();
-        LaneState { lane, log_offset, digest, time, sources, decisions, replacements, posted, keys }
+        LaneState { lane, ..LaneState::default() }
     }
 
     /// Tells a topic from earlier ones of its name: offsets from a configuration with a lower number
@@ -120,8 +125,11 @@ impl LaneState {
     /// How many results each of the lane's partitions has, those of posted events included.
     pub fn result_counts(&self) -> impl Iterator<Item = (Partition, u64)> + Clone {
         let sources = self.sources.iter().map(|source| (source.partition, source.results));
-        let posted = self.posted.iter();
-        sources.chain(posted.map(|(&stream, &count)| (Partition::posted(stream, self.lane), count)))
+        let retired = self.retired.iter().map(|it| (it.lane, &it.posted));
+        let posted = [(self.lane, &self.posted)].into_iter().chain(retired);
+        sources.chain(posted.flat_map(|(lane, counts)| {
+            counts.iter().map(move |(&stream, &count)| (Partition::posted(stream, lane), count))
+        }))
     }
 
     /// A partition's state, which is added if it is missing.

@@ -23,6 +23,12 @@ pub struct Layout {
     pub lanes: u16,
     /// For each stream, the lane of its partition 0. Later partitions take the lanes in turn.
     pub first_lanes: Vec<u16>,
+    /// The source partitions that were given another lane than that, for their load. They are sorted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub moved: Vec<(Partition, LaneId)>,
+    /// How many more lanes earlier layouts had. They still exist, but get no batches.
+    #[serde(default)]
+    pub retired_lanes: u16,
     /// An epoch gets one executor for about this many events.
     pub events_per_executor: u32,
     /// With more shards than this, payloads for or from most of them go through relays.
@@ -40,6 +46,8 @@ impl Default for Layout {
             replicas: 1,
             lanes: 1,
             first_lanes: vec![0],
+            moved: Vec::new(),
+            retired_lanes: 0,
             events_per_executor: 1500,
             relay_above_shards: 48,
             limits: Limits::default(),
@@ -70,6 +78,11 @@ impl Layout {
         (0..self.lanes).map(LaneId)
     }
 
+    /// How many lanes the log servers hold, and how many partitions each `<stream>.posted` has.
+    pub fn lanes_ever(&self) -> u16 {
+        self.lanes.saturating_add(self.retired_lanes)
+    }
+
     /// Every node, by shard and then by replica.
     pub fn all_nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.all_shards().flat_map(|shard| self.nodes_of(shard))
@@ -94,7 +107,8 @@ impl Layout {
     pub fn is_sound(&self) -> bool {
         (1..=SLOTS).contains(&self.shards)
             && self.replicas > 0
-            && self.lanes > 0
+            && (1..=SLOTS).contains(&self.lanes)
+            && self.moved.iter().all(|(it, lane)| !it.is_posted() && lane.0 < self.lanes)
             && self.events_per_executor > 0
     }
 
@@ -143,8 +157,12 @@ impl Layout {
         ShardId(range.0 / (self.ranges() / self.shards))
     }
 
-    /// The lane that orders a partition. Adding partitions moves none of the others.
+    /// The lane that orders a partition. Adding partitions moves none of the others. For the posted
+    /// events of a retired lane, it is the lane whose sequencer publishes what is left of their results.
     pub fn lane_of(&self, partition: Partition) -> LaneId {
+        if let Ok(index) = self.moved.binary_search_by_key(&partition, |(moved, _)| *moved) {
+            return self.moved[index].1;
+        }
         let first = match partition.is_posted() {
             true => 0,
             false => self.first_lanes[usize::from(partition.stream.0)],
@@ -155,6 +173,11 @@ impl Layout {
     /// The lane that orders the requests with this key. Each lane has a range of slots.
     pub fn lane_of_key(&self, key: RequestKey) -> LaneId {
         LaneId((u32::from(key.slot()) * u32::from(self.lanes) / u32::from(SLOTS)) as u16)
+    }
+
+    /// The slots of the keys whose requests a lane orders.
+    pub fn key_slots_of(&self, lane: LaneId) -> Range<u16> {
+        share_of_slots(lane.0, self.lanes)
     }
 
     /// The shard that fills a lane and publishes its results.

@@ -10,6 +10,7 @@ pub mod boundary;
 pub mod chain;
 pub mod checkpoint;
 pub mod codec;
+pub mod dealing;
 pub mod decision;
 pub mod ids;
 pub mod layout;

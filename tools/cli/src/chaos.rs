@@ -84,6 +84,9 @@ struct OwnCluster {
     /// Begins a reconfiguration before each round, which moves every node to another shard
     #[arg(long, alias = "changes")]
     reconfigure: bool,
+    /// Makes those reconfigurations, and every resize, also change the number of lanes
+    #[arg(long)]
+    change_lanes: bool,
 }
 
 #[derive(clap::Args)]
@@ -156,6 +159,7 @@ impl OwnCluster {
             unsynced_sources,
             tuning: self.tune.clone(),
             reconfigure,
+            change_lanes: self.change_lanes,
             slowable: brokers >= 3
                 && (self.faults.is_empty() || self.faults.iter().any(|it| it.slows_a_broker())),
         }

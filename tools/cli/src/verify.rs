@@ -131,11 +131,9 @@ async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
              check fails even though the ledger is right."
         );
     }
-    let counts = lanes.iter().flat_map(|state| {
-        let streams = state.posted.iter();
-        streams.filter_map(|(stream, &count)| {
-            Some((*Stream::ALL.get(usize::from(stream.0))?, state.lane.0.into(), count))
-        })
+    let all = lanes.iter().flat_map(|state| state.result_counts());
+    let counts = all.filter(|(it, _)| it.is_posted()).filter_map(|(it, count)| {
+        Some((*Stream::ALL.get(usize::from(it.stream.0))?, it.number(), count))
     });
     Ok(counts.collect())
 }

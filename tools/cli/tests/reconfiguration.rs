@@ -1,11 +1,13 @@
 //! Changing a local cluster's layout while `bench` loads it, checked by `verify`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 
+use ledgerline_config::Config;
 use ledgerline_local::Ports;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -113,6 +115,19 @@ impl Site {
         assert!(verdict.contains("verify passed") && !verdict.contains(": 0 "), "{verdict}");
     }
 
+    /// Posts two events under a key, and returns the status and the answer.
+    fn post(&self, key: usize, id: &str) -> (u16, String) {
+        let url = format!("http://127.0.0.1:{}/v1/streams/payments/batch", self.node_port());
+        let request = reqwest::blocking::Client::new().post(url).header("Idempotency-Key", key);
+        let answer = request.body(format!("{{\"id\":\"{id}\"}}\n").repeat(2)).send().unwrap();
+        (answer.status().as_u16(), answer.text().unwrap())
+    }
+
+    fn node_port(&self) -> u16 {
+        let config = Config::load(&self.root.path().join("cluster/ledgerline.toml")).unwrap();
+        config.nodes[0].http.rsplit(':').next().unwrap().parse().unwrap()
+    }
+
     fn folders_in(&self, path: &str) -> Vec<String> {
         let entries = fs::read_dir(self.root.path().join(path)).unwrap();
         let mut names =
@@ -148,12 +163,52 @@ fn a_cluster_grows_and_shrinks_under_load_even_if_killed_during_a_reconfiguratio
 }
 
 #[test]
+fn lanes_change_under_load_and_every_key_keeps_its_first_answer() {
+    let site = Site::start(2, 1);
+    site.verify_under_load(|| {
+        let mut answers = Vec::new();
+        for (shards, lanes) in [(3, 6), (3, 1), (2, 7), (2, 2)] {
+            answers.extend((answers.len()..).take(40).map(|key| site.post(key, "first")));
+            site.succeeds(&format!("local resize --dir cluster --shards {shards} --lanes {lanes}"));
+            for (key, answer) in answers.iter().enumerate() {
+                assert_eq!(site.post(key, "first"), (200, answer.1.clone()));
+                assert_eq!(site.post(key, "second").0, 422);
+            }
+            // A result's position names its lane.
+            let fresh = (0..200).map(|key| site.post(1000 * (lanes + 1) + key, "fresh").1);
+            let position = |answer: String| {
+                let result: Value = serde_json::from_str(answer.lines().next().unwrap()).unwrap();
+                result["position"].as_u64().unwrap() as usize
+            };
+            let used = BTreeSet::from_iter(fresh.map(|answer| position(answer) / 1_000_000));
+            assert!(used.into_iter().eq(0..lanes));
+        }
+    });
+}
+
+#[test]
+fn balancing_spreads_uneven_partitions_over_the_shards() {
+    let site = Site::start(2, 1);
+    let load = format!("bench {CONFIG} --wallets 2000 --rate 2000 --seconds 3 --warmup 0");
+    let balance = || {
+        site.run(&format!("{load} --partition-skew 20"));
+        let _ = fs::remove_dir_all(site.root.path().join("so-far"));
+        site.succeeds(&format!("snapshot export {CONFIG} --out so-far"));
+        site.succeeds(&format!("layout apply {CONFIG} --balance"))
+    };
+    // Partition 0 of every stream begins in lane 0.
+    assert!(balance().contains("runs on its new layout"));
+    assert!(balance().contains("has this layout already"));
+    assert!(site.succeeds(&format!("layout apply {CONFIG}")).contains("has this layout already"));
+    let verdict = site.succeeds(&format!("verify {CONFIG} --from tables --final-snapshot end"));
+    assert!(verdict.contains("verify passed"), "{verdict}");
+}
+
+#[test]
 fn a_machine_that_sleeps_through_its_replacement_retires_when_it_wakes() {
     let site = Site::start(1, 2);
     let [old_http, old_mesh, http, mesh] =
         [4, 6, 24, 25].map(|it| format!(":{}", site.ports.port(it)));
-    site.edit_config("lanes.toml", &[("lanes = 4", "lanes = 8")]);
-    site.fails("layout apply --config cluster/lanes.toml", "Lanes cannot be changed");
     site.edit_config("clash.toml", &[("node-0-1", "spare")]);
     site.fails("layout apply --config cluster/clash.toml", "has an address of `node-0-1`");
     for name in ["spare", "typo"] {

@@ -36,6 +36,9 @@ struct Arguments {
     /// After the storm, heals only one replica of each shard and a bare majority of the log servers.
     #[arg(long, conflicts_with = "flawed")]
     liveness: bool,
+    /// Reconfigures the ledger more often, and changes its lanes and which partitions each has.
+    #[arg(long, conflicts_with = "flawed", conflicts_with = "liveness")]
+    change_lanes: bool,
     /// Runs each seed twice, the second time with a trace, and fails it unless the runs are the same.
     #[arg(long)]
     twice: bool,

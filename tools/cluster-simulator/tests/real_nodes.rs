@@ -71,6 +71,12 @@ fn results_flow_with_one_real_replica_of_each_shard_and_a_bare_majority_of_log_s
 }
 
 #[test]
+fn every_promise_holds_for_real_nodes_while_lanes_change_under_faults() {
+    let text = simulate(&["0..100", "--change-lanes"]);
+    expect_paths(&text, &["keys reused", "lanes added", "lanes retired", "order logs resumed"], 10);
+}
+
+#[test]
 fn an_application_that_is_not_deterministic_stops_every_real_node() {
     simulate(&["0..100", "--flawed"]);
 }

@@ -23,6 +23,10 @@ pub struct Reconfiguration {
     pub replicas: u8,
     /// Whether it activates the next version, which has other results and one more stream.
     pub upgrades: bool,
+    /// How many lanes there are afterwards, if not as many as at first.
+    pub lanes: Option<u16>,
+    /// Seeds the loads by which the source partitions are dealt out anew, if they are.
+    pub balances: Option<u64>,
 }
 
 /// One machine's wall clock, which its node, its log server and its clients all read.
@@ -233,9 +237,27 @@ impl Scenario {
                 let (shards, replicas) = draw_shape(dice);
                 shape = (dice.pick(&[shape.0, shards.min(12), shards.min(12)]), replicas);
             }
-            Reconfiguration { shards: shape.0, replicas: shape.1, upgrades: dice.one_in(2) }
+            let ((shards, replicas), upgrades) = (shape, dice.one_in(2));
+            Reconfiguration { shards, replicas, upgrades, lanes: None, balances: None }
         });
         Scenario { reconfigurations: reconfigurations.collect(), flaw: None, ..self }
+    }
+
+    /// The same scenario with up to six reconfigurations, most of which deal the lanes anew.
+    pub fn with_lane_changes(self) -> Scenario {
+        let mut scenario = self.with_reconfigurations();
+        if scenario.is_embedded() {
+            return scenario;
+        }
+        let dice = &mut Dice::new(scenario.seed.rotate_left(48) ^ 6);
+        let (mut lanes, all) = (scenario.lanes, &mut scenario.reconfigurations);
+        let last = Reconfiguration { upgrades: false, ..all[all.len() - 1] };
+        all.extend((0..dice.within(0..=3)).map(|_| last));
+        for it in all {
+            lanes = dice.pick(&[1, 2, 3, 5, 8, it.shards.min(12), lanes]);
+            (it.lanes, it.balances) = (Some(lanes), dice.one_in(3).then(|| dice.any()));
+        }
+        scenario
     }
 
     /// The same scenario with tables that expire and clocks that leap, and no flaw.

@@ -99,6 +99,30 @@ fn every_promise_holds_while_layouts_and_versions_change_under_faults() {
 }
 
 #[test]
+fn every_promise_holds_while_lanes_change_under_faults() {
+    let coverage = run_all((0..1000).map(|seed| {
+        let scenario = Scenario::from_seed(seed).with_lane_changes();
+        match seed % 5 {
+            0 => scenario.with_lone_survivors(),
+            1 => scenario.with_expiry(),
+            _ => scenario,
+        }
+    }));
+    let rare_paths = [
+        "answers from checkpoints",
+        "keys inherited",
+        "lanes added",
+        "lanes retired",
+        "lanes taken up again",
+        "partitions moved",
+    ];
+    for what in rare_paths {
+        let count = coverage.0.get(what).copied().unwrap_or(0);
+        assert!(count >= 200, "the seeds show `{what}` only {count} times");
+    }
+}
+
+#[test]
 fn every_promise_holds_while_rows_expire_and_clocks_leap_under_faults() {
     let coverage = run_all((0..600).map(|seed| {
         let scenario = Scenario::from_seed(seed).with_expiry();

@@ -55,6 +55,11 @@ impl Borrower {
         Borrower { awaited, stage: Stage::Loans(rest), deal: None }
     }
 
+    /// Whether it can run without any owner's rows.
+    pub fn needs_no_loan(&self) -> bool {
+        matches!(&self.stage, Stage::EventsAndLoans(work) if work.lenders.is_empty())
+    }
+
     /// Starts to run if everything is here, and otherwise goes on waiting.
     pub fn advance(mut self, epoch: Epoch, shard: &mut Shard) -> Result<Option<Borrower>, Stop> {
         let Some(mut bodies) = shard.exchange.collect(&mut self.awaited) else {

@@ -106,7 +106,12 @@ impl Groups {
 
     /// Payloads may have arrived for an epoch.
     pub fn handle_payloads(&mut self, epoch: Epoch, shard: &mut Shard) -> Result<(), Stop> {
+        // Nothing may run beyond the configuration's end, where a verdict on a poison event could come
+        // to name another event. Owners see to that, except for an executor that borrows nothing.
+        let is_certain = self.epochs.range(..epoch).all(|(_, earlier)| earlier.plan.is_none())
+            && !shard.context.is_beyond_configuration(epoch);
         let Some(duties) = self.epochs.get_mut(&epoch) else { return Ok(()) };
+        let lacked_plan = duties.plan.is_some();
         if let Some(declarations) = shard.exchange.collect(&mut duties.declarations) {
             shard.context.trace(epoch).gathered = Some(shard.context.now);
             shard.context.spawn(epoch, Urgency::RunsBeside, move |setup| {
@@ -128,10 +133,20 @@ impl Groups {
             self.holders.extend((!holders.is_empty()).then_some((epoch.next(), holders)));
         }
         for borrower in std::mem::take(&mut duties.borrowers) {
-            duties.borrowers.extend(borrower.advance(epoch, shard)?);
+            match is_certain || !borrower.needs_no_loan() {
+                true => duties.borrowers.extend(borrower.advance(epoch, shard)?),
+                false => duties.borrowers.push(borrower),
+            }
         }
         for (&lane, dispatch) in &mut duties.lanes {
             dispatch.advance(epoch, lane, shard)?;
+        }
+        if lacked_plan && duties.plan.is_none() {
+            let later = self.epochs.range(epoch.next()..);
+            let waiting = later.filter(|(_, it)| it.borrowers.iter().any(Borrower::needs_no_loan));
+            for later in Vec::from_iter(waiting.map(|(&later, _)| later)) {
+                self.handle_payloads(later, shard)?;
+            }
         }
         self.forward(epoch, shard)
     }

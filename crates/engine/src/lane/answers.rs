@@ -49,17 +49,21 @@ impl Answers {
 
     /// What to tell a client of a piece's lines from `from_line` on, once the piece has run.
     pub fn of(&self, piece: Placed, from_line: u16) -> Option<impl Iterator<Item = PostOutcome>> {
-        let recent = self.streams.get(&piece.stream).filter(|it| piece.first < it.answered)?;
+        // Another lane's piece ran before the checkpoint in which this lane got its key.
+        let passages = match self.streams.get(&piece.stream) {
+            _ if piece.lane != self.lane => const { &VecDeque::new() },
+            recent => &recent.filter(|it| piece.first < it.answered)?.passages,
+        };
         let skipped = from_line.saturating_sub(piece.first_line).min(piece.count);
         let numbers = piece.first + u64::from(skipped)..piece.first + u64::from(piece.count);
         let ran = move |first: u64, count, results| {
             let first_line = piece.first_line + (first - piece.first) as u16;
             PostOutcome::Ran { first_line, count, results }
         };
-        let index_of = |number| recent.passages.partition_point(|(_, first, _)| *first < number);
-        let kept = recent.passages.range(index_of(numbers.start)..index_of(numbers.end));
+        let index_of = |number| passages.partition_point(|(_, first, _)| *first < number);
+        let kept = passages.range(index_of(numbers.start)..index_of(numbers.end));
         let stored = (kept.len() == 0 && !numbers.is_empty()).then(|| {
-            let (partition, first) = (Partition::posted(piece.stream, self.lane), numbers.start);
+            let (partition, first) = (Partition::posted(piece.stream, piece.lane), numbers.start);
             ran(first, piece.count - skipped, LineResults::Stored { partition, first })
         });
         let texts = kept

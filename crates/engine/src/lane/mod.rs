@@ -26,7 +26,8 @@ use crate::context::Context;
 use crate::jobs::Passage;
 use crate::request_keys::KeyTable;
 use crate::{
-    Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop, StreamTopic,
+    Decision, Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop,
+    StreamTopic, Ticket,
 };
 
 pub(crate) struct Lane {
@@ -34,6 +35,9 @@ pub(crate) struct Lane {
     head: Head,
     /// Batches that count, and are beyond the window.
     waiting: VecDeque<Ordered>,
+    /// The proposals that are logged in epochs that are not done, each with its decision if that is
+    /// new. They take effect only then, as a batch may still be dropped with its configuration.
+    proposed: VecDeque<(Epoch, Ticket, Option<Decision>)>,
     next_offset: i64,
     reading: bool,
     /// Whether the last answer was at the lane's end. If so, the next comes only with a new record.
@@ -57,6 +61,7 @@ impl Lane {
             next_offset: state.log_offset,
             head: Head { epoch: context.done, state, at_end: false },
             waiting: VecDeque::new(),
+            proposed: VecDeque::new(),
             reading: false,
             read_to_end: false,
             reached_end: false,
@@ -135,7 +140,8 @@ impl Lane {
     }
 
     fn counts(&self, batch: &Batch) -> bool {
-        batch.follows(self.id(), self.head.epoch, self.head.state.digest)
+        let lane = (self.id(), self.head.state.dealt_in);
+        batch.follows(lane, self.head.epoch, self.head.state.digest)
     }
 
     fn check_runs(&self, batch: &Batch, layout: &Layout) -> Result<(), Stop> {
@@ -174,12 +180,11 @@ impl Lane {
         });
         let first_results = first_results.collect();
         for Proposal { ticket, decision } in batch.proposals.iter().cloned() {
-            if cut_in >= state.topic_since(decision.topic()) && !state.decisions.contains(&decision)
-            {
-                state.decisions.push(decision.clone());
-                context.log(LogCommand::Decided(decision));
-            }
-            context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
+            let new = Some(decision).filter(|it| {
+                cut_in >= state.topic_since(it.topic()) && !state.decisions.contains(it)
+            });
+            state.decisions.extend(new.clone());
+            self.proposed.push_back((*epoch, ticket, new));
         }
         context.learn_begun(*epoch);
         if batch.header.boundary == Boundary::Configuration {
@@ -198,6 +203,10 @@ impl Lane {
 
     /// Reads on if there is room, and appends if it is time.
     pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
+        while let Some((_, ticket, new)) = self.proposed.pop_front_if(|it| it.0 <= context.done) {
+            new.into_iter().for_each(|decision| context.log(LogCommand::Decided(decision)));
+            context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
+        }
         // Without room the log goes on unread, and this replica is in no position to append.
         let waiting_bytes: usize = self.waiting.iter().map(|it| it.batch.bytes).sum();
         let has_room = self.head.epoch < context.window_end()

@@ -107,7 +107,7 @@ impl Posts {
         let known = match self.keys.look_up(request, &head.state.keys, head.epoch) {
             Ok(known) => known,
             Err(refusal) => {
-                self.dismiss(id, refusal, context);
+                self.dismiss(id, refusal, head, context);
                 return false;
             }
         };
@@ -135,10 +135,18 @@ impl Posts {
     /// Forgets a copy, and tells its gateway why if it is refused.
     fn dismiss(
         &mut self,
-        id @ (_, ticket): CopyId,
-        refusal: Option<PostOutcome>,
+        id @ (key, ticket): CopyId,
+        mut refusal: Option<PostOutcome>,
+        head: &Head,
         context: &mut Context,
     ) {
+        // A batch that has not run may yet be dropped with its configuration, which frees the key.
+        // Until then the gateway hears nothing, and asks again.
+        let has_run = |rival| self.answers.of(rival, 0).is_some();
+        refusal.take_if(|refusal| {
+            *refusal == PostOutcome::KeyReused
+                && !self.keys.first_piece(key, &head.state.keys).is_some_and(has_run)
+        });
         self.waiters.remove(&id);
         self.queue.remove(id, context.now);
         refusal.into_iter().for_each(|outcome| context.reply_to_post(ticket, outcome));
@@ -197,7 +205,7 @@ impl Posts {
             && let Some(request) = self.queue.next_uncut()
         {
             match self.keys.look_up(&request, &head.state.keys, head.epoch) {
-                Err(refusal) => self.dismiss(id_of(&request), refusal, context),
+                Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
                 Ok(known) => {
                     if !self.queue.cut(known.lines(), head.state.lane, room, &mut taken) {
                         break;
@@ -232,13 +240,13 @@ impl Posts {
             match self.keys.look_up(&request, &head.state.keys, epoch) {
                 Ok(known) if known.lines() < request.lines => {}
                 Ok(_) => self.queue.remove(id_of(&request), context.now),
-                Err(refusal) => self.dismiss(id_of(&request), refusal, context),
+                Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
             }
         }
         while let Some(oldest) =
             self.queue.oldest().filter(|it| head.state.keys.is_too_late_for(it))
         {
-            self.dismiss(id_of(&oldest), Some(PostOutcome::Stale), context);
+            self.dismiss(id_of(&oldest), Some(PostOutcome::Stale), head, context);
         }
     }
 
@@ -268,7 +276,7 @@ impl Posts {
                 }
             }
         }
-        finished.into_iter().for_each(|(id, refusal)| self.dismiss(id, refusal, context));
+        finished.into_iter().for_each(|(id, refusal)| self.dismiss(id, refusal, head, context));
     }
 
     /// Forgets a done epoch, and returns what a checkpoint must keep of it.

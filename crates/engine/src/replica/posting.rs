@@ -4,7 +4,7 @@ use super::Replica;
 use crate::gateway::Sending;
 use crate::lane::Lane;
 use crate::mark::Published;
-use crate::{Inquiry, Message, Post, PostReply, Request};
+use crate::{Inquiry, LaneId, Message, Post, PostReply, Request};
 
 /// A message of replies is closed once it has about this much.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -73,7 +73,7 @@ impl Replica {
     /// Notes how far this replica, or a sibling, has seen posted events reach Kafka.
     pub(super) fn note_published(&mut self, all: &[Published]) {
         for Published { partition, count, .. } in all.iter().filter(|it| it.partition.is_posted()) {
-            let id = self.shard.context.layout().lane_of(*partition);
+            let id = LaneId(partition.number() as u16);
             if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.id() == id) {
                 lane.sequencer.posts.handle_published(partition.stream, *count);
             }

@@ -48,7 +48,7 @@ pub struct Provenance {
 pub struct LastResult {
     /// The epoch that it ran in.
     pub epoch: Epoch,
-    /// How far its publisher had read the partition's lane.
+    /// How far its publisher had read the lane that the partition then had.
     pub read: LogPosition,
 }
 
@@ -152,13 +152,13 @@ impl Published {
 
     /// `None` unless the batch is intact and the ledger's own. Nothing less proves anything.
     fn last_in(&self, partition: Partition, batch: &Batch) -> Option<LastResult> {
-        let (signer, lane) = (self.topics.signer, self.topics.layout.lane_of(partition));
+        let signer = self.topics.signer;
         if batch.producer_id() != signer.producer_id || batch.verify().is_err() {
             return None;
         }
         let (mut read, mut epoch) = (None, None);
         let _ = batch.read(&mut Scratch::default(), 0, |record| {
-            read = read.or_else(|| signer.position_in(lane, record.header(POSITION_HEADER)?));
+            read = read.or_else(|| signer.position_in(record.header(POSITION_HEADER)?));
             if record.offset + 1 == batch.end_offset() {
                 epoch = record.value.and_then(|json| epoch_of(partition, json));
             }

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The name of the header.
 pub const SEAL_HEADER: &str = "ledgerline-results";
-/// The header beside it, `TIMELINE,LEADER,OFFSET,CHECK`: how far the publisher had read the lane.
+/// The header beside it, `LANE,TIMELINE,LEADER,OFFSET,CHECK`: how far the publisher had read the lane.
 pub const POSITION_HEADER: &str = "ledgerline-log";
 
 /// Under whose name a ledger publishes.
@@ -38,12 +38,13 @@ impl Signer {
     pub fn position(&self, LogPosition { lane, timeline, leader, offset }: LogPosition) -> String {
         let facts = [lane.0.into(), timeline, leader, offset as u64];
         let check = xxh3_64_with_seed(facts.map(u64::to_le_bytes).as_flattened(), self.ledger);
-        format!("{timeline:x},{leader:x},{offset},{check:016x}")
+        format!("{lane},{timeline:x},{leader:x},{offset},{check:016x}")
     }
 
-    /// Reads such a value, unless another ledger or lane wrote it.
-    pub fn position_in(&self, lane: LaneId, header: &[u8]) -> Option<LogPosition> {
+    /// Reads such a value, unless another ledger wrote it.
+    pub fn position_in(&self, header: &[u8]) -> Option<LogPosition> {
         let mut fields = str::from_utf8(header).ok()?.split(',');
+        let lane = LaneId(fields.next()?.parse().ok()?);
         let timeline = u64::from_str_radix(fields.next()?, 16).ok()?;
         let leader = u64::from_str_radix(fields.next()?, 16).ok()?;
         let position = LogPosition { lane, timeline, leader, offset: fields.next()?.parse().ok()? };

@@ -93,7 +93,7 @@ impl ResultsTopics {
             for (described, index) in topic.partitions.iter().zip(0..) {
                 let partition = match is_posted {
                     false => Partition { stream: StreamId(stream), index },
-                    true if index >= self.layout.lanes.into() => break,
+                    true if index >= self.layout.lanes_ever().into() => break,
                     true => Partition::posted(StreamId(stream), LaneId(index as u16)),
                 };
                 let leader =

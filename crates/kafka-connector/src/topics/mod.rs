@@ -176,7 +176,8 @@ async fn try_prepare(
 ) -> anyhow::Result<Prepared> {
     let client = config.client()?;
     let names = TopicNames::new(config, application);
-    let starts = create_streams(&client, config, application, 0, mark).await?;
+    let layout = Layout::new(application, 1, 1, config.lanes);
+    let starts = create_streams(&client, config, (application, &layout), 0, mark).await?;
     let topics = Topics::check(&client, config, &names, None).await?;
     let created_sources = topics.created_with(mark);
     let topic_ids = topics.checked.into_iter().map(|(name, it)| (name, it.id.to_string()));
@@ -200,7 +201,9 @@ pub async fn prepare_version(
     for stream in names.streams().take(known_streams) {
         recorded_id(&identity, names.source(stream))?;
     }
-    let starts = create_streams(&client, config, application, known_streams, mark).await?;
+    let layout = Layout::new(application, 1, 1, running.layout.lanes).after(&running.layout);
+    let starts =
+        create_streams(&client, config, (application, &layout), known_streams, mark).await?;
     for name in names.topics().filter(|it| usize::from(it.stream().0) >= known_streams) {
         let name = names.of(name);
         identity.topic_ids.insert(name.to_owned(), find(&client, name).await?.id.to_string());
@@ -210,24 +213,46 @@ pub async fn prepare_version(
     Ok(Prepared { identity, starts })
 }
 
+/// Gives each topic for posted events a partition for every lane of the `next` layout. It may be
+/// repeated.
+pub async fn prepare_lanes(
+    config: &KafkaConfig,
+    application: &Application,
+    next: &Identity,
+) -> anyhow::Result<()> {
+    let (client, names) = (config.client()?, TopicNames::new(config, application));
+    let identity = next.kafka.as_ref().context("an embedded ledger has no topics")?;
+    for name in names.streams().map(|stream| names.posted(stream)) {
+        let (topic, lanes) = (find(&client, name).await?, next.layout.lanes_ever());
+        ensure!(
+            topic.id == recorded_id(identity, name)?,
+            "topic `{name}` is not the ledger's. Check `brokers` under [kafka], or run \
+             `topics replace` first"
+        );
+        if topic.partitions.len() < lanes.into() {
+            client.grow_topic(name, lanes.into()).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Creates the topics of all streams but the first `skipped`, and returns where their sources begin.
 async fn create_streams(
     client: &Client,
     config: &KafkaConfig,
-    application: &Application,
+    (application, layout): (&Application, &Layout),
     skipped: usize,
     mark: u32,
 ) -> anyhow::Result<Vec<(Partition, Position)>> {
     let (names, mut starts) = (TopicNames::new(config, application), Vec::new());
-    let layout = Layout::new(application, 1, 1, config.lanes);
     for (stream, schema) in names.streams().zip(application.streams()).skip(skipped) {
         let (source, results) = (names.source(stream), names.results(stream));
-        let (lanes, lane_of) = (config.lanes, &|index| layout.lane_of(Partition { stream, index }));
+        let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(Partition { stream, index }));
         create_stream(client, config, (source, results), schema.partitions, (lanes, lane_of), mark)
             .await?;
         check_unused(client, results).await?;
         claim(client, results, mark).await?;
-        create_posted(client, config, names.posted(stream)).await?;
+        create_posted(client, config, names.posted(stream), layout.lanes_ever()).await?;
         for (offset, index) in client.offsets(source, OffsetOf::Start).await?.into_iter().zip(0..) {
             starts.push((Partition { stream, index }, Position { offset, ..Position::START }));
         }
@@ -256,8 +281,13 @@ async fn create_stream(
 }
 
 /// A topic for posted events has a partition for each lane.
-async fn create_posted(client: &Client, config: &KafkaConfig, name: &str) -> anyhow::Result<()> {
-    let (lanes, lane_of) = (config.lanes, &|index| LaneId(index as u16));
+async fn create_posted(
+    client: &Client,
+    config: &KafkaConfig,
+    name: &str,
+    lanes: u16,
+) -> anyhow::Result<()> {
+    let lane_of = &|index| LaneId(index as u16);
     let wanted = Wanted {
         name,
         role: Role::Posted,

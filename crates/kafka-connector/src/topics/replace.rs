@@ -52,7 +52,7 @@ impl NewTopics {
             };
             let (lanes, lane_of) = (layout.lanes, &|index| layout.lane_of(partition(index)));
             let partitions = match role {
-                Role::Posted => lanes.into(),
+                Role::Posted => layout.lanes_ever().into(),
                 _ => (oldest.keys().filter(|it| it.stream == stream && !it.is_posted()))
                     .fold(1, |count, known| count.max(known.index + 1)),
             };

@@ -194,13 +194,6 @@ pub fn problems(
     settings: &Settings,
 ) -> Vec<String> {
     let mut problems = Vec::new();
-    let (partitions, lanes) = (topic.partitions.len(), usize::from(config.lanes));
-    if role == Role::Posted && partitions < lanes {
-        problems.push(format!(
-            "topic `{name}` has {partitions} partitions, but the ledger has {lanes} lanes. \
-             Fix: add partitions"
-        ));
-    }
     let copies = topic.partitions.iter().map(|it| it.replicas.len()).min().unwrap_or(0);
     if copies < config.replication.into() {
         problems.push(format!(

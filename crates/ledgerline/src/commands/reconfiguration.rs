@@ -17,7 +17,7 @@ const LINE_INTERVAL: Duration = Duration::from_secs(1);
 /// What to do with the layout.
 #[derive(Debug, clap::Subcommand)]
 pub enum Layout {
-    /// Adds or removes shards or replicas, or replaces nodes. Repeat it to resume.
+    /// Adds or removes shards, replicas or lanes, or replaces nodes. Repeat it to resume.
     ///
     /// Start the nodes that are new with the same file, before or after; they stand by until the
     /// switch. Nodes that it does not list stop by themselves.
@@ -25,6 +25,10 @@ pub enum Layout {
         /// A configuration file that lists the nodes that the ledger is to have.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        /// Also deals the source partitions out to the lanes by their recent load, if that relieves
+        /// the busiest shard by a tenth or more.
+        #[arg(long)]
+        balance: bool,
     },
     /// Cancels a reconfiguration that is still being prepared.
     Cancel {
@@ -59,11 +63,12 @@ pub enum Version {
 
 impl Layout {
     pub(super) async fn run(self, application: Arc<Application>) -> Result<()> {
-        let config = match self {
-            Layout::Apply { config } => Config::load(&config)?,
+        let (config, balance) = match self {
+            Layout::Apply { config, balance } => (Config::load(&config)?, balance),
             Layout::Cancel { config } => return cancel(&application, &config).await,
         };
-        match reconfiguration::apply_layout(&application, &config, show_progress()).await? {
+        match reconfiguration::apply_layout(&application, &config, balance, show_progress()).await?
+        {
             true => println!("The ledger runs on its new layout."),
             false => println!("The ledger has this layout already."),
         }

@@ -1,5 +1,6 @@
 //! An operator's calls: creating the log, changing its servers, and recovering from a disaster.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::placement::place;
 use super::{Client, check_servers, no_leader, persist, unexpected};
 use crate::wire::{Request, Response};
-use crate::{Error, Lane, LaneSummary, LogStatus, Member, ServerStatus};
+use crate::{Error, Lane, LogStatus, Member, ServerStatus};
 
 /// The shape of a new log.
 #[derive(Clone, Debug)]
@@ -54,27 +55,65 @@ impl Client {
                     status.lanes.len()
                 ))));
             }
-            let is_whole = |lane: &&LaneSummary| lane.counting >= lane.members.len();
-            let is_done = |lane: Lane| {
-                let summary = status.lanes.get(usize::from(lane));
-                summary.filter(is_whole).is_some_and(|summary| summary.leader.is_some())
-            };
-            let missing: Vec<_> = (0..lanes).filter(|&lane| !is_done(lane)).collect();
+            let missing: Vec<_> = (0..lanes).filter(|&lane| !is_created(&status, lane)).collect();
             if missing.is_empty() {
                 return Ok(Ok(()));
             }
             // A server that is down may hold a lane that seems not to exist.
             all_answer(&status)?;
-            let creations = missing.iter().map(async |&lane| {
-                let members = groups[usize::from(lane)].clone();
-                let founder = self.most_up_to_date(&status, lane).await;
-                let founder = founder.unwrap_or_else(|| members[0].name.clone());
-                self.shared.ask(&founder, Request::Create { lane, lanes, members }).await
-            });
-            join_all(creations).await.into_iter().try_for_each(|answer| answer.map(drop))?;
+            let found = |&lane| self.found(&status, lane, lanes, groups[usize::from(lane)].clone());
+            join_all(missing.iter().map(found)).await.into_iter().try_for_each(|answer| answer)?;
             Err(format!("not every member of lane {} has joined yet", missing[0]))
         };
         persist("create the order log", wait, &attempt).await?
+    }
+
+    /// Creates further lanes under load, on these servers, all of which must run.
+    ///
+    /// It is safe to interrupt and to repeat. As with [`Client::create`], the caller must know that
+    /// nothing has ever been appended to these lanes.
+    pub async fn add_lanes(
+        &self,
+        added: Range<Lane>,
+        servers: &[Member],
+        group_size: usize,
+        wait: Duration,
+    ) -> Result<(), Error> {
+        assign(&[], servers, group_size)?;
+        // One at a time, so that an interruption leaves no gap, which would look like a lost lane.
+        for lane in added.clone() {
+            let attempt = async || {
+                let status = self.status().await;
+                if is_created(&status, lane) {
+                    return Ok(());
+                }
+                all_answer(&status)?;
+                let earlier = status.lanes.get(..usize::from(lane));
+                let earlier = earlier.ok_or_else(|| status.problems.join("; "))?.iter();
+                let current: Vec<_> = earlier.map(|it| it.members.clone()).collect();
+                let members = assign_next(&current, servers, group_size);
+                self.found(&status, lane, lane + 1, members).await?;
+                Err(format!("not every member of lane {lane} has joined yet"))
+            };
+            persist(&format!("add lane {lane}"), wait, &attempt).await?;
+        }
+        // A server with an empty disk learns from its first copy which others it must wait for.
+        let tell = |lane| self.shared.ask_leader(lane, Request::Lanes { lane, lanes: added.end });
+        persist("count the new lanes", wait, || try_join_all((0..added.end).map(tell))).await?;
+        Ok(())
+    }
+
+    /// Has the most up-to-date copy found the lane's group, or else the first of `members`.
+    async fn found(
+        &self,
+        status: &LogStatus,
+        lane: Lane,
+        lanes: u16,
+        members: Vec<Member>,
+    ) -> Result<(), String> {
+        let founder = self.most_up_to_date(status, lane).await;
+        let founder = founder.unwrap_or_else(|| members[0].name.clone());
+        self.shared.ask(&founder, Request::Create { lane, lanes, members }).await.map(drop)
     }
 
     /// Moves the lanes, under load, so that exactly these servers hold them, evenly.
@@ -257,6 +296,23 @@ impl Client {
         });
         join_all(asked).await.into_iter().flatten().max().map(|(_, _, name)| name)
     }
+}
+
+/// Whether the lane has a leader, and all its members count.
+fn is_created(status: &LogStatus, lane: Lane) -> bool {
+    let summary = status.lanes.get(usize::from(lane));
+    summary.is_some_and(|it| it.leader.is_some() && it.counting >= it.members.len())
+}
+
+/// The group for one more lane: the servers with the fewest copies, led by the one that leads least.
+fn assign_next(current: &[Vec<String>], servers: &[Member], group_size: usize) -> Vec<Member> {
+    let mut group = servers.to_vec();
+    group.sort();
+    group.sort_by_key(|server| current.iter().filter(|it| it.contains(&server.name)).count());
+    group.truncate(group_size);
+    group
+        .sort_by_key(|server| current.iter().filter(|it| it.first() == Some(&server.name)).count());
+    group
 }
 
 /// The lanes that have no leader with a majority.

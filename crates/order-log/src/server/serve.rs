@@ -241,6 +241,7 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             check_servers(&members).map_err(text)?;
             commit(&*held(lane)?, Command::Assign(members)).await
         }
+        Request::Lanes { lane, lanes } => commit(&*held(lane)?, Command::Lanes(lanes)).await,
         Request::Trim { lane, before } => {
             let copy = held(lane)?;
             if before > copy.committed() {

@@ -67,6 +67,11 @@ pub(crate) enum Request {
     History {
         lane: Lane,
     },
+    /// Tells a lane how many lanes the log has now.
+    Lanes {
+        lane: Lane,
+        lanes: u16,
+    },
     Assign {
         lane: Lane,
         members: Vec<Member>,

@@ -23,8 +23,7 @@ use bytes::Bytes;
 use ledgerline_api::erased::{MAX_EVENT_BYTES, SLOTS, StreamId};
 
 pub use self::times::agreed_time_ms;
-pub use self::window::KeyWindow;
-pub use self::window::Retention;
+pub use self::window::{KeyWindow, Retention};
 pub use self::wire::read_lines;
 use crate::{ChunkBuilder, Epoch, Partition, Ticket};
 

@@ -6,15 +6,19 @@
 //!
 //! - the epoch in which their window ended. A copy that a gateway received before then is refused.
 //! - their `Idempotency-Time`s. A copy that names one of those is refused.
+//!
+//! When the lanes are [dealt anew](crate::dealing), each *inherits* the cohorts of those that had any of
+//! its slots. No key is copied: a cohort names the records in the checkpoints that hold its keys.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_api::erased::LedgerTime;
+use ledgerline_api::erased::{LedgerTime, SLOTS};
 use serde::{Deserialize, Serialize};
 
 use super::times::Times;
 use super::{Piece, Request};
-use crate::{Epoch, Settings};
+use crate::{Epoch, LaneId, LaneState, Settings};
 
 /// About how many cohorts share the time for which a key is kept.
 const COHORTS: u64 = 16;
@@ -52,8 +56,12 @@ pub struct KeyWindow {
 pub struct Cohort {
     pub id: u32,
     /// The epoch of its first piece.
-    first: Epoch,
-    pub pieces: u64,
+    pub first: Epoch,
+    /// How many pieces this lane has added. To an inherited cohort it adds only the rest of requests
+    /// that an earlier lane began.
+    pieces: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    inheritance: Option<Inheritance>,
     /// The `Idempotency-Time` of each.
     times: Times,
     /// When its window ends, or did end.
@@ -63,7 +71,85 @@ pub struct Cohort {
     pub ended: Option<Epoch>,
 }
 
+/// What a cohort had before the lanes were last dealt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Inheritance {
+    /// Oldest first, so the first has the first piece of every request.
+    sources: Vec<Source>,
+    /// Their keys of other slots belong to other cohorts now.
+    slots: Range<u16>,
+    /// About how many of their pieces that leaves.
+    pieces: u64,
+}
+
+/// The records that one lane has written for one cohort. No lane ever uses a cohort's id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub lane: LaneId,
+    pub cohort: u32,
+    pub pieces: u64,
+}
+
+impl Cohort {
+    /// The records that hold its keys, given that it belongs to `lane`.
+    pub fn sources(&self, lane: LaneId) -> impl Iterator<Item = Source> {
+        let own = Some(Source { lane, cohort: self.id, pieces: self.pieces });
+        let earlier = self.inheritance.iter().flat_map(|it| &it.sources).copied();
+        earlier.chain(own.filter(|own| own.pieces > 0))
+    }
+
+    /// The slots of those keys in its sources that are its own.
+    pub fn slots(&self) -> Range<u16> {
+        self.inheritance.as_ref().map_or(0..SLOTS, |it| it.slots.clone())
+    }
+
+    fn pieces(&self) -> u64 {
+        self.pieces + self.inheritance.as_ref().map_or(0, |it| it.pieces)
+    }
+}
+
+fn overlap(a: &Range<u16>, b: &Range<u16>) -> Range<u16> {
+    a.start.max(b.start)..a.end.min(b.end)
+}
+
 impl KeyWindow {
+    /// The window of a lane that takes over `slots` at its time `now`, from earlier lanes with the
+    /// slots that each had. It refuses all that they would, and keeps each key for as long.
+    pub fn inherited<'a>(
+        earlier: impl Iterator<Item = (&'a LaneState, Range<u16>)>,
+        slots: &Range<u16>,
+        now: LedgerTime,
+    ) -> KeyWindow {
+        let mut window = KeyWindow::default();
+        for (LaneState { lane, time, keys, .. }, its_slots) in earlier {
+            window.next_id = window.next_id.max(keys.next_id);
+            if overlap(slots, &its_slots).is_empty() {
+                continue;
+            }
+            window.forgotten_end = window.forgotten_end.max(keys.forgotten_end);
+            window.forgotten_times.add_all(&keys.forgotten_times);
+            for cohort in &keys.cohorts {
+                let had = overlap(&cohort.slots(), &its_slots);
+                let slots = overlap(&had, slots);
+                if slots.is_empty() {
+                    continue;
+                }
+                let pieces = (cohort.pieces() * slots.len() as u64).div_ceil(had.len() as u64);
+                let sources = cohort.sources(*lane).collect();
+                let inheritance = Some(Inheritance { sources, slots, pieces });
+                // Each lane has a time of its own, so only the distance from it carries over.
+                let ends = LedgerTime(cohort.ends.0.saturating_add(now.0).saturating_sub(time.0));
+                window.cohorts.push(Cohort { pieces: 0, inheritance, ends, ..cohort.clone() });
+            }
+        }
+        window.cohorts.sort_by_key(|cohort| cohort.first);
+        for cohort in &mut window.cohorts {
+            cohort.id = window.next_id;
+            window.next_id += 1;
+        }
+        window
+    }
+
     /// Whether the lane has never had a posted event.
     pub fn is_unused(&self) -> bool {
         self.next_id == 0
@@ -74,9 +160,9 @@ impl KeyWindow {
         self.cohorts.first().map(|cohort| cohort.first)
     }
 
-    /// How many pieces it remembers. Most requests are one piece.
+    /// About how many pieces it remembers. Most requests are one piece.
     pub fn pieces(&self) -> u64 {
-        self.cohorts.iter().map(|cohort| cohort.pieces).sum()
+        self.cohorts.iter().map(Cohort::pieces).sum()
     }
 
     /// The cohorts that are remembered, oldest first.
@@ -112,13 +198,14 @@ impl KeyWindow {
         let latest =
             earliest.plus(Duration::from_millis((window_ms + u64::from(grace_ms)) / COHORTS));
         let fits = |it: &&Cohort| it.ended.is_none() && (earliest..=latest).contains(&it.ends);
-        if let Some(cohort) = self.cohorts.iter().rev().find(fits) {
+        let mut own = self.cohorts.iter().rev().take_while(|it| it.inheritance.is_none());
+        if let Some(cohort) = own.find(fits) {
             return cohort.id;
         }
         let (id, first, ends) = (self.next_id, epoch, latest);
         self.next_id += 1;
-        let (times, ended) = (Times::default(), None);
-        self.cohorts.push(Cohort { id, first, pieces: 0, times, ends, grace_ms, ended });
+        let (pieces, inheritance, times, ended) = Default::default();
+        self.cohorts.push(Cohort { id, first, pieces, inheritance, times, ends, grace_ms, ended });
         id
     }
 

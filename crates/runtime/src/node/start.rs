@@ -10,7 +10,7 @@ use ledgerline_api::erased::StreamId;
 use ledgerline_checkpoints::{CheckpointStore, Retention};
 use ledgerline_config::Budget;
 use ledgerline_config::identity::Identity;
-use ledgerline_engine::{Checkpoint, Epoch, Layout, NodeId, Partition, Replica, Setup};
+use ledgerline_engine::{Checkpoint, Epoch, LaneId, Layout, NodeId, Partition, Replica, Setup};
 use ledgerline_mesh::Mesh;
 use ledgerline_state::StateStore;
 use ledgerline_support::{Bulletins, Inputs};
@@ -203,7 +203,7 @@ impl Node {
 /// With no Kafka to wait for, results are kept only for as long as their requests' keys.
 fn release_posted_results(checkpoint_store: &CheckpointStore, layout: &Layout) {
     for stream in (0..).map(StreamId).take(layout.first_lanes.len()) {
-        for lane in layout.all_lanes() {
+        for lane in (0..layout.lanes_ever()).map(LaneId) {
             checkpoint_store.release_results(Partition::posted(stream, lane), u64::MAX);
         }
     }

@@ -70,6 +70,7 @@ pub struct Surveyor {
     log_servers: Vec<LogServerConfig>,
     /// It knows of log servers that are newer than the file, and of a halt.
     checkpoint_store: Option<CheckpointStore>,
+    /// What the file says, which counts only while no log server does.
     lanes: u16,
     replication: usize,
 }
@@ -108,7 +109,9 @@ impl Surveyor {
             .await
         };
         let (nodes, servers, halt) = tokio::join!(join_all(nodes), servers, self.halt());
-        let mut overview = Overview::of(nodes, servers, self.lanes, self.replication);
+        let copies = servers.iter().flat_map(|it| &it.status).flat_map(|status| &status.lanes);
+        let lanes = copies.map(|copy| copy.lanes).max().unwrap_or(self.lanes);
+        let mut overview = Overview::of(nodes, servers, lanes, self.replication);
         overview.findings.splice(..0, halt);
         overview
     }

@@ -51,6 +51,19 @@ fn every_promise_holds_through_faults_of_log_servers() {
 }
 
 #[test]
+fn every_promise_holds_while_lanes_change_under_faults() {
+    let faults = "kill-node,pause-node,wipe-nodes,wipe-log,kill-log-majority,kill-broker";
+    let dir = TempDir::new().unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --shards 2 --brokers 1 --wallets 2000 --rate 1000 --patience 300".split(' '));
+    chaos.args(["--reconfigure", "--change-lanes", "--operations", "resize,replace-log-disks"]);
+    let output = chaos.args(["--faults", faults, "--dir"]).arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let verdict = String::from_utf8_lossy(&output.stdout);
+    assert!(verdict.starts_with("chaos passed") && !verdict.contains(" 0 answers repeated"));
+}
+
+#[test]
 fn every_promise_holds_while_an_operator_replaces_machines_by_the_probes() {
     operate("replace-node-disks,replace-log-disks,replace-log-servers,go-on-without-log-server");
 }

@@ -147,7 +147,7 @@ impl Scenario {
         );
         let mut add = |line: String| writeln!(text, "{line}").expect("a string has room");
         if self.log_servers > 0 {
-            add(format!("[order_log]\nlanes = {}", self.lanes));
+            add(format!("[order_log]\nlanes = {}", shape.lanes.unwrap_or(self.lanes)));
         }
         if self.log_servers == 5 {
             add("replication = 5".into());

@@ -1,12 +1,14 @@
 //! The operator, who creates the ledger, reconfigures it, releases held results partitions, and
 //! gives up log servers.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{LedgerTime, TableSchema, slot_of, table_of};
 use ledgerline_checkpoints::{CheckpointStore, Proposal, StartingTables, Verdict, patiently};
+use ledgerline_config::Config;
 use ledgerline_config::identity::{Configuration, Identity};
 use ledgerline_engine::{Checkpoint, Decision, Layout, Partition};
 use ledgerline_kafka_connector as connector;
@@ -19,7 +21,7 @@ use ledgerline_simulated_os as os;
 use ledgerline_simulator::Promise;
 use ledgerline_simulator::shared::{Tables, millis};
 use reqwest::Method;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::clients::success_of;
 use super::machines::Role;
@@ -91,9 +93,16 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
         let store = CheckpointStore::open(&config.checkpoints)?;
         let running = patiently(|| store.current_identity()).await?;
         let members = running.configuration.with_members(&config);
+        let mut layout = config.layout(&version).after(&running.layout);
+        if shape.balances {
+            let lanes = patiently(|| store.newest_manifest()).await?.checkpoint.lanes;
+            let load = |partition| (partition, world(|world| world.dice.within(0..=9)));
+            let sources = lanes.iter().flat_map(|lane| &lane.sources);
+            layout = layout.balanced(&sources.map(|it| load(it.partition)).collect());
+        }
         let identity = Identity {
             fingerprint: version.fingerprint(),
-            layout: config.layout(&version),
+            layout,
             configuration: Configuration { version: shape.version, ..members },
             ..running.clone()
         };
@@ -110,6 +119,9 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
                     (Some(prepared.identity), prepared.starts);
                 break;
             }
+            sleep(POLL_INTERVAL).await;
+        }
+        while add_lanes(&config, &version, &running, &proposal.identity).await.is_err() {
             sleep(POLL_INTERVAL).await;
         }
         let is_cancelled_once = world(|world| world.dice.one_in(5));
@@ -132,9 +144,33 @@ pub async fn reconfigure(scenario: &'static Scenario) -> Result<()> {
         world(|world| {
             world.configuration = number;
             world.note(if upgrades { "versions activated" } else { "layouts changed" });
+            match proposal.identity.layout.lanes.cmp(&running.layout.lanes) {
+                Ordering::Greater => world.note("lanes added"),
+                Ordering::Less => world.note("lanes retired"),
+                Ordering::Equal => {}
+            }
         });
     }
     Ok(())
+}
+
+/// What `layout apply` does before it proposes more lanes. Now and then it is interrupted.
+async fn add_lanes(
+    config: &Config,
+    version: &Application,
+    running: &Identity,
+    next: &Identity,
+) -> Result<()> {
+    if next.layout.lanes <= running.layout.lanes_ever() {
+        return Ok(());
+    }
+    let add = async {
+        let store = CheckpointStore::open(&config.checkpoints)?;
+        order::add_lanes(config, &store, running, &next.layout).await?;
+        let Some(brokers) = &config.kafka else { return Ok(()) };
+        connector::prepare_lanes(brokers, version, next).await
+    };
+    timeout(world(|world| world.dice.pick(&[50, 300, 60_000].map(millis))), add).await?
 }
 
 /// What `order-log recover --without` does.
@@ -176,7 +212,7 @@ pub fn release_holds(world: &mut World) {
                         super::world(|it| it.release(role, held.partition, held.hold))
                     {
                         // The hold may have ended meanwhile.
-                        let _ = tokio::time::timeout(HOLDS_INTERVAL * 2, request.send()).await;
+                        let _ = timeout(HOLDS_INTERVAL * 2, request.send()).await;
                     }
                 }
             }

@@ -24,6 +24,10 @@ pub struct Shape {
     pub shards: u16,
     pub replicas: u8,
     pub version: u32,
+    /// How many lanes it has, if not [`Scenario::lanes`].
+    pub lanes: Option<u16>,
+    /// Whether the source partitions are dealt out anew, by made-up loads.
+    pub balances: bool,
 }
 
 #[derive(Debug)]
@@ -76,16 +80,23 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn from_seed(seed: u64, arguments: &Arguments) -> Scenario {
-        let Arguments { without_faults, flawed, liveness, .. } = *arguments;
+        let Arguments { without_faults, flawed, liveness, change_lanes, .. } = *arguments;
         let dice = &mut Dice::new(!seed);
         let log_servers = dice.pick(&[0, 1, 1, 1, 3, 3, 3, 3]);
         let log_servers = log_servers.max(usize::from(flawed));
+        let log_servers = if change_lanes && log_servers == 0 { 3 } else { log_servers };
         // An embedded ledger has nothing to do without.
         let log_servers = if liveness && log_servers == 0 { 5 } else { log_servers };
         let mut shapes = draw_shapes(dice, log_servers == 0);
         if liveness && !dice.one_in(4) {
             shapes.iter_mut().for_each(|shape| shape.replicas = shape.replicas.max(2));
             shapes.dedup();
+        }
+        if change_lanes {
+            shapes.extend(vec![shapes[shapes.len() - 1]; dice.within(1..=3) as usize]);
+            for shape in &mut shapes[1..] {
+                (shape.lanes, shape.balances) = (Some(dice.within(1..=5) as u16), dice.one_in(3));
+            }
         }
         let flaw = flawed.then(|| dice.pick(&Flaw::ALL));
         if flawed {
@@ -180,13 +191,15 @@ impl Scenario {
 
 fn draw_shapes(dice: &mut Dice, is_embedded: bool) -> Vec<Shape> {
     let draw = |dice: &mut Dice, version| match is_embedded {
-        true => Shape { shards: 1, replicas: 1, version },
+        true => Shape { shards: 1, replicas: 1, version, lanes: None, balances: false },
         false => {
             let shards = dice.pick(&[1, 1, 2, 2, 2, 2, 3, 5]);
             Shape {
                 shards,
                 replicas: dice.pick(&[1, 2, 2, if shards < 3 { 3 } else { 2 }]),
                 version,
+                lanes: None,
+                balances: false,
             }
         }
     };

@@ -27,6 +27,9 @@ struct Arguments {
     /// Changes the layout and the version a few times during the storm.
     #[arg(long, conflicts_with = "failover", alias = "changes")]
     reconfigure: bool,
+    /// Does the same more often, and also changes the lanes and which partitions each has.
+    #[arg(long, conflicts_with_all = ["failover", "reconfigure"])]
+    change_lanes: bool,
     /// Lets two of the three tables expire, and makes clocks leap.
     #[arg(long, conflicts_with = "failover")]
     expiry: bool,
@@ -83,6 +86,9 @@ fn run(seed: u64, arguments: &Arguments) -> Result<Summary, Failure> {
         if arguments.failover { Scenario::failover(seed, 4, 2) } else { Scenario::from_seed(seed) };
     if arguments.reconfigure {
         scenario = scenario.with_reconfigurations();
+    }
+    if arguments.change_lanes {
+        scenario = scenario.with_lane_changes();
     }
     if arguments.expiry {
         scenario = scenario.with_expiry();

@@ -8,7 +8,8 @@ use ledgerline_engine::{Checkpoint, Epoch, Input, Layout, Partition, Position};
 
 use super::World;
 use super::process::ProcessId;
-use crate::dice::millis;
+use crate::dice::{Dice, millis};
+use crate::scenario::Reconfiguration;
 use crate::{Scenario, application};
 
 /// How many partitions the stream has that each version adds.
@@ -24,19 +25,29 @@ pub struct Configuration {
 /// The first configuration, and one for each of the scenario's reconfigurations.
 pub fn all_configurations(scenario: &Scenario) -> Vec<Configuration> {
     let (mut partitions, mut version) = (scenario.partitions.clone(), 1);
-    let first = (scenario.shards, scenario.replicas, false);
-    let later = scenario.reconfigurations.iter().map(|it| (it.shards, it.replicas, it.upgrades));
-    let configurations = [first].into_iter().chain(later).map(|(shards, replicas, upgrades)| {
+    let Scenario { shards, replicas, .. } = *scenario;
+    let first = Reconfiguration { shards, replicas, upgrades: false, lanes: None, balances: None };
+    let mut before = Layout::default();
+    let configurations = [&first].into_iter().chain(&scenario.reconfigurations).map(|it| {
+        let Reconfiguration { shards, replicas, upgrades, lanes, balances } = *it;
         version += u32::from(upgrades);
         partitions.extend(upgrades.then_some(ADDED_PARTITIONS));
         let application =
             Arc::new(application::build(version, &partitions, scenario.lifetime, None));
-        let layout = Layout {
+        let mut layout = Layout {
             events_per_executor: scenario.events_per_executor,
             relay_above_shards: scenario.relay_above_shards,
             limits: scenario.limits,
-            ..Layout::new(&application, shards, replicas, scenario.lanes)
-        };
+            ..Layout::new(&application, shards, replicas, lanes.unwrap_or(scenario.lanes))
+        }
+        .after(&before);
+        if let Some(mut dice) = balances.map(Dice::new) {
+            let all = (0..).map(StreamId).zip(&partitions);
+            let all = all.flat_map(|(stream, &count)| (0..count).map(move |index| (stream, index)));
+            let load = |(stream, index)| (Partition { stream, index }, dice.within(0..=9));
+            layout = layout.balanced(&all.map(load).collect());
+        }
+        before = layout.clone();
         Configuration { application, layout, began: None }
     });
     configurations.collect()
@@ -61,9 +72,11 @@ impl World<'_> {
         &self.configurations[process.configuration].layout
     }
 
-    /// Whether a process's version has this partition's stream.
+    /// Whether a process's version has this partition's stream, and its layout has ever had the lane.
     pub(super) fn knows(&self, id: ProcessId, partition: Partition) -> bool {
-        usize::from(partition.stream.0) < self.layout_of(id).first_lanes.len()
+        let layout = self.layout_of(id);
+        usize::from(partition.stream.0) < layout.first_lanes.len()
+            && !(partition.is_posted() && partition.number() >= layout.lanes_ever().into())
     }
 
     /// One reconfiguration outweighs all other work, so that finishing it always counts as a step.
@@ -127,6 +140,23 @@ impl World<'_> {
         let configuration = &mut self.configurations[self.approved_configuration];
         configuration.began = Some(checkpoint.epoch);
         let before = std::mem::replace(&mut self.layout, configuration.layout.clone());
+        checkpoint.deal_lanes(&before, &self.layout, self.approved_configuration as u32);
+        let had_keys = checkpoint.lanes.iter().any(|lane| lane.keys.pieces() > 0);
+        let lanes = self.layout.lanes;
+        for (what, has_happened) in [
+            ("lanes added", lanes > before.lanes_ever()),
+            ("lanes retired", lanes < before.lanes),
+            ("lanes taken up again", lanes > before.lanes && before.retired_lanes > 0),
+            (
+                "partitions moved",
+                !self.layout.moved.is_empty() && self.layout.moved != before.moved,
+            ),
+            ("keys inherited", lanes != before.lanes && had_keys),
+        ] {
+            if has_happened {
+                self.coverage.note(what);
+            }
+        }
         let is_added = |it: &Partition| usize::from(it.stream.0) >= before.first_lanes.len();
         let added = self.sources.iter().filter(|(partition, _)| is_added(partition));
         checkpoint.add_sources(&self.layout, added.map(|(&it, source)| (it, source.start)));

@@ -68,7 +68,10 @@ impl World<'_> {
     /// that it may. A reader of anything older gets no answer.
     pub(super) fn is_trimmed(&self, lane: LaneId, offset: i64) -> bool {
         let newest = self.checkpoint_store.checkpoint(self.checkpoint_store.newest());
-        self.tests_liveness() && offset < newest.lanes[usize::from(lane.0)].log_offset
+        let retired = newest.lanes.iter().flat_map(|it| &it.retired);
+        let mut starts = (newest.lanes.iter().map(|it| (it.lane, it.log_offset)))
+            .chain(retired.map(|it| (it.lane, it.log_offset)));
+        self.tests_liveness() && starts.any(|(it, start)| it == lane && offset < start)
     }
 
     /// The shell looks for new checkpoints itself, as no peer may be left that knows of them. The

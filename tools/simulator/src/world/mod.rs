@@ -111,6 +111,9 @@ impl<'a> World<'a> {
             .iter()
             .flat_map(|configuration| configuration.layout.all_nodes())
             .collect();
+        let lanes = configurations[configurations.len() - 1].layout.lanes_ever();
+        let mut history = History::default();
+        history.hides_lanes = configurations.iter().any(|it| it.layout.lanes != layout.lanes);
         World {
             scenario,
             starting_rows: scenario.workload.starting_rows(&mut dice),
@@ -123,12 +126,12 @@ impl<'a> World<'a> {
             processes: Vec::new(),
             network: Network::default(),
             sources: BTreeMap::new(),
-            lanes: layout.all_lanes().map(|_| Lane::default()).collect(),
+            lanes: (0..lanes).map(|_| Lane::default()).collect(),
             results: ResultsTopic::new(scenario.brokers),
             checkpoint_store: CheckpointStore::default(),
             clients: Clients::default(),
             posting: Posting::default(),
-            history: History::default(),
+            history,
             sizes: Sizes::default(),
             coverage: Coverage::default(),
             tally: Tally::default(),

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{
-    Epoch, Input, LineResults, Partition, Post, PostOutcome, PostReply, Request, RequestKey, Ticket,
+    Epoch, Input, Layout, LineResults, Partition, Post, PostOutcome, PostReply, Request,
+    RequestKey, Ticket,
 };
 
 use super::World;
@@ -44,7 +45,8 @@ struct Posted {
     /// Its copies that have not been told that they had no effect.
     unrefused: u32,
     refusals: u32,
-    has_rival: bool,
+    /// The first event of another request with the same key.
+    rival: Option<usize>,
     /// Whether its time is from a wrong clock. Only then may it be refused within its window.
     is_misdated: bool,
 }
@@ -101,10 +103,14 @@ impl World<'_> {
 
     fn add_request(&mut self, request: Request, sent_at: Duration, is_misdated: bool) -> usize {
         let (first, index) = (self.history.next_id(), self.posting.requests.len());
-        let partition = Partition::posted(request.stream, self.layout.lane_of_key(request.key));
-        if !self.results.partitions.contains_key(&partition) {
-            self.results.create(partition, &mut self.dice);
+        let partition_in =
+            |layout: &Layout| Partition::posted(request.stream, layout.lane_of_key(request.key));
+        for partition in self.configurations.iter().map(|it| partition_in(&it.layout)) {
+            if !self.results.partitions.contains_key(&partition) {
+                self.results.create(partition, &mut self.dice);
+            }
         }
+        let partition = partition_in(&self.layout);
         let mut events = Vec::new();
         for line in 0..usize::from(request.lines) {
             let content =
@@ -121,7 +127,7 @@ impl World<'_> {
             is_open: true,
             unrefused: 0,
             refusals: 0,
-            has_rival: false,
+            rival: None,
             is_misdated,
         });
         index
@@ -132,7 +138,8 @@ impl World<'_> {
         let lines = self.dice.within(1..=3) as u16;
         let rival = self.add_request(Request { lines, ..post.request }, *sent_at, *is_misdated);
         let requests = &mut self.posting.requests;
-        (requests[first].has_rival, requests[rival].has_rival) = (true, true);
+        requests[first].rival = Some(requests[rival].ids.start);
+        requests[rival].rival = Some(requests[first].ids.start);
         requests[rival].is_open = false;
         self.history.are_rivals(requests[first].ids.start, requests[rival].ids.start);
         rival
@@ -283,8 +290,13 @@ impl World<'_> {
             }
             PostOutcome::KeyReused => {
                 self.coverage.note("keys reused");
-                check!(posted.has_rival, Conduct, "request {index} has no rival, yet is refused");
+                let Some(rival) = posted.rival else {
+                    broken!(Conduct, "request {index} has no rival, yet is refused");
+                };
                 (posted.unrefused, posted.is_open) = (posted.unrefused - 1, false);
+                // A ledger that publishes nothing shows its results only in its checkpoints.
+                let has_run = self.history.epoch_of(rival).is_some() || !self.publishes();
+                check!(has_run, Conduct, "request {index} is refused for a rival that has not run");
             }
             PostOutcome::Busy => {
                 self.coverage.note("posts turned away");

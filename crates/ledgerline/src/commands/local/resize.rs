@@ -28,6 +28,9 @@ pub struct Resize {
     /// How many nodes are to hold each shard [default: as many as now]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=3))]
     replicas: Option<u16>,
+    /// How many lanes the order log is to have [default: as many as now]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    lanes: Option<u16>,
 }
 
 impl Resize {
@@ -37,12 +40,14 @@ impl Resize {
         let mut cluster = created.ok_or_else(|| no_cluster_in(&dir))?;
         cluster.start_servers()?;
         let aim = cluster.shape.next.as_deref().unwrap_or(&cluster.shape);
-        let shape = (self.shards.unwrap_or(aim.shards), self.replicas.unwrap_or(aim.replicas));
-        if cluster.shape.next.is_some() && shape != (aim.shards, aim.replicas) {
+        let (shards, replicas, lanes) = (self.shards, self.replicas, self.lanes);
+        let aim = (aim.shards, aim.replicas, aim.lanes);
+        let shape = (shards.unwrap_or(aim.0), replicas.unwrap_or(aim.1), lanes.unwrap_or(aim.2));
+        if cluster.shape.next.is_some() && shape != aim {
             cluster = give_up(cluster, application)?;
         }
         if cluster.shape.next.is_none() {
-            cluster.shape.next = Some(Box::new(cluster.shape.resized(shape.0, shape.1)?));
+            cluster.shape.next = Some(Box::new(cluster.shape.resized(shape)?));
             cluster.write_shape()?;
         }
         let Cluster { shape, .. } = finish(cluster, application)?;
@@ -67,6 +72,7 @@ pub fn finish(old: Cluster, application: &Arc<Application>) -> Result<Cluster> {
     Handle::current().block_on(reconfiguration::apply_layout(
         application,
         &config,
+        false,
         show_progress(),
     ))?;
     settle_on(new, &old)
@@ -97,8 +103,9 @@ fn is_approved(new: &Cluster, application: &Application) -> Result<bool> {
         {
             identity = next.identity;
         }
-        let (shards, replicas) = (identity.layout.shards, identity.layout.replicas.into());
-        Ok((shards, replicas) == (new.shape.shards, new.shape.replicas))
+        let (has, wanted) = (identity.layout, &new.shape);
+        Ok((has.shards, has.replicas.into(), has.lanes)
+            == (wanted.shards, wanted.replicas, wanted.lanes))
     })
 }
 

@@ -83,8 +83,8 @@ impl Shape {
         (0..self.log_servers).map(|index| format!("log-{index}"))
     }
 
-    pub fn resized(&self, shards: u16, replicas: u16) -> Result<Shape> {
-        let resized = Shape { shards, replicas, next: None, ..self.clone() };
+    pub fn resized(&self, (shards, replicas, lanes): (u16, u16, u16)) -> Result<Shape> {
+        let resized = Shape { shards, replicas, lanes, next: None, ..self.clone() };
         let ports = self.ports_with(resized.nodes().map(|(_, name, _)| name))?;
         Ok(Shape { ports, ..resized })
     }

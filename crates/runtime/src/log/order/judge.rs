@@ -117,7 +117,8 @@ impl Judge {
     /// Judges all that the checkpoint store says.
     pub async fn saved(&mut self, Saved { checkpoint, ran, read }: Saved) -> Result<()> {
         if checkpoint.epoch > self.checkpoint {
-            let (lanes, ran) = (Vec::from_iter(self.lanes.keys().copied()), self.ran.clone());
+            let (mut lanes, ran) = (Vec::from_iter(self.lanes.keys().copied()), self.ran.clone());
+            lanes.retain(|lane| usize::from(lane.0) < checkpoint.lanes.len());
             *self =
                 Judge { ran, ..Judge::new(&self.client, self.ledger, &lanes, &checkpoint).await? };
         }

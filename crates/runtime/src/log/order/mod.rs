@@ -33,7 +33,7 @@ use self::last_read::LastRead;
 pub use self::packing::{Packer, Unpacker};
 use self::reader::Reader;
 pub use self::recover::{Recovery, recover};
-pub use self::servers::{apply, connect, follow_servers, go_on_without};
+pub use self::servers::{add_lanes, apply, connect, follow_servers, go_on_without};
 use self::witnesses::{Witnesses, watch_for_halt};
 use super::cluster::Setup;
 
@@ -120,7 +120,10 @@ impl OrderLog {
 
     pub(super) fn retire(&self, oldest_kept: &Checkpoint) {
         let ours = oldest_kept.lanes.iter().filter(|it| self.lanes.contains_key(&it.lane));
-        let offsets = ours.map(|state| (state.lane, state.log_offset));
+        let offsets = ours.flat_map(|state| {
+            let retired = state.retired.iter().map(|it| (it.lane, it.log_offset));
+            retired.chain([(state.lane, state.log_offset)])
+        });
         self.retired.send_replace(offsets.filter(|(_, offset)| *offset > 0).collect());
     }
 

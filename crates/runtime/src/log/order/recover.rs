@@ -55,7 +55,8 @@ pub async fn recover(
         );
     }
 
-    let (all, safe) = (Vec::from_iter(identity.layout.all_lanes()), saved.checkpoint.epoch);
+    let all = Vec::from_iter(saved.checkpoint.lanes.iter().map(|state| state.lane));
+    let safe = saved.checkpoint.epoch;
     let check = async {
         let mut judge = Judge::new(&client, identity.ledger, &all, &saved.checkpoint).await?;
         if let Some(kafka) = &config.kafka {

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_checkpoints::CheckpointStore;
+use ledgerline_config::identity::Identity;
 use ledgerline_config::{Config, LogServerConfig, LogServers};
+use ledgerline_engine::Layout;
 use ledgerline_order_log::{Client, Member};
 use tokio::time::sleep;
 
 const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 /// A new log server has to copy each of its lanes, which hold some tens of seconds of events.
 const APPLY_PATIENCE: Duration = Duration::from_secs(600);
+const ADD_PATIENCE: Duration = Duration::from_secs(30);
 const RECOVER_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a successor that was started just before the command may take to answer.
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
@@ -57,6 +60,23 @@ pub async fn apply(config: &Config, store: &CheckpointStore) -> Result<()> {
     client.set_servers(&listed, replication, APPLY_PATIENCE).await?;
     servers.replace(config.log_servers.clone());
     Ok(store.replace_log_servers(&servers).await?)
+}
+
+/// Creates the lanes that `next` has, and no layout up to the `running` one had. Those have never held
+/// a batch, so one that is missing is not a lost one.
+pub async fn add_lanes(
+    config: &Config,
+    store: &CheckpointStore,
+    running: &Identity,
+    next: &Layout,
+) -> Result<()> {
+    let added = running.layout.lanes_ever()..next.lanes;
+    if !added.is_empty() {
+        let servers = members(&recorded(store).await?.current);
+        let client = connect(config, running.ledger, store).await?;
+        client.add_lanes(added, &servers, config.log_replication(), ADD_PATIENCE).await?;
+    }
+    Ok(())
 }
 
 /// Makes every lane go on without the named servers, whose disks count as lost. If `config` lists

@@ -81,12 +81,22 @@ impl Witnesses {
             unjudged = tokio::select! {
                 Err(error) = self.check(unjudged) => {
                     let loss: Loss = error.downcast()?;
+                    // Another deal's epochs prove nothing about these lanes. The replica that follows
+                    // this one makes its own checks.
+                    if loss.position.is_none() && self.are_lanes_dealt_anew().await? {
+                        return std::future::pending().await;
+                    }
                     return self.halt(&loss.to_string(), loss.position).await;
                 }
                 position = resumption => vec![position],
             };
             self.checked.send_replace(BTreeSet::new());
         }
+    }
+
+    async fn are_lanes_dealt_anew(&self) -> Result<bool> {
+        let newest = patiently(|| self.setup.checkpoint_store.newest_manifest()).await?;
+        Ok(newest.checkpoint.lanes[0].dealt_in > self.setup.checkpoint.lanes[0].dealt_in)
     }
 
     async fn check(&self, unjudged: Vec<LogPosition>) -> Result<()> {

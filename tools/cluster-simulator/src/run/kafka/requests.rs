@@ -47,6 +47,7 @@ async fn answer(broker: usize, mut frame: Bytes) -> Result<Vec<u8>> {
         Ok(ApiKey::Produce) => call.answer(|it| produce(broker, it)).await,
         Ok(ApiKey::Metadata) => call.answer(now(Kafka::metadata)).await,
         Ok(ApiKey::CreateTopics) => call.answer(now(Kafka::create)).await,
+        Ok(ApiKey::CreatePartitions) => call.answer(now(Kafka::grow)).await,
         Ok(ApiKey::DescribeConfigs) => call.answer(now(Kafka::settings)).await,
         Ok(ApiKey::ListOffsets) => call.answer(now(|kafka, it| kafka.offsets(broker, it))).await,
         Ok(ApiKey::OffsetForLeaderEpoch) => {
@@ -163,6 +164,18 @@ impl Kafka {
             create_topics_response::CreatableTopicResult::default().with_name(wanted.name)
         });
         CreateTopicsResponse::default().with_topics(results.collect())
+    }
+
+    fn grow(&mut self, request: CreatePartitionsRequest) -> CreatePartitionsResponse {
+        let results = request.topics.into_iter().map(|wanted| {
+            let leader = self.live_brokers().first().copied().unwrap_or(0);
+            let partitions = &mut self.topic(&wanted.name).expect("the topic exists").partitions;
+            let count = partitions.len().max(wanted.count as usize);
+            partitions.resize_with(count, || Log::led_by(leader));
+            create_partitions_response::CreatePartitionsTopicResult::default()
+                .with_name(wanted.name)
+        });
+        CreatePartitionsResponse::default().with_results(results.collect())
     }
 
     fn settings(&mut self, request: DescribeConfigsRequest) -> DescribeConfigsResponse {

@@ -19,7 +19,7 @@ use rand::seq::SliceRandom;
 use serde_json::Value;
 
 use super::clients::Clients;
-use super::stage::{Act, Condition, LANES, Process, Stage};
+use super::stage::{Act, Condition, Process, Stage};
 use crate::Stream;
 use crate::verify::Promise;
 
@@ -160,12 +160,12 @@ impl Operator<'_> {
             set_links(stage, started.elapsed() < unreachable_for);
             Ok((!stage.process(name)?.is_ready()).then(|| format!("{name} is not ready")))
         })?;
-        let process = self.stage.process(name)?;
+        let (lanes, process) = (self.stage.lanes_ever(), self.stage.process(name)?);
         if process.shard.is_none()
-            && let Some(count @ ..LANES) = process.lanes_counted_in()
+            && let Some(count) = process.lanes_counted_in().filter(|&count| count < lanes)
         {
             let problem =
-                format!("{name} says that it is ready, and counts in {count} lanes of {LANES}");
+                format!("{name} says that it is ready, and counts in {count} lanes of {lanes}");
             return Promise::Progress.broken(problem);
         }
         set_links(self.stage, false);

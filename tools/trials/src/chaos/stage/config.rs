@@ -55,8 +55,9 @@ impl Stage {
         let store = dialled(self.servers.s3.port);
         let mut text = format!(
             "[checkpoints]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
-             [tuning]\n{}\n[order_log]\nlanes = {LANES}\nreplication = {}\n",
+             [tuning]\n{}\n[order_log]\nlanes = {}\nreplication = {}\n",
             self.tuning().join("\n"),
+            LANES[self.lane_changes % LANES.len()],
             self.log_servers.len(),
         );
         if self.shape.brokers > 0 {

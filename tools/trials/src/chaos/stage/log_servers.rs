@@ -49,10 +49,16 @@ impl Stage {
         links.iter().for_each(|link| link.set(condition));
     }
 
+    /// How many lanes the log servers hold, with the retired ones.
+    pub fn lanes_ever(&self) -> usize {
+        LANES.into_iter().take(self.lane_changes + 1).max().unwrap_or(0)
+    }
+
     /// Waits until every log server counts toward the majority of every lane.
     pub fn await_log_servers(&mut self) -> Result<()> {
         self.wait_while(|stage| {
-            let behind = stage.log_servers.iter().find(|it| it.lanes_counted_in() != Some(LANES));
+            let all = Some(stage.lanes_ever());
+            let behind = stage.log_servers.iter().find(|it| it.lanes_counted_in() != all);
             Ok(behind.map(|server| format!("{} does not count in every lane", server.name())))
         })
     }

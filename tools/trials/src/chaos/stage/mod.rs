@@ -33,7 +33,8 @@ pub(super) use self::process::Process;
 use super::{Ledger, Trial};
 use crate::verify::Promise;
 
-pub(super) const LANES: usize = 8;
+/// The ledger's first number of lanes, and those that follow in turn if they [change](Shape::change_lanes).
+const LANES: [usize; 6] = [8, 3, 11, 5, 1, 12];
 /// Any one of them may fail.
 pub(super) const LOG_SERVERS: usize = 3;
 const SERVER_PATIENCE: Duration = Duration::from_secs(300);
@@ -56,6 +57,8 @@ pub struct Shape {
     pub tuning: Vec<String>,
     /// Whether each round of faults strikes during a reconfiguration.
     pub reconfigure: bool,
+    /// Whether each resize and each such reconfiguration also changes and balances the lanes.
+    pub change_lanes: bool,
     /// Whether its brokers are fitted with [`Brakes`], which puts a relay in front of each.
     pub slowable: bool,
 }
@@ -81,6 +84,8 @@ pub(super) struct Stage {
     stranger: Option<AbortOnDropHandle<()>>,
     /// The `layout apply` of an unfinished reconfiguration.
     applying: Option<Running>,
+    /// How often the number of lanes has been changed.
+    lane_changes: usize,
     /// Whether nodes or log servers have been added since the others started.
     pub may_bypass_relays: bool,
     _ports: Ports,
@@ -108,6 +113,7 @@ impl Stage {
             retired: Vec::new(),
             former_links: Vec::new(),
             twin: None,
+            lane_changes: 0,
             brakes,
             straggler: None,
             has_had_a_slow_broker: false,

@@ -18,6 +18,7 @@ impl Stage {
             let shards = self.shards();
             let held = self.nodes.iter_mut().filter_map(|node| node.shard.as_mut());
             held.for_each(|shard| *shard = (*shard + 1) % shards);
+            self.lane_changes += usize::from(self.shape.change_lanes);
         }
         self.apply_layout()
     }
@@ -25,6 +26,7 @@ impl Stage {
     /// Lists and starts the nodes for so many shards and replicas. It keeps as many nodes as it can.
     pub fn prepare_resize(&mut self, shards: u16, replicas: u16) -> Result<()> {
         let count = usize::from(shards * replicas);
+        self.lane_changes += usize::from(self.shape.change_lanes);
         self.leaving.extend(self.nodes.split_off(count.min(self.nodes.len())));
         for index in 0..shards * replicas {
             match self.nodes.get_mut(usize::from(index)) {
@@ -39,7 +41,9 @@ impl Stage {
     /// Runs `layout apply` for the nodes that are listed, after killing one that still runs.
     pub fn apply_layout(&mut self) -> Result<()> {
         self.applying = None;
-        self.applying = Some(self.begin_command(&["layout", "apply"])?);
+        let mut words = vec!["layout", "apply"];
+        words.extend(self.shape.change_lanes.then_some("--balance"));
+        self.applying = Some(self.begin_command(&words)?);
         Ok(())
     }
 

@@ -41,6 +41,7 @@ commit `1909e44`. It was never released, and [nothing reads its formats](deletin
 - [write-back-rows](write-back-rows.md): changed rows wait for a checkpoint in generations.
 - [resident-tables](resident-tables.md): tables that fit in memory change in place, and threads share the owner's work.
 - [eras](eras.md): layouts and versions change by the same jump as recovery.
+- [changing-lanes](changing-lanes.md): the number of lanes follows the shards, and partitions are dealt by load.
 - [oversized-epochs](oversized-epochs.md): a few large reads killed the cluster for good; executors now run in slices.
 - [poison-events](poison-events.md): naming an event that hangs or crashes the application, and proving that it may be rejected.
 - [posted-events](posted-events.md): requests go straight to a sequencer, and a lane remembers their keys; how one wrong clock blocked every client, and two bodies shared a hash.

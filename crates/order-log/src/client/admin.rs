@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::placement::place;
 use super::{Client, check_servers, no_leader, persist, unexpected};
 use crate::wire::{Request, Response};
-use crate::{Error, Lane, LogStatus, Member, ServerStatus};
+use crate::{Error, Lane, LogStatus, Member, ServerReport, ServerStatus};
 
 /// The shape of a new log.
 #[derive(Clone, Debug)]
@@ -55,20 +55,23 @@ impl Client {
                     status.lanes.len()
                 ))));
             }
-            let missing: Vec<_> = (0..lanes).filter(|&lane| !is_created(&status, lane)).collect();
+            let missing: Vec<_> =
+                (0..lanes).filter(|&lane| !is_created(&status, lane, &[])).collect();
             if missing.is_empty() {
                 return Ok(Ok(()));
             }
             // A server that is down may hold a lane that seems not to exist.
             all_answer(&status)?;
-            let found = |&lane| self.found(&status, lane, lanes, groups[usize::from(lane)].clone());
+            let found = |&lane| {
+                self.found(&status, (lane, lanes), groups[usize::from(lane)].clone(), Vec::new())
+            };
             join_all(missing.iter().map(found)).await.into_iter().try_for_each(|answer| answer)?;
             Err(format!("not every member of lane {} has joined yet", missing[0]))
         };
         persist("create the order log", wait, &attempt).await?
     }
 
-    /// Creates further lanes under load, on these servers, all of which must run.
+    /// Creates further lanes under load, on these servers. Fewer than half a group may be down.
     ///
     /// It is safe to interrupt and to repeat. As with [`Client::create`], the caller must know that
     /// nothing has ever been appended to these lanes.
@@ -82,20 +85,8 @@ impl Client {
         assign(&[], servers, group_size)?;
         // One at a time, so that an interruption leaves no gap, which would look like a lost lane.
         for lane in added.clone() {
-            let attempt = async || {
-                let status = self.status().await;
-                if is_created(&status, lane) {
-                    return Ok(());
-                }
-                all_answer(&status)?;
-                let earlier = status.lanes.get(..usize::from(lane));
-                let earlier = earlier.ok_or_else(|| status.problems.join("; "))?.iter();
-                let current: Vec<_> = earlier.map(|it| it.members.clone()).collect();
-                let members = assign_next(&current, servers, group_size);
-                self.found(&status, lane, lane + 1, members).await?;
-                Err(format!("not every member of lane {lane} has joined yet"))
-            };
-            persist(&format!("add lane {lane}"), wait, &attempt).await?;
+            let attempt = || self.add_lane(lane, servers, group_size);
+            persist(&format!("add lane {lane}"), wait, attempt).await?;
         }
         // A server with an empty disk learns from its first copy which others it must wait for.
         let tell = |lane| self.shared.ask_leader(lane, Request::Lanes { lane, lanes: added.end });
@@ -103,17 +94,46 @@ impl Client {
         Ok(())
     }
 
-    /// Has the most up-to-date copy found the lane's group, or else the first of `members`.
+    async fn add_lane(&self, lane: Lane, servers: &[Member], size: usize) -> Result<(), String> {
+        let status = self.status().await;
+        let is_absent = |it: &&ServerReport| it.status.as_ref().map_or(true, |it| it.opening);
+        let absent = status.servers.iter().filter(is_absent).map(|it| it.member.name.clone());
+        let absent: Vec<_> = absent.collect();
+        // With fewer than half a group absent, a lane that has ever had a leader shows in the status.
+        if 2 * absent.len() >= size {
+            return Err(format!("log server {} does not answer", absent.join(" and ")));
+        }
+        if is_created(&status, lane, &absent) {
+            return Ok(());
+        }
+        let earlier = status.lanes.get(..usize::from(lane));
+        let earlier = earlier.ok_or_else(|| status.problems.join("; "))?.iter();
+        let members = assign_next(&Vec::from_iter(earlier.map(|it| &it.members)), servers, size);
+        if !absent.is_empty() && status.copies_of(lane).next().is_none() {
+            // An absent server may have founded a group with the ids of these empty copies.
+            for Member { name, .. } in members.iter().filter(|it| !absent.contains(&it.name)) {
+                let answer = self.shared.ask(name, Request::Report { lane, open: true }).await?;
+                let Response::Report(Some(copy)) = answer else { return Err(unexpected()) };
+                self.shared
+                    .ask(name, Request::Retire { lane, id: copy.id, set_aside: false })
+                    .await?;
+            }
+        }
+        self.found(&status, (lane, lane + 1), members, absent).await?;
+        Err(format!("not every member of lane {lane} has joined yet"))
+    }
+
+    /// Has the most up-to-date copy found the lane's group, or else the first member that is there.
     async fn found(
         &self,
         status: &LogStatus,
-        lane: Lane,
-        lanes: u16,
+        (lane, lanes): (Lane, u16),
         members: Vec<Member>,
+        absent: Vec<String>,
     ) -> Result<(), String> {
-        let founder = self.most_up_to_date(status, lane).await;
-        let founder = founder.unwrap_or_else(|| members[0].name.clone());
-        self.shared.ask(&founder, Request::Create { lane, lanes, members }).await.map(drop)
+        let first = members.iter().map(|it| it.name.clone()).find(|it| !absent.contains(it));
+        let founder = self.most_up_to_date(status, lane).await.or(first).ok_or_else(unexpected)?;
+        self.shared.ask(&founder, Request::Create { lane, lanes, members, absent }).await.map(drop)
     }
 
     /// Moves the lanes, under load, so that exactly these servers hold them, evenly.
@@ -298,14 +318,15 @@ impl Client {
     }
 }
 
-/// Whether the lane has a leader, and all its members count.
-fn is_created(status: &LogStatus, lane: Lane) -> bool {
+/// Whether the lane has a leader, and all its members count that are not absent.
+fn is_created(status: &LogStatus, lane: Lane, absent: &[String]) -> bool {
+    let present = |members: &[String]| members.iter().filter(|it| !absent.contains(it)).count();
     let summary = status.lanes.get(usize::from(lane));
-    summary.is_some_and(|it| it.leader.is_some() && it.counting >= it.members.len())
+    summary.is_some_and(|it| it.leader.is_some() && it.counting >= present(&it.members))
 }
 
 /// The group for one more lane: the servers with the fewest copies, led by the one that leads least.
-fn assign_next(current: &[Vec<String>], servers: &[Member], group_size: usize) -> Vec<Member> {
+fn assign_next(current: &[&Vec<String>], servers: &[Member], group_size: usize) -> Vec<Member> {
     let mut group = servers.to_vec();
     group.sort();
     group.sort_by_key(|server| current.iter().filter(|it| it.contains(&server.name)).count());

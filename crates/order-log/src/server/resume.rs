@@ -385,6 +385,7 @@ pub(super) async fn create(
     shared: &Shared,
     copy: &LaneCopy,
     snapshot: Snapshot,
+    absent: &[String],
 ) -> Result<(), Obstacle> {
     let lane = copy.lane;
     if copy.store.last().is_some() {
@@ -393,12 +394,14 @@ pub(super) async fn create(
         return found_again(shared, copy, survey(shared, copy).await, terms, false).await.map(drop);
     }
     snapshot.assigned.iter().for_each(|server| shared.peers.learn(server));
-    let names = || snapshot.assigned.iter().map(|server| &server.name);
+    let names = || snapshot.assigned.iter().map(|it| &it.name).filter(|it| !absent.contains(it));
     let (reports, _) = ask(shared, copy, names(), true).await;
     if let Some(name) = names().find(|name| reports.get(*name).is_none_or(|r| r.last.is_some())) {
         return passing(format!("log server {name} is down, or already holds lane {lane}"));
     }
     let term = quiesce(shared, copy, &reports).await? + 1;
+    // An absent server may have begun to found the lane too.
+    let term = if absent.is_empty() { term } else { term.next_multiple_of(TERMS_PER_HISTORY) };
     let membership = membership_of(shared, &reports);
     found(shared, copy, term, |leader_id| {
         let last = LogId::new(leader_id, 0);

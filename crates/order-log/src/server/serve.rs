@@ -268,13 +268,14 @@ async fn answer(shared: &Arc<Shared>, request: Request) -> Answer {
             raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(text)?;
             Ok(Response::History(copy.machine.committed.borrow().history.clone()))
         }
-        Request::Create { lane, lanes, members } => {
+        Request::Create { lane, lanes, members, absent } => {
             check_servers(&members).map_err(text)?;
 
             let copy = opened(shared, lane, true).await?.ok_or_else(|| not_held(shared, lane))?;
             let (assigned, history) = (members, History::new(rand::random()));
             let snapshot = Snapshot { assigned, lanes, history, ..Snapshot::default() };
-            resume::create(shared, &copy, snapshot).await.map(|()| Response::Done).map_err(obstacle)
+            let created = resume::create(shared, &copy, snapshot, &absent).await;
+            created.map(|()| Response::Done).map_err(obstacle)
         }
         Request::RecoverAcceptingDataLoss { lane } => {
             let copy = held(lane)?;

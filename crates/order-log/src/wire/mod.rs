@@ -80,6 +80,8 @@ pub(crate) enum Request {
         lane: Lane,
         lanes: u16,
         members: Vec<Member>,
+        /// A minority of them, which the group begins without, and takes in once they run.
+        absent: Vec<String>,
     },
     RecoverAcceptingDataLoss {
         lane: Lane,

@@ -50,7 +50,7 @@ fn samples() -> Vec<Vec<u8>> {
         raft.into_iter().map(|message| Request::Raft { lane: 1, to: 2, message }).chain([
             Request::Append { lane: 1, record: record.clone() },
             Request::Read { lane: 1, from: 3, seen: Some(id(1, 2)) },
-            Request::Create { lane: 0, lanes: 1, members: members.clone() },
+            Request::Create { lane: 0, lanes: 1, members: members.clone(), absent: Vec::new() },
         ]);
     let beat = Beat { id: 1, leads: Some(vote.leader_id), first: 0, committed: 9, delay_ms: 1 };
     let records = vec![Record { id: id(1, 2), bytes: record }];

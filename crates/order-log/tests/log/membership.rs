@@ -34,17 +34,20 @@ async fn more_servers_share_the_lanes_and_clients_follow_to_servers_they_were_ne
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn lanes_are_added_by_a_call_that_is_interrupted_and_every_copy_learns_of_them() {
+async fn lanes_are_added_beside_a_dead_server_by_a_call_that_is_interrupted_and_repeated() {
     let mut cluster = Cluster::created(4, 4, 2, Settings::default()).await;
     let (load, servers) = (Load::start(&cluster).await, cluster.members.clone());
-    cluster.kill(3);
+    [2, 3].into_iter().for_each(|server| cluster.kill(server));
     let refused = cluster.client.add_lanes(2..8, &servers, 3, A_WHILE).await.unwrap_err();
     assert!(refused.to_string().contains("log-3"), "{refused}");
-    cluster.start(3);
+    [2, 3].into_iter().for_each(|server| cluster.start(server));
+    cluster.whole().await;
+    cluster.kill(3);
     for millis in [20, 50, 100, 200] {
         _ = cluster.client.add_lanes(2..8, &servers, 3, Duration::from_millis(millis)).await;
     }
     cluster.client.add_lanes(2..8, &servers, 3, PATIENCE).await.unwrap();
+    cluster.start(3);
     // Otherwise a server with an empty disk could call itself ready with only the old lanes.
     let all_know = |status: &LogStatus| {
         let servers = status.servers.iter().flat_map(|server| &server.status);

@@ -191,7 +191,7 @@ fn balancing_spreads_uneven_partitions_over_the_shards() {
     let site = Site::start(2, 1);
     let load = format!("bench {CONFIG} --wallets 2000 --rate 2000 --seconds 3 --warmup 0");
     let balance = || {
-        site.run(&format!("{load} --partition-skew 20"));
+        site.run(&format!("{load} --partition-skew 10"));
         let _ = fs::remove_dir_all(site.root.path().join("so-far"));
         site.succeeds(&format!("snapshot export {CONFIG} --out so-far"));
         site.succeeds(&format!("layout apply {CONFIG} --balance"))

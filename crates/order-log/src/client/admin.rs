@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::placement::place;
 use super::{Client, check_servers, no_leader, persist, unexpected};
 use crate::wire::{Request, Response};
-use crate::{Error, Lane, LogStatus, Member, ServerReport, ServerStatus};
+use crate::{Error, Lane, LogStatus, Member, ServerStatus};
 
 /// The shape of a new log.
 #[derive(Clone, Debug)]
@@ -95,13 +95,16 @@ impl Client {
     }
 
     async fn add_lane(&self, lane: Lane, servers: &[Member], size: usize) -> Result<(), String> {
-        let status = self.status().await;
-        let is_absent = |it: &&ServerReport| it.status.as_ref().map_or(true, |it| it.opening);
-        let absent = status.servers.iter().filter(is_absent).map(|it| it.member.name.clone());
-        let absent: Vec<_> = absent.collect();
+        let mut status = self.status().await;
+        // A server that answers may still be cut off from the others.
+        let is_in_touch = |it: &ServerStatus| {
+            !it.opening && (it.lanes.is_empty() || it.lanes.iter().any(|copy| copy.counts))
+        };
+        let absent = status.servers.extract_if(.., |it| !it.status.as_ref().is_ok_and(is_in_touch));
+        let absent: Vec<_> = absent.map(|it| it.member.name).collect();
         // With fewer than half a group absent, a lane that has ever had a leader shows in the status.
         if 2 * absent.len() >= size {
-            return Err(format!("log server {} does not answer", absent.join(" and ")));
+            return Err(format!("log server {} is down or cut off", absent.join(" and ")));
         }
         if is_created(&status, lane, &absent) {
             return Ok(());

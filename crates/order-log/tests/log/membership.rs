@@ -35,8 +35,9 @@ async fn more_servers_share_the_lanes_and_clients_follow_to_servers_they_were_ne
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn lanes_are_added_beside_a_dead_server_by_a_call_that_is_interrupted_and_repeated() {
-    let mut cluster = Cluster::created(4, 4, 2, Settings::default()).await;
+    let mut cluster = Cluster::created(4, 3, 2, Settings::default()).await;
     let (load, servers) = (Load::start(&cluster).await, cluster.members.clone());
+    cluster.client.set_servers(&servers, 3, PATIENCE).await.unwrap();
     [2, 3].into_iter().for_each(|server| cluster.kill(server));
     let refused = cluster.client.add_lanes(2..8, &servers, 3, A_WHILE).await.unwrap_err();
     assert!(refused.to_string().contains("log-3"), "{refused}");

@@ -222,6 +222,7 @@ impl Cluster {
         let mut config: Config = toml::from_str(&fs::read_to_string(self.config_file())?)?;
         config.nodes = self.nodes.iter().map(Node::config).collect();
         config.log_servers = self.log_servers.iter().map(LogServer::config).collect();
+        config.order_log.lanes = Some(self.shape.lanes);
         config.check_memory(1)?;
         self.write(CONFIG_FILE, &toml::to_string(&config)?)
     }

@@ -44,7 +44,7 @@ That is safe only if nothing has acted on such a batch. Three things had, and no
 - **An executor that borrows no row** could run an epoch beyond the end, since only owners held back. A verdict on a poison event names an epoch and a position, which could then be another event's.
   It now waits for the plans of all earlier epochs. No test shows this one: we found it by reading.
 
-A node that sleeps through the change could also take the new epochs in Kafka for proof that its old lanes had lost batches. It looks for a newer deal before it halts the ledger.
+A node that sleeps through the change could also take the new epochs in Kafka for proof that its old lanes had lost batches. It looks for a newer deal before it halts the ledger. No planted bug shows that a test needs this.
 
 ## Idempotency keys
 
@@ -73,6 +73,6 @@ It is a command and not automatic, because each deal pauses the ledger, and we h
 ## What is left
 
 - Nothing here was measured at a high rate or on separate machines, so we do not know what 16 lanes gain over 8 on 16 shards.
-- A hot lane still gets only its even share of `epoch_events` and of the declared keys.
+- A hot lane still gets only its even share of the declared keys, which with 16 lanes is some thousands of events an epoch.
 - Kafka's partitions do not move with the deal, and added partitions of `<stream>.posted` go where Kafka puts them.
 - At the first start after a deal, each sequencer reads every lane's marks, and old documents of marks are never deleted.

@@ -2,7 +2,7 @@
 
 use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::{Proposal, Verdict};
-use ledgerline_engine::{Epoch, ShardId};
+use ledgerline_engine::{Epoch, LaneId, LaneState, Mark, Marks, Place, ShardId};
 
 use crate::ledger::{
     Changes, IMPATIENT, Ledger, PARTITION, files_under, identity, key, open_folder, wait,
@@ -134,4 +134,24 @@ fn results_of_an_earlier_layout_stay_until_their_new_sequencer_releases_them() {
     wait(sequencer.collect_garbage(ShardId(1), IMPATIENT)).unwrap();
     wait(collector.collect_garbage(ShardId(0), IMPATIENT)).unwrap();
     assert!(wait(sequencer.results_from(PARTITION, 0)).unwrap_err().is_missing());
+}
+
+#[test]
+fn a_lane_that_is_dealt_a_partition_finds_its_newest_marks() {
+    let dir = tempfile::tempdir().unwrap();
+    let lane = |lane, dealt_in| {
+        let mut state = LaneState { dealt_in, ..LaneState::empty(LaneId(lane)) };
+        state.source_mut(PARTITION);
+        state
+    };
+    let mut newest = Vec::new();
+    for (state, count) in [(lane(1, 0), 5), (lane(0, 1), 7), (lane(1, 2), 9)] {
+        let store = open_folder(dir.path());
+        assert_eq!(wait(store.load_marks(&state)).unwrap(), newest);
+        let place = Place { offset: count, leader_epoch: None };
+        let mark = Mark { count, place, ..Mark::default() };
+        newest = vec![(PARTITION, Marks { newest: mark, settled: mark })];
+        store.note_marks(&state, PARTITION, newest[0].1);
+        wait(store.save_marks()).unwrap();
+    }
 }

@@ -40,7 +40,7 @@ names the one in which it was dealt. Sources are read again from the checkpoint,
 That is safe only if nothing has acted on such a batch. Three things had, and now wait:
 
 - **422 `key_reused`** was said as soon as a rival was logged. It now waits until the rival has run.
-- **An operator's decision** took effect and was acknowledged when it was logged. It now waits until its epoch is done.
+- **An operator's decision** was acknowledged when it was logged. The acknowledgement now waits until its epoch is done, so one that is dropped has to be repeated.
 - **An executor that borrows no row** could run an epoch beyond the end, since only owners held back. A verdict on a poison event names an epoch and a position, which could then be another event's.
   It now waits for the plans of all earlier epochs. No test shows this one: we found it by reading.
 

@@ -70,7 +70,9 @@ impl Site {
         let mut running = Running(self.command(arguments).stderr(Stdio::piped()).spawn().unwrap());
         let mut lines =
             BufReader::new(running.0.stderr.take().unwrap()).lines().map_while(Result::ok);
-        assert!(lines.any(|line| line.contains(saying)), "`{arguments}` never said `{saying}`");
+        let mut said = Vec::new();
+        let has_said = lines.any(|line| said.push_mut(line).contains(saying));
+        assert!(has_said, "`{arguments}` never said `{saying}`, but {said:#?}");
         thread::spawn(move || lines.for_each(drop));
         running
     }

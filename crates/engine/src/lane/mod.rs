@@ -26,7 +26,7 @@ use crate::context::Context;
 use crate::jobs::Passage;
 use crate::request_keys::KeyTable;
 use crate::{
-    Decision, Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop,
+    Epoch, Inquiry, LaneId, LaneState, Layout, LogCommand, Post, Proposal, Reply, Stop,
     StreamTopic, Ticket,
 };
 
@@ -35,9 +35,9 @@ pub(crate) struct Lane {
     head: Head,
     /// Batches that count, and are beyond the window.
     waiting: VecDeque<Ordered>,
-    /// The proposals that are logged in epochs that are not done, each with its decision if that is
-    /// new. They take effect only then, as a batch may still be dropped with its configuration.
-    proposed: VecDeque<(Epoch, Ticket, Option<Decision>)>,
+    /// The decisions that are logged in epochs that are not done. They are acknowledged only then,
+    /// as a batch may still be dropped with its configuration.
+    proposed: VecDeque<(Epoch, Ticket)>,
     next_offset: i64,
     reading: bool,
     /// Whether the last answer was at the lane's end. If so, the next comes only with a new record.
@@ -180,11 +180,12 @@ impl Lane {
         });
         let first_results = first_results.collect();
         for Proposal { ticket, decision } in batch.proposals.iter().cloned() {
-            let new = Some(decision).filter(|it| {
-                cut_in >= state.topic_since(it.topic()) && !state.decisions.contains(it)
-            });
-            state.decisions.extend(new.clone());
-            self.proposed.push_back((*epoch, ticket, new));
+            if cut_in >= state.topic_since(decision.topic()) && !state.decisions.contains(&decision)
+            {
+                state.decisions.push(decision.clone());
+                context.log(LogCommand::Decided(decision));
+            }
+            self.proposed.push_back((*epoch, ticket));
         }
         context.learn_begun(*epoch);
         if batch.header.boundary == Boundary::Configuration {
@@ -203,8 +204,7 @@ impl Lane {
 
     /// Reads on if there is room, and appends if it is time.
     pub fn advance(&mut self, pace: &Pace, context: &mut Context) {
-        while let Some((_, ticket, new)) = self.proposed.pop_front_if(|it| it.0 <= context.done) {
-            new.into_iter().for_each(|decision| context.log(LogCommand::Decided(decision)));
+        while let Some((_, ticket)) = self.proposed.pop_front_if(|it| it.0 <= context.done) {
             context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
         }
         // Without room the log goes on unread, and this replica is in no position to append.

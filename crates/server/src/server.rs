@@ -1,12 +1,14 @@
 //! A node together with its HTTP API.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use ledgerline_api::Application;
 use ledgerline_config::Config;
 use ledgerline_runtime::{MemoryGauge, Node};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
@@ -57,6 +59,9 @@ impl Server {
     }
 }
 
+const PORT_PATIENCE: Duration = Duration::from_secs(5);
+const PORT_RETRY: Duration = Duration::from_millis(50);
+
 /// Binds the address of an HTTP API.
 pub async fn listen(address: &str) -> Result<TcpListener> {
     let (host, port) = address.rsplit_once(':').unwrap_or(("", address));
@@ -75,7 +80,15 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
     if let Some(mistake) = mistake {
         bail!("cannot listen on {address}: {mistake}");
     }
-    bind(address).await.map_err(|error| {
+    // On a busy machine, a process that was killed can take seconds to let go of its port.
+    let (mut bound, deadline) = (bind(address).await, Instant::now() + PORT_PATIENCE);
+    while bound.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::AddrInUse)
+        && Instant::now() < deadline
+    {
+        sleep(PORT_RETRY).await;
+        bound = bind(address).await;
+    }
+    bound.map_err(|error| {
         let advice = match error.kind() {
             std::io::ErrorKind::AddrInUse => "stop what uses that port, or name another address",
             std::io::ErrorKind::PermissionDenied => "name a port that this user may open",

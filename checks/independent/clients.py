@@ -54,6 +54,7 @@ class Record:
     forged: list = field(default_factory=list)  # The topic, partition and offset of those that are there in the end.
     incidents: list = field(default_factory=list)  # Stalls, crashes and undocumented answers.
     failed_exports: list = field(default_factory=list)  # Shown and not judged, as an outage may refuse one.
+    deals: list = field(default_factory=list)  # When each change of the lanes began and ended. Shown and not judged.
     sources_may_lose: bool = False  # All brokers may lose power, and are not told to fsync the sources.
     has_kafka: bool = True
     window_s: int = 120  # How long keys are kept.
@@ -302,6 +303,16 @@ class Clients:
         while not self.stop.wait(0.05):
             for _ in range(rate // 20 if len(producer) < 20_000 else 0):
                 self._send(producer, workload, self._settle)
+            producer.poll(0)
+        producer.flush()
+
+    def lean_on(self, topic, partitions, stop):
+        """Sends these partitions far more than the others get."""
+        workload, producer = Workload(self.seed, f"leaning{len(self.record.sent)}"), self._producer("none", {})
+        while not stop.wait(0.05):
+            drawn = [workload.next() for _ in range(200 if len(producer) < 20_000 else 0)]
+            for value in (value for its_topic, value in drawn if its_topic == topic and len(value or "") < 10_000):
+                self._send_to(producer, topic, workload.random.choice(partitions), value)
             producer.poll(0)
         producer.flush()
 

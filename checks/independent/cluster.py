@@ -18,10 +18,11 @@ import model
 import stalls
 from caches import CACHES
 from clients import CODECS, POSTED_TOPICS, RESULTS_TOPICS, Clients, Snapshot, Tail, export
-from crowd import MEMORY, Coverage, Crowd
+from crowd import MEMORY, Coverage, Crowd, deal_cores
 from faults import MASKED, STAGED, STAGED_MASKED, UNMASKED
 from floods import FLOODS
 from keyed import Poster
+from lanes import LANES, LOCAL_LANES, show_crossings
 from local import LOCAL, Local
 from log_faults import LOG_FAULTS, LOG_MASKED, await_rejoin
 from mishaps import MISHAPS
@@ -39,8 +40,8 @@ PATIENCE_S = 120
 FAULTS = MASKED | UNMASKED | OPERATIONS
 LATER_FAULTS = LOG_FAULTS | POSTED_FAULTS
 # These run only when they are named, so a seed draws what it always drew.
-ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS | MEMORY | RUNBOOKS | STRAGGLERS | CACHES | FLOODS
-LOCAL_STEPS = LOCAL | LOST_DISKS
+ON_REQUEST = TAKEOVERS | UPKEEP | MISHAPS | MEMORY | RUNBOOKS | STRAGGLERS | CACHES | FLOODS | LANES
+LOCAL_STEPS = LOCAL | LOST_DISKS | LOCAL_LANES
 NEED_KAFKA = ("broker", "partitions", "result", "huge-record", "copy-ledger", "kafka", "topics")
 STEPS = FAULTS | LATER_FAULTS | STAGED | ON_REQUEST
 # Posted events must be answered during these too.
@@ -76,6 +77,7 @@ def expect_results(clients, when):
 
 def break_things(cluster, clients, steps, names):
     time.sleep(5)
+    deal_cores(cluster)
     cluster.do("kill", cluster.every("node"))
     if steps is STEPS:
         cluster.do("back-up", cluster.every("node"))
@@ -95,6 +97,7 @@ def break_things(cluster, clients, steps, names):
         if name in (*MASKED, *LOG_MASKED, *STAGED_MASKED, *TAKEOVERS, *STRAGGLERS_MASKED, *KAFKA_OUTAGES):
             clients.probe.expect_answers(f"during {name}")
         cluster.expect_no_stop()
+        deal_cores(cluster)
         cluster.up()
         clients.probe.expect_remembered(answered, f"after {name}")
         expect_results(clients, f"after {name}")
@@ -201,6 +204,7 @@ def run(cluster, options):
     if cluster.brokers:
         read_sources_and_results(cluster, record)
     take_last_snapshot(cluster, record)
+    show_crossings(record)
     clients.close()
     return record
 
@@ -234,7 +238,7 @@ def main():
     parser.add_argument("--unsynced-sources", action="store_true")
     parser.add_argument("--checkpoint-ms", type=int, default=2000, help="the time between checkpoints")
     parser.add_argument("--crowd", type=int, default=0, help="so many more wallets, among which bursts are posted")
-    parser.add_argument("--cores", type=int, default=2, help="of each node; from 4 on, threads share a large epoch")
+    parser.add_argument("--cores", type=int, nargs="+", default=[2], help="of a shard's replicas in turn; from 4 on, threads share a large epoch")
     parser.add_argument("--memory-mib", type=int, default=1024, help="of each node")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")
     parser.add_argument("--local", action="store_true", help=f"runs on `local up`, with the steps {', '.join(LOCAL_STEPS)}")
@@ -249,8 +253,8 @@ def main():
     cluster = (Local if options.local else Stage)(options.binary.resolve(), folder / "cluster", random.Random(options.seed))
     layout = ("--shards", options.shards, "--replicas", options.replicas, "--brokers", options.brokers)
     layout += ("--port-base", options.port_base) if options.local else ("--seed", options.seed, "--patience", PATIENCE_S)
-    cluster.memory_mib = options.memory_mib
-    tuning = ("--tune", f"memory_mib={options.memory_mib}", "--tune", f"cores={options.cores}")
+    cluster.memory_mib, cluster.cores = options.memory_mib, options.cores
+    tuning = ("--tune", f"memory_mib={options.memory_mib}", "--tune", f"cores={options.cores[0]}")
     tuning += ("--tune", f"checkpoint_interval_ms={options.checkpoint_ms}")
     tuning += tuple(word for line in options.tune for word in ("--tune", line))
     cluster.start("--from", folder / "tables", *layout, *tuning, *["--unsynced-sources"] * options.unsynced_sources)

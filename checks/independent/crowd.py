@@ -69,6 +69,7 @@ class Coverage:
     def __init__(self, clients):
         self.cluster, self.stop = clients.cluster, clients.stop
         self.moves, self.states, self.large_epochs, self.helpers_ns = Counter(), {}, {}, {}
+        self.on_tracks = {}
 
     def run(self):
         while not self.stop.wait(0.5):
@@ -89,6 +90,8 @@ class Coverage:
             if buckets := re.findall(rf'ledgerline_{name}_bucket{{.*le="(.*?)".*}} (\d+)', metrics):
                 small = max(int(count) for bound, count in buckets if float(bound) <= LARGE_EVENTS)
                 self.large_epochs[name, node["pid"]] = int(buckets[-1][1]) - small
+        if found := re.search(r"^ledgerline_epochs_on_tracks_total\S* (\d+)", metrics, re.MULTILINE):
+            self.on_tracks[node["name"], node["pid"]] = int(found[1])
         for task in Path(f"/proc/{node['pid']}/task").iterdir():
             if (task / "comm").read_text() == "owner\n":
                 self.helpers_ns[task] = int((task / "schedstat").read_text().split()[0])
@@ -99,7 +102,18 @@ class Coverage:
         for name in ("epoch_events", "largest_group_events"):
             count = sum(count for (metric, _), count in self.large_epochs.items() if metric == name)
             print(f"{name} was over {LARGE_EVENTS} {count} times, over all nodes")
+        on_tracks = sum((Counter({name: count}) for (name, _), count in self.on_tracks.items()), Counter())
+        print("epochs on tracks:", dict(sorted(on_tracks.items())))
         print(f"the owners' helper threads ran for {sum(self.helpers_ns.values()) / 1e6:.0f} ms", flush=True)
+
+
+def deal_cores(cluster):
+    """From their next start, the replicas of each shard have the given cores in turn, and so differ in their tracks."""
+    taken = Counter()
+    for node in cluster.every("node") if len(cluster.cores) > 1 else ():
+        cores, path = cluster.cores[(node["shard"] + taken[node["shard"]]) % len(cluster.cores)], Path(f"{node['dir']}.toml")
+        taken[node["shard"]] += 1
+        path.write_text(re.sub(r"(?m)^cores *=.*", f"cores = {cores}", path.read_text()))
 
 
 def set_memory(cluster, mib):

@@ -48,12 +48,12 @@ class Local(Cluster):
             raise RuntimeError(f"{stopped} stopped unasked; see output.log in their folders")
 
 
-def resize(cluster, is_interrupted):
+def resize(cluster, is_interrupted, *more_flags):
     """An interruption kills the command and every old node, at some point of the resize. `local up` must finish it."""
     now = len({node["shard"] for node in cluster.every("node")})
     shards, replicas = cluster.random.choice([n for n in range(1, 6) if n != now]), cluster.random.choice((2, 3))
-    print(f"    to {shards} shards of {replicas}", flush=True)
-    flags = ["--shards", str(shards), "--replicas", str(replicas)]
+    print(f"    to {shards} shards of {replicas}", *more_flags, flush=True)
+    flags = ["--shards", str(shards), "--replicas", str(replicas), *more_flags]
     if is_interrupted:
         words = [cluster.binary, "local", "resize", "--dir", cluster.folder, *flags]
         with subprocess.Popen(words, stdout=subprocess.DEVNULL) as command:

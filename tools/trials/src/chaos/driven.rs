@@ -29,6 +29,8 @@ enum Order {
     LoseResultTails,
     /// Changes a line of `[tuning]` for each process's next start.
     Tune { line: String },
+    /// Gives the clients' file this many lanes. Whoever drives the stage must then apply it.
+    Lanes { count: usize },
     /// Ends every fault, and waits until every process has recovered.
     Mend,
     /// Only reports, and so fails if a process has stopped by itself.
@@ -83,6 +85,10 @@ fn obey(stage: &mut Stage, line: &str, random: &mut Xoshiro256PlusPlus) -> Resul
         Order::Tune { line } => {
             stage.shape.tuning.push(line);
             stage.hand_out_configs()?;
+        }
+        Order::Lanes { count } => {
+            stage.lanes.push(count);
+            stage.hand_out_clients_config()?;
         }
         Order::Mend => stage.repair().and_then(|()| stage.await_recovery())?,
         Order::Look => {}

@@ -10,7 +10,7 @@ use anyhow::Result;
 use ledgerline_local::BUCKET;
 
 use super::network::Link;
-use super::{LANES, Process, Stage, loopback};
+use super::{Process, Stage, loopback};
 
 /// Frequent checkpoints put more of them in the way of faults.
 const USUAL_TUNING: [&str; 3] = ["checkpoint_interval_ms = 2000", "memory_mib = 1024", "cores = 2"];
@@ -44,8 +44,13 @@ impl Stage {
 
     /// Gives every process, and the clients, a file that lists the present nodes and log servers.
     pub fn hand_out_configs(&self) -> Result<()> {
-        replace(&self.config_file(), self.config(None))?;
+        self.hand_out_clients_config()?;
         self.processes().try_for_each(|it| replace(&it.config_file(), self.config(Some((it, it)))))
+    }
+
+    /// Does so for the clients alone, which leaves the processes with stale files.
+    pub fn hand_out_clients_config(&self) -> Result<()> {
+        replace(&self.config_file(), self.config(None))
     }
 
     /// The configuration of clients, or else of a process that runs in the place of another. That
@@ -57,7 +62,7 @@ impl Stage {
             "[checkpoints]\nurl = 's3://{BUCKET}/ledger'\nendpoint = 'http://{store}'\nanonymous = true\n\
              [tuning]\n{}\n[order_log]\nlanes = {}\nreplication = {}\n",
             self.tuning().join("\n"),
-            LANES[self.lane_changes % LANES.len()],
+            self.lanes[self.lanes.len() - 1],
             self.log_servers.len(),
         );
         if self.shape.brokers > 0 {

@@ -4,7 +4,7 @@ use anyhow::Result;
 use rand::{Rng, RngExt};
 
 use super::faults::strike_process;
-use super::{Condition, LANES, Process, Stage};
+use super::{Condition, Process, Stage};
 use crate::chaos::Fault;
 
 impl Stage {
@@ -51,7 +51,7 @@ impl Stage {
 
     /// How many lanes the log servers hold, with the retired ones.
     pub fn lanes_ever(&self) -> usize {
-        LANES.into_iter().take(self.lane_changes + 1).max().unwrap_or(0)
+        self.lanes.iter().copied().max().unwrap_or(0)
     }
 
     /// Waits until every log server counts toward the majority of every lane.

@@ -84,8 +84,8 @@ pub(super) struct Stage {
     stranger: Option<AbortOnDropHandle<()>>,
     /// The `layout apply` of an unfinished reconfiguration.
     applying: Option<Running>,
-    /// How often the number of lanes has been changed.
-    lane_changes: usize,
+    /// Every number of lanes that the configuration has had. The last is the present one.
+    pub lanes: Vec<usize>,
     /// Whether nodes or log servers have been added since the others started.
     pub may_bypass_relays: bool,
     _ports: Ports,
@@ -113,7 +113,7 @@ impl Stage {
             retired: Vec::new(),
             former_links: Vec::new(),
             twin: None,
-            lane_changes: 0,
+            lanes: vec![LANES[0]],
             brakes,
             straggler: None,
             has_had_a_slow_broker: false,

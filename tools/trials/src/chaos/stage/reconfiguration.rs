@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{Process, Stage};
+use super::{LANES, Process, Stage};
 
 impl Stage {
     /// How many shards the listed nodes hold.
@@ -18,7 +18,7 @@ impl Stage {
             let shards = self.shards();
             let held = self.nodes.iter_mut().filter_map(|node| node.shard.as_mut());
             held.for_each(|shard| *shard = (*shard + 1) % shards);
-            self.lane_changes += usize::from(self.shape.change_lanes);
+            self.take_next_lanes();
         }
         self.apply_layout()
     }
@@ -26,7 +26,7 @@ impl Stage {
     /// Lists and starts the nodes for so many shards and replicas. It keeps as many nodes as it can.
     pub fn prepare_resize(&mut self, shards: u16, replicas: u16) -> Result<()> {
         let count = usize::from(shards * replicas);
-        self.lane_changes += usize::from(self.shape.change_lanes);
+        self.take_next_lanes();
         self.leaving.extend(self.nodes.split_off(count.min(self.nodes.len())));
         for index in 0..shards * replicas {
             match self.nodes.get_mut(usize::from(index)) {
@@ -36,6 +36,11 @@ impl Stage {
         }
         self.connect_new_processes()?;
         self.repair()
+    }
+
+    fn take_next_lanes(&mut self) {
+        let next = LANES[self.lanes.len() % LANES.len()];
+        self.lanes.extend(self.shape.change_lanes.then_some(next));
     }
 
     /// Runs `layout apply` for the nodes that are listed, after killing one that still runs.

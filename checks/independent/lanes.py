@@ -1,0 +1,229 @@
+"""Adds and retires lanes, and balances partitions, under load and while other faults strike.
+
+Keys are sent again across every change. The usual checks judge that, the order of each partition, and `.posted`.
+"""
+
+import subprocess
+import threading
+import time
+from collections import Counter
+from contextlib import contextmanager
+from time import monotonic as now
+
+from faults import crash_loop
+from local import resize
+from log_faults import any_leader, spoil
+from model import TOPICS
+from posted_checks import grouped, point, unpack
+from runbooks import export_without_nodes
+
+PATIENCE_S = 120
+MOST_LANES = 24
+REPEATED_KEYS = 48
+
+
+class Applying(threading.Thread):
+    """Repeats `layout apply` until it succeeds, as the documents tell an operator to."""
+
+    def __init__(self, cluster, flags):
+        super().__init__(daemon=True)
+        self.words, self.lines = [cluster.binary, "layout", "apply", "--config", cluster.config, *flags], []
+        self.command, self.runs, self.is_given_up = None, 0, False
+        self.start()
+
+    def run(self):
+        while not self.is_given_up and (not self.command or self.command.wait()):
+            time.sleep(0.5 if self.command else 0)
+            self.command = subprocess.Popen(self.words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            self.runs += 1
+            for line in self.command.stdout:
+                self.lines.append(line.strip())
+
+    def reach(self, words):
+        """Returns as soon as the command has said this, or has ended."""
+        deadline = now() + PATIENCE_S
+        while self.is_alive() and not any(words in line for line in self.lines) and now() < deadline:
+            time.sleep(0.002)
+
+    def finish(self, when):
+        self.join(PATIENCE_S)
+        if self.is_alive():
+            self.is_given_up = True
+            self.command.kill()
+            raise RuntimeError(f"`layout apply` did not succeed within {PATIENCE_S} s {when}: {self.lines[-5:]}")
+
+
+@contextmanager
+def dealing(clients):
+    """Keys of every age are repeated afterwards, and some are misused."""
+    probe = clients.probe
+    probe.expect_answers("before the lanes changed")
+    began = now()
+    yield
+    clients.record.deals.append((began, now()))
+    known = [request for request in probe.answered if now() - request.first < clients.record.window_s]
+    known = probe.random.sample(known, min(REPEATED_KEYS, len(known)))
+    for start in range(0, len(known), 8):
+        probe.expect_remembered(known[start : start + 8], "after the lanes changed")
+
+
+def other_count(cluster, way):
+    """Adding goes beyond the most that there have been, so that groups are founded. Reviving takes retired lanes up again."""
+    present = cluster.settings()["order_log"]["lanes"]
+    cluster.most_lanes = most = max(present, getattr(cluster, "most_lanes", 0))
+    counts = {"add": range(most + 1, min(most + 3, MOST_LANES) + 1), "retire": range(1, present)}
+    counts["revive"] = range(present + 1, most + 1)
+    return cluster.random.choice(counts[way] or [count for count in range(1, most + 1) if count != present])
+
+
+@contextmanager
+def leaning(cluster, clients):
+    """Two partitions that are as far apart as there are lanes share a lane, unless an earlier deal has moved one."""
+    lanes, stop = cluster.settings()["order_log"]["lanes"], threading.Event()
+    first = cluster.random.randrange(TOPICS["payments"] - lanes)
+    thread = threading.Thread(target=clients.lean_on, args=("payments", (first, first + lanes), stop), daemon=True)
+    thread.start()
+    try:
+        time.sleep(8)
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def apply(cluster, flags, fault, clients):
+    applying = fault(cluster, clients, lambda: Applying(cluster, flags))
+    applying.finish("after all was mended")
+    said = [line for line in applying.lines if "busiest" in line][-1:] + applying.lines[-1:]
+    print(f"    `layout apply` ran {applying.runs} times:", *said, flush=True)
+    for complaint, times in Counter(line for line in applying.lines if line.lower().startswith("error")).items():
+        print(f"        {times} times, {complaint[:200]}", flush=True)
+
+
+def change(way, fault):
+    def step(cluster, clients):
+        with dealing(clients):
+            if way == "balance":
+                with leaning(cluster, clients):
+                    apply(cluster, ["--balance"], fault, clients)
+            else:
+                cluster.order("lanes", other_count(cluster, way))
+                apply(cluster, [], fault, clients)
+
+    return step
+
+
+def before(strike):
+    """The change must succeed while this fault lasts."""
+
+    def fault(cluster, clients, begin):
+        strike(cluster, clients)
+        (applying := begin()).finish("during the fault")
+        clients.probe.expect_answers("after the lanes changed during the fault")
+        return applying
+
+    return fault
+
+
+def at(words, strike, latest_s=0.15):
+    """The fault strikes just after the command has said these words, and is mended a little later."""
+
+    def fault(cluster, clients, begin):
+        (applying := begin()).reach(words)
+        time.sleep(cluster.random.uniform(0, latest_s))
+        if cluster.random.random() < 0.5 and applying.command:
+            applying.command.kill()
+        strike(cluster, clients)
+        time.sleep(cluster.random.uniform(0, 3))
+        cluster.up()
+        return applying
+
+    return fault
+
+
+def sleep_through(cluster, clients, begin):
+    """One replica of each shard sleeps from the approval on, and is its shard's only one when it wakes."""
+    (applying := begin()).reach("approved")
+    cluster.do("pause", sleepers := cluster.one_of_each_shard())
+    time.sleep(5)
+    clients.probe.expect_answers("while replicas slept through a change of the lanes")
+    cluster.do("kill", [node for node in cluster.every("node") if node["name"] not in {it["name"] for it in sleepers}])
+    cluster.do("start", sleepers)
+    clients.probe.expect_answers("from replicas that slept through a change of the lanes")
+    cluster.up()
+    return applying
+
+
+def does(act, *roles):
+    return lambda cluster, _: cluster.do(act, [process for role in roles for process in cluster.every(role)])
+
+
+def strikes(name):
+    return lambda cluster, _: cluster.order("strike", name)
+
+
+FOUNDING, SWITCH = "creating the new lanes", "approved"
+FAULTS = {
+    "": before(lambda *_: None),
+    "+dead-log": before(lambda c, _: c.do("kill", [any_leader(c)])),
+    "+paused-log": before(lambda c, _: c.do("pause", [any_leader(c)])),
+    "+wiped-log": before(lambda c, _: spoil(c, any_leader(c), "empty")),
+    "+isolated-log": before(strikes("isolate-log")),
+    "+mute-log": before(strikes("mute-log")),
+    "+deaf-log": before(strikes("deafen-log")),
+    "+dead-broker": before(strikes("kill-broker")),
+    "+kill-founder": at(FOUNDING, lambda c, _: c.do("kill", [c.any("log")])),
+    "+pause-founder": at(FOUNDING, lambda c, _: c.do("pause", [c.any("log")])),
+    "+wipe-founder": at(FOUNDING, lambda c, _: c.do("wipe", [c.any("log")])),
+    "+kill-founders": at(FOUNDING, does("kill", "log")),
+    "+kill-nodes": at(SWITCH, does("kill", "node")),
+    "+wipe-nodes": at(SWITCH, does("wipe", "node")),
+    "+old-disks": at(SWITCH, does("restore", "node")),
+    "+kill-logs": at(SWITCH, does("kill", "log")),
+    "+pause-brokers": at(SWITCH, does("pause", "broker")),
+    "+pause-store": at(SWITCH, does("pause", "s3")),
+    "+split": at(SWITCH, strikes("split")),
+    "+kill-everything": at(SWITCH, strikes("kill-everything")),
+    "+lose-result-tails": at(SWITCH, lambda c, _: c.order("lose-result-tails")),
+    "+crash-loop": at(SWITCH, crash_loop),
+    "+export": at(SWITCH, export_without_nodes),
+    "+sleepers": sleep_through,
+}
+LANES = {
+    f"{way}-lanes{name}": change(way, fault)
+    for way in ("add", "retire", "revive", "balance")
+    for name, fault in FAULTS.items()
+    if way == "add" or "founder" not in name
+}
+
+
+def resize_lanes(cluster, clients, is_interrupted):
+    with dealing(clients):
+        present = cluster.settings()["order_log"]["lanes"]
+        lanes = cluster.random.choice([count for count in range(1, 17) if count != present])
+        resize(cluster, is_interrupted, "--lanes", str(lanes))
+
+
+LOCAL_LANES = {
+    "resize-lanes": lambda c, clients: resize_lanes(c, clients, False),
+    "interrupted-resize-lanes": lambda c, clients: resize_lanes(c, clients, True),
+}
+
+
+def show_crossings(record):
+    """Prints how much of the record crossed a change of the lanes. It judges nothing."""
+    if not record.deals:
+        return
+    crossed, misused = Counter(), 0
+    for copies in grouped(record.copies, lambda copy: copy.key).values():
+        first_end = min((copy.end for copy in copies if copy.outcome == 200), default=now())
+        for copy in copies:
+            deals = sum(first_end < began and ended < copy.start for began, ended in record.deals)
+            crossed[deals] += copy.outcome == 200
+            misused += deals > 0 and copy.outcome == 422
+    print("copies that got the first answer after so many changes of the lanes:", {n: crossed[n] for n in sorted(crossed) if n})
+    print(f"{misused} other bodies were refused after a change")
+    lane_at = {point(unpack(m.value)[1]): m.partition for m in record.posted}
+    requests = grouped(record.answers, lambda answer: answer.start).values()
+    split = sum(len({lane_at.get(point(answer.result)) for answer in lines}) > 1 for lines in requests)
+    print(f"{split} requests began in one lane and ended in another; `.posted` has records of {len(set(lane_at.values()))} lanes")

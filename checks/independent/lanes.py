@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 from collections import Counter
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from time import monotonic as now
 
 from faults import crash_loop
@@ -91,8 +91,14 @@ def leaning(cluster, clients):
         thread.join()
 
 
-def apply(cluster, flags, fault, clients):
-    applying = fault(cluster, clients, lambda: Applying(cluster, flags))
+def apply(cluster, clients, way, fault):
+    def begin():
+        # From this order on, the stage counts the ledger as recovered only once it has those lanes.
+        if way != "balance":
+            cluster.order("lanes", other_count(cluster, way))
+        return Applying(cluster, ["--balance"] * (way == "balance"))
+
+    applying = fault(cluster, clients, begin)
     applying.finish("after all was mended")
     said = [line for line in applying.lines if "busiest" in line][-1:] + applying.lines[-1:]
     print(f"    `layout apply` ran {applying.runs} times:", *said, flush=True)
@@ -102,13 +108,8 @@ def apply(cluster, flags, fault, clients):
 
 def change(way, fault):
     def step(cluster, clients):
-        with dealing(clients):
-            if way == "balance":
-                with leaning(cluster, clients):
-                    apply(cluster, ["--balance"], fault, clients)
-            else:
-                cluster.order("lanes", other_count(cluster, way))
-                apply(cluster, [], fault, clients)
+        with dealing(clients), leaning(cluster, clients) if way == "balance" else nullcontext():
+            apply(cluster, clients, way, fault)
 
     return step
 
@@ -131,6 +132,7 @@ def at(words, strike, latest_s=0.15):
     def fault(cluster, clients, begin):
         (applying := begin()).reach(words)
         time.sleep(cluster.random.uniform(0, latest_s))
+        print("    the fault follows:", *applying.lines[-1:], flush=True)
         if cluster.random.random() < 0.5 and applying.command:
             applying.command.kill()
         strike(cluster, clients)

@@ -3,6 +3,7 @@
 Keys are sent again across every change. The usual checks judge that, the order of each partition, and `.posted`.
 """
 
+import json
 import subprocess
 import threading
 import time
@@ -11,15 +12,18 @@ from contextlib import contextmanager, nullcontext
 from time import monotonic as now
 
 from faults import crash_loop
+from keyed import Poster, Request
 from local import resize
 from log_faults import any_leader, spoil
 from model import TOPICS
-from posted_checks import grouped, point, unpack
+from posted_checks import grouped
 from runbooks import export_without_nodes
 
 PATIENCE_S = 120
 MOST_LANES = 24
 REPEATED_KEYS = 48
+LONG_LINES = 500
+POSITIONS_PER_LANE = 1_000_000
 
 
 class Applying(threading.Thread):
@@ -53,13 +57,38 @@ class Applying(threading.Thread):
             raise RuntimeError(f"`layout apply` did not succeed within {PATIENCE_S} s {when}: {self.lines[-5:]}")
 
 
+class LongPoster(Poster):
+    """Posts batches that take many small epochs, so that a change of the lanes finds one half done."""
+
+    def new(self, stated_s, key=None):
+        events = [json.dumps(self.workload.event("transfers")).encode() for _ in range(LONG_LINES)]
+        self.requests.append(Request(self.random.randbytes(8).hex(), "transfers", "batch", events, stated_s))
+        return self.requests[-1]
+
+    @contextmanager
+    def posting(self):
+        def run():
+            while not stop.wait(0.05):
+                self.post_one(PATIENCE_S)
+
+        stop, thread = threading.Event(), threading.Thread(target=run, daemon=True)
+        thread.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            thread.join()
+            self.finish()
+
+
 @contextmanager
 def dealing(clients):
     """Keys of every age are repeated afterwards, and some are misused."""
     probe = clients.probe
     probe.expect_answers("before the lanes changed")
     began = now()
-    yield
+    with LongPoster(clients, f"long{len(clients.record.deals)}").posting():
+        yield
     clients.record.deals.append((began, now()))
     known = [request for request in probe.answered if now() - request.first < clients.record.window_s]
     known = probe.random.sample(known, min(REPEATED_KEYS, len(known)))
@@ -223,9 +252,9 @@ def show_crossings(record):
             deals = sum(first_end < began and ended < copy.start for began, ended in record.deals)
             crossed[deals] += copy.outcome == 200
             misused += deals > 0 and copy.outcome == 422
-    print("copies that got the first answer after so many changes of the lanes:", {n: crossed[n] for n in sorted(crossed) if n})
+    print("copies that got the first answer after so many changes of the lanes:", {n: crossed[n] for n in sorted(crossed) if n and crossed[n]})
     print(f"{misused} other bodies were refused after a change")
-    lane_at = {point(unpack(m.value)[1]): m.partition for m in record.posted}
     requests = grouped(record.answers, lambda answer: answer.start).values()
-    split = sum(len({lane_at.get(point(answer.result)) for answer in lines}) > 1 for lines in requests)
-    print(f"{split} requests began in one lane and ended in another; `.posted` has records of {len(set(lane_at.values()))} lanes")
+    parted = sum(len({answer.result["position"] // POSITIONS_PER_LANE for answer in lines}) > 1 for lines in requests)
+    print(f"{parted} requests began in one lane and ended in another")
+    print(f"`.posted` has records of {len({m.partition for m in record.posted})} lanes")

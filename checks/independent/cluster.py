@@ -179,7 +179,7 @@ def run(cluster, options):
     record, clients.probe = clients.record, Poster(clients, "probe")
     work = [(Poster(clients, number).run,) for number in range(POSTERS if cluster.brokers else 3 * POSTERS)]
     work += [(clients.read, number) for number in range(4)] + [(clients.export,)]
-    record.crowd, clients.crowd, coverage = options.crowd, options.crowd and Crowd(clients), Coverage(clients)
+    record.crowd, clients.crowd, coverage = options.crowd, options.crowd and Crowd(clients, options.tangled), Coverage(clients)
     work += [(client.run,) for client in (coverage, clients.crowd) if client]
     if cluster.brokers:
         work += [(clients.produce, codec, options.rate // len(CODECS)) for codec in CODECS]
@@ -238,6 +238,7 @@ def main():
     parser.add_argument("--unsynced-sources", action="store_true")
     parser.add_argument("--checkpoint-ms", type=int, default=2000, help="the time between checkpoints")
     parser.add_argument("--crowd", type=int, default=0, help="so many more wallets, among which bursts are posted")
+    parser.add_argument("--tangled", action="store_true", help="keeps each of the crowd's bursts among few wallets")
     parser.add_argument("--cores", type=int, nargs="+", default=[2], help="of a shard's replicas in turn; from 4 on, threads share a large epoch")
     parser.add_argument("--memory-mib", type=int, default=1024, help="of each node")
     parser.add_argument("--tune", action="append", default=[], metavar="NAME=VALUE", help="one more line of tuning")

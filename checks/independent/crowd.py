@@ -26,13 +26,17 @@ LEAST_MEMORY_MIB = 64
 class Crowd(Poster):
     """Posts bursts of transfers among the crowd's wallets, and reads some of the rows that each has touched."""
 
-    def __init__(self, clients):
+    def __init__(self, clients, is_tangled):
         super().__init__(clients, "crowd")
+        self.is_tangled = is_tangled
         self.wanted, self.sending, self.touched = threading.Event(), threading.Event(), []
 
     def new(self, stated_s, key=None):
         # A narrow burst has long chains of dependent events, and a wide one touches every slot.
         width = min(self.record.crowd, self.random.choice((25_000, 60_000, self.record.crowd)))
+        if self.is_tangled:
+            # Most of an epoch is then one group, whose chains are short enough for tracks.
+            width = min(self.record.crowd, self.random.choice((100, 500, 2000)))
         wallet = lambda: CROWD_START + self.random.randrange(width)
         values, self.touched, number = [], [], len(self.requests)
         for line in range(BURST_EVENTS):

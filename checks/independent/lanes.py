@@ -9,6 +9,7 @@ import threading
 import time
 from collections import Counter
 from contextlib import contextmanager, nullcontext
+from functools import partial
 from time import monotonic as now
 
 from faults import crash_loop
@@ -172,11 +173,16 @@ def at(words, strike, latest_s=0.15):
     return fault
 
 
-def sleep_through(cluster, clients, begin):
-    """One replica of each shard sleeps from the approval on, and is its shard's only one when it wakes."""
+def sleep_through(cluster, clients, begin, restarts_log=False):
+    """One replica of each shard sleeps from the approval on, and is its shard's only one when it wakes.
+
+    If the log has restarted meanwhile, the sleeper checks its old lanes against results of the new ones.
+    """
     (applying := begin()).reach("approved")
     cluster.do("pause", sleepers := cluster.one_of_each_shard())
     time.sleep(5)
+    for act in ("kill", "start") * restarts_log:
+        cluster.do(act, cluster.every("log"))
     clients.probe.expect_answers("while replicas slept through a change of the lanes")
     cluster.do("kill", [node for node in cluster.every("node") if node["name"] not in {it["name"] for it in sleepers}])
     cluster.do("start", sleepers)
@@ -219,6 +225,7 @@ FAULTS = {
     "+crash-loop": at(SWITCH, crash_loop),
     "+export": at(SWITCH, export_without_nodes),
     "+sleepers": sleep_through,
+    "+sleepers+kill-logs": partial(sleep_through, restarts_log=True),
 }
 LANES = {
     f"{way}-lanes{name}": change(way, fault)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use openraft::ServerState;
 use tokio::time::sleep;
@@ -16,7 +17,7 @@ use super::resume::Obstacle;
 use super::{CALL_TIMEOUT, Shared};
 use crate::raft::{end_of, voters};
 use crate::wire::{Beat, Pulse, Report, Request, Response};
-use crate::{LaneStatus, Role, ServerStatus};
+use crate::{Lane, LaneStatus, Role, ServerStatus};
 
 const LOOK_FOR_LANES_EVERY: Duration = Duration::from_millis(500);
 /// How long a copy still counts after it was last up to date. This outlasts an election.
@@ -74,6 +75,20 @@ impl Shared {
             is_log_new: false,
             problems,
         }
+    }
+
+    /// Whether some lane's leader has not heard of this lane. Every lane logs the new number of lanes
+    /// before an added one is used, so this one has then never held a record.
+    pub async fn is_uncounted(&self, lane: Lane) -> bool {
+        let shows_it = |status: &ServerStatus| {
+            status.lanes.iter().any(|copy| copy.role == Role::Leader && copy.lanes <= lane)
+        };
+        let servers = self.peers.all();
+        let asked =
+            servers.iter().map(|it| self.peers.call(&it.name, Request::Status, CALL_TIMEOUT));
+        let answers = join_all(asked.collect::<Vec<_>>()).await;
+        answers.iter().any(|it| matches!(it, Ok(Response::Status(status)) if shows_it(status)))
+            || shows_it(&self.status())
     }
 
     /// Asks the leaders whether the lanes that this server lacks are meant for it. Its own disk

@@ -92,7 +92,16 @@ pub(super) async fn watch_over(shared: &Shared, copy: &LaneCopy) {
                 return copy.retire(if was_told { Fate::Delete } else { Fate::SetAside });
             }
             let is_overdue = electing_since.is_some_and(|at| at.elapsed() > ELECTION_PATIENCE);
-            match found_again(shared, copy, reports, Terms::LoseNothing, is_overdue).await {
+            let found = |terms| found_again(shared, copy, reports.clone(), terms, is_overdue);
+            let mut outcome = found(Terms::LoseNothing).await;
+            // A founder that dies at once leaves empty copies behind, which look like lost disks.
+            if matches!(outcome, Err(Obstacle::Lost(_)))
+                && !copy.store.has_held_records()
+                && shared.is_uncounted(copy.lane).await
+            {
+                outcome = found(Terms::FinishCreation).await;
+            }
+            match outcome {
                 Ok(_) => electing_since = None,
                 Err(Obstacle::Passing(_)) => {}
                 Err(obstacle) => stuck = Some(obstacle),

@@ -58,6 +58,38 @@ async fn lanes_are_added_beside_a_dead_server_by_a_call_that_is_interrupted_and_
     load.check(&cluster).await;
 }
 
+/// Leaves the lane as its founder would by dying at once: only one server has anything of it.
+fn keep_one_copy(cluster: &mut Cluster, lane: u16) {
+    (0..3).for_each(|server| cluster.kill(server));
+    for server in [0, 1] {
+        std::fs::remove_dir_all(cluster.folder(server).join(format!("lane-{lane}"))).unwrap();
+    }
+    cluster.start_all();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lane_whose_adding_was_given_up_is_not_taken_for_a_lost_one_but_an_added_lane_is() {
+    let mut cluster = Cluster::of_three(2).await;
+    let (load, servers) = (Load::start(&cluster).await, cluster.members.clone());
+    let has_third = |status: &LogStatus| status.lanes.get(2).is_some_and(|it| it.counting == 3);
+    tokio::select! {
+        _ = cluster.client.add_lanes(2..1000, &servers, 3, PATIENCE) => panic!("it ended"),
+        _ = cluster.until("a third lane exists", has_third) => {}
+    }
+    keep_one_copy(&mut cluster, 2);
+    cluster.whole().await;
+
+    cluster.client.add_lanes(2..3, &servers, 3, PATIENCE).await.unwrap();
+    load.check(&cluster).await;
+    keep_one_copy(&mut cluster, 2);
+    let others_lead = |status: &LogStatus| {
+        status.lanes.len() > 2 && status.lanes[..2].iter().all(|lane| lane.leader.is_some())
+    };
+    cluster.until("the other lanes have leaders", others_lead).await;
+    tokio::time::sleep(A_WHILE).await;
+    cluster.until_problem("lane 2 has lost a majority of its disks").await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_dead_server_is_replaced_by_a_call_that_is_interrupted_and_repeated() {
     let mut cluster = Cluster::created(4, 3, 3, Settings::default()).await;

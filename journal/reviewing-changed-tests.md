@@ -187,3 +187,29 @@ A separate review compared every test, simulator and planted bug that changed up
 
 Thirteen new or rewritten bugs of the engine's simulation were planted again by their author, and all were caught. The review planted seven of them itself, and each was caught within the first twenty seeds.
 `a-size-depends-on-neighbours` only follows a renamed call, and was read but not run. Nor were the unchanged ones, though seeds run differently now.
+
+## The changes after 5e2f004: speculation deleted, tracks, and lanes that change
+
+Someone who wrote none of them compared every existing test, simulator and planted bug that these changed. **None is weaker.** No limit, patience or seed was loosened.
+
+| test | change | verdict |
+| --- | --- | --- |
+| what tested speculation | See the table above. | The commit was read again, with the same verdict. `on_wire` now excuses one kind of message fewer. |
+| `a_machine_that_sleeps_through_its_replacement_…` | It no longer demands "Lanes cannot be changed". | That refusal is gone by design. `lanes_change_under_load_…` and `chaos --change-lanes` test what replaces it. |
+| the engine's simulation: where a posted result may be | In runs whose lanes change, any partition of its stream's `.posted` topic will do. | As strict in all older runs. In the new ones a second run of an event still breaks `Durable`, and one result in two partitions breaks the count in `check_all_published`. |
+| its 422 | The rival must now have run. | Stricter. |
+| its threads | Each process draws its tracks after its other dice. | Stricter: replicas differ in one more way, and the test demands that tracks were used. |
+| the simulation of real nodes | `--change-lanes` draws dice only when it is given. | Older seeds keep their scenarios. |
+| `chaos`: waiting for log servers, and their readiness | They must count in every lane that there has been, where it was 8. | The same unless lanes change. |
+| `verify` | It also counts the posted results of retired lanes. | Stricter. |
+| `backpressure.rs` | Its rig can have several lanes. | The older tests keep one lane, and their assertions. |
+| seven planted bugs | They follow moved code. | Each plants the bug that it did. `the-order-log-is-trimmed-too-far` spares retired lanes, and nothing plants that for them. They were read, and not run again. |
+| the check that `.posted` has a partition for each lane | Deleted from the nodes' start, with no test. | `init`, `topics replace` and `layout apply` each add the missing partitions, and Kafka cannot take any away. |
+
+**What reading found.** Nothing in tracks. A job leaves only while another remains, and tracks give up on sums that are at least a serial run's. A row takes the same room when it is
+overwritten on a track as in a serial run, so the weights agree. For lanes, reading led to [a trial that found a false alarm](runs/fault-runs.md#with-tracks-and-lanes-that-change).
+These remain, and none is a wrong answer:
+
+- `status` judges retired lanes like any other. If only such a lane lacks a majority, it says that the order log cannot take batches.
+- An operator's decision takes effect when it is logged, and is forgotten if a deal drops that batch. It is then not acknowledged, and must be given again. No test has that race.
+- If a lane's founder dies at once and no other lane has a leader, the new lane still looks lost until one has. If another server is gone for good by then, `order-log recover --without` may be refused for it. That was reasoned, not tried.

@@ -65,6 +65,9 @@ The first version waited for every log server, as the creation of a ledger does.
 A group now begins without an absent minority, with fresh ids and a later term than any founding that the absent server may have begun. Seed 246 then stalled on a server that answered the command but was cut off
 from its peers, which now counts as absent too. Every old lane also logs the new number, or a server with an empty disk could call itself ready with only the old lanes.
 
+The [independent check](runs/fault-runs.md#with-tracks-and-lanes-that-change) then killed a founder and the command together. The other members' copies were empty, which is how lost disks look, and only a repeated command
+knew better. A server now finishes such a founding by itself, if its copy has held no record and some lane's leader has not logged the new number. An empty log alone would not do, as the lost disks may have had the records.
+
 ## Uneven partitions
 
 One partition must go through one lane. So the most that a deal can do is to give a hot partition a shard to itself, and `layout apply --balance` does that from the counts in the kept checkpoints.

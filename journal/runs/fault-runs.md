@@ -3,6 +3,36 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## With tracks and lanes that change
+
+Someone who wrote neither listed their promises, which added [rows 83 to 91](../../checks/independent#the-promises), the steps of `lanes.py`, and replicas that differ in their cores.
+The runs had release builds with the prebuilt RocksDB, fsynced sources and their data in memory. Two at a time shared 12 cores of a 32-core Xeon VM with builds and other tests, at load averages of 25 to 330.
+**No run showed a loss or a wrong answer. A trial beside them found a false alarm, which is fixed.** *Before* is `DRAFT`, less the later change to when a decision takes effect.
+*After* also has that fix, and the restore that asks the checkpoint store less. Both were built before they were rebased.
+
+| check | code | seed | events accepted | changes of lanes | answers repeated after one; requests that one parted | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| Kafka, 13 steps: lanes added, retired, revived and balanced beside a dead log server or broker, with nodes killed, wiped, old or asleep, lost tails and an export | before | 11001 | 294,000 | 13 | 1,908; 0 | passed |
+| `--brokers 0`, 18 steps, mostly faults of log servers | before | 11002 | 217,000 | 8 | 1,580; not counted | **failed** `progress` in step 9, through a fault in the new step; see below |
+| the same, with that step mended and long batches added | before | 11002 | 199,000 | 14 | 2,451; 10 | passed |
+| `--brokers 0`, crowd, one shard whose replicas have 8, 2 and 4 cores, 9 steps | before | 11003 | 246,000 | 2 | 359; 0 | passed, but **no epoch ran on tracks** |
+| the same, `--tangled` | before | 11004 | 240,000 | 2 | 311; 0 | passed; the replicas ran 74, 11 and 88 epochs on tracks |
+| Kafka, three shards, keys kept for 40 s, 16 steps: lanes among new partitions, replaced topics, a copy, a resize and a recovery from one survivor | before | 11005 | 480,000 | 8 | 215; 3 | passed, at a load average of over 200 for most of its 19 minutes |
+| Kafka, `--tangled`, 8 and 2 cores in each shard, 9 steps | after | 11006 | 555,000 | 5 | 695; 0 | passed; the nodes with 8 cores ran 27 and 30 epochs on tracks |
+| `--local --brokers 0`, 6 steps, two of them interrupted resizes | after | 11007 | 60,000 | 4 | 601; 1 | passed |
+| `--brokers 0`, 14 steps: founders killed and wiped, spoilt images, and the only good copy hidden | after | 11008 | 73,000 | 6 | R11008 | passed |
+| the short form of `run.sh` | after | 11009 | E11009 | 0 | | V11009 |
+
+- **A lane whose founder died looked lost for ever.** A script began `layout apply` on an idle local cluster, and killed it within 16 ms of a new lane's first file. It also killed, paused or wiped a log server, and never
+  let the command finish. In the twelfth round the founder had written its membership, and nobody else had anything. That lane then "had lost a majority of its disks": its server was never ready, `status` said that the log could take no
+  batches and pointed to `--accept-data-loss`, and `local up` refused. The ledger itself ran on. [A server now finishes that founding](../changing-lanes.md#creating-raft-groups-under-load), which
+  `a_lane_whose_adding_was_given_up_…` failed without. The stuck cluster healed with the new binary, and then bore 40 more rounds. The steps of `lanes.py` always repeat the command, so they could not have found this.
+- **The first 11002 failed** because its step told `chaos` to expect 18 lanes before the command had begun, and a fault of links then waited two minutes for them. The step now does both together. Its faults, limits and seed are the same.
+- **11003 missed its aim,** as the crowd's groups are too small. `--tangled` keeps a burst among 100 to 2,000 wallets. Nodes with 2 cores have one track; the few epochs that they counted are from before their first restart, when all had 8.
+- **Requests are seldom parted** unless they are long and epochs are small. 11001 had no long ones.
+- PLANTED
+- **Not run:** real power cuts, five log servers while lanes are added, a change of lanes at a high rate, or one that meets a poison event or an operator's decision.
+
 ## With an operator at work
 
 The promises were listed again from the documents alone, which added [rows 58 to 74](../../checks/independent#the-promises), six steps, and checks in `edges.py` and `embedded.py`.

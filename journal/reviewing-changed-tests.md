@@ -205,6 +205,9 @@ Someone who wrote none of them compared every existing test, simulator and plant
 | `backpressure.rs` | Its rig can have several lanes. | The older tests keep one lane, and their assertions. |
 | seven planted bugs | They follow moved code. | Each plants the bug that it did. `the-order-log-is-trimmed-too-far` spares retired lanes, and nothing plants that for them. They were read, and not run again. |
 | the check that `.posted` has a partition for each lane | Deleted from the nodes' start, with no test. | `init`, `topics replace` and `layout apply` each add the missing partitions, and Kafka cannot take any away. |
+| the simulation of real nodes: asking for a status | It uses a new connection, and not the clients' pool, after seed 164 stalled on dead connections in that pool. | As strict: the timeout and the patience are the same, and a node that does not answer still counts as behind. Events and reads still use the pool. The cause fits the code, but the review did not repeat that seed, whose schedule the change alters. |
+
+The restore that plans all tables at once changed no test. It was read too: each table keeps its own start and horizon, and the plan pins the oldest.
 
 **What reading found.** Nothing in tracks. A job leaves only while another remains, and tracks give up on sums that are at least a serial run's. A row takes the same room when it is
 overwritten on a track as in a serial run, so the weights agree. For lanes, reading led to [a trial that found a false alarm](runs/fault-runs.md#with-tracks-and-lanes-that-change).

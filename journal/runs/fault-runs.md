@@ -7,8 +7,8 @@ These are the runs behind [the guarantees](../../docs/guarantees.md), failures i
 
 Someone who wrote neither listed their promises, which added [rows 83 to 91](../../checks/independent#the-promises), the steps of `lanes.py`, and replicas that differ in their cores.
 The runs had release builds with the prebuilt RocksDB, fsynced sources and their data in memory. Two at a time shared 12 cores of a 32-core Xeon VM with builds and other tests, at load averages of 25 to 330.
-**No run showed a loss or a wrong answer. A trial beside them found a false alarm, which is fixed.** *Before* is `DRAFT`, less the later change to when a decision takes effect.
-*After* also has that fix, and the restore that asks the checkpoint store less. Both were built before they were rebased.
+**No run showed a loss or a wrong answer. A trial beside them found a false alarm, which is fixed.** The binaries were built before their commits were rebased. *Before* has the code of 8d3060d.
+*After* has that of 08cfe9d, with the fix and [the restore that asks the checkpoint store less](../archive-listings.md). Neither waits for a busy port, as 4c6bb3f does.
 
 | check | code | seed | events accepted | changes of lanes | answers repeated after one; requests that one parted | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -20,8 +20,9 @@ The runs had release builds with the prebuilt RocksDB, fsynced sources and their
 | Kafka, three shards, keys kept for 40 s, 16 steps: lanes among new partitions, replaced topics, a copy, a resize and a recovery from one survivor | before | 11005 | 480,000 | 8 | 215; 3 | passed, at a load average of over 200 for most of its 19 minutes |
 | Kafka, `--tangled`, 8 and 2 cores in each shard, 9 steps | after | 11006 | 555,000 | 5 | 695; 0 | passed; the nodes with 8 cores ran 27 and 30 epochs on tracks |
 | `--local --brokers 0`, 6 steps, two of them interrupted resizes | after | 11007 | 60,000 | 4 | 601; 1 | passed |
-| `--brokers 0`, 14 steps: founders killed and wiped, spoilt images, and the only good copy hidden | after | 11008 | 73,000 | 6 | R11008 | passed |
-| the short form of `run.sh` | after | 11009 | E11009 | 0 | | V11009 |
+| `--brokers 0`, 14 steps: founders killed and wiped, spoilt images, and the only good copy hidden | after | 11008 | 73,000 | 6 | 1,263; 4 | passed |
+| the short form of `run.sh` | after | 11009 | 81,000 | 0 | | passed |
+| Kafka, four turns of `...+sleepers+kill-logs`, with a planted bug | after | 11010 | 195,000 | 4 | | passed, so **it missed the bug** |
 
 - **A lane whose founder died looked lost for ever.** A script began `layout apply` on an idle local cluster, and killed it within 16 ms of a new lane's first file. It also killed, paused or wiped a log server, and never
   let the command finish. In the twelfth round the founder had written its membership, and nobody else had anything. That lane then "had lost a majority of its disks": its server was never ready, `status` said that the log could take no
@@ -30,7 +31,8 @@ The runs had release builds with the prebuilt RocksDB, fsynced sources and their
 - **The first 11002 failed** because its step told `chaos` to expect 18 lanes before the command had begun, and a fault of links then waited two minutes for them. The step now does both together. Its faults, limits and seed are the same.
 - **11003 missed its aim,** as the crowd's groups are too small. `--tangled` keeps a burst among 100 to 2,000 wallets. Nodes with 2 cores have one track; the few epochs that they counted are from before their first restart, when all had 8.
 - **Requests are seldom parted** unless they are long and epochs are small. 11001 had no long ones.
-- PLANTED
+- **No test needs the look for a newer deal** that a sleeping node makes before it halts the ledger. 11010 ran without it, and nothing halted. Probably the sleeper finds the new configuration first.
+  No other bug was planted to show that the new steps can fail; their judge is unchanged.
 - **Not run:** real power cuts, five log servers while lanes are added, a change of lanes at a high rate, or one that meets a poison event or an operator's decision.
 
 ## With an operator at work

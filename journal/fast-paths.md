@@ -33,6 +33,7 @@ That is only just a tenth, on the layout where a loan costs least. It is still o
 
 One shard sees all keys of an epoch. [On 16 shards](runs/benchmarks-scale.md#where-an-epochs-time-goes) a plan took 7 ms at 1,250,000 events/s, and 14 at the top rate, and epochs queued behind lending and not behind planning.
 The duty rotates, so it limits no rate. Speculation took 8 ms off that wait and left the p99 where it was, which bounds what a planner for the contended rows alone could gain. So it is left as it is.
+Without speculation, [on 12 shards](runs/benchmarks-scale.md#the-top-rate), that wait is the longest stage: 19 ms at 1,250,000 events/s, and 31 to 36 at the top rate. Epochs still queue behind lending.
 
 ## An epoch's room follows the load
 

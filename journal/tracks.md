@@ -60,6 +60,8 @@ A ledger of 2 shards × 2 with three log servers shared all 32 cores with its lo
 | 1 | 108; 89 | 47; 46 | 354; 99 | 62; 40 | 1,099; 1,067 |
 | 4 | 93; 76 | 51; 41 | 432; 68 | 49; 40 | 1,043; 1,078 |
 
+[On 12 shards of separate machines](runs/benchmarks-scale.md#the-top-rate), nodes with tracks finished 31% more with Zipf wallets than nodes that counted on three cores, and 7% more of the standard load, in one run each.
+
 ## The longest chain, and splitting a transaction
 
 A chain of writes to one row runs at the speed of one core: 650 ns an event in `stages --load one-group`. We asked what could leave that core, by two changes that were never committed, in three runs each.

@@ -1,7 +1,7 @@
-# Benchmarks at 4 and 16 shards
+# Benchmarks at 4, 12 and 16 shards
 
 These runs ask whether [the changes for one server](../a-million-a-second.md) cost a larger ledger anything, whether speculation and offers earn their keep, and what limits 16 shards.
-[docs/benchmarks.md](../../docs/benchmarks.md) describes the load and defines the terms. Times are in ms.
+[docs/benchmarks.md](../../docs/benchmarks.md) describes the load and defines the terms. Times are in ms. [The last section](#twelve-shards-of-8-cores-with-tracks) has later runs, on other machines and with tracks.
 
 | question | answer |
 | --- | --- |
@@ -114,3 +114,79 @@ Speculation takes 8 ms off the wait for a plan, as it should. That shows in the 
 Without offers, rows came back 3 ms sooner, and latency was lower in every run. The likely reason is that nobody then waits for a payload that went to the slower replica (inferred). The nodes' whole machines took 3 to 4% more CPU.
 In a last pair of turns, of 10 s a rate, the ledger finished 1,585,000/s without offers and 1,622,000/s with them, and at 1,500,000/s it had 75 / 249 and 103 / 307. So offers gain no rate here, and cost some latency.
 What they are for is bytes, and this network was not short of those: a node sent 0.5 Gbit/s with offers at 1,250,000/s, and 0.75 without.
+
+## Twelve shards of 8 cores, with tracks
+
+These runs ask what [tracks](../tracks.md) and nodes of twice the size do to that limit.
+
+| question | answer |
+| --- | --- |
+| Are 2,500,000 posted events/s held? | **No.** 1,250,000 were held while nodes and log servers failed, and 1,400,000 missed by 6 ms. The top rate was 1,910,000 to 2,060,000. |
+| Do tracks raise the top rate? | With Zipf wallets, by 31%. With the standard load, by 7% at most, which is about what equal runs differ by. |
+| Do epochs of 65,536 events? | **No.** Every stage takes longer in proportion. |
+| Does each contended load keep 60% of the standard one's rate? | For 10 s, all kept 840,000/s under 150 ms, **except when every event crosses currencies.** That load tops out at 740,000/s. |
+| Offered twice its top rate by careless clients, does it finish nine tenths of that rate? | **No.** It finished 84%. |
+
+**The machines** were AMD EPYC (Zen 5) VMs with shared hosts, taken as they came: 24 nodes of 8 cores, three log servers of 6 and six S3 servers of 3, which makes 33 machines and 228 cores. Four load generators had 8 cores each.
+There were 12 lanes, 40M wallets and no Kafka. Events were posted in batches of at most 1,000 with an `Idempotency-Key`, and hedged as `bench` does by default. The engine is that of `fc81278`.
+"Stolen" is the share that the hosts took from the nodes' machines: the mean, and the worst machine. Both replicas of one shard were among the four machines that lost most.
+
+Each letter below is a new ledger, and its runs are numbered in their order. `verify` passed on every answer of B, C and D, and of E's first three runs, but checked no tables.
+**A was not verified, and nor were E's last four runs,** since `verify` opens two files for each client, and the machine allowed it 20,000 of the 38,554.
+
+### A minute with faults
+
+After 15 s of warm-up, a node was paused for 8 s, and then a log server. Then another node was killed and started 6 s later, and then another log server. Every event got its result.
+
+| run | events/s | p50 | p99 | worst second's p99 | longest wait | CPU | stolen | stolen from the worst log server | held |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| C1 | 1,400,000 | 80 | 156 | 201 | 134 | 22.1 | 4.4%; 16% | 27% | **no** |
+| D1 | 1,250,000 | 67 | 131 | 219 | 166 | 22.2 | 3.5%; 15% | 19% | yes |
+
+Eleven seconds of C1 had a p99 over 150, and five of D1. Most of them fell while a log server was away, or just after it came back. The nodes' machines were 30% busy.
+
+### The top rate
+
+Each run measured 5 or 6 s, after a warm-up of 2 to 7. In most of those that fell behind, a load generator was itself 40 to 420 ms late at its p99. "Period" is the time from one epoch to the next.
+
+| run | load and settings | offered | finished | p99 | events in an epoch; in its largest group | period | `logged` | `planned` | `lent` | `returned` | CPU | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| D1 | standard | 1,250,000 | all | 131 | 13,700; 4,900 | 10.9 | 11 | 19 | 3 | 15 | 22.2 | 3.5%; 15% |
+| A1 | standard | 1,500,000 | all | 161 | 17,600; 6,500 | 11.6 | 10 | 25 | 18 | 21 | 24.5 | 2.9%; 33% |
+| A2 | standard | 2,000,000 | 1,907,000 | 1,004 | 29,400; 11,400 | 16.0 | 25 | 36 | 47 | 31 | 19.6 | 2.9%; 39% |
+| A3 | standard | 2,500,000 | 1,958,000 | 4,489 | 27,900; 9,700 | 14.9 | 13 | 35 | 54 | 29 | 19.6 | 3.2%; 43% |
+| A4 | standard, cut short | 3,000,000 | 1,964,000 | 6,095 | 27,800; 9,300 | 14.5 | 11 | 34 | 53 | 29 | 19.6 | 2.6%; 44% |
+| B2 | standard, `epoch_events = 65536` | 2,000,000 | all | 322 | 42,800; 17,200 | 21.4 | 16 | 48 | 56 | 42 | 22.4 | 3.1%; 21% |
+| B3 | the same | 2,600,000 | 2,052,000 | 2,884 | 62,000; 23,900 | 31.5 | 47 | 75 | 76 | 59 | 18.6 | 5.6%; 50% |
+| E1 | standard | 2,200,000 | **2,057,000** | 2,015 | 27,600; 10,300 | 13.4 | 13 | 31 | 32 | 26 | 22.2 | 3.9%; 18% |
+| E4 | standard, no tracks | 2,200,000 | 1,929,000 | 2,376 | 28,400; 10,400 | 14.7 | 11 | 31 | 43 | 29 | 21.1 | 3.2%; 25% |
+| E2 | Zipf wallets | 2,000,000 | **1,609,000** | 3,817 | 29,100; 21,700 | 18.0 | 12 | 30 | 65 | 36 | 18.0 | 3.9%; 18% |
+| E5 | Zipf wallets, no tracks, cut short | 2,000,000 | 1,225,000 | 7,045 | 27,900; 20,500 | 22.8 | 10 | 26 | 101 | 45 | 16.9 | 2.6%; 19% |
+| E6 | one group | 1,300,000 | 1,012,000 | 3,310 | 27,200; 27,200 | 26.8 | 10 | 21 | 132 | 53 | 20.3 | 2.8%; 16% |
+| D3 | all crossing | 840,000 | 740,000 | 3,342 | 30,700; 30,700 | 41.7 | 14 | 29 | 208 | 83 | 23.3 | 2.9%; 16% |
+| E7 | uniform | 3,000,000 | 2,297,000 | 4,489 | 28,500; 2 | 12.1 | 12 | 35 | 23 | 23 | 18.9 | 3.9%; 19% |
+
+A mistake in our script left B1 with only some of its load generators, so it is left out. "No tracks" is `cores = 3` on the same machines, after a restart. That also takes away the owners' threads, and shrinks the pools for jobs and checkpoints, so
+the difference is not that of tracks alone. With the default, the largest group of every epoch ran on tracks under the standard and Zipf loads, and that of none under the other three.
+
+**The limit is still the cycle of lending, running and returning, but the largest group is no longer most of it.** `returned` takes two periods, and epochs queue before `lent`. With no conflicts at all the ledger finished only 12% more.
+The period is about 0.5 µs for each event whether an epoch has 28,000 or 62,000, so it is work that grows with the epoch, and not round trips (inferred). We did not find which work.
+No machine was over half busy, and no engine's thread ran for more than half of the time. One machine lost 15 to 50% of its time in each run, and quiet hosts were not tried.
+
+**The wait for a plan is the longest stage below the top rate,** and grows by about 1.2 µs with each event of the epoch. It includes the wait for the slowest lane. It does not limit the rate, but is 19 of an epoch's 50 ms in D1.
+
+### Contention
+
+These followed D1, at 840,000 events/s, which is 60% of C1's rate. **Each lasted 10 s, so none is a held rate.** The hosts stole 2 to 4% on average, and 10 to 29% from the worst machine.
+
+| | Zipf wallets | all crossing | one group | moving keys | uneven partitions |
+| --- | --- | --- | --- | --- | --- |
+| p50 / p99 | 54 / 78 | **946 / 3,342** | 66 / 88 | 51 / 73 | 48 / 71 |
+
+Against the standard load's top rate, that of Zipf wallets is 78%, that of one group 49%, and that of all crossing 36%. The last two run on one core, so more shards would not raise them, and **neither is near the goal's 1,500,000/s.**
+
+### Overload
+
+In E3, clients with `--no-budget` offered 4,000,000 events/s for 5 s, and 500,000 before and after. They hedged nearly every batch, and 60% of one generator's events were turned away at least once. The hosts stole 4.3%, and 26% from the worst machine.
+In the 13 s that the backlog lasted, the ledger finished 1,722,000 events/s, which is **84% of E1's rate.** The generators were up to 1.8 s late.
+Every event got its result, and the p99 was 49 ms in the first whole second after the backlog.

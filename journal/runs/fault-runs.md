@@ -6,9 +6,9 @@ These are the runs behind [the guarantees](../../docs/guarantees.md), failures i
 ## With tracks and lanes that change
 
 Someone who wrote neither listed their promises, which added [rows 83 to 91](../../checks/independent#the-promises), the steps of `lanes.py`, and replicas that differ in their cores.
-The runs had release builds with the prebuilt RocksDB, fsynced sources and their data in memory. Two at a time shared 12 cores of a 32-core Xeon VM with builds and other tests, at load averages of 25 to 330.
+The runs had release builds with the prebuilt RocksDB, fsynced sources and their data in memory. Two at a time shared 12 cores of a 32-core Xeon VM with builds and other tests, at load averages of 23 to 330.
 **No run showed a loss or a wrong answer. A trial beside them found a false alarm, which is fixed.** The binaries were built before their commits were rebased. *Before* has the code of 8d3060d.
-*After* has that of 08cfe9d, with the fix and [the restore that asks the checkpoint store less](../archive-listings.md). Neither waits for a busy port, as 4c6bb3f does.
+*After* has that of 08cfe9d, with the fix (b10ce07) and [the restore that asks the checkpoint store less](../archive-listings.md). Neither waits for a busy port, as 4c6bb3f does.
 
 | check | code | seed | events accepted | changes of lanes | answers repeated after one; requests that one parted | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -23,6 +23,8 @@ The runs had release builds with the prebuilt RocksDB, fsynced sources and their
 | `--brokers 0`, 14 steps: founders killed and wiped, spoilt images, and the only good copy hidden | after | 11008 | 73,000 | 6 | 1,263; 4 | passed |
 | the short form of `run.sh` | after | 11009 | 81,000 | 0 | | passed |
 | Kafka, four turns of `...+sleepers+kill-logs`, with a planted bug | after | 11010 | 195,000 | 4 | | passed, so **it missed the bug** |
+| Kafka, `--tangled`, 8 and 2 cores in each shard, 4 steps | 9fd8ff8 with that restore | 11011 | 171,000 | 3 | 334; 0 | passed; the nodes with 8 cores ran 14 and 13 epochs on tracks |
+| `--brokers 0`, 7 steps | the same | 11012 | 74,000 | 6 | 891; 8 | passed |
 
 - **A lane whose founder died looked lost for ever.** A script began `layout apply` on an idle local cluster, and killed it within 16 ms of a new lane's first file. It also killed, paused or wiped a log server, and never
   let the command finish. In the twelfth round the founder had written its membership, and nobody else had anything. That lane then "had lost a majority of its disks": its server was never ready, `status` said that the log could take no

@@ -26,3 +26,23 @@ folder. Beyond 128 shards more than eight tidy at once, as no shard may wait ove
 
 **Wrong guess.** We had blamed the tidying alone, and taking turns made things *worse*. Parts then stay longer, so the uploaders' listings,
 which we had not counted, were nearly three times as long. Either half, tried by itself, would have been thrown away.
+
+## Restarts and resizes at 400 GB
+
+**Problem.** After 15 minutes at 250,000 events/s on 16 shards, [a restart of every node took 18 s, and new nodes loaded 12 MB/s](runs/benchmarks-400-gb.md). Both times the first S3 server, an S3Proxy
+on two cores, was saturated. On another EPYC VM it takes 150 to 220 ms of CPU to list 1,631 parts, and about 1 ms to serve a small object.
+
+| change | result |
+| --- | --- |
+| A restore makes one plan, in which each table starts from its own epoch. It had made one for each such epoch. | Nodes ran after 8 to 14 s, where they had taken 12 to 16. The server was saturated for 7 s, and not 9. |
+| A layer's requests are sized by its share of the piece. Under a hundred deltas, a base had been read 160 KB at a time. | In a sample of that server's requests, those for bases fell from 339 to 49, beside about 300 for deltas. |
+| A piece grows by 48 MiB for every 32 layers, since it takes two requests of each. | Not measured apart. |
+| `layout apply` polls less often the longer the nodes load. Each poll makes every node ask the checkpoint store. | Not measured apart. With the last two, new nodes loaded 27 MB/s. |
+
+Each figure is from one run, and the hosts were busier in the later one. **Neither problem is solved.** These remain, and none is built:
+
+- Every node still lists all shards' parts once, which is about 6 s of that server's CPU for 32 nodes (inferred). A folder of parts for each shard would end that. So would moving a part that stays only for its results out of `parts/`.
+- A node reads the index of every unmerged delta, and two ranges of each for every piece. Large deltas are [merged only after 128 checkpoints](inserted-tables.md), which is 21 minutes at this rate.
+- The filter takes 2.5 s to build for 266 million keys, and only begins once the plan has come. It alone nearly uses up the goal of 3 s.
+
+**Wrong guesses.** We first blamed the filter for the whole restart, until a profile showed idle nodes. We then expected one plan in place of several to save most of the 9 s.

@@ -39,6 +39,8 @@ on two cores, was saturated. On another EPYC VM it takes 150 to 220 ms of CPU to
 | A piece grows by 48 MiB for every 32 layers, since it takes two requests of each. | Not measured apart. |
 | `layout apply` polls less often the longer the nodes load. Each poll makes every node ask the checkpoint store. | Not measured apart. With the last two, new nodes loaded 27 MB/s. |
 
+**These changes are not merged yet.** With them a seed of the simulation of real nodes stalls, for a reason that we have not found.
+
 Each figure is from one run, and the hosts were busier in the later one. **Neither problem is solved.** These remain, and none is built:
 
 - Every node still lists all shards' parts once, which is about 6 s of that server's CPU for 32 nodes (inferred). A folder of parts for each shard would end that. So would moving a part that stays only for its results out of `parts/`.

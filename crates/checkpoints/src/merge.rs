@@ -103,7 +103,7 @@ impl CheckpointStore {
             return Ok(Merged::default());
         }
         let running = block_on(self.running_merges(&catalog, newest, node))?;
-        let (chains, pin) = block_on(self.chains(slots, None, newest))?;
+        let (chains, pin) = block_on(self.chains(slots, |_| None, newest))?;
         let merges = chains.into_iter().map(|chain| match wants_bases {
             true => Ok((chain.layers.len() > 1).then_some(chain)),
             false => self.choose(chain, &running, due),

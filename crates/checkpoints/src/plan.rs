@@ -17,6 +17,8 @@ use super::{CheckpointStore, CheckpointStoreError, Manifest, Result};
 
 /// A piece is this large in the checkpoint store, unless a single slot is larger.
 const PIECE_BYTES: u64 = 48 << 20;
+/// Each piece takes two requests or more of every layer, so it grows by that size for this many.
+const LAYERS_PER_PIECE: usize = 32;
 /// Changes come in smaller pieces, which a reader can hold in memory and share among its threads.
 const CHANGES_PIECE_BYTES: u64 = 8 << 20;
 /// With less of each layer, a piece would share most of its blocks with its neighbours.
@@ -108,6 +110,19 @@ impl CheckpointStore {
         from: Option<Epoch>,
         to: &Manifest,
     ) -> Result<Plan> {
+        self.plan_by_table(slots, |_| from, to).await
+    }
+
+    /// As [`Self::plan`], for tables that each start from a checkpoint of their own.
+    ///
+    /// It takes no more requests than a plan from the oldest of those. That matters when every
+    /// node starts at once, as they all list the parts of all shards in one location.
+    pub async fn plan_by_table(
+        &self,
+        slots: Range<u16>,
+        from: impl Fn(TableId) -> Option<Epoch>,
+        to: &Manifest,
+    ) -> Result<Plan> {
         let (chains, pin) = self.chains(slots, from, to).await?;
         Ok(Plan { pieces: chains.iter().flat_map(Chain::pieces).collect(), pin })
     }
@@ -115,24 +130,26 @@ impl CheckpointStore {
     pub(super) async fn chains(
         &self,
         slots: Range<u16>,
-        from: Option<Epoch>,
+        from: impl Fn(TableId) -> Option<Epoch>,
         to: &Manifest,
     ) -> Result<(Vec<Chain>, Pin)> {
         let epoch = to.epoch();
-        assert!(from <= Some(epoch), "a plan cannot go back in time");
-        // A reader that catches up may use deltas that longer layers hold too, while they are kept.
-        let horizon = match from {
-            Some(from) => {
-                self.checkpoints().await?.first().map_or(epoch, |&it| it.clamp(from, epoch))
-            }
-            None => epoch,
-        };
-        let pin = Pin::new(&self.objects, horizon).await;
-        let all = self.layers_around(&slots).await?;
         let tables = (0..=u8::MAX).take(to.tables.len()).map(TableId);
+        assert!(tables.clone().all(|it| from(it) <= Some(epoch)), "a plan cannot go back in time");
+        // A reader that catches up may use deltas that longer layers hold too, while they are kept.
+        let oldest_kept = match tables.clone().any(|table| from(table).is_some()) {
+            true => self.checkpoints().await?.first().copied().unwrap_or(epoch),
+            false => epoch,
+        };
+        let horizon = |table| from(table).map_or(epoch, |from| oldest_kept.clamp(from, epoch));
+        let pin =
+            Pin::new(&self.objects, tables.clone().map(horizon).fold(epoch, Epoch::min)).await;
+        let all = self.layers_around(&slots).await?;
         let is_useful = |name: &LayerName, table| {
-            let is_in_range = name.holds(table) && from < Some(name.to) && name.to <= epoch;
-            is_in_range && overlap(&name.slots, &slots) && !name.is_superseded(table, &all, horizon)
+            let is_in_range = name.holds(table) && from(table) < Some(name.to) && name.to <= epoch;
+            is_in_range
+                && overlap(&name.slots, &slots)
+                && !name.is_superseded(table, &all, horizon(table))
         };
         let useful = all.iter().filter(|name| tables.clone().any(|table| is_useful(name, table)));
         let files = self.files_of_all(useful.cloned().collect()).await?;
@@ -143,7 +160,7 @@ impl CheckpointStore {
             for slots in cut(&slots, &names) {
                 let names = names.iter().filter(|name| overlap(&name.slots, &slots));
                 let layers = names.map(|&name| Layer::new(name, &files[name], table, &slots));
-                let layers = cheapest(layers.collect(), from, epoch).ok_or_else(|| {
+                let layers = cheapest(layers.collect(), from(table), epoch).ok_or_else(|| {
                     let (table, url) = (&to.tables[usize::from(table.0)], self.url());
                     let what =
                         format!("a layer of `{table}`, slots {slots:?}, epoch {epoch}, in {url}");
@@ -213,7 +230,7 @@ impl Layer {
 }
 
 /// Estimates a file's bytes in some slots, as rows spread evenly over slots.
-fn bytes_within(file: &RowFile, slots: &Range<u16>) -> u64 {
+pub(super) fn bytes_within(file: &RowFile, slots: &Range<u16>) -> u64 {
     let shared = file.slots.start.max(slots.start)..file.slots.end.min(slots.end);
     file.bytes.saturating_mul(shared.len() as u64).div_ceil(file.slots.len().max(1) as u64)
 }
@@ -222,7 +239,10 @@ impl Chain {
     pub fn pieces(&self) -> Vec<Piece> {
         let bytes: u64 = self.layers.iter().map(|layer| layer.bytes).sum();
         let slot_count = self.slots.len() as u64;
-        let piece_bytes = if self.replaces() { PIECE_BYTES } else { CHANGES_PIECE_BYTES };
+        let piece_bytes = match self.replaces() {
+            true => PIECE_BYTES * (1 + self.layers.len() / LAYERS_PER_PIECE) as u64,
+            false => CHANGES_PIECE_BYTES,
+        };
         let piece_bytes = piece_bytes.max(LEAST_BYTES_PER_LAYER * self.layers.len() as u64);
         let count = bytes.div_ceil(piece_bytes).clamp(self.replaces().into(), slot_count);
         let edge = |piece: u64| self.slots.start + (piece * slot_count / count) as u16;

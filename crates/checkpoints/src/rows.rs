@@ -17,6 +17,7 @@ use ledgerline_api::erased::{LedgerTime, SLOTS, TableId, slot_of, table_of};
 use super::columns::Unpacker;
 use super::layer::overlap;
 use super::objects::{Objects, block_on, spawn};
+use super::plan::bytes_within;
 use super::row_file::{Block, Row, RowFile, leading_bytes, rows_in, take_row};
 use super::sorter::order_keeping_last;
 use super::{CheckpointStore, Piece, Result};
@@ -32,7 +33,7 @@ const BATCH_ROWS: usize = 4096;
 impl Piece {
     /// About how much memory reading it takes.
     pub fn reader_bytes(&self) -> u64 {
-        READER_BYTES.max(self.layers.len() as u64 * LEAST_LAYER_BYTES)
+        READER_BYTES.max(self.layers.len() as u64 * LEAST_LAYER_BYTES + MAX_REQUEST_BYTES)
     }
 }
 
@@ -40,12 +41,15 @@ impl CheckpointStore {
     /// Starts reading a piece of a plan. Pieces can be read in parallel, one per thread.
     pub fn read(&self, piece: &Piece) -> Rows {
         let share_bytes = READER_BYTES / piece.layers.len().max(1) as u64;
-        let request_bytes = if self.objects.are_folders() { 0 } else { share_bytes };
         let cursors = piece.layers.iter().map(|files| {
+            // A base under a hundred small deltas would otherwise be read a block at a time.
+            let bytes: u64 = files.iter().map(|file| bytes_within(file, &piece.slots)).sum();
+            let by_size = MAX_REQUEST_BYTES.saturating_mul(bytes) / piece.bytes.max(1);
+            let request_bytes = share_bytes.max(by_size).min(MAX_REQUEST_BYTES);
             let fetcher = Fetcher {
                 objects: self.objects.clone(),
                 slots: piece.slots.clone(),
-                request_bytes: request_bytes.min(MAX_REQUEST_BYTES),
+                request_bytes: if self.objects.are_folders() { 0 } else { request_bytes },
                 files: files.iter().cloned().collect(),
                 path: String::new(),
                 blocks: VecDeque::new(),

@@ -26,6 +26,10 @@ use crate::{Application, snapshot};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Each poll has every node ask the checkpoint store, from which they are loading. So while they
+/// load, polls are this share of the time so far apart.
+const LOADING_POLL_PARTS: u32 = 20;
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
 const SWITCH_PATIENCE: Duration = Duration::from_secs(120);
 /// The nodes notice a lost topic within a few seconds.
@@ -391,14 +395,19 @@ impl<'a> Reconfiguration<'a> {
     /// verdict.
     async fn prepare(&self, next: &Identity, progress: &mut impl FnMut(&str)) -> Result<()> {
         let (mut rounds, mut begun_at) = (Vec::new(), None::<Instant>);
-        let (mut previous, mut newest) = (Epoch(0), Epoch(0));
+        let (mut previous, mut newest, proposed_at) = (Epoch(0), Epoch(0), Instant::now());
         while self.checkpoint_store.verdict(next.configuration.number).await?.is_none() {
             let lacks =
                 |status: &Status| lack_of(status, next.configuration.number, (previous, newest));
             if let Some(waits) = self.waits(next, lacks).await {
                 progress(&waits);
-                let is_quick = begun_at.is_some_and(|at| at.elapsed() < 2 * SHORT_ROUND);
-                sleep(if is_quick { QUICK_POLL_INTERVAL } else { POLL_INTERVAL }).await;
+                let interval = match begun_at {
+                    None => (proposed_at.elapsed() / LOADING_POLL_PARTS)
+                        .clamp(POLL_INTERVAL, MAX_POLL_INTERVAL),
+                    Some(at) if at.elapsed() < 2 * SHORT_ROUND => QUICK_POLL_INTERVAL,
+                    Some(_) => POLL_INTERVAL,
+                };
+                sleep(interval).await;
                 continue;
             }
             rounds.extend(begun_at.replace(Instant::now()).map(|at| at.elapsed()));

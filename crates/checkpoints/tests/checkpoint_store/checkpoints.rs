@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use ledgerline_api::erased::SLOTS;
+use ledgerline_api::erased::{SLOTS, TableId};
 use ledgerline_checkpoints::{CheckpointStoreError, Delta};
 use ledgerline_engine::{Epoch, ShardId};
 use proptest::collection::{btree_map, vec};
@@ -151,6 +151,30 @@ fn any_slots_reach_any_kept_checkpoint_from_any_earlier_one() {
             ledger.assert_restores(start..end, from, to);
             ledger.assert_restores(start..end, None, to);
         }
+    }
+}
+
+#[test]
+fn one_plan_takes_each_table_from_a_checkpoint_of_its_own() {
+    let mut ledger = Ledger::in_folder(3, 8);
+    for _ in 0..30 {
+        ledger.run(1);
+        ledger.compact_and_collect(PATIENT);
+        let newest = wait(ledger.checkpoint_store.newest_manifest()).unwrap();
+        let epochs = || ledger.history.keys().copied().map(Some).chain([None]);
+        let starts = Vec::from_iter(
+            newest.tables.iter().map(|_| epochs().choose(&mut ledger.random).unwrap()),
+        );
+        let start_of = |table: TableId| starts[usize::from(table.0)];
+        let held = ledger.history.iter().flat_map(|(&epoch, rows)| {
+            rows.iter().filter(move |(key, _)| start_of(TableId(key[0])) == Some(epoch))
+        });
+        let held = held.map(|(key, value)| (key.clone(), value.clone())).collect();
+        let plan =
+            wait(ledger.checkpoint_store.plan_by_table(0..SLOTS, start_of, &newest)).unwrap();
+        assert!(plan.pieces.iter().all(|piece| start_of(piece.table) != Some(newest.epoch())));
+        let restored = follow(&ledger.checkpoint_store, plan, held).unwrap();
+        assert!(restored == ledger.history[&newest.epoch()], "from {starts:?}");
     }
 }
 

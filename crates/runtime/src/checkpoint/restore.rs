@@ -1,11 +1,11 @@
 //! Bringing the state store to the newest complete checkpoint: one path for a restart, an old,
 //! empty or half-written disk, and a state sync.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use ledgerline_api::erased::TableId;
 use ledgerline_checkpoints::{
     CheckpointStore, CheckpointStoreError, Manifest, Piece, put_row, rows_in,
 };
@@ -135,10 +135,10 @@ async fn reach(
         writer.resume_tables(&lineage)
     };
     let starts = persist(STEP, || write(writer, begin.clone())).await?;
-    for from in BTreeSet::from_iter(starts.clone()).into_iter().filter(|&it| it != Some(epoch)) {
-        let mut plan =
-            persist(STEP, || checkpoint_store.plan(state_store.slots(), from, target)).await?;
-        plan.pieces.retain(|piece| starts[usize::from(piece.table.0)] == from);
+    if starts.iter().any(|&start| start != Some(epoch)) {
+        let start_of = |table: TableId| starts[usize::from(table.0)];
+        let plan = || checkpoint_store.plan_by_table(state_store.slots(), start_of, target);
+        let plan = persist(STEP, plan).await?;
         let cancelled = CancellationToken::new();
         let _cancel_on_drop = cancelled.clone().drop_guard();
         let resources = state_store.resources();

@@ -1,5 +1,10 @@
 //! The same promises on a real S3 server.
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use ledgerline_api::erased::SLOTS;
 use ledgerline_checkpoints::{CheckpointStore, CheckpointStoreError};
 use ledgerline_config::CheckpointsConfig;
@@ -44,4 +49,52 @@ fn a_bucket_holds_a_ledger_through_races_collection_and_an_outage() {
     ledger.checkpoint(changes);
     ledger.assert_kept_checkpoints_restore();
     ledger.assert_restores(100..SLOTS - 100, Some(first), ledger.newest());
+}
+
+/// Passes requests on to `endpoint`. Returns its own, and a count of the reads of row files.
+fn counting_relay(endpoint: &str) -> (String, Arc<AtomicUsize>) {
+    let server = endpoint.trim_start_matches("http://").to_owned();
+    let (listener, reads) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::<AtomicUsize>::default());
+    let relay = (format!("http://{}", listener.local_addr().unwrap()), Arc::clone(&reads));
+    std::thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let mut server = TcpStream::connect(&server).unwrap();
+            let mut answers = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut answers.0, &mut answers.1));
+            let (reads, mut buffer) = (reads.clone(), [0; 4096]);
+            std::thread::spawn(move || {
+                while let Ok(bytes @ 1..) = client.read(&mut buffer) {
+                    let is_read = String::from_utf8_lossy(&buffer[..bytes]).contains(".rows HTTP");
+                    reads.fetch_add(is_read.into(), Relaxed);
+                    server.write_all(&buffer[..bytes])?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    relay
+}
+
+#[test]
+fn a_large_layer_under_many_small_ones_is_read_in_few_requests() {
+    const DELTAS: usize = 100;
+    let server = TestCluster::s3();
+    let open = |endpoint| {
+        let (url, endpoint) = (format!("s3://{BUCKET}/ledger"), Some(endpoint));
+        let config = CheckpointsConfig { url, endpoint, anonymous: true, ..Default::default() };
+        CheckpointStore::open(&config).unwrap()
+    };
+    let mut ledger = Ledger::new(open(server.s3_endpoint()), 1, 2);
+    for (rows, value_bytes) in [(4000, 16 << 10)].into_iter().chain([(30, 20); DELTAS]) {
+        let (previous, changes) = (ledger.newest(), ledger.random_changes(rows, value_bytes));
+        ledger.checkpoint(changes);
+        ledger.history.remove(&previous);
+    }
+    let (relay, reads) = counting_relay(&server.s3_endpoint());
+    ledger.checkpoint_store = open(relay);
+    ledger.assert_restores(0..SLOTS, None, ledger.newest());
+    // Each delta has a file of both tables, with an index and a block. The 64 MiB take the rest.
+    let (reads, least) = (reads.load(Relaxed), 4 * DELTAS);
+    assert!((least..least + 40).contains(&reads), "{reads} reads");
 }

@@ -52,3 +52,7 @@ Each figure is from one run, and the hosts were busier in the later one. **Neith
 - The filter takes 2.5 s to build for 266 million keys, and only begins once the plan has come. It alone nearly uses up the goal of 3 s.
 
 **Wrong guesses.** We first blamed the filter for the whole restart, until a profile showed idle nodes. We then expected one plan in place of several to save most of the 9 s.
+
+**A test was wrong.** With these changes, seed 164 of real nodes stalled: a node that had come back from a power cut never answered for its status. The simulation's own client held hundreds of
+connections to the dead process, and each poll was reset on one of them. In that same run, a new connection got 200 from `/readyz`. A node's status is now asked on a connection of its own, with the same limits.
+That changes every seed's schedule, so seed 164 no longer shows the case.

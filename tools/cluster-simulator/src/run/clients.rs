@@ -24,6 +24,9 @@ pub const PATIENCE: Duration = millis(1_500);
 
 pub struct Clients {
     http: reqwest::Client,
+    /// Connects anew for each request. After a power cut, `http` may hold hundreds of dead
+    /// connections, each of which fails one request to the node that has come back.
+    unpooled: reqwest::Client,
     pub requests: Vec<Posted>,
     /// Traffic that is yet to be sent.
     pub planned: u64,
@@ -37,10 +40,11 @@ pub struct Clients {
 
 impl Default for Clients {
     fn default() -> Clients {
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build();
-        let http = http.expect("a client can be made");
+        let builder = || reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        let [http, unpooled] = [builder(), builder().pool_max_idle_per_host(0)]
+            .map(|builder| builder.build().expect("a client can be made"));
         let (requests, planned, waiting, listeners, tables) = Default::default();
-        Clients { http, requests, planned, waiting, listeners, tables }
+        Clients { http, unpooled, requests, planned, waiting, listeners, tables }
     }
 }
 
@@ -62,6 +66,10 @@ pub async fn success_of(request: RequestBuilder) -> Option<Bytes> {
 impl World {
     pub(super) fn request(&self, method: Method, role: Role, path: &str) -> RequestBuilder {
         self.clients.http.request(method, format!("http://{}{path}", address(role.http_port())))
+    }
+
+    pub(super) fn status_request(&self, role: Role) -> RequestBuilder {
+        self.clients.unpooled.get(format!("http://{}/v1/status", address(role.http_port())))
     }
 
     /// A client's list of nodes is now and then out of date, or ahead of the ledger.

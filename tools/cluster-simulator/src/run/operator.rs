@@ -197,7 +197,7 @@ impl World {
 }
 
 pub async fn status_of(role: Role) -> Option<Status> {
-    let body = success_of(world(|world| world.request(Method::GET, role, "/v1/status"))).await?;
+    let body = success_of(world(|world| world.status_request(role))).await?;
     Some(serde_json::from_slice(&body).expect("a status can be read"))
 }
 

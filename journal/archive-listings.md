@@ -39,11 +39,12 @@ on two cores, was saturated. On another EPYC VM it takes 150 to 220 ms of CPU to
 | A piece grows by 48 MiB for every 32 layers, since it takes two requests of each. | Not measured apart. |
 | `layout apply` polls less often the longer the nodes load. Each poll makes every node ask the checkpoint store. | Not measured apart. With the last two, new nodes loaded 27 MB/s. |
 
-**These changes are not merged yet,** as they shifted the simulation of real nodes onto two stalls.
+These changes shifted the simulation of real nodes onto two stalls.
 
 - In seed 164, the simulation's own client polled a node's status over hundreds of connections that a power cut had left dead. A new connection got its answer in the same run, so the test was wrong.
 - With the status asked on new connections, seed 48 of `--liveness` stalls. A node that runs and stores checkpoints accepts no HTTP connection for 30 s. Two nodes and the log servers had just accepted 2,300, so we infer that idle
-  connections had filled that node's 1,024 places. They keep them for 120 s, and **meanwhile no new client or probe is served.** That is the node's fault, and is not fixed.
+  connections had filled that node's 1,024 places. They kept them for 120 s, and **meanwhile no new client or probe was served.** That was the node's fault. While every place is taken, it now closes the connections that have been idle for a second or two,
+  and a test on a real process holds that. Other changes had moved the seeds again by then, so that seed does not show the cure.
 
 Each figure is from one run, and the hosts were busier in the later one. **Neither problem is solved.** These remain, and none is built:
 

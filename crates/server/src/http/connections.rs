@@ -1,5 +1,7 @@
 //! Accepts connections, bounds how many there are and what each may buffer, and ends them in order.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
@@ -9,8 +11,9 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use ledgerline_security::Acceptor;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::pauses::{Connection, HEARTBEAT, Pauses};
@@ -26,6 +29,9 @@ const BUFFER_BYTES: usize = 16 << 10;
 const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 /// A connection that sends no request for this long gives up its place.
 const IDLE_PATIENCE: Duration = Duration::from_secs(120);
+/// While every place is taken, a sweep this often closes the connections that have begun no request
+/// since the sweep before. Otherwise idle clients would lock new ones out, and the probes too.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// A client that stops reading its answer for this long gives up the answer's room.
 #[cfg(target_os = "linux")]
 const UNREAD_PATIENCE_MS: u32 = 30_000;
@@ -44,9 +50,11 @@ pub(super) async fn serve(
     let (mut connections, pauses, mut made_after) = (JoinSet::new(), Pauses::new(), 0);
     let mut heartbeat = interval(HEARTBEAT);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (sweeps, mut swept_at) = (Arc::new(Notify::new()), Instant::now());
     let start = |socket, made_after| {
         let connection = Connection { pauses: pauses.clone(), made_after };
-        converse((socket, connection), acceptor.clone(), router.clone(), closing.child_token())
+        let endings = (closing.child_token(), sweeps.clone());
+        converse((socket, connection), acceptor.clone(), router.clone(), endings)
     };
     loop {
         let count = pauses.count();
@@ -58,6 +66,10 @@ pub(super) async fn serve(
                 connections.spawn(start(socket, made_after));
             }
             made_after = count;
+        }
+        if connections.len() >= most as usize && swept_at.elapsed() >= SWEEP_INTERVAL {
+            swept_at = Instant::now();
+            sweeps.notify_waiters();
         }
         tokio::select! {
             () = closing.cancelled() => break,
@@ -88,7 +100,7 @@ async fn converse(
     (socket, about): (TcpStream, Connection),
     acceptor: Acceptor,
     router: Router,
-    closing: CancellationToken,
+    (closing, sweeps): (CancellationToken, Arc<Notify>),
 ) {
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
@@ -96,7 +108,9 @@ async fn converse(
     let handshake = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket));
     let Some(Ok(Ok(socket))) = closing.run_until_cancelled(handshake).await else { return };
     let service = TowerToHyperService::new(router);
-    let service = service_fn(move |mut request| {
+    let is_in_use = AtomicBool::new(true);
+    let service = service_fn(|mut request| {
+        is_in_use.store(true, Relaxed);
         request.extensions_mut().insert(about.clone());
         service.call(request)
     });
@@ -106,8 +120,15 @@ async fn converse(
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(socket), service);
     let mut connection = std::pin::pin!(connection);
-    if closing.run_until_cancelled(connection.as_mut()).await.is_none() {
-        connection.as_mut().graceful_shutdown();
-        let _ = connection.await;
+    loop {
+        tokio::select! {
+            biased;
+            _ = connection.as_mut() => return,
+            () = closing.cancelled() => break,
+            () = sweeps.notified() => if !is_in_use.swap(false, Relaxed) { break },
+        }
     }
+    // A request that is under way still gets its answer.
+    connection.as_mut().graceful_shutdown();
+    let _ = connection.await;
 }

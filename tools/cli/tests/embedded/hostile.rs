@@ -171,3 +171,29 @@ fn idle_connections_take_the_ledger_no_more_than_a_quarter_past_its_memory() {
     last.set_read_timeout(Some(PATIENCE)).unwrap();
     last.read_exact(&mut [0; 12]).unwrap();
 }
+
+#[test]
+fn idle_connections_make_room_for_a_new_one_and_a_request_under_way_is_still_answered() {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let address = &server.client.address;
+    let answered = |sent: &[u8]| {
+        let socket = send(address, sent);
+        // An idle connection would time out by itself after twice as long.
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.peek(&mut [0]).expect("it is answered");
+        socket
+    };
+    let probe = b"GET /readyz HTTP/1.1\r\n\r\n";
+    let places = 2 * site.memory_mib;
+    let _idle = Vec::from_iter((1..places).map(|_| answered(probe)));
+    let posted = request("POST", TRANSFERS.as_bytes(), "", transfer("a", 1, 2, 1).as_bytes());
+    let (most, rest) = posted.split_at(posted.len() - 1);
+    let mut under_way = send(address, most);
+
+    answered(probe);
+    under_way.write_all(rest).unwrap();
+    assert_eq!(status_of(under_way), Some(200));
+}

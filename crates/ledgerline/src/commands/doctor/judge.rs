@@ -63,20 +63,23 @@ fn worst(timings: &[Timing], value: fn(&Timing) -> f64) -> Option<f64> {
 
 /// How a server is far slower than its peers, if it is, and what is likely to blame.
 fn slowness(report: &Report, server: &Server) -> Option<(String, &'static str)> {
-    let beyond_peers = |measure: Measure, value: fn(&Timing) -> f64, margin: f64| {
+    let beyond_peers = |measure: Measure, value: fn(&Timing) -> f64, limit: fn(f64) -> f64| {
         let own = value(&measure(server)?);
         let peers = usual(&timings(report, &[server.kind], measure), value)?;
-        (own > 2.0 * peers + margin).then_some((own, peers))
+        (own > limit(peers)).then_some((own, peers))
     };
     let takes = |measure, what| {
-        let (own, peers) = beyond_peers(measure, MEDIAN, OUTLIER_MARGIN_MS)?;
+        let (own, peers) = beyond_peers(measure, MEDIAN, |ms| 2.0 * ms + OUTLIER_MARGIN_MS)?;
         Some(format!("takes {own:.1} ms for {what}, and its peers {peers:.1} ms"))
     };
     let network = takes(ROUND_TRIP, "a round trip").map(|how| (how, "network"));
     // No event waits for the disk of a cluster's node.
     let disk =
         takes(FSYNC, "an fsync").filter(|_| server.kind != Kind::Node).map(|how| (how, "disk"));
-    let stalls = beyond_peers(ROUND_TRIP, |it| it.stalled_percent.into(), OUTLIER_MARGIN_PERCENT);
+    // A large share cannot double, so it is enough to lose a third of the time that peers keep.
+    let limit =
+        |peers: f64| (2.0 * peers + OUTLIER_MARGIN_PERCENT).min(peers + (100.0 - peers) / 3.0);
+    let stalls = beyond_peers(ROUND_TRIP, |it| it.stalled_percent.into(), limit);
     let host = stalls.map(|(own, peers)| {
         (format!("stalls for {own}% of the time, and its peers for {peers}%"), "host's load")
     });

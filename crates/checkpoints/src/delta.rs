@@ -27,6 +27,8 @@ pub struct Delta {
     tables: Vec<Vec<Bytes>>,
     rows: usize,
     digest: u64,
+    /// Where the pieces are, if they were too large for memory.
+    spill: Spill,
 }
 
 impl Delta {
@@ -57,7 +59,7 @@ impl Delta {
         let ((buckets, rows), mut hasher) = (all.into_inner(), Xxh3::new());
         buckets.iter().for_each(|bucket| hasher.update(bucket));
         let tables = buckets.chunks(SLOTS.into()).map(Vec::from).collect();
-        Self { tables, rows, digest: hasher.digest() }
+        Self { tables, rows, digest: hasher.digest(), spill: Spill::default() }
     }
 
     /// Sorts what a replica has written, on some threads if it fits in memory.
@@ -109,7 +111,7 @@ impl Delta {
                 piece.clear();
             }
         }
-        Self { tables, rows, digest: hasher.digest() }
+        Self { tables, rows, digest: hasher.digest(), spill: spill.clone() }
     }
 
     /// Every row, in key order.
@@ -125,7 +127,15 @@ impl Delta {
 
     /// One table's rows, in key order.
     pub fn rows_of(&self, table: TableId) -> impl Iterator<Item = Row<'_>> {
-        self.tables.get(usize::from(table.0)).into_iter().flatten().flat_map(|slot| rows_in(slot))
+        self.rows_in(self.tables.get(usize::from(table.0)).map_or(&[], Vec::as_slice))
+    }
+
+    /// The rows in some of its pieces.
+    pub fn rows_in<'a>(&'a self, pieces: &'a [Bytes]) -> impl Iterator<Item = Row<'a>> {
+        pieces.iter().flat_map(|piece| {
+            self.spill.note_reading(piece.len());
+            rows_in(piece)
+        })
     }
 
     /// One table's encoded rows in key order, in at most so many shares of about `least_bytes` or

@@ -80,5 +80,5 @@ pub use rows::{
     MOST_RESIDENT_SLOT_BYTES, ResidentTable, packed,
 };
 pub use setup::Setup;
-pub use spill::Spill;
+pub use spill::{Spill, SpillStore};
 pub use threads::Threads;

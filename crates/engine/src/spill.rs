@@ -7,22 +7,36 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+/// Where a shell keeps bytes outside memory.
+pub trait SpillStore: Send + Sync {
+    /// Returns the same bytes, wherever it has put them.
+    fn keep(self: Arc<Self>, bytes: Bytes) -> Bytes;
+
+    /// So many kept bytes are about to be read, which may bring them back into memory.
+    fn note_reading(&self, bytes: usize);
+}
+
 /// Lets the shell move bytes out of memory. To the engine it is the identity function.
 #[derive(Clone, Default)]
-pub struct Spill(Option<Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>>);
+pub struct Spill(Option<Arc<dyn SpillStore>>);
 
 impl Spill {
-    /// `keep` must return the same bytes, wherever it has put them. The default leaves them be.
-    pub fn new(keep: impl Fn(Bytes) -> Bytes + Send + Sync + 'static) -> Spill {
-        Spill(Some(Arc::new(keep)))
+    /// Spills into `store`. The default leaves all bytes where they are.
+    pub fn new(store: impl SpillStore + 'static) -> Spill {
+        Spill(Some(Arc::new(store)))
     }
 
     /// Returns the same bytes, which may now be backed by a file.
     pub fn keep(&self, bytes: impl Into<Bytes>) -> Bytes {
         let bytes = bytes.into();
         match &self.0 {
-            Some(keep) if !bytes.is_empty() => keep(bytes),
+            Some(store) if !bytes.is_empty() => store.clone().keep(bytes),
             _ => bytes,
         }
+    }
+
+    /// Whoever goes quickly through many kept bytes says so, piece by piece.
+    pub fn note_reading(&self, bytes: usize) {
+        self.0.iter().for_each(|store| store.note_reading(bytes));
     }
 }

@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledgerline_engine::Spill;
+use ledgerline_engine::{Spill, SpillStore};
 use memmap2::{Mmap, UncheckedAdvice};
 use parking_lot::Mutex;
 
@@ -30,16 +30,7 @@ const SWEEP_EVERY_BYTES: usize = 16 << 20;
 /// Keeps up to `memory_bytes` in memory, and the rest in `dir`, which is made when it is needed.
 pub(crate) fn spill_into(dir: PathBuf, memory_bytes: usize, gauge: MemoryGauge) -> Spill {
     let (used_bytes, mapped, unswept_bytes, is_failing) = Default::default();
-    let spiller = Arc::new(Spiller {
-        dir,
-        memory_bytes,
-        gauge,
-        used_bytes,
-        mapped,
-        unswept_bytes,
-        is_failing,
-    });
-    Spill::new(move |bytes| spiller.keep(bytes))
+    Spill::new(Spiller { dir, memory_bytes, gauge, used_bytes, mapped, unswept_bytes, is_failing })
 }
 
 struct Spiller {
@@ -53,8 +44,8 @@ struct Spiller {
     is_failing: AtomicBool,
 }
 
-impl Spiller {
-    fn keep(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+impl SpillStore for Spiller {
+    fn keep(self: Arc<Self>, bytes: Bytes) -> Bytes {
         let fits = self.used_bytes.load(Relaxed) + bytes.len() <= self.memory_bytes;
         if !fits && bytes.len() >= LEAST_FILE_BYTES {
             self.gauge.note_large_rows();
@@ -71,9 +62,20 @@ impl Spiller {
             }
         }
         self.used_bytes.fetch_add(bytes.len(), Relaxed);
-        Bytes::from_owner(Counted(bytes, self.clone()))
+        Bytes::from_owner(Counted(bytes, self))
     }
 
+    /// A reader can fault pages in faster than the periodic sweep releases them, above all one that
+    /// looks only at the keys between large rows. So it sweeps too.
+    fn note_reading(&self, bytes: usize) {
+        if self.unswept_bytes.fetch_add(bytes, Relaxed) >= SWEEP_EVERY_BYTES {
+            self.unswept_bytes.store(0, Relaxed);
+            self.sweep();
+        }
+    }
+}
+
+impl Spiller {
     fn map(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Arc<Mmap>> {
         std::fs::create_dir_all(&self.dir)?;
         let mut file = tempfile::tempfile_in(&self.dir)?;
@@ -89,12 +91,8 @@ impl Spiller {
         }
         mapped.push(Arc::downgrade(&map));
         drop(mapped);
-        // A thread that spills is often copying bytes that were spilled earlier, and can fault
-        // their pages in faster than the periodic sweep releases them. So it sweeps too.
-        if self.unswept_bytes.fetch_add(bytes.len(), Relaxed) >= SWEEP_EVERY_BYTES {
-            self.unswept_bytes.store(0, Relaxed);
-            self.sweep();
-        }
+        // A thread that spills is often copying bytes that were spilled earlier.
+        self.note_reading(bytes.len());
         Ok(map)
     }
 

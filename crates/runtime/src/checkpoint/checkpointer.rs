@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::FutureExt;
 use ledgerline_checkpoints::{
-    CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp, rows_in,
+    CheckpointStore, CheckpointStoreError, Delta, Retention, SortedPart, Stamp,
 };
 use ledgerline_engine::{Changes, Epoch, Input, Layout, NodeId, Part};
 use ledgerline_state::{StateStore, StateStoreError, Writer};
@@ -350,12 +350,12 @@ async fn store(writer: &Writer, delta: &Arc<Delta>, stamp: Stamp) -> Result<(), 
     // Only the shares that are still to do are tried again, so that a full disk gets no fuller.
     let left = Arc::new(Mutex::new(BTreeMap::from_iter(shares.enumerate())));
     let attempt = || {
-        let (writer, left) = (writer.clone(), left.clone());
+        let (writer, delta, left) = (writer.clone(), delta.clone(), left.clone());
         background::run("ingest", move || {
             writer.begin(stamp)?;
             let shares = left.lock().clone();
             background::share(threads.min(shares.len()), shares, |(number, (table, pieces))| {
-                writer.change(table, || pieces.iter().flat_map(|piece| rows_in(piece)))?;
+                writer.change(table, || delta.rows_in(&pieces))?;
                 left.lock().remove(&number);
                 Ok::<(), StateStoreError>(())
             })

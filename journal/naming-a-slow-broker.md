@@ -63,3 +63,8 @@ In [the runs on 24 brokers](runs/benchmarks-sidelining.md) at `9399ed1`, three h
 under 1% of their time, so we blame Java's warming up. Each was sidelined again within 3 s of getting its leaderships back, up to three times, since a broker that only follows never warms the code
 that takes writes. Our calibration had missed this, because it had only three brokers to be unlucky with. The wider margins now hold for the first 45 s of a new cluster's traffic, and run out only while a broker
 leads. The judge knows a new cluster by its sources having no producers yet, so sources that only producers without idempotence write to keep the wider margins for good.
+
+## Revisited: `doctor` missed a stalling host among busy peers
+
+In the full check at `884d92e`, `doctor` did not name a broker that stalled for 62% of the time, because its peers stalled for 21 and 30%. The rule asked for twice their share and 20 points more, which no broker can reach once they pass 40%.
+A server is now also named if it loses a third of the time that its peers keep. That threshold is reasoned from this one run, and the test is unchanged.

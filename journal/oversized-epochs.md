@@ -78,3 +78,13 @@ the new paths. The `heavy` test runs the bursts above on real processes and read
 Seed 701444 at c741894 stalled. An executor that replayed an epoch of over 100 slices asked only the one lender that it knew to be past that
 epoch, and that one had died. It asked the other after 400 ms, and did the same for the next slice. A replica that has once failed to answer is
 now no longer asked alone. That seed passes with this change. It took 3,000 seeds to find, and no test keeps it, as seeds change with the code.
+
+## Revisited: reading keys maps their rows
+
+The full check at `884d92e` failed, as an embedded node with 1,024 MiB took 1,152 for the events that each write and return 60 KB. Ten runs side by side on a 32-core Xeon VM, with their files in memory, failed four times, and the rest
+peaked at 872 to 958. We suspected that day's tracks and row forwarding, but one run in ten failed with both switched off.
+
+Sampling the process every 3 ms showed 400 to 600 MiB of mapped files that came and went within a tenth of a second. A profile of page faults named the threads that put a checkpoint into the state store. They pass over its spilled rows
+several times, and some passes look only at the keys. The kernel maps 64 KiB around each fault, so such a pass maps everything, far faster than the thread that sweeps those pages away.
+
+A reader of a spilled checkpoint now sweeps after every 16 MiB, as a writer already did. Twenty runs then peaked at 586 to 774 MiB. The test is unchanged.

@@ -25,6 +25,7 @@ The runs had release builds with the prebuilt RocksDB, fsynced sources and their
 | Kafka, four turns of `...+sleepers+kill-logs`, with a planted bug | after | 11010 | 195,000 | 4 | | passed, so **it missed the bug** |
 | Kafka, `--tangled`, 8 and 2 cores in each shard, 4 steps | 9fd8ff8 with that restore | 11011 | 171,000 | 3 | 334; 0 | passed; the nodes with 8 cores ran 14 and 13 epochs on tracks |
 | `--brokers 0`, 7 steps | the same | 11012 | 74,000 | 6 | 891; 8 | passed |
+| the steps of 11011 again, run by the author of the later fixes | 82349e3 | 11013 | 182,000 | 3 | 361; 0 | passed; the nodes with 8 cores ran 14 and 15 epochs on tracks |
 
 - **A lane whose founder died looked lost for ever.** A script began `layout apply` on an idle local cluster, and killed it within 16 ms of a new lane's first file. It also killed, paused or wiped a log server, and never
   let the command finish. In the twelfth round the founder had written its membership, and nobody else had anything. That lane then "had lost a majority of its disks": its server was never ready, `status` said that the log could take no

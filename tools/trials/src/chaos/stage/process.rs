@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_local::Ports;
@@ -18,6 +18,8 @@ use super::network::Link;
 use crate::verify::Promise;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a process may take to stop over a write that failed just before its disk had room again.
+const STOP_DELAY: Duration = Duration::from_secs(10);
 
 /// A process that runs under the name of a node or a log server. It is killed when this is dropped.
 pub(in crate::chaos) struct Process {
@@ -33,9 +35,11 @@ pub(in crate::chaos) struct Process {
     /// Environment variables for its next start.
     pub environment: Vec<(&'static str, String)>,
     child: Option<Child>,
-    /// A node may stop when its disk fails, and leave the rest to its next start.
+    /// A node may stop when it meets damage on its disk, and leave the rest to its next start.
     pub may_stop: bool,
     disk_is_full: bool,
+    /// The process whose disk was full, and when it had room again.
+    had_full_disk: Option<(u32, Instant)>,
     _ports: Ports,
 }
 
@@ -53,6 +57,7 @@ impl Process {
             child: None,
             may_stop: false,
             disk_is_full: false,
+            had_full_disk: None,
             _ports: ports,
         })
     }
@@ -87,9 +92,7 @@ impl Process {
 
     /// Starts it if it is down, and undoes a pause and a full disk.
     pub fn repair(&mut self, launcher: &Launcher) -> Result<()> {
-        if std::mem::take(&mut self.disk_is_full) {
-            self.limit_files("unlimited")?;
-        }
+        self.make_room()?;
         self.signal(Signal::CONT);
         if self.child.is_none() {
             let log = File::options().create(true).append(true).open(self.log_file())?;
@@ -109,9 +112,12 @@ impl Process {
         let Some(status) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() else {
             return Ok(false);
         };
-        self.child = None;
+        let pid = self.child.take().map(|child| child.id());
+        let was_just_full = (self.had_full_disk)
+            .is_some_and(|(victim, until)| pid == Some(victim) && until.elapsed() < STOP_DELAY);
+        let has_reason = std::mem::take(&mut self.may_stop) || self.disk_is_full || was_just_full;
         // A node that knows why it stops exits with 1. Anything else is a crash.
-        if std::mem::take(&mut self.may_stop) && status.code() == Some(1) {
+        if has_reason && status.code() == Some(1) {
             return Ok(true);
         }
         let log = fs::read_to_string(self.log_file()).unwrap_or_default();
@@ -171,8 +177,16 @@ impl Process {
     }
 
     pub fn fill_disk(&mut self) -> Result<()> {
-        (self.may_stop, self.disk_is_full) = (true, true);
+        self.disk_is_full = true;
         self.limit_files("0")
+    }
+
+    fn make_room(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.disk_is_full) {
+            self.limit_files("unlimited")?;
+            self.had_full_disk = self.pid().map(|pid| (pid, Instant::now()));
+        }
+        Ok(())
     }
 
     pub fn disk_is_full(&self) -> bool {
@@ -220,5 +234,50 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A process that exits with 1, as a node that knows why it stops, once its input ends.
+    fn with_full_disk(dir: &tempfile::TempDir) -> Process {
+        let mut process = Process::new("node-0", Some(0), dir.path().join("node-0")).unwrap();
+        start(&mut process);
+        process.fill_disk().unwrap();
+        process
+    }
+
+    fn start(process: &mut Process) {
+        let mut command = Command::new("sh");
+        command.args(["-c", "read line; exit 1"]).stdin(Stdio::piped());
+        process.child = Some(command.spawn().unwrap());
+    }
+
+    fn exit_is_excused(process: &mut Process) -> bool {
+        process.child.as_mut().unwrap().wait().unwrap();
+        process.has_stopped().is_ok()
+    }
+
+    #[test]
+    fn a_full_disk_excuses_an_exit_only_while_it_lasts_and_just_after() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(exit_is_excused(&mut with_full_disk(&dir)));
+
+        let mut process = with_full_disk(&dir);
+        process.make_room().unwrap();
+        std::thread::sleep(STOP_DELAY);
+        assert!(!exit_is_excused(&mut process));
+    }
+
+    #[test]
+    fn a_full_disk_excuses_no_exit_of_a_later_process() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut process = with_full_disk(&dir);
+        process.kill();
+        process.make_room().unwrap();
+        start(&mut process);
+        assert!(!exit_is_excused(&mut process));
     }
 }

@@ -10,6 +10,7 @@ import time
 from collections import namedtuple
 from contextlib import suppress
 from dataclasses import dataclass, field
+from math import inf
 from time import monotonic as now
 
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
@@ -225,7 +226,7 @@ class LiveTail:
 
 
 class Clients:
-    """`send_together`, `send_to_every_partition`, `forge` and `close` act once.
+    """`enrol`, `unserved`, `send_together`, `send_to_every_partition`, `forge` and `close` act once.
 
     Each other public method is a client, which runs until `stop` is set.
     """
@@ -234,8 +235,17 @@ class Clients:
         self.cluster, self.seed, self.stop = cluster, seed, stop
         self.record = Record(has_kafka=bool(cluster.brokers), window_s=cluster.window_s())
         self.acknowledged = {}
+        self.served = {}  # For each client, when the last of its requests that succeeded began.
         self.live = LiveTail(cluster.brokers, RESULTS_TOPICS, self.record.seen_live, cluster.consumer_settings)
         self.live_posted = LiveTail(cluster.brokers, POSTED_TOPICS, self.record.posted_live, cluster.consumer_settings)
+
+    def enrol(self, name):
+        """Returns what the client is to call with the start of each request that succeeds."""
+        self.served[name] = -inf
+        return lambda start: self.served.update({name: start})
+
+    def unserved(self, since):
+        return sorted(name for name, start in self.served.copy().items() if start < since)
 
     def _producer(self, codec, extra):
         settings = {"enable.idempotence": True, "compression.type": codec, "message.max.bytes": 2_000_000}
@@ -259,8 +269,10 @@ class Clients:
         producer.produce(topic, value, key, headers=headers, timestamp=time_ms, on_delivery=delivered)
         return Sent(start, topic, value, "unknown", None, stamp)
 
-    def _settle(self, sent):
+    def _settle(self, sent, served=lambda _: None):
         self.record.sent.append(sent)
+        if sent.fate == "accepted":
+            served(sent.start)
         if sent.place and sent.fate == "accepted":
             self.acknowledged[sent.topic, sent.place[0]] = sent.place[1]
 
@@ -300,9 +312,10 @@ class Clients:
 
     def produce(self, codec, rate):
         workload, producer = Workload(self.seed, codec), self._producer(codec, {})
+        served = self.enrol(f"the producer {codec}")
         while not self.stop.wait(0.05):
             for _ in range(rate // 20 if len(producer) < 20_000 else 0):
-                self._send(producer, workload, self._settle)
+                self._send(producer, workload, lambda sent: self._settle(sent, served))
             producer.poll(0)
         producer.flush()
 
@@ -317,7 +330,7 @@ class Clients:
         producer.flush()
 
     def transact(self):
-        workload, producer = Workload(self.seed, "transactional"), None
+        workload, producer, served = Workload(self.seed, "transactional"), None, self.enrol("the transactional producer")
         # A failed transaction is only closed by the next producer, so don't stop in between.
         while not self.stop.wait(0.1) or producer is None:
             batch, commit, fate = [], workload.random.random() < 0.6, "unknown"
@@ -339,7 +352,7 @@ class Clients:
                     producer.flush()
                 producer = None
             for sent in batch:
-                self._settle(sent._replace(fate=fate))
+                self._settle(sent._replace(fate=fate), served)
 
     def consume(self, tail):
         while not self.stop.is_set():
@@ -350,7 +363,7 @@ class Clients:
         self.live_posted.close()
 
     def post(self, number):
-        workload = Workload(self.seed, f"http{number}")
+        workload, served = Workload(self.seed, f"http{number}"), self.enrol(f"the HTTP writer {number}")
         while not self.stop.wait(0.03):
             topic, route, values = draw_request(workload)
             start, address = now(), workload.random.choice(self.cluster.addresses)
@@ -361,21 +374,25 @@ class Clients:
             self.record.add_posted(start, topic, values, fates.get(status, "refused"))
             if status == 200:
                 self.record.add_answers(start, now(), topic, values, body)
+                served(start)
 
     def read(self, number):
         random = Workload(self.seed, f"reader{number}").random
+        served_many, served_one = (self.enrol(f"the reader {number} of {rows}") for rows in ("many rows", "one row"))
         while not self.stop.wait(0.03):
             address = random.choice(self.cluster.addresses)
             newest = [("entries", seen.key.decode()) for seen in self.record.seen_live[-10:] if seen.key]
             if random.random() < 0.5:
                 if read := read_rows(address, ACCOUNT_KEYS + newest + [("wallets", 12345)]):
                     self.record.reads.append(read)
+                    served_many(read.start)
                 continue
             start, (table, key) = now(), random.choice(ACCOUNT_KEYS[:8] + newest)
             status, body = request(address, "GET", f"/v1/tables/{table}/rows/{key}")
             if status in (200, 404):
                 row = as_row(table, json.loads(body)) if status == 200 else None
                 self.record.reads.append(Read(start, now(), None, {(table, key): row}))
+                served_one(start)
 
     def export(self):
         while not self.stop.wait(30):

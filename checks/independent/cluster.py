@@ -63,7 +63,8 @@ def start(record, client, *arguments):
 
 def expect_results(clients, when):
     """Events that Kafka acknowledges from now on must get their results, in every partition."""
-    before = dict(clients.acknowledged)
+    places = [(topic, number) for topic, count in model.TOPICS.items() for number in range(count)]
+    before = dict.fromkeys(places if clients.record.has_kafka else (), -1) | clients.acknowledged
 
     def stalled(tail):
         results = {(topic, number): tail.last.get((f"{topic}.results", number)) for topic, number in before}
@@ -73,6 +74,13 @@ def expect_results(clients, when):
         places = stalled(clients.live)
         causes = [stalls.explain(clients.live, (f"{t}.results", n), before[t, n], PATIENCE_S) for t, n in places[:3]]
         raise RuntimeError("\n    ".join([f"no results for {PATIENCE_S} s {when}, in {places}", *causes]))
+
+
+def expect_every_client_served(clients):
+    """A client that gets nowhere leaves nothing in the record for the judge to object to."""
+    since = time.monotonic()
+    if not wait_until(lambda: not clients.unserved(since), PATIENCE_S):
+        raise RuntimeError(f"for {PATIENCE_S} s after the last step, nothing succeeded for {', '.join(clients.unserved(since))}")
 
 
 def break_things(cluster, clients, steps, names):
@@ -103,6 +111,7 @@ def break_things(cluster, clients, steps, names):
         expect_results(clients, f"after {name}")
         answered = clients.probe.expect_answers(f"after {name}")
         await_rejoin(cluster)
+    expect_every_client_served(clients)
 
 
 def name_writers(admin, record):

@@ -31,10 +31,11 @@ class Loader(Clients):
     def produce_through_faults(self, name, codec, rate):
         """A stock producer gives up when brokers forget what they acknowledged. A new one then takes over."""
         workload, producer, pending, due = Workload(self.seed, name), self._producer(codec, {}), {}, now()
+        served = self.enrol(f"the producer {name}")
 
         def settle(sent):
             del pending[sent.stamp]
-            self._settle(sent)
+            self._settle(sent, served)
 
         while not self.stop.wait(0.02):
             try:

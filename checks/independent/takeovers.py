@@ -56,8 +56,14 @@ def wake_after_the_trim(cluster, _clients):
     """The order log no longer has what the sleepers would read next, and no sibling is left to say where to go on."""
     sleepers = cluster.one_of_each_shard()
     cluster.do("pause", sleepers)
-    ends = lane_offsets(cluster, "last")
-    if not wait_until(lambda: all(first > ends[lane] for lane, first in lane_offsets(cluster, "first").items()), PATIENCE_S):
+    ends, in_use = lane_offsets(cluster, "last"), set(range(cluster.settings()["order_log"]["lanes"]))
+
+    def is_trimmed():
+        # A retired lane gets no more records, so no trim passes its end.
+        copies = [(lane, first > ends[name, lane]) for (name, lane), first in lane_offsets(cluster, "first").items() if lane in in_use]
+        return {lane for lane, _ in copies} == in_use and all(has_passed for _, has_passed in copies)
+
+    if not wait_until(is_trimmed, PATIENCE_S):
         raise RuntimeError("the order log was not trimmed while some replicas slept")
     cluster.do("kill", others(cluster, sleepers))
     cluster.do("start", sleepers)

@@ -40,6 +40,8 @@ suite() {
     few_seeds) "$built/simulate" 0..300 ;;
     franz_go) "${test[@]}" --test bench -- --ignored franz_go ;;
     operations | independent) "checks/$1/run.sh" "$built/ledgerline" ;;
+    power_cuts) checks/independent/run.sh --power-cuts "$built/ledgerline" ;;
+    random_programs) tools/fuzz/run.sh "$built/fuzz" ;;
     # These would take every core, and no clock matters to them.
     simulation | real_nodes) nice -n 19 "${test[@]}" --test "$1" ;;
     *) "${test[@]}" --test "$1" ;;
@@ -89,6 +91,6 @@ fi
 alone=sidelining status=0
 (RUST_TEST_THREADS=$((($(nproc) + 5) / 6)) run_suites $alone) || status=1
 mapfile -t all < <(printf '%s\n' "${all[@]}" | grep -vx $alone)
-run_suites operations independent "${longest[@]}" doc "${all[@]}" lib bins
+run_suites operations independent "${longest[@]}" power_cuts random_programs doc "${all[@]}" lib bins
 ((status == 0)) || { echo "FAILED $alone" && exit 1; }
 echo "All checks passed in $SECONDS s."

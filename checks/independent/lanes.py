@@ -30,9 +30,9 @@ POSITIONS_PER_LANE = 1_000_000
 class Applying(threading.Thread):
     """Repeats `layout apply` until it succeeds, as the documents tell an operator to."""
 
-    def __init__(self, cluster, flags):
+    def __init__(self, cluster, flags, command=("layout", "apply")):
         super().__init__(daemon=True)
-        self.words, self.lines = [cluster.binary, "layout", "apply", "--config", cluster.config, *flags], []
+        self.words, self.lines = [cluster.binary, *command, "--config", cluster.config, *flags], []
         self.command, self.runs, self.is_given_up = None, 0, False
         self.start()
 

@@ -41,7 +41,7 @@ suite() {
     franz_go) "${test[@]}" --test bench -- --ignored franz_go ;;
     operations | independent) "checks/$1/run.sh" "$built/ledgerline" ;;
     power_cuts) checks/independent/run.sh --power-cuts "$built/ledgerline" ;;
-    random_programs) tools/fuzz/run.sh "$built/fuzz" ;;
+    random_programs) tools/fuzz/run.sh "$built/ledgerline-fuzz" ;;
     # These would take every core, and no clock matters to them.
     simulation | real_nodes) nice -n 19 "${test[@]}" --test "$1" ;;
     *) "${test[@]}" --test "$1" ;;

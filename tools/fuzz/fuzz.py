@@ -1,4 +1,4 @@
-"""Runs the `fuzz` application on real processes under faults, and has `fuzz-judge` check every answer.
+"""Runs the `fuzz` application on real processes under faults, and has `ledgerline-fuzz-judge` check every answer.
 
 The seed picks the ledger, each node's tuning, the load and the faults, and each flag overrides one choice. The exit code
 is 1 after a wrong answer, a stall, or a process that ends by itself, and 2 if the run could not be judged.
@@ -194,7 +194,7 @@ def run(ledger, plan):
 
 def make_plan():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binary", type=Path, help="`fuzz`, with `fuzz-judge` beside it")
+    parser.add_argument("binary", type=Path, help="`ledgerline-fuzz`, with `ledgerline-fuzz-judge` beside it")
     parser.add_argument("folder", type=Path, help="a new folder; the logs stay in it")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=sorted({*USUAL_FAULTS, "forget"}), help="in this order")

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The short form of this check, which scripts/check.sh runs.
 #
-#   tools/fuzz/run.sh FUZZ [SEED]    # a fresh seed if none is given
+#   tools/fuzz/run.sh LEDGERLINE_FUZZ [SEED]    # a fresh seed if none is given
 set -euo pipefail
 fuzz=$(realpath "$1")
 seed=${2:-$RANDOM}

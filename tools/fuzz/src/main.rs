@@ -1,5 +1,5 @@
-//! An application whose events are small programs over tables of every kind. `fuzz-judge` loads it
-//! and checks it against a serial model, and `fuzz.py` runs both on real processes under faults.
+//! An application whose events are small programs over tables of every kind. The judge loads it and
+//! checks it against a serial model, and `fuzz.py` runs both on real processes under faults.
 //!
 //! README.md describes the programs, and the environment that all processes of one ledger must share.
 

@@ -1,7 +1,7 @@
 //! Posts random programs and reads to a ledger of the `fuzz` application, and then checks every
 //! result, read and export against a serial model. It uses nothing of Ledgerline.
 //!
-//! `fuzz.py` runs it as `fuzz-judge DIR SEED WRITERS PROFILES`, and talks to it through files in DIR.
+//! `fuzz.py` runs it as `ledgerline-fuzz-judge DIR SEED WRITERS PROFILES`, and talks to it through files in DIR.
 //!
 //! | file | means |
 //! | --- | --- |
@@ -76,7 +76,7 @@ fn run_client(clients: &Clients, number: u64) {
 fn main() {
     let words: Vec<String> = std::env::args().skip(1).collect();
     let [dir, seed, writers, profiles] = &words[..] else {
-        unjudged("usage: fuzz-judge DIR SEED WRITERS PROFILES".into())
+        unjudged("usage: ledgerline-fuzz-judge DIR SEED WRITERS PROFILES".into())
     };
     let (dir, writers) = (PathBuf::from(dir), writers.parse::<u64>().unwrap());
     let clients = Clients {

@@ -25,7 +25,7 @@ x-log-server: &log-server
 
 services:
   kafka:
-    image: apache/kafka:4.0.0
+    image: apache/kafka:4.2.2
     ports: ["127.0.0.1:9092:9092"]
     volumes: ["kafka:/var/lib/kafka/data"]
     environment:

@@ -22,6 +22,7 @@ const STEADY_SESSION: Duration = Duration::from_secs(3600);
 pub struct TestClusterBuilder {
     brokers: u16,
     session: Option<Duration>,
+    version: Option<&'static str>,
     is_slowable: bool,
     has_acls: bool,
     s3: bool,
@@ -44,6 +45,11 @@ impl TestClusterBuilder {
     /// Has the controller fence a broker only once it has been silent for this long.
     pub fn session(self, session: Duration) -> Self {
         Self { session: Some(session), ..self }
+    }
+
+    /// Runs this version of Kafka, whatever `LEDGERLINE_KAFKA` says: `3.9`, `4.2` or `4.4`.
+    pub fn version(self, version: &'static str) -> Self {
+        Self { version: Some(version), ..self }
     }
 
     /// Fits the brokers with [`Brakes`], which [`TestCluster::slow_broker`] needs.
@@ -79,6 +85,9 @@ impl TestClusterBuilder {
         let dir = TempDir::with_prefix("ledgerline-test-").expect("a temporary folder");
         let mut servers = Servers::new(dir.path(), self.brokers, ports.base(), Size::Small);
         servers.keep_controllers(usize::from(self.brokers > 0));
+        for server in servers.brokers.iter_mut().chain(&mut servers.controllers) {
+            server.version = self.version;
+        }
         for broker in &mut servers.brokers {
             broker.settings.clone_from(&self.settings);
         }

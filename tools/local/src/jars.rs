@@ -15,7 +15,7 @@ use crate::child::Child;
 /// The environment variable that names the cache folder.
 pub const JARS_VARIABLE: &str = "LEDGERLINE_JARS";
 
-/// The environment variable that chooses an older Kafka.
+/// The environment variable that chooses another Kafka.
 const KAFKA_VARIABLE: &str = "LEDGERLINE_KAFKA";
 
 const OLDEST_JAVA: u32 = 17;
@@ -27,7 +27,18 @@ pub(crate) struct Bundle {
     artifacts: &'static [[&'static str; 3]],
 }
 
+/// The newest Kafka that writes a transaction's marker to a partition that was without a leader.
 const KAFKA: Bundle = Bundle {
+    folder: "kafka-4.2.2",
+    artifacts: &[
+        ["org.apache.kafka", "kafka_2.13", "4.2.2"],
+        ["org.apache.kafka", "kafka-tools", "4.2.2"],
+        ["org.apache.logging.log4j", "log4j-slf4j-impl", "2.25.5"],
+    ],
+};
+
+/// It skips that marker, as 4.3 does. Users may bring it, so tests must be able to.
+const KAFKA_4_4: Bundle = Bundle {
     folder: "kafka-4.4.0",
     artifacts: &[
         ["org.apache.kafka", "kafka_2.13", "4.4.0"],
@@ -45,12 +56,15 @@ const KAFKA_3_9: Bundle = Bundle {
     ],
 };
 
-/// The Kafka that the environment asks for.
-pub(crate) fn kafka() -> Result<Bundle> {
-    match env::var(KAFKA_VARIABLE).unwrap_or_default().as_str() {
-        "" | "4.4" => Ok(KAFKA),
+/// The Kafka of this version, or else the one that the environment asks for.
+pub(crate) fn kafka(version: Option<&str>) -> Result<Bundle> {
+    match version.unwrap_or(&env::var(KAFKA_VARIABLE).unwrap_or_default()) {
+        "" | "4.2" => Ok(KAFKA),
         "3.9" => Ok(KAFKA_3_9),
-        other => bail!("{KAFKA_VARIABLE} is `{other}`; set it to 3.9 or 4.4, or leave it unset"),
+        "4.4" => Ok(KAFKA_4_4),
+        other => {
+            bail!("{KAFKA_VARIABLE} is `{other}`; set it to 3.9, 4.2 or 4.4, or leave it unset")
+        }
     }
 }
 
@@ -84,14 +98,14 @@ impl Jars {
     /// Checks Java, and fetches whatever the cache lacks. Returns the cache folder.
     pub fn fetch(&self) -> Result<PathBuf> {
         check_java()?;
-        self.fetch_bundle(&kafka()?)?;
+        self.fetch_bundle(&kafka(None)?)?;
         self.fetch_bundle(&S3PROXY)?;
         Ok(self.dir.clone())
     }
 
     /// A `java` command with Kafka's broker and clients on its class path.
     pub fn java_with_kafka(&self) -> Result<Command> {
-        self.java(&kafka()?)
+        self.java(&kafka(None)?)
     }
 
     /// A `java` command with the bundle on its class path.

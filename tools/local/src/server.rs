@@ -84,6 +84,8 @@ pub struct Server {
     pub dir: PathBuf,
     /// How much of the machine it takes.
     pub size: Size,
+    /// A version of Kafka, such as `4.4`, in place of the one that `LEDGERLINE_KAFKA` chooses.
+    pub version: Option<&'static str>,
     /// Further `name=value` settings, which override ours.
     pub settings: Vec<String>,
     /// Makes a broker ask for TLS and a login. Its controllers need the same files.
@@ -121,7 +123,9 @@ impl Server {
     fn java(&self) -> Result<Command> {
         let (bundle, property, file, logging) = match self.role {
             Role::S3 => (S3PROXY, "logback", "logback.xml", settings::S3PROXY_LOGGING),
-            _ => (jars::kafka()?, "log4j2", "log4j2.properties", settings::KAFKA_LOGGING),
+            _ => {
+                (jars::kafka(self.version)?, "log4j2", "log4j2.properties", settings::KAFKA_LOGGING)
+            }
         };
         fs::write(self.dir.join(file), logging)?;
         let mut command = Jars::locate()?.java(&bundle)?;

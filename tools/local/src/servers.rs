@@ -34,6 +34,7 @@ impl Servers {
                 port,
                 dir: dir.into(),
                 size,
+                version: None,
                 settings: Vec::new(),
                 secured: None,
                 port_behind_relay: None,

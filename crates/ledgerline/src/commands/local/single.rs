@@ -85,6 +85,7 @@ impl Single {
             secured: None,
             port_behind_relay: None,
             absent_brokers: 0,
+            version: None,
             environment: Vec::new(),
         };
         let error = server.prepare()?.args(server.signature()).exec();

@@ -2,7 +2,7 @@
 //!
 //! This program cannot start real threads, so it polls its children.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitCode, Stdio};
@@ -33,6 +33,27 @@ pub struct Report {
     pub simulated: Duration,
     /// How often each thing of note happened.
     pub coverage: BTreeMap<String, u64>,
+}
+
+impl Report {
+    fn differences(&self, second: &Report) -> String {
+        let facts = |report: &Report| {
+            let counts =
+                report.coverage.iter().map(|(what, count)| (what.clone(), count.to_string()));
+            let mut facts = BTreeMap::from_iter(counts);
+            facts.insert("the digest".into(), report.digest.to_string());
+            facts.insert("the simulated time".into(), format!("{:?}", report.simulated));
+            facts.insert("the failure".into(), format!("{:?}", report.failure));
+            facts
+        };
+        let (first, second) = (facts(self), facts(second));
+        let names = BTreeSet::from_iter(first.keys().chain(second.keys()));
+        let differences = names.into_iter().filter_map(|name| {
+            let [first, second] = [&first, &second].map(|it| it.get(name).map_or("0", |it| it));
+            (first != second).then(|| format!("{name} was {first}, then {second}"))
+        });
+        Vec::from_iter(differences).join("; ")
+    }
 }
 
 struct Run {
@@ -72,8 +93,7 @@ impl Run {
         };
         let mut report: Report = serde_json::from_slice(&text)?;
         if let Some(first) = self.first.take().filter(|first| *first != report) {
-            let [first, second] = [&first, &report].map(|it| (it.digest, it.simulated));
-            report.failure = Some(format!("broke Replay: it ended as {first:?}, then {second:?}"));
+            report.failure = Some(format!("broke Replay: {}", first.differences(&report)));
         }
         Ok(report)
     }

@@ -21,8 +21,8 @@ const DISK_BLOCKS: u64 = 1 << 24;
 
 #[derive(Default)]
 pub struct Disks {
-    /// How much of each file is durable, by inode.
-    synced_bytes: BTreeMap<u64, u64>,
+    /// How much of each file is durable, by device and inode.
+    synced_bytes: BTreeMap<(u64, u64), u64>,
     /// Who holds each descriptor that has been locked.
     locks: BTreeMap<c_int, ProcessId>,
 }
@@ -47,7 +47,12 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
                 let file = status_of(descriptor);
                 let delay = kernel().delay(kernel().weather.sync);
                 kernel::sleep(delay + machine.syncs_stalled_until.saturating_sub(kernel().now));
-                let synced_bytes = kernel().disks.synced_bytes.entry(file.st_ino).or_default();
+                // No power cut finds a file without a name, and its number differs from run to run.
+                if file.st_nlink == 0 {
+                    return Some(Ok(0));
+                }
+                let id = (file.st_dev, file.st_ino);
+                let synced_bytes = kernel().disks.synced_bytes.entry(id).or_default();
                 if *synced_bytes != u64::MAX {
                     *synced_bytes = file.st_size as u64;
                 }
@@ -68,8 +73,9 @@ pub unsafe fn simulate(number: c_long, arguments @ [a, b, c, d, ..]: Arguments) 
             }
             SYS_open if b as c_int & O_DSYNC != 0 => {
                 let opened = outcome(real(number, arguments));
-                let inode = opened.ok().map(|opened| status_of(opened as c_int).st_ino);
-                kernel().disks.synced_bytes.extend(inode.map(|inode| (inode, u64::MAX)));
+                let file = opened.ok().map(|opened| status_of(opened as c_int));
+                let id = file.map(|file| (file.st_dev, file.st_ino));
+                kernel().disks.synced_bytes.extend(id.map(|id| (id, u64::MAX)));
                 return Some(opened);
             }
             SYS_flock => {
@@ -107,12 +113,16 @@ fn status_of(descriptor: c_int) -> stat {
     }
 }
 
+fn id_of(file: &fs::Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
+}
+
 /// Cuts each file under `folder` somewhere after its synced part, and returns how many lost bytes.
 pub fn lose_unsynced_writes(folder: &Path) -> usize {
     let mut shortened = 0;
     for (path, file) in files_under(folder) {
         let synced =
-            kernel().disks.synced_bytes.get(&file.ino()).map_or(0, |&it| it.min(file.len()));
+            kernel().disks.synced_bytes.get(&id_of(&file)).map_or(0, |&it| it.min(file.len()));
         // One draw for each file, whatever its size, which a library may let vary from run to run.
         let share: u64 = kernel().random.random_range(0..16);
         let kept = synced + (file.len() - synced) * share.saturating_sub(7) / 8;
@@ -128,7 +138,7 @@ pub fn lose_unsynced_writes(folder: &Path) -> usize {
 
 /// Makes all files under `folder` durable, such as after they were copied there.
 pub fn count_as_synced(folder: &Path) {
-    let sizes = files_under(folder).into_values().map(|file| (file.ino(), file.len()));
+    let sizes = files_under(folder).into_values().map(|file| (id_of(&file), file.len()));
     kernel().disks.synced_bytes.extend(sizes);
 }
 

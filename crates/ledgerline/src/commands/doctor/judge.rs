@@ -61,38 +61,57 @@ fn worst(timings: &[Timing], value: fn(&Timing) -> f64) -> Option<f64> {
     timings.iter().map(value).reduce(f64::max)
 }
 
-/// How a server is far slower than its peers, if it is, and what is likely to blame.
-fn slowness(report: &Report, server: &Server) -> Option<(String, &'static str)> {
-    let beyond_peers = |measure: Measure, value: fn(&Timing) -> f64, limit: fn(f64) -> f64| {
-        let own = value(&measure(server)?);
-        let peers = usual(&timings(report, &[server.kind], measure), value)?;
-        (own > limit(peers)).then_some((own, peers))
-    };
-    let takes = |measure, what| {
-        let (own, peers) = beyond_peers(measure, MEDIAN, |ms| 2.0 * ms + OUTLIER_MARGIN_MS)?;
-        Some(format!("takes {own:.1} ms for {what}, and its peers {peers:.1} ms"))
-    };
-    let network = takes(ROUND_TRIP, "a round trip").map(|how| (how, "network"));
-    // No event waits for the disk of a cluster's node.
-    let disk =
-        takes(FSYNC, "an fsync").filter(|_| server.kind != Kind::Node).map(|how| (how, "disk"));
-    // A large share cannot double, so it is enough to lose a third of the time that peers keep.
-    let limit =
-        |peers: f64| (2.0 * peers + OUTLIER_MARGIN_PERCENT).min(peers + (100.0 - peers) / 3.0);
-    let stalls = beyond_peers(ROUND_TRIP, |it| it.stalled_percent.into(), limit);
-    let host = stalls.map(|(own, peers)| {
-        (format!("stalls for {own}% of the time, and its peers for {peers}%"), "host's load")
-    });
-    network.or(host).or(disk)
+/// A way in which a server is far slower than its peers.
+struct Slowness {
+    delay_ms: f64,
+    how: String,
+    /// What is likely to blame.
+    cause: &'static str,
 }
 
-/// Brokers come first. Kafka waits for every one of them, while replicas hide other slow servers.
+/// The way that costs the most, if there is any.
+fn slowness(report: &Report, server: &Server) -> Option<Slowness> {
+    let compared = |measure: Measure, value: fn(&Timing) -> f64| {
+        Some((value(&measure(server)?), usual(&timings(report, &[server.kind], measure), value)?))
+    };
+    let beyond_peers = |measure, value| {
+        compared(measure, value).filter(|(own, peers)| *own > 2.0 * peers + OUTLIER_MARGIN_MS)
+    };
+    let takes = |measure, what, cause| {
+        let (own, peers) = beyond_peers(measure, MEDIAN)?;
+        let how = format!("takes {own:.1} ms for {what}, and its peers {peers:.1} ms");
+        Some(Slowness { delay_ms: own, how, cause })
+    };
+    // Distance delays every answer, and a busy host only some.
+    let is_far = beyond_peers(ROUND_TRIP, |it| it.quickest_ms).is_some();
+    let cause = if is_far { "network" } else { "host's load, and then its network" };
+    let trips = takes(ROUND_TRIP, "a round trip", cause);
+    // No event waits for the disk of a cluster's node.
+    let disk = takes(FSYNC, "an fsync", "disk").filter(|_| server.kind != Kind::Node);
+    // A large share cannot double, but the stalls can still be far longer than the peers'.
+    let are_long = beyond_peers(ROUND_TRIP, |it| it.stall_wait_ms).is_some();
+    let stalls = compared(ROUND_TRIP, |it| it.stalled_percent.into())
+        .filter(|(own, peers)| {
+            *own > OUTLIER_MARGIN_PERCENT + if are_long { 0.0 } else { 2.0 * peers }
+        })
+        .zip(server.round_trip)
+        .map(|((own, peers), timing)| Slowness {
+            delay_ms: timing.stall_wait_ms,
+            how: format!("stalls for {own}% of the time, and its peers for {peers}%"),
+            cause: "host's load",
+        });
+    [trips, disk, stalls].into_iter().flatten().max_by(|a, b| a.delay_ms.total_cmp(&b.delay_ms))
+}
+
+/// Brokers come first, from the slowest on. Kafka waits for every one of them, while replicas hide
+/// other slow servers.
 fn name_outliers(report: &mut Report, file: &Path) {
-    let mut order: Vec<_> = (0..report.servers.len()).collect();
-    order.sort_by_key(|&index| report.servers[index].kind != Kind::Broker);
-    for index in order {
+    let slow = |(index, server)| Some((index, slowness(report, server)?));
+    let mut outliers: Vec<_> = report.servers.iter().enumerate().filter_map(slow).collect();
+    outliers.sort_by(|(_, one), (_, other)| other.delay_ms.total_cmp(&one.delay_ms));
+    outliers.sort_by_key(|(index, _)| report.servers[*index].kind != Kind::Broker);
+    for (index, Slowness { how, cause, .. }) in outliers {
         let server = &report.servers[index];
-        let Some((how, cause)) = slowness(report, server) else { continue };
         let mut message = format!("{server} {how}. Fix: look at its {cause}, or replace it");
         if server.kind == Kind::Broker && report.sidelined.contains(&server.name) {
             message += ". It is sidelined, so events do not wait for it, though the estimate does";
@@ -181,4 +200,46 @@ fn kafka_p99(report: &Report, (low_ms, high_ms): (f64, f64)) -> Option<(f64, f64
 
 fn rounded((low_ms, high_ms): (f64, f64)) -> Estimate {
     Estimate { low_ms: low_ms as u64 / 5 * 5, high_ms: (high_ms as u64).next_multiple_of(5) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The findings about three brokers, whose round trips took these times in turn.
+    fn findings(round_trips_ms: [&[f64]; 3]) -> Vec<String> {
+        let broker = |(id, ms): (usize, &[f64])| Server {
+            round_trip: Timing::of(ms.iter().copied()),
+            ..Server::new(Kind::Broker, id)
+        };
+        let servers = round_trips_ms.into_iter().enumerate().map(broker).collect();
+        let mut report = Report { servers, ..Report::default() };
+        name_outliers(&mut report, Path::new("ledgerline.toml"));
+        report.findings.into_iter().map(|it| it.message).collect()
+    }
+
+    const WELL: &[f64] = &[0.5, 1.0, 1.0, 2.0, 3.0];
+
+    #[test]
+    fn the_network_is_blamed_only_if_even_the_quickest_answer_is_slow() {
+        let far = findings([WELL, &[150.0, 151.0, 153.0], WELL]);
+        assert!(far[0].contains("a round trip") && far[0].contains("network"), "{far:?}");
+        // A host that wakes from a stall has a backlog, which slows most of its answers.
+        let busy = findings([&[0.7, 9.0, 12.0, 14.0, 310.0], WELL, WELL]);
+        assert!(busy[0].contains("stalls for") && !busy[0].contains("network"), "{busy:?}");
+    }
+
+    #[test]
+    fn long_stalls_are_named_though_the_peers_stall_as_much_of_the_time() {
+        let peer = &[[0.5, 1.0, 1.0, 25.0]; 20].concat();
+        let frozen = &[&[[0.5, 1.0, 1.0].as_slice(); 20].concat(), [300.0; 2].as_slice()].concat();
+        let found = findings([frozen, peer, peer]);
+        assert!(found.len() == 1 && found[0].starts_with("broker 0 stalls for"), "{found:?}");
+    }
+
+    #[test]
+    fn the_slowest_broker_is_named_first() {
+        let both = findings([&[0.5, 1.0, 1.0, 2.0, 40.0], WELL, &[150.0, 151.0, 153.0]]);
+        assert!(both.len() == 2 && both[0].starts_with("broker 2"), "{both:?}");
+    }
 }

@@ -79,9 +79,14 @@ pub(super) enum Kind {
 pub(super) struct Timing {
     pub median_ms: f64,
     pub p95_ms: f64,
-    /// The share of the time that went to answers far slower than the median. A request that waits
+    /// The share of the time that went to answers far slower than the quickest. A request that waits
     /// holds back the next, so the percentiles hardly show a server that stops now and then.
     pub stalled_percent: u8,
+    /// How long a request that comes at any moment waits, on average, for such a stall to end.
+    #[serde(skip)]
+    pub stall_wait_ms: f64,
+    #[serde(skip)]
+    pub quickest_ms: f64,
 }
 
 impl Report {
@@ -128,10 +133,12 @@ impl Timing {
             samples_ms.map(|ms| (ms.max(0.0) * 100.0).round() / 100.0).collect();
         sorted.sort_by(f64::total_cmp);
         let at = |percent| sorted.get(sorted.len() * percent / 100).copied();
-        let (median_ms, p95_ms) = (at(50)?, at(95)?);
-        let stalled_ms: f64 = sorted.iter().filter(|ms| **ms > 2.0 * median_ms + STALL_MS).sum();
+        let (quickest_ms, median_ms, p95_ms) = (at(0)?, at(50)?, at(95)?);
+        let stalls = || sorted.iter().filter(|ms| **ms > 2.0 * quickest_ms + STALL_MS);
         let all_ms: f64 = sorted.iter().map(|ms| ms + SAMPLING_PAUSE.as_secs_f64() * 1e3).sum();
-        Some(Timing { median_ms, p95_ms, stalled_percent: (100.0 * stalled_ms / all_ms) as u8 })
+        let stalled_percent = (100.0 * stalls().sum::<f64>() / all_ms) as u8;
+        let stall_wait_ms = stalls().map(|ms| ms * ms / 2.0).sum::<f64>() / all_ms;
+        Some(Timing { median_ms, p95_ms, stalled_percent, stall_wait_ms, quickest_ms })
     }
 }
 

@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use ledgerline_config::Config;
 use ledgerline_local::Ports;
@@ -13,6 +14,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const CONFIG: &str = "--config cluster/ledgerline.toml";
+/// The usual `idempotency_window_s`.
+const KEY_WINDOW: Duration = Duration::from_secs(120);
 
 struct Site {
     root: TempDir,
@@ -170,12 +173,20 @@ fn lanes_change_under_load_and_every_key_keeps_its_first_answer() {
     site.verify_under_load(|| {
         let mut answers = Vec::new();
         for (shards, lanes) in [(3, 6), (3, 1), (2, 7), (2, 2)] {
-            answers.extend((answers.len()..).take(40).map(|key| site.post(key, "first")));
+            let send = |key| (Instant::now(), site.post(key, "first"));
+            answers.extend((answers.len()..).take(40).map(send));
             site.succeeds(&format!("local resize --dir cluster --shards {shards} --lanes {lanes}"));
-            for (key, answer) in answers.iter().enumerate() {
-                assert_eq!(site.post(key, "first"), (200, answer.1.clone()));
-                assert_eq!(site.post(key, "second").0, 422);
+            let mut checked = 0;
+            for (key, (first_sent, answer)) in answers.iter().enumerate() {
+                let (copy, reuse) = (site.post(key, "first"), site.post(key, "second"));
+                // On a slow machine the first keys outlive their window, and may then run again.
+                let age = first_sent.elapsed();
+                if age < KEY_WINDOW {
+                    assert_eq!((copy, reuse.0), ((200, answer.1.clone()), 422), "after {age:?}");
+                    checked += 1;
+                }
             }
+            assert!(checked >= 40, "one change of the lanes outlasted the keys' window");
             // A result's position names its lane.
             let fresh = (0..200).map(|key| site.post(1000 * (lanes + 1) + key, "fresh").1);
             let position = |answer: String| {
@@ -234,7 +245,7 @@ fn a_machine_that_sleeps_through_its_replacement_retires_when_it_wakes() {
         site.signal("node-0-1", "CONT");
         let log = site.root.path().join("cluster/node-0-1/output.log");
         let has_retired = |_| {
-            thread::sleep(std::time::Duration::from_millis(50));
+            thread::sleep(Duration::from_millis(50));
             fs::read_to_string(&log).unwrap().contains("removed from the layout")
         };
         assert!((0..1200).any(has_retired), "the old node never retired");

@@ -8,12 +8,13 @@ use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use ledgerline_config::Config;
-use ledgerline_kafka::{BrokerId, Client, Edit, OffsetOf};
+use ledgerline_kafka::{BrokerId, Client, Edit, OffsetOf, TopicPartition};
 use ledgerline_kafka_connector::TopicNames;
 use ledgerline_kafka_connector::sideline::{Change, Goal, Sideliner};
 use ledgerline_local::{TestCluster, TestClusterBuilder, TestLedger};
+use ledgerline_trials::bench::QueuedProducer;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer as _, ThreadedProducer};
+use rdkafka::producer::{DefaultProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -65,7 +66,7 @@ impl Rig {
         let client = runtime.block_on(async { Client::new([&bootstrap]) });
         runtime.block_on(client.topic(SOURCE)).unwrap();
         let brokers: Vec<_> = (0..bootstrap.split(',').count() as BrokerId).collect();
-        let (load, watch) = (Load::start(producer(&ledger)), Arc::default());
+        let (load, watch) = (Load::start(&bootstrap), Arc::default());
         let mut rig =
             Rig { load, runtime, ledger, client, brokers, watch, before: State::default() };
         rig.await_all_in_sync();
@@ -357,11 +358,10 @@ impl Actor<'_> {
     }
 }
 
-/// A stock producer, which retries until Kafka has each record once.
+/// A stock producer, which retries until Kafka has each record.
 pub fn producer(ledger: &TestLedger) -> Producer {
     let mut config = ClientConfig::new();
     config.set("bootstrap.servers", ledger.kafka.bootstrap()).set("enable.idempotence", "true");
-    // With more, librdkafka may begin a new epoch after a change of leader, and repeat an event.
     config.set("max.in.flight", "1");
     config.set("topic.metadata.refresh.interval.ms", "1000").set("socket.timeout.ms", "5000");
     config.set("request.timeout.ms", "4000").set("message.timeout.ms", "0").create().unwrap()
@@ -369,22 +369,21 @@ pub fn producer(ledger: &TestLedger) -> Producer {
 
 struct Load {
     is_over: Arc<AtomicBool>,
-    thread: Option<JoinHandle<(Producer, i64)>>,
+    thread: Option<JoinHandle<(QueuedProducer, i64)>>,
 }
 
 impl Load {
-    fn start(producer: Producer) -> Load {
+    fn start(brokers: &str) -> Load {
+        let partitions = (0..LOADED_PARTITIONS).map(|index| TopicPartition::new(SOURCE, index));
+        let partitions = Vec::from_iter(partitions);
+        let producer = QueuedProducer::start(brokers, partitions.clone()).unwrap();
         let is_over = Arc::new(AtomicBool::new(false));
         let must_stop = is_over.clone();
         let thread = thread::spawn(move || {
             let mut rounds = 0;
             while !must_stop.load(Ordering::Relaxed) {
                 let number = format!("{rounds}");
-                for index in 0..LOADED_PARTITIONS {
-                    let record =
-                        BaseRecord::<(), str>::to(SOURCE).partition(index).payload(&number);
-                    producer.send(record).unwrap();
-                }
+                partitions.iter().for_each(|it| producer.send(it, None, number.as_bytes()));
                 rounds += 1;
                 sleep(LOAD_INTERVAL);
             }
@@ -397,7 +396,7 @@ impl Load {
     fn stop(&mut self) -> i64 {
         self.is_over.store(true, Ordering::Relaxed);
         let (producer, rounds) = self.thread.take().unwrap().join().unwrap();
-        producer.flush(PATIENCE).unwrap();
+        producer.finish(PATIENCE).unwrap();
         rounds
     }
 }

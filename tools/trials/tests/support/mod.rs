@@ -1,16 +1,16 @@
-//! The simplest ledger that keeps the contract: the serial model between two stock Kafka clients.
+//! The simplest ledger that keeps the contract: the serial model between a consumer and a producer.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use ledgerline_kafka::{Client, NewTopic};
+use ledgerline_kafka::{Client, NewTopic, TopicPartition};
 use ledgerline_trials::Stream;
+use ledgerline_trials::bench::QueuedProducer;
 use ledgerline_trials::model::Model;
 use rdkafka::consumer::{BaseConsumer, Consumer};
 use rdkafka::message::BorrowedMessage;
-use rdkafka::producer::{BaseRecord, DefaultProducerContext, ThreadedProducer};
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
 pub async fn create_topics(brokers: &str, replicas: i16) {
@@ -24,6 +24,13 @@ pub async fn create_topics(brokers: &str, replicas: i16) {
             client.create_topic(&topic).await.unwrap();
         }
     }
+}
+
+pub fn partitions_of(topic_of: fn(Stream) -> &'static str) -> Vec<TopicPartition> {
+    let of_stream = |stream: Stream| {
+        (0..stream.partitions() as i32).map(move |at| TopicPartition::new(topic_of(stream), at))
+    };
+    Stream::ALL.into_iter().flat_map(of_stream).collect()
 }
 
 pub fn stock_config(brokers: &str) -> ClientConfig {
@@ -42,7 +49,6 @@ impl SerialLedger {
     pub fn start(brokers: &str, mut model: Model) -> SerialLedger {
         let consumer: BaseConsumer =
             stock_config(brokers).set("group.id", "serial").create().unwrap();
-        let producer = stock_config(brokers).set("enable.idempotence", "true").create().unwrap();
         let mut partitions = TopicPartitionList::new();
         for stream in Stream::ALL {
             for index in 0..stream.partitions() as i32 {
@@ -51,9 +57,10 @@ impl SerialLedger {
         }
         consumer.assign(&partitions).unwrap();
         let stop = Arc::new(AtomicBool::new(false));
-        let stopped = stop.clone();
+        let (stopped, brokers) = (stop.clone(), brokers.to_owned());
         let thread = std::thread::spawn(move || {
-            let mut position = 0;
+            let results = partitions_of(Stream::results_topic);
+            let (producer, mut position) = (QueuedProducer::start(&brokers, results).unwrap(), 0);
             while !stopped.load(Ordering::Relaxed) {
                 if let Some(Ok(input)) = consumer.poll(Duration::from_millis(50)) {
                     answer(&mut model, &input, position, &producer);
@@ -65,20 +72,15 @@ impl SerialLedger {
     }
 }
 
-fn answer(
-    model: &mut Model,
-    input: &BorrowedMessage,
-    position: u64,
-    producer: &ThreadedProducer<DefaultProducerContext>,
-) {
+fn answer(model: &mut Model, input: &BorrowedMessage, position: u64, producer: &QueuedProducer) {
     let (stream, value) = (Stream::named(input.topic()).unwrap(), input.payload().unwrap());
     let event: serde_json::Value = serde_json::from_slice(value).unwrap();
     let (offset, id) = (input.offset(), event["id"].as_str().unwrap());
     let outcome = model.run(stream, value);
     let result =
         format!(r#"{{"offset":{offset},"epoch":1,"position":{position},"id":"{id}",{outcome}}}"#);
-    let record = BaseRecord::to(stream.results_topic()).partition(input.partition());
-    producer.send(record.key(id).payload(&result)).unwrap();
+    let partition = TopicPartition::new(stream.results_topic(), input.partition());
+    producer.send(&partition, Some(id.as_bytes()), result.as_bytes());
 }
 
 impl Drop for SerialLedger {

@@ -5,14 +5,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline::Application;
 use ledgerline::snapshot::{self, CsvStream, Format};
 use ledgerline_checkpoints::{CheckpointStore, Finding};
 use ledgerline_config::{Config, KafkaConfig};
 use ledgerline_trials::Stream;
 use ledgerline_trials::model::{Lines, Model, Place};
-use ledgerline_trials::verify::kafka::Topics;
+use ledgerline_trials::verify::kafka::{ResultCounts, Topics};
 use ledgerline_trials::verify::{SerialRun, Snapshot, recording};
 
 use crate::progress::ProgressLine;
@@ -34,7 +34,8 @@ pub struct Verify {
     /// Afterwards, exports a snapshot of the running ledger to this folder, and checks it
     #[arg(long, value_name = "DIR", requires = "config")]
     final_snapshot: Option<PathBuf>,
-    /// Afterwards, checks a snapshot as it is read from the checkpoint store, which needs no disk
+    /// Afterwards, checks a snapshot as it is read from the checkpoint store, which needs no disk.
+    /// With --config and no other snapshot, this is the default
     #[arg(long, requires = "config")]
     stream_snapshot: bool,
     /// Streams only about one in N of the entries; one that is missing then goes unnoticed
@@ -52,19 +53,29 @@ impl Verify {
     pub async fn run(self, application: Arc<Application>) -> Result<()> {
         let started = Instant::now();
         let config = self.config.as_deref().map(Config::load).transpose()?;
-        let posted = match config.as_ref().filter(|config| config.kafka.is_some()) {
-            Some(config) => posted_counts(config).await?,
-            None => Vec::new(),
+        let counts = match config.as_ref().filter(|config| config.kafka.is_some()) {
+            Some(config) => result_counts(config).await?,
+            None => ResultCounts::new(),
         };
         let verdicts = match &config {
             Some(config) => poison_verdicts(config).await?,
             None => Vec::new(),
         };
-        let replay = || self.replay(config.as_ref(), &posted, verdicts);
+        let replay = || self.replay(config.as_ref(), counts, verdicts);
         let mut run = tokio::task::block_in_place(replay)?;
-        if let Some(config) = config.as_ref().filter(|_| self.stream_snapshot) {
+        ensure!(
+            run.checked().events > 0,
+            "there is no event to check. If any were sent, they are lost, or this is not their \
+             ledger or their recording"
+        );
+        // Results alone say nothing of what the ledger still holds.
+        let has_snapshot = !self.snapshots.is_empty() || self.final_snapshot.is_some();
+        if let Some(config) = config.as_ref().filter(|_| self.stream_snapshot || !has_snapshot) {
             eprintln!("Streaming and checking a final snapshot");
-            let stream = snapshot::stream(&application, config).await?;
+            let stream = snapshot::stream(&application, config).await.context(
+                "the results are right, but the tables cannot be checked. Start the ledger, or \
+                 give a --snapshot",
+            )?;
             let (epoch, one_entry_in) = (stream.epoch().0, self.sample_entries.get());
             let tables = Streamed { application: &application, stream, one_entry_in };
             tokio::task::block_in_place(|| run.check_final_lines(&"the snapshot", epoch, &tables))?;
@@ -76,6 +87,10 @@ impl Verify {
         }
         let (checked, seconds) = (run.checked(), started.elapsed().as_secs());
         match self.sample_entries.get() {
+            _ if checked.snapshots == 0 => println!(
+                "verify passed: {checked}, in {seconds} s. The ledger's tables were NOT checked; \
+                 give --config or --snapshot for that"
+            ),
             1 => println!("verify passed: {checked}, in {seconds} s"),
             n => println!("verify passed: {checked} (1 in {n} of the entries), in {seconds} s"),
         }
@@ -85,7 +100,7 @@ impl Verify {
     fn replay(
         &self,
         config: Option<&Config>,
-        posted: &[(Stream, u32, u64)],
+        counts: ResultCounts,
         verdicts: Vec<Place>,
     ) -> Result<SerialRun> {
         let snapshots = self.snapshots.iter().map(|folder| Snapshot::open(folder));
@@ -95,7 +110,9 @@ impl Verify {
             let (brokers, security) = (kafka.brokers.join(","), kafka.security()?);
             let mut topics = Topics::open(&brokers, &security, &kafka.topic_prefix, patience)?;
             topics.skip_foreign_records(self.skip_foreign_records);
-            topics.await_posted(posted).map(|()| topics)
+            topics.await_posted(&counts)?;
+            topics.require_results(counts);
+            anyhow::Ok(topics)
         };
         let topics = config.and_then(|config| config.kafka.as_ref()).map(open).transpose()?;
         let mut histories = match (&self.recording, &topics) {
@@ -121,8 +138,8 @@ impl Verify {
     }
 }
 
-/// How many posted events the newest checkpoint counts, which Kafka may not have yet.
-async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
+/// How many results the newest checkpoint counts, by topic and partition.
+async fn result_counts(config: &Config) -> Result<ResultCounts> {
     let lanes =
         CheckpointStore::open(&config.checkpoints)?.newest_manifest().await?.checkpoint.lanes;
     if lanes.iter().any(|state| !state.replacements.is_empty()) {
@@ -132,8 +149,10 @@ async fn posted_counts(config: &Config) -> Result<Vec<(Stream, u32, u64)>> {
         );
     }
     let all = lanes.iter().flat_map(|state| state.result_counts());
-    let counts = all.filter(|(it, _)| it.is_posted()).filter_map(|(it, count)| {
-        Some((*Stream::ALL.get(usize::from(it.stream.0))?, it.number(), count))
+    let counts = all.filter_map(|(it, count)| {
+        let stream = *Stream::ALL.get(usize::from(it.stream.0))?;
+        let topic = if it.is_posted() { stream.posted_topic() } else { stream.results_topic() };
+        Some(((topic, it.number() as i32), count))
     });
     Ok(counts.collect())
 }

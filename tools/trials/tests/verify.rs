@@ -253,6 +253,65 @@ fn a_recording_is_checked_unless_results_were_lost() {
     assert!(recording::histories(folder.path()).is_err());
 }
 
+fn rejected(position: u64, reason: &str) -> String {
+    json!({"epoch": 1, "position": position, "status": "rejected", "reason": reason}).to_string()
+}
+
+fn replay(histories: Vec<History>) -> anyhow::Result<u64> {
+    let mut run = SerialRun::new(Model::default());
+    run.replay(histories, vec![], |_| ()).map(|()| run.checked().events)
+}
+
+fn broken_promise<T>(outcome: anyhow::Result<T>) -> Option<Promise> {
+    outcome.err()?.downcast_ref::<Violation>().map(|violation| violation.promise)
+}
+
+#[test]
+fn a_recording_of_many_clients_needs_few_files_and_each_clients_order_is_still_checked() {
+    const CLIENTS: u64 = 1_200;
+    let folder = TempDir::new().unwrap();
+    let record = |positions: &[u64], is_answered: bool| {
+        let mut recorder = Recorder::create(folder.path(), Stream::Refunds).unwrap();
+        for position in positions {
+            recorder.sending(b"{}").unwrap();
+            if is_answered {
+                recorder.answered(rejected(*position, "malformed").as_bytes()).unwrap();
+            }
+        }
+    };
+    (0..CLIENTS).for_each(|client| record(&[client, CLIENTS + client], true));
+    let histories = recording::histories(folder.path()).unwrap();
+    assert!(histories.len() < 100, "{} histories are open at once", histories.len());
+    assert_eq!(replay(histories).unwrap(), 2 * CLIENTS);
+
+    let check = || recording::histories(folder.path()).and_then(replay);
+    record(&[9_001, 9_000], true);
+    assert_eq!(broken_promise(check()), Some(Promise::SerialOrder));
+    record(&[9_002], false);
+    assert_eq!(broken_promise(check()), Some(Promise::OneResultEach));
+}
+
+#[test]
+fn an_event_over_a_mebibyte_is_too_large_and_no_other_is() {
+    let feed = |value: Vec<u8>| Box::new(vec![Record { value, ..Record::default() }].into_iter());
+    let judge = |(inputs, results)| {
+        replay(vec![History { name: "large".into(), stream: Stream::Refunds, inputs, results }])
+    };
+    for (bytes, right, wrong) in
+        [(1 << 20, "malformed", "too_large"), ((1 << 20) + 1, "too_large", "malformed")]
+    {
+        let sent = |reason| (feed(vec![b' '; bytes]) as _, feed(rejected(0, reason).into()) as _);
+        let posted = |reason| {
+            let record =
+                format!(r#"{{"event":"","event_bytes":{bytes},"result":{}}}"#, rejected(0, reason));
+            ledgerline_trials::verify::posted::feeds(feed(record.into()))
+        };
+        assert_eq!((judge(sent(right)).unwrap(), judge(posted(right)).unwrap()), (1, 1));
+        assert_eq!(broken_promise(judge(sent(wrong))), Some(Promise::SerialResults));
+        assert_eq!(broken_promise(judge(posted(wrong))), Some(Promise::SerialResults));
+    }
+}
+
 #[test]
 fn foreign_records_are_left_out_and_a_repeat_of_the_ledgers_own_is_not() {
     let result = br#"{"offset":0,"epoch":1,"position":0,"id":"x","status":"applied","balance":1}"#;

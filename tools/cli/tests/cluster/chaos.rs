@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
-use ledgerline_local::{TestLedger, find};
-use ledgerline_trials::load::Accounts;
+use ledgerline_config::Config;
+use ledgerline_local::{Ports, TestLedger, find};
+use ledgerline_trials::chaos::{Shape, Trial};
+use ledgerline_trials::load::{Accounts, Load};
 use tempfile::TempDir;
 
 use crate::BINARY;
@@ -73,6 +76,70 @@ fn every_promise_holds_while_an_operator_follows_the_runbooks_for_topics_and_clo
     operate(
         "skip-input,release-results,delete-source,delete-results,delete-posted,clock-ahead,export-without-nodes",
     );
+}
+
+#[test]
+fn a_ledger_that_answers_nothing_over_http_does_not_pass() {
+    let (tables, dir) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    Accounts::new(1_000).unwrap().write_tables(tables.path()).unwrap();
+    let ledger = TestLedger::create(BINARY, 1, 1, tables.path());
+    ledger.start();
+    // The clients' file names a port where nobody listens, while Kafka is served as ever.
+    let (file, nowhere) = (ledger.kafka.dir().join("ledgerline.toml"), Ports::reserve(1).unwrap());
+    let http = Config::load(&file).unwrap().nodes.remove(0).http;
+    let deaf = fs::read_to_string(&file).unwrap();
+    let deaf = deaf.replace(&http, &format!("127.0.0.1:{}", nowhere.base()));
+    fs::write(file.with_file_name("deaf.toml"), deaf).unwrap();
+    let mut chaos = Command::new(BINARY);
+    chaos.args("chaos --wallets 1000 --rate 100 --seconds 1 --patience 10 --config".split(' '));
+    chaos.arg(file.with_file_name("deaf.toml")).arg("--from").arg(tables.path());
+    let output = chaos.arg("--dir").arg(dir.path()).output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(error.contains("(Progress): no node answered a new"), "{error}");
+}
+
+/// The binary is a script that refuses the first sideline, as the command does if a broker has just dropped out.
+#[test]
+fn a_sideline_that_is_refused_for_want_of_a_copy_is_given_again() {
+    let scratch = TempDir::new().unwrap();
+    let [binary, dir, tables, refused] =
+        ["ledgerline", "trial", "tables", "refused"].map(|name| scratch.path().join(name));
+    let script = format!(
+        "#!/bin/sh\ncase \"$*\" in *'kafka sideline'*) mkdir {refused:?} &&\n\
+         echo 'transfers-0 already lacks a copy, as broker 1 is out of sync' && exit 1;; esac\n\
+         exec {BINARY:?} \"$@\"\n"
+    );
+    // A file that this process has open for writing could not be run, as others fork meanwhile.
+    let install = ["-c", r#"printf %s "$1" >"$0" && chmod +x "$0""#];
+    assert!(Command::new("sh").args(install).arg(&binary).arg(script).status().unwrap().success());
+    let accounts = Accounts::new(1_000).unwrap();
+    fs::create_dir(&dir).map(|()| accounts.write_tables(&tables).unwrap()).unwrap();
+    let (load, patience) = (Load::STANDARD, Duration::from_secs(300));
+    let trial = Trial {
+        binary,
+        dir,
+        tables,
+        accounts,
+        load,
+        seed: 1,
+        rate: 1,
+        snapshot_interval: patience,
+        patience,
+    };
+    let shape = Shape {
+        shards: 1,
+        replicas: 1,
+        brokers: 3,
+        unsynced_sources: false,
+        tuning: Vec::new(),
+        reconfigure: false,
+        change_lanes: false,
+        slowable: false,
+    };
+    let (runtime, mut reports) = (tokio::runtime::Runtime::new().unwrap(), Vec::new());
+    trial.drive(&shape, runtime.handle(), &b"strike sideline-broker\n"[..], &mut reports).unwrap();
+    let report = crate::json(str::from_utf8(&reports).unwrap().lines().last().unwrap());
+    assert!(refused.exists() && report["error"].is_null(), "{}", report["error"]);
 }
 
 /// A fault of links fails if it finds a connection that it cannot break.

@@ -1,6 +1,7 @@
 //! Events that are posted to a cluster.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -209,6 +210,40 @@ fn without_kafka_events_are_answered_up_to_the_backlogs_bound_and_reach_it_later
     expected.sort_unstable();
     results.sort_unstable();
     assert!(results == expected, "{} results for {} answers", results.len(), expected.len());
+}
+
+/// Malformed events change no table, so no snapshot shows that their results are missing.
+#[test]
+fn verify_fails_while_kafka_lacks_results_that_a_checkpoint_counts() {
+    let tables =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/tallyway/vectors/genesis");
+    let ledger = TestLedger::create(BINARY, 1, 1, &tables);
+    ledger.start();
+    let node = &ledger.nodes[0];
+    post(node, EVENT, "published", b"{}");
+    read_topic(&ledger, "transfers.posted", 1);
+    ledger.kafka.pause_broker(0);
+    eventually("the node names the outage", || {
+        node.request("GET", "/v1/status", "").unwrap().1.contains("cannot reach Kafka")
+    });
+    // Only the first few of these can wait in the broker's socket.
+    for key in 0..40 {
+        post(node, EVENT, &key.to_string(), b"{}");
+        node.post("/v1/checkpoints", "");
+    }
+    let (snapshot, from) = (TempDir::new().unwrap(), tables.to_str().unwrap());
+    let snapshot = snapshot.path().to_str().unwrap();
+    ledger.succeeds(&["snapshot", "export", "--format", "csv", "--out", snapshot]);
+    ledger.kill_nodes();
+    ledger.kafka.resume_broker(0);
+    let verify = |patience| {
+        ledger.run(&["verify", "--from", from, "--snapshot", snapshot, "--patience", patience])
+    };
+    read_topic(&ledger, "transfers.posted", 1);
+    let error = verify("15").unwrap_err();
+    assert!(error.contains("that the newest checkpoint counts"), "{error}");
+    ledger.start();
+    verify("180").unwrap();
 }
 
 fn result_in(record: &OwnedMessage) -> &str {

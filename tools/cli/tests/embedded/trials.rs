@@ -3,6 +3,9 @@
 use std::fs;
 use std::process::Command;
 
+use ledgerline_trials::Stream;
+use ledgerline_trials::verify::recording::Recorder;
+
 use crate::support::{Server, Site, fails, json, ledgerline, succeeds};
 
 fn generated_site() -> Site {
@@ -47,6 +50,28 @@ fn recorded_runs_verify_until_an_event_is_missing_from_the_recording() {
     succeeds(&mut bench(&server, "1000"));
     let error = fails(&mut verify);
     assert!(error.contains("the contract is broken"), "{error}");
+}
+
+#[test]
+fn verify_fails_if_there_is_nothing_to_check_or_the_ledger_has_lost_what_it_answered() {
+    let (site, recording) = (generated_site(), tempfile::tempdir().unwrap());
+    let verify = |site: &Site| {
+        let mut verify = ledgerline();
+        verify.args(["verify", "--config"]).arg(site.config()).arg("--from").arg(site.tables());
+        verify.arg("--recording").arg(recording.path());
+        verify
+    };
+    let server = site.serve();
+    drop(Recorder::create(recording.path(), Stream::Refunds).unwrap());
+    let error = fails(&mut verify(&site));
+    assert!(error.contains("no event to check"), "{error}");
+
+    succeeds(bench(&server, "1000").arg("--record").arg(recording.path()));
+    succeeds(&mut verify(&site));
+    let emptied = generated_site();
+    let _server = emptied.serve();
+    let error = fails(&mut verify(&emptied));
+    assert!(error.contains("the contract is broken (Snapshots)"), "{error}");
 }
 
 #[test]

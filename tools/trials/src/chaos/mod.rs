@@ -109,6 +109,8 @@ impl Trial {
             clients.check()?;
             news(format!("{:6.1} s  {clients}", clients.elapsed().as_secs_f64()));
         }
+        clients.expect_http("at the end of the load", || Ok(()))?;
+        clients.expect_answers("at the end of the load", || Ok(()))?;
         clients.end_load()?;
         clients.expect_results("after the load", |_| true, || Ok(()))?;
         self.judge(clients, ledger, sources, false, news)

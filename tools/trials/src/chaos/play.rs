@@ -109,6 +109,7 @@ impl Play<'_> {
         self.expect_results("after all was mended")?;
         self.stage.finish_reconfiguration()?;
         self.stage.await_recovery()?;
+        self.clients.expect_http("after all was mended", || self.stage.supervise())?;
         self.tell(format!("recovered; {}", self.clients));
         Ok(())
     }

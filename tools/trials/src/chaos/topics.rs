@@ -30,11 +30,12 @@ pub(super) fn read(
     record: &super::Record,
     has_stranger: bool,
 ) -> Result<Vec<Partition>> {
-    let mut posted = posted_counts(ledger, trial).context("cannot list the checkpoints")?;
-    for (stream, index, count) in &mut posted {
-        *count =
-            count.saturating_sub(record.results_deleted((*stream, Partition::POSTED + *index)));
-    }
+    let posted = posted_counts(ledger, trial).context("cannot list the checkpoints")?;
+    let left = |(stream, index, count): (Stream, u32, u64)| {
+        let deleted = record.results_deleted((stream, Partition::POSTED + index));
+        ((stream.posted_topic(), index as i32), count.saturating_sub(deleted))
+    };
+    let posted = posted.into_iter().map(left).collect();
     let (mut readings, has_deleted) = (0, !record.deleted.is_empty());
     loop {
         let mut topics = open(ledger, trial, has_stranger, has_deleted)?;

@@ -30,9 +30,11 @@ pub enum Reason {
     FxUnavailable,
     /// No rule: an operator rejected the event with `poison reject`.
     Poison,
+    /// No rule: the engine does not read a record of more than 1 MiB.
+    TooLarge,
 }
 
-const REASONS: [(Reason, &str); 11] = [
+const REASONS: [(Reason, &str); 12] = [
     (Reason::Malformed, "malformed"),
     (Reason::Duplicate, "duplicate"),
     (Reason::SameAccount, "same_account"),
@@ -44,6 +46,7 @@ const REASONS: [(Reason, &str); 11] = [
     (Reason::LimitExceeded, "limit_exceeded"),
     (Reason::FxUnavailable, "fx_unavailable"),
     (Reason::Poison, "poison"),
+    (Reason::TooLarge, "too_large"),
 ];
 
 impl Reason {

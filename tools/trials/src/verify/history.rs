@@ -9,6 +9,7 @@ use crate::Stream;
 use crate::model::{Answer, Event, EventId, Outcome, Place, Reason};
 
 const STEPS_PER_CHUNK: usize = 1024;
+pub(super) const MAX_EVENT_BYTES: usize = 1 << 20;
 
 /// An input record or a result.
 #[derive(Clone, Debug, Default)]
@@ -47,10 +48,10 @@ pub struct History {
     pub results: Box<dyn Feed>,
 }
 
-/// An event, or `None` for a malformed record, and its result.
+/// An event, or why its record is rejected before any table is read, and its result.
 #[derive(Clone, Copy)]
 pub(crate) struct Step {
-    pub event: Option<Event>,
+    pub event: Result<Event, Reason>,
     pub answer: Answer,
 }
 
@@ -107,11 +108,20 @@ fn pair(stream: Stream, input: &Record, result: &Record) -> Result<Step> {
     }
     // An event that was rejected while it was being declared has no id.
     let is_poison = answer.outcome == Outcome::Rejected(Reason::Poison);
-    let event = Event::parse(stream, &input.value).filter(|_| !is_poison || answer.id.is_some());
-    if !is_poison && event.is_none() != (answer.outcome == Outcome::Rejected(Reason::Malformed)) {
-        return Promise::SerialResults.broken(evidence("rule 1 says otherwise"));
+    let event = match input.value.len() > MAX_EVENT_BYTES {
+        true => Err(Reason::TooLarge),
+        false => Event::parse(stream, &input.value)
+            .filter(|_| !is_poison || answer.id.is_some())
+            .ok_or(Reason::Malformed),
+    };
+    let claimed = match answer.outcome {
+        Outcome::Rejected(reason @ (Reason::TooLarge | Reason::Malformed)) => Some(reason),
+        _ => None,
+    };
+    if !is_poison && event.err() != claimed {
+        return Promise::SerialResults.broken(evidence("its size or rule 1 says otherwise"));
     }
-    if answer.id != event.map(|event| event.id) {
+    if answer.id != event.ok().map(|event| event.id) {
         return Promise::ResultForm.broken(evidence("its id is wrong"));
     }
     let keyed_by_id =

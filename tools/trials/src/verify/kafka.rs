@@ -5,6 +5,7 @@
 //! in parallel and none is read far ahead of the serial run. The exception is a source partition
 //! with a batch on which stock consumers disagree.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,7 +16,7 @@ use rdkafka::message::Headers;
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 
 use super::odd_sources::{Source, SourceFeed};
-use super::{Feed, History, Record, SEAL_HEADER, Sieve, posted};
+use super::{Feed, History, Promise, Record, SEAL_HEADER, Sieve, posted};
 use crate::Stream;
 
 /// Logs no errors: polling returns them too, and the library counts a partition's end as one.
@@ -32,6 +33,9 @@ type QuietConsumer = BaseConsumer<Quiet>;
 /// Each partition, and where it ends.
 type Ends = Vec<(Stream, i32, i64)>;
 
+/// How many results there are in each partition, by its topic without the prefix, and its index.
+pub type ResultCounts = HashMap<(&'static str, i32), u64>;
+
 /// A ledger's topics, on which no more input arrives.
 pub struct Topics {
     config: ClientConfig,
@@ -41,6 +45,7 @@ pub struct Topics {
     patience: Duration,
     input_ends: Ends,
     posted_ends: Ends,
+    least_results: ResultCounts,
     sieve: Option<Sieve>,
     begins_at_zero: bool,
 }
@@ -81,6 +86,7 @@ impl Topics {
             patience,
             input_ends: vec![],
             posted_ends: vec![],
+            least_results: HashMap::new(),
             sieve: None,
             begins_at_zero: true,
         };
@@ -100,14 +106,19 @@ impl Topics {
         self.begins_at_zero = false;
     }
 
-    /// Posted events reach Kafka after their answers. This waits until each of these partitions
+    /// Has each history fail if its partition holds fewer results than this.
+    pub fn require_results(&mut self, counts: ResultCounts) {
+        self.least_results = counts;
+    }
+
+    /// Posted events reach Kafka after their answers. This waits until each of their partitions
     /// has so many, or patience has run out. It is the check that finds any that are missing.
-    pub fn await_posted(&mut self, counts: &[(Stream, u32, u64)]) -> Result<()> {
+    pub fn await_posted(&mut self, counts: &ResultCounts) -> Result<()> {
         let deadline = Instant::now() + self.patience;
-        let lacks = |ends: &Ends, &(stream, index, count): &(Stream, u32, u64)| {
-            ends.iter().any(|&it| (it.0, it.1) == (stream, index as i32) && it.2 < count as i64)
+        let is_short = |&(stream, index, end): &(Stream, i32, i64)| {
+            counts.get(&(stream.posted_topic(), index)) > Some(&(end as u64))
         };
-        while counts.iter().any(|it| lacks(&self.posted_ends, it)) && Instant::now() < deadline {
+        while self.posted_ends.iter().any(is_short) && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(100));
             self.posted_ends = self.find_ends(Stream::posted_topic)?;
         }
@@ -194,7 +205,7 @@ impl Topics {
         Box::new(SourceFeed::new(source, self.feed(stream.name(), index, None)))
     }
 
-    fn feed(&self, topic: &str, partition: i32, sieve: Option<Sieve>) -> Box<dyn Feed> {
+    fn feed(&self, topic: &'static str, partition: i32, sieve: Option<Sieve>) -> Box<dyn Feed> {
         Box::new(PartitionFeed {
             config: self.config.clone(),
             topic: format!("{}{topic}", self.prefix),
@@ -202,6 +213,7 @@ impl Topics {
             start: if self.begins_at_zero { Offset::Offset(0) } else { Offset::Beginning },
             patience: self.patience,
             sieve,
+            results_due: self.least_results.get(&(topic, partition)).copied().unwrap_or(0),
             consumer: None,
             at_end: false,
             known_end: 0,
@@ -242,6 +254,8 @@ struct PartitionFeed {
     patience: Duration,
     /// For a results partition, whose foreign records are left out.
     sieve: Option<Sieve>,
+    /// How many more results it must hold.
+    results_due: u64,
     /// Made at the first read, so that all histories connect at once on their own threads.
     consumer: Option<QuietConsumer>,
     at_end: bool,
@@ -292,7 +306,7 @@ impl Feed for PartitionFeed {
                     record.offset = Some(message.offset() as u64);
                     message.key().unwrap_or_default().clone_into(&mut record.key);
                     message.payload().unwrap_or_default().clone_into(&mut record.value);
-                    self.at_end = false;
+                    (self.at_end, self.results_due) = (false, self.results_due.saturating_sub(1));
                     return Ok(true);
                 }
                 Some(Err(KafkaError::PartitionEOF(_))) => self.at_end = true,
@@ -307,6 +321,12 @@ impl Feed for PartitionFeed {
                 ensure!(self.at_end, "cannot read {}: {why}", self.topic);
                 break;
             }
+        }
+        if self.results_due > 0 && !expected {
+            return Promise::Durable.broken(format!(
+                "{} partition {} lacks {} of the results that the newest checkpoint counts",
+                self.topic, self.partition, self.results_due
+            ));
         }
         Ok(false)
     }

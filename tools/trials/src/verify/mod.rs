@@ -155,7 +155,7 @@ impl SerialRun {
             let mut merge = Merge::start(histories, threads)?;
             let mut window = Vec::with_capacity(WINDOW_STEPS);
             while merge.refill(&mut window, WINDOW_STEPS)? {
-                self.model.warm(window.iter().filter_map(|(_, step)| step.event.as_ref()));
+                self.model.warm(window.iter().filter_map(|(_, step)| step.event.as_ref().ok()));
                 for (history, step) in &window {
                     let epoch = step.answer.place.epoch;
                     while let Some(snapshot) = snapshots.pop_if(|next| next.epoch < epoch) {
@@ -211,8 +211,8 @@ impl SerialRun {
         let poison = Outcome::Rejected(Reason::Poison);
         let serial = match event {
             _ if answer.outcome == poison && self.verdicts.contains(&answer.place) => poison,
-            Some(event) => self.model.apply(event),
-            None => Outcome::Rejected(Reason::Malformed),
+            Ok(event) => self.model.apply(event),
+            Err(reason) => Outcome::Rejected(*reason),
         };
         if serial != answer.outcome {
             return Promise::SerialResults.broken(format!(

@@ -9,12 +9,15 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::history::MAX_EVENT_BYTES;
 use super::{Feed, Promise, Record};
 
 #[derive(Deserialize)]
 struct Fields<'a> {
     event: String,
     event_base64: Option<String>,
+    /// The length of an event that is too large to be shown.
+    event_bytes: Option<usize>,
     #[serde(borrow)]
     result: &'a RawValue,
 }
@@ -25,11 +28,13 @@ pub fn split(record: &[u8]) -> Result<(Vec<u8>, &[u8])> {
         let start = record[..record.len().min(400)].escape_ascii();
         format!("`{start}` is not a posted event with its result: {flaw}")
     };
-    let Fields { event, event_base64, result } =
+    let Fields { event, event_base64, event_bytes, result } =
         serde_json::from_slice(record).or_else(|flaw| Promise::ResultForm.broken(broken(&flaw)))?;
     let exact = event_base64.map(|text| BASE64_STANDARD.decode(text)).transpose();
     let exact = exact.or_else(|flaw| Promise::ResultForm.broken(broken(&flaw)))?;
-    Ok((exact.unwrap_or(event.into_bytes()), result.get().as_bytes()))
+    // Only the length of such an event decides its result.
+    let stand_in = event_bytes.map(|bytes| vec![b' '; bytes.min(MAX_EVENT_BYTES + 1)]);
+    Ok((stand_in.or(exact).unwrap_or(event.into_bytes()), result.get().as_bytes()))
 }
 
 /// The events and the results in a feed of such records. A result is read after its event.

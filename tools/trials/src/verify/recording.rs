@@ -4,8 +4,10 @@
 //! `STREAM.CLIENT.results.lz4`, each a checksummed LZ4 frame of lines. A client waits for its
 //! results before it sends again, so its events must take effect in the order of its file.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -15,11 +17,13 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Feed, History, Promise, Record};
 use crate::Stream;
+use crate::model::Answer;
 
 const EVENTS: &str = "events.lz4";
 const RESULTS: &str = "results.lz4";
 const UNFINISHED: &str = "unfinished";
 const IN_DOUBT: &str = "in-doubt";
+const MERGED_AT_ONCE: usize = 32;
 
 /// Writes one client's history. The files are complete once this is dropped.
 pub struct Recorder {
@@ -47,11 +51,7 @@ impl Recorder {
         let marked = fs::create_dir_all(folder).and_then(|()| fs::write(path(UNFINISHED), ""));
         marked.with_context(|| cannot_record(folder))?;
         let _unfinished = Marker(path(UNFINISHED));
-        let create = |suffix| {
-            let path = path(suffix);
-            let frame = FrameInfo::new().block_size(BlockSize::Max64KB).block_checksums(true);
-            anyhow::Ok(FrameEncoder::with_frame_info(frame, File::create_new(path)?).auto_finish())
-        };
+        let create = |suffix| File::create_new(path(suffix)).map(|it| encoder(it).auto_finish());
         let create = |suffix| create(suffix).with_context(|| cannot_record(folder));
         Ok(Recorder {
             folder: folder.into(),
@@ -77,6 +77,11 @@ impl Recorder {
     }
 }
 
+fn encoder(file: File) -> FrameEncoder<File> {
+    let frame = FrameInfo::new().block_size(BlockSize::Max64KB).block_checksums(true);
+    FrameEncoder::with_frame_info(frame, file)
+}
+
 fn append(file: &mut impl Write, lines: &[u8]) -> std::io::Result<()> {
     file.write_all(lines)?;
     if lines.ends_with(b"\n") { Ok(()) } else { file.write_all(b"\n") }
@@ -86,38 +91,109 @@ fn cannot_record(folder: &Path) -> String {
     format!("cannot write the recording in {}", folder.display())
 }
 
-/// One history for each client of the recording in `folder`.
+/// The histories of the recording in `folder`. Many clients are first merged into a few, in
+/// temporary files, since each history costs two open files, a thread and a megabyte.
 pub fn histories(folder: &Path) -> Result<Vec<History>> {
+    let (clients, mut histories) = (clients(folder)?, Vec::new());
+    for of_stream in clients.chunk_by(|one, other| one.stream == other.stream) {
+        histories.extend(open_few(of_stream)?);
+    }
+    Ok(histories)
+}
+
+/// One client's files.
+struct Client {
+    stream: Stream,
+    /// Their path, up to the suffix.
+    stem: PathBuf,
+}
+
+impl Client {
+    fn open(&self) -> Result<History> {
+        let open = |suffix| {
+            let path = self.stem.with_added_extension(suffix);
+            File::open(&path).map(lines).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let (name, stream) = (self.stem.display().to_string(), self.stream);
+        Ok(History { name, stream, inputs: open(EVENTS)?, results: open(RESULTS)? })
+    }
+}
+
+/// The clients of a recording, by stream.
+fn clients(folder: &Path) -> Result<Vec<Client>> {
     let shown = folder.display();
     ensure!(
         !folder.join(IN_DOUBT).exists(),
         "{shown} lacks the results of a batch whose outcome is unknown, so the serial order is unknown"
     );
-    // Every run of every loader adds up to a few hundred files, which are all read at once.
-    rlimit::increase_nofile_limit(u64::MAX)?;
-    let mut histories = Vec::new();
+    let mut clients = Vec::new();
     for file in fs::read_dir(folder).with_context(|| format!("cannot read {shown}"))? {
         let name = file?.file_name().to_string_lossy().into_owned();
         ensure!(
             !name.ends_with(UNFINISHED),
             "the `bench` that recorded {shown} still runs or was killed, so events may be missing"
         );
-        let Some(client) = name.strip_suffix(EVENTS) else { continue };
-        let stream = client.split('.').next().and_then(Stream::named);
-        histories.push(History {
-            stream: stream.with_context(|| format!("{name} in {shown} names no stream"))?,
-            inputs: lines(&folder.join(&name))?,
-            results: lines(&folder.join(format!("{client}{RESULTS}")))?,
-            name,
-        });
+        let stem = [EVENTS, RESULTS].iter().find_map(|it| name.strip_suffix(it)?.strip_suffix('.'));
+        let Some(stem) = stem else { continue };
+        let stream = stem.split('.').next().and_then(Stream::named);
+        let stream = stream.with_context(|| format!("{name} in {shown} names no stream"))?;
+        clients.push(Client { stream, stem: folder.join(stem) });
     }
-    ensure!(!histories.is_empty(), "{shown} holds no recording; make one with `bench --record`");
-    Ok(histories)
+    ensure!(!clients.is_empty(), "{shown} holds no recording; make one with `bench --record`");
+    clients.sort_by(|one, other| one.stem.cmp(&other.stem));
+    clients.dedup_by(|one, other| one.stem == other.stem);
+    Ok(clients)
+}
+
+fn open_few(clients: &[Client]) -> Result<Vec<History>> {
+    let parts = clients.chunks(clients.len().div_ceil(MERGED_AT_ONCE));
+    let open = |part: &[Client]| match part {
+        [client] => client.open(),
+        _ => merge(open_few(part)?),
+    };
+    parts.map(open).collect()
+}
+
+/// Joins one stream's histories by the places of their results. Each keeps its own order, so a
+/// place that falls within one of them also falls in the whole.
+fn merge(mut parts: Vec<History>) -> Result<History> {
+    let next = |index: usize, part: &mut History| {
+        let (mut event, mut result) = (Record::default(), Record::default());
+        let has_event = part.inputs.read(&mut event, false)?;
+        if has_event != part.results.read(&mut result, has_event)? {
+            let evidence = format!("{} does not have as many results as events", part.name);
+            return Promise::OneResultEach.broken(evidence);
+        }
+        let place = Answer::parse(&result.value).ok().map(|answer| answer.place);
+        Ok(has_event.then_some(Reverse((place, index, event.value, result.value))))
+    };
+    let mut heads = BinaryHeap::new();
+    for (index, part) in parts.iter_mut().enumerate() {
+        heads.extend(next(index, part)?);
+    }
+    let no_room =
+        "cannot merge the recording in a temporary file; set TMPDIR to a folder with room";
+    let create = || tempfile::tempfile().map(encoder).context(no_room);
+    let (mut events, mut results) = (create()?, create()?);
+    while let Some(Reverse((_, index, event, result))) = heads.pop() {
+        append(&mut events, &event)
+            .and_then(|()| append(&mut results, &result))
+            .context(no_room)?;
+        heads.extend(next(index, &mut parts[index])?);
+    }
+    let read_back = |written: FrameEncoder<File>| {
+        let mut file = written.finish().context(no_room)?;
+        anyhow::Ok(file.rewind().map(|()| lines(file))?)
+    };
+    let stream = parts[0].stream;
+    let name = format!("the recorded clients of {}", stream.name());
+    Ok(History { name, stream, inputs: read_back(events)?, results: read_back(results)? })
 }
 
 /// Checks that the topics of posted events hold just what was recorded, byte for byte, once each.
 pub fn ensure_published(folder: &Path, published: Vec<History>) -> Result<()> {
-    match (fingerprint(histories(folder)?)?, fingerprint(published)?) {
+    let recorded = fingerprint(clients(folder)?.par_iter().map(Client::open))?;
+    match (recorded, fingerprint(published.into_par_iter().map(Ok))?) {
         (recorded, published) if recorded == published => Ok(()),
         ((recorded, _), (published, _)) => Promise::OneResultEach.broken(format!(
             "the {published} events and results in the `.posted` topics are not the {recorded} \
@@ -127,7 +203,7 @@ pub fn ensure_published(folder: &Path, published: Vec<History>) -> Result<()> {
 }
 
 /// How many events there are, and a sum of their hashes, in which order does not count.
-fn fingerprint(histories: Vec<History>) -> Result<(u64, u64)> {
+fn fingerprint(histories: impl ParallelIterator<Item = Result<History>>) -> Result<(u64, u64)> {
     let of_one = |mut history: History| {
         let (mut event, mut result) = (Record::default(), Record::default());
         let (mut count, mut sum) = (0, 0u64);
@@ -139,14 +215,13 @@ fn fingerprint(histories: Vec<History>) -> Result<(u64, u64)> {
     };
     let add =
         |one: (u64, u64), other: (u64, u64)| Ok((one.0 + other.0, one.1.wrapping_add(other.1)));
-    histories.into_par_iter().map(of_one).try_reduce(|| (0, 0), add)
+    histories.map(|history| of_one(history?)).try_reduce(|| (0, 0), add)
 }
 
 struct Lines(BufReader<FrameDecoder<File>>);
 
-fn lines(path: &Path) -> Result<Box<dyn Feed>> {
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(Box::new(Lines(BufReader::new(FrameDecoder::new(file)))))
+fn lines(file: File) -> Box<dyn Feed> {
+    Box::new(Lines(BufReader::new(FrameDecoder::new(file))))
 }
 
 impl Feed for Lines {

@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use super::{Sources, Verdict, name};
 use crate::Stream;
 use crate::chaos::{Fate, Partition, Record, Seen, Sent};
-use crate::model::{Answer, Event, EventId};
+use crate::model::{Answer, Event, EventId, Reason};
 use crate::verify::{Promise, Step};
 
 /// A result with its event.
@@ -166,7 +166,11 @@ fn trace(
             }
         };
         let sent_at = sent.map(|sent| spend(sent, event, &answer)).transpose()?;
-        order.push(Traced { step: Step { event, answer }, partition: partition.name, sent_at });
+        order.push(Traced {
+            step: Step { event: event.ok_or(Reason::Malformed), answer },
+            partition: partition.name,
+            sent_at,
+        });
     }
     match inputs.next() {
         Some(input) => Promise::OneResultEach.broken(format!("{name} has no result for {input:?}")),

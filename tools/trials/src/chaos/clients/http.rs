@@ -52,6 +52,9 @@ impl Node {
                     .with_context(|| format!("posting to {}", self.address))?,
                 Err(fate) => vec![fate; drafts.len()],
             };
+            if matches!(fates[0], Fate::Answered { .. }) {
+                *shared.newest_posted.lock() = at;
+            }
             let attempts = drafts.iter().zip(fates);
             let sent = attempts.map(|(draft, fate)| Sent { event: event(draft), at, fate });
             shared.record.lock().sent.extend(sent);
@@ -72,6 +75,7 @@ impl Node {
             if rows.len() != keys.len() {
                 return Promise::Reads.broken(format!("{request} was answered by {rows:?}"));
             }
+            *shared.newest_read.lock() = start;
             let rows = keys.into_iter().zip(rows).collect();
             shared.record.lock().reads.push(Read { span, place: Place { epoch, position }, rows });
         }

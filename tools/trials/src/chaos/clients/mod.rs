@@ -53,6 +53,9 @@ struct Shared {
     held: Mutex<Option<Stream>>,
     /// When the newest request began that has a key and the right time, and has got its results.
     newest_answered: Mutex<Duration>,
+    /// The same for a request without a key, and for a read.
+    newest_posted: Mutex<Duration>,
+    newest_read: Mutex<Duration>,
     started: Instant,
     record: Mutex<Record>,
     draws: Mutex<Draws>,
@@ -116,6 +119,8 @@ impl Clients {
             wrong_clock: Mutex::default(),
             held: Mutex::default(),
             newest_answered: Mutex::default(),
+            newest_posted: Mutex::default(),
+            newest_read: Mutex::default(),
             started: Instant::now(),
             record: Mutex::default(),
             draws: Mutex::new(Draws { generator, recent: VecDeque::new() }),
@@ -242,6 +247,16 @@ impl Clients {
         let now = self.elapsed();
         self.wait_while(when, meanwhile, |shared| {
             (*shared.newest_answered.lock() < now).then(|| "no new request got results".into())
+        })
+    }
+
+    /// Likewise for a new request without a key, and for a new read.
+    pub fn expect_http(&mut self, when: &str, meanwhile: impl FnMut() -> Result<()>) -> Result<()> {
+        let now = self.elapsed();
+        self.wait_while(when, meanwhile, |shared| {
+            let kinds = [("posted event", &shared.newest_posted), ("read", &shared.newest_read)];
+            let (kind, _) = kinds.into_iter().find(|(_, newest)| *newest.lock() < now)?;
+            Some(format!("no node answered a new {kind}"))
         })
     }
 

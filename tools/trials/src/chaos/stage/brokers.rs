@@ -1,7 +1,7 @@
 //! Brokers that fail, are slow, or are sidelined, and what must hold once they are well again.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_kafka::{BrokerId, Client, Partition};
@@ -61,11 +61,16 @@ impl Stage {
 
     pub(super) fn sideline_broker(&mut self, random: &mut impl Rng) -> Result<String> {
         let id = self.choose_straggler(true, random)?;
-        // The nodes may have found another broker slow by themselves.
-        self.command(&["kafka", "restore"])?;
-        self.await_partitions(is_whole)?;
-        self.command(&["kafka", "sideline", &id.to_string()])?;
-        Ok(format!("broker-{id}"))
+        let deadline = Instant::now() + self.trial.patience;
+        loop {
+            // The nodes may have found another broker slow by themselves.
+            self.command(&["kafka", "restore"])?;
+            self.await_partitions(is_whole)?;
+            match self.command(&["kafka", "sideline", &id.to_string()]) {
+                Err(error) if is_short_of_a_copy(&error) && Instant::now() < deadline => {}
+                outcome => return outcome.map(|_| format!("broker-{id}")),
+            }
+        }
     }
 
     fn choose_straggler(&mut self, by_command: bool, random: &mut impl Rng) -> Result<usize> {
@@ -143,6 +148,14 @@ impl Stage {
             self.runtime.block_on(async { tokio::time::timeout(SERVER_PATIENCE, wait).await });
         waited.context("Kafka's replicas did not get back in sync; see the brokers' logs")
     }
+}
+
+/// On a busy machine a broker can drop out at any moment, and a sideline must then be refused.
+fn is_short_of_a_copy(error: &anyhow::Error) -> bool {
+    let said = error.to_string();
+    ["already lacks a copy", "already lack a copy", "which shares its partitions, is sidelined"]
+        .iter()
+        .any(|refusal| said.contains(refusal))
 }
 
 fn is_whole(partition: &Partition) -> bool {

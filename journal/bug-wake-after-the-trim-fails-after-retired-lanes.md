@@ -6,6 +6,6 @@
 
 **The fix.** It waits for the lanes in use, on every log server, with the same patience. It now also demands that each of those lanes is reported at all, where log servers that did not answer used to pass for trimmed.
 
-**What it costs.** Nothing. A sleeper reads no retired lane, so the step's fault is the same.
+**What it costs.** Nothing. The replicas fall asleep after the lanes were retired, so the fault is the same.
 
-**The test.** `WakeAfterTheTrim` in `checks/independent/self_test.py`.
+**The test.** `WakeAfterTheTrim` in `checks/independent/self_test.py`. `retire-lanes wake-after-the-trim` now passes on real processes (seed 12105).

@@ -116,11 +116,17 @@ def break_things(cluster, clients, steps, names):
 
 def name_writers(admin, record):
     copies = Counter(m.stamp for m in record.sources if m.stamp)
+    deadline = time.monotonic() + PATIENCE_S
     for m in (m for m in record.sources if copies[m.stamp] > 1):
-        try:
-            record.writers[m.topic, m.partition, m.offset] = batches.writer(admin, m)
-        except Exception as error:
-            record.incidents.append(f"no broker said who wrote {m.topic}-{m.partition} at {m.offset}: {error!r}")
+        while (place := (m.topic, m.partition, m.offset)) not in record.writers:
+            try:
+                record.writers[place] = batches.writer(admin, m)
+            except Exception as error:
+                # The partition's leader may be changing.
+                if time.monotonic() > deadline:
+                    record.incidents.append(f"no broker said who wrote {m.topic}-{m.partition} at {m.offset}: {error!r}")
+                    break
+                time.sleep(0.2)
 
 
 def read_posted(cluster, clients, patience_s):

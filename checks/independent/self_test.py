@@ -16,7 +16,7 @@ import cluster
 import disk
 import model
 import takeovers
-from clients import Clients, Message
+from clients import Clients, Message, Record
 from ports import free_ports
 
 PORTS = free_ports()
@@ -83,6 +83,24 @@ class WakeAfterTheTrim(unittest.TestCase):
 
     def test_a_lane_that_no_server_reports_is_not_taken_for_trimmed(self):
         self.assertRaises(RuntimeError, self.wake, 2, 11)
+
+
+class Writers(unittest.TestCase):
+    def name_writers(self, answers):
+        """One send is in its source twice."""
+        record = Record(sources=[Message(0, "refunds", 0, offset, None, b"", b"stamp") for offset in (1, 2)])
+        with patch("batches.writer", side_effect=answers):
+            cluster.name_writers(None, record)
+        return record
+
+    def test_a_broker_that_no_longer_leads_is_asked_again(self):
+        record = self.name_writers([7, OSError("Kafka's error 6"), 7])
+        self.assertEqual((list(record.writers.values()), record.incidents), ([7, 7], []))
+
+    @patch("cluster.PATIENCE_S", 0)
+    def test_a_copy_whose_writer_no_broker_names_fails_the_run(self):
+        record = self.name_writers(OSError("Kafka's error 6"))
+        self.assertEqual((record.writers, len(record.incidents)), ({}, 2))
 
 
 class PowerCuts(unittest.TestCase):

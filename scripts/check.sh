@@ -90,5 +90,7 @@ alone=sidelining status=0
 (RUST_TEST_THREADS=$((($(nproc) + 5) / 6)) run_suites $alone) || status=1
 mapfile -t all < <(printf '%s\n' "${all[@]}" | grep -vx $alone)
 run_suites operations independent "${longest[@]}" doc "${all[@]}" lib bins
+echo "These bugs are still open. The README's known issues describe them."
+checks/known-bugs/run.sh "${CARGO_TARGET_DIR:-target}/release/ledgerline"
 ((status == 0)) || { echo "FAILED $alone" && exit 1; }
 echo "All checks passed in $SECONDS s."

@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Runs the expected failures, as scripts/check.sh does. It installs the tools that they need.
+#
+#   checks/known-bugs/run.sh LEDGERLINE [WORD...]    # only those whose line holds one of the words
+set -euo pipefail
+ledgerline=$(realpath "$1")
+cd "$(dirname "$0")"
+export PYTHONDONTWRITEBYTECODE=1
+
+if [ "$(id -u)" != 0 ] || ! unshare --net --mount --pid --fork true || [ ! -e /dev/loop-control ]; then
+  echo "skipped: the expected failures, which need root, namespaces and loop devices"
+  exit
+fi
+if ! { command -v kcat && command -v nft && command -v ip && command -v javac; } >/dev/null; then
+  apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600)
+  "${apt[@]}" update || true
+  "${apt[@]}" install -y --no-install-recommends kcat nftables iproute2 default-jdk-headless >&2
+fi
+# The scripts have no network, so the servers' jars are fetched first.
+"$ledgerline" local fetch >/dev/null
+exec "${PYTHON:-/usr/bin/python3}" run.py "$ledgerline" "${@:2}"

@@ -3,6 +3,48 @@
 These are the runs behind [the guarantees](../../docs/guarantees.md), failures included. The `.py` programs belong to the
 [independent check](../../checks/independent), and [`chaos`](../../docs/chaos.md) is our own. A number is a run's seed.
 
+## With real power cuts, before the fixes
+
+Someone who wrote none of the ledger read [the list of promises](../../checks/independent/PROMISES.md) against the documents, added A1 to A9, and repeated the check with new seeds.
+The ledger was 61cd04c with the prebuilt RocksDB, unless a row names another. Every node, log server, broker and the S3 server was a process of its own. Up to four runs at a time shared 4 cores of a
+VM that also ran builds and other tests, at load averages of 80 to 480. **One run lost acknowledged events, by a known bug. One found a request that gets the wrong refusal.**
+
+| check | seed | events accepted | verdict |
+| --- | --- | --- | --- |
+| power cuts with Kafka and S3, 8 steps: everything, Kafka, in a checkpoint, a change of lanes and a topic's replacement, and beside a sideline; 82 disks cut | 12001 | 179,000 | passed |
+| `cluster.py` with Kafka, 13 steps: full disks, a paused and a wiped broker, a split, restored log disks, a foreign writer and lost tails | 12002 | 293,000 | **failed** `applied_once` and `progress`, [through a fault in the check](../bug-a-change-of-leader-fails-the-independent-check.md) |
+| power cuts of Kafka, after each of which one broker comes back empty; 15 disks cut | 12003 | 130,000 | **failed**: Kafka erased acknowledged events and committed transactions, which breaks B6, B11 and B12 |
+| power cuts with S3 and no Kafka, 12 drawn steps; 85 disks cut | 12004 | 86,000 | passed |
+| power cuts of the embedded ledger, 12 drawn steps | 12005 | 8,700 | passed |
+| power cuts in a change of lanes, a resize, a change of log servers, an upgrade and going on without a server; 67 disks cut | 12106 | 70,000 | passed |
+| power cuts with Kafka and S3, 4 steps, the last of which gives a broker an old disk; 45 disks cut | 12108 | 146,000 | **failed** `progress`: after that step, Kafka's replicas were not all in sync within 120 s. Nothing was lost |
+| `cluster.py --brokers 0`: `retire-lanes`, `wake-after-the-trim`, `full-disk` | 12105 | 32,000 | passed |
+| the promises that need a quiet cluster, by hand | | | 37 cases held; **one failed**, for D35 |
+| a cut before each step of a first start, an `init` and an export, 341 in all; a full and a failing disk; a cut of `local up` | | | passed |
+| `embedded.py` | 1 | | passed |
+| `edges.py` | 1 | | **failed** with no verdict on its odd batches, nine of which the starved brokers refused for want of a leader or of replicas |
+| the short form of `run.sh`, on 1b688ae with this check's changes | 12301 | | **failed** `progress`, as the check's consumer was behind |
+| the same again | 12301 | 116,000 | passed |
+| the short form of `run.sh --power-cuts` | 12101, 12211 to 12215 | | all six passed, in 68 to 97 s, and once 208 s |
+| the short form of `tools/fuzz` | 12201, 12211 to 12215 | | all six passed, in 43 to 80 s |
+| `tools/fuzz` with 256 tables and rows that expire, through an upgrade, a resize and a poison event | 12210 | 179,000 | passed |
+
+- **D35.** With Kafka down and `posted_backlog_events = 4000`, two requests got 504, and none got the documented 429. The first check of this list saw such 504s too.
+- **12108 was not diagnosed.** Brokers waited over a second for their disks, so starvation may be all of it. The old disk is also the fault behind a known bug.
+- **In the first 12301,** the brokers showed that the ledger had written the three results that the check asked about within 4 s, and in the end every record had its result. Both live consumers had got less than half of
+  their topics, so the check's own process probably starved. That is not proven, and the second run does not clear the first.
+- **Not run:** `--local`, the crowd, five log servers, Kafka 3.9, and most of the commands and damaged files behind the known bugs.
+
+These runs had a planted fault, and had to fail.
+
+| planted | seed | verdict |
+| --- | --- | --- |
+| `power_cuts.py --lying log` | 12102 | failed at the first cut, where the nodes halted the ledger over its lost records |
+| `checkpoints-leave-out-deletes.patch`, under the short form of `tools/fuzz` | 12202 | failed, as a read saw a deleted row |
+| `a-track-keeps-a-stale-copy.patch`, under the same | 12202 | failed, with a wrong result |
+| a producer that reaches no broker, under `cluster.py` as it was at 61cd04c; and as it is now | 12107 | **passed**, which [is fixed](../bug-a-check-passes-with-idle-clients.md); failed, and named the producer |
+| `--rate 50`, at which only the transactional producer sends, under each of those two | 12103 | both failed, as it left some partition without a new event for 120 s, so this showed no difference |
+
 ## With tracks and lanes that change
 
 Someone who wrote neither listed their promises, which added [rows 83 to 91](../../checks/independent#the-promises), the steps of `lanes.py`, and replicas that differ in their cores.

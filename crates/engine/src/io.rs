@@ -7,7 +7,7 @@ use crate::mark::Published;
 use crate::{
     Changes, Chunk, Decision, Epoch, EvictedTable, Fetch, Fetched, Finished, Job, LaneId, Message,
     Name, NodeId, Part, Partition, Payload, Position, Post, PostReply, Proposal, Read, Reply,
-    Results, Trace,
+    Results, Seal, Trace,
 };
 
 /// Something that happened.
@@ -50,6 +50,8 @@ pub enum Input {
     },
     /// The client of the posted request with this ticket number has given up. It may still run.
     Withdraw(u64),
+    /// A posted request has expired. The reply may never come; then give another seal.
+    Seal(Seal),
     /// An operator has decided something. The reply may never come; then propose it again.
     Propose(Proposal),
     /// A client wants a checkpoint at or after this epoch. Repeat it until one is complete.

@@ -64,7 +64,7 @@ pub use ledgerline_protocol::message::{
     Bundle, Hop, Message, Name, Payload, Progress, Read, ReadAnswer, Reply, Step,
 };
 pub use ledgerline_protocol::posted::{
-    Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey,
+    Inquiry, KeyWindow, LineResults, Post, PostOutcome, PostReply, Request, RequestKey, Seal,
     agreed_time_ms,
 };
 pub use ledgerline_protocol::replacement::{Replacement, StreamTopic};

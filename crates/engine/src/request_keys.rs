@@ -11,7 +11,7 @@ use hashbrown::HashTable;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::posted::{KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, read_lines};
+use crate::posted::{KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, Seal, read_lines};
 use crate::{Checkpoint, Epoch, LaneId, LaneState, Layout, ShardId};
 
 /// The pieces that one lane ordered in one epoch, as a checkpoint keeps them.
@@ -119,7 +119,7 @@ impl KeyTable {
             return Err(Some(PostOutcome::Stale));
         }
         let Some((entry, known)) = self.find(request.key, window) else {
-            let is_safe = !window.may_have_forgotten(request);
+            let is_safe = !self.is_closed_to(request, window);
             return if is_safe { Ok(Known::default()) } else { Err(Some(PostOutcome::Expired)) };
         };
         // A copy from after the window may run anew where the key is already forgotten. So it must
@@ -131,9 +131,18 @@ impl KeyTable {
             Err(Some(PostOutcome::Expired))
         } else if entry.fingerprint != request.fingerprint {
             Err(Some(PostOutcome::KeyReused))
+        } else if known.lines() < request.lines && self.is_closed_to(request, window) {
+            Err(Some(PostOutcome::Expired))
         } else {
             Ok(known)
         }
+    }
+
+    /// Whether no further line of a request may be ordered: it has a seal, or its seal or its key
+    /// may have been forgotten.
+    fn is_closed_to(&self, request: &Request, window: &KeyWindow) -> bool {
+        let seal = Seal::entry(request.key, request.sent_ms);
+        window.may_have_forgotten(request) || request.is_keyed && self.find(seal, window).is_some()
     }
 
     /// The first piece of the request that has this key.
@@ -151,11 +160,11 @@ impl KeyTable {
         Some((entry, Known { first, later: slot.later.get(&key).map_or(&[], Vec::as_slice) }))
     }
 
-    /// Takes in a batch's pieces, and numbers their results. Returns them with their places, and
-    /// what a checkpoint must keep.
+    /// Takes in a batch's pieces and seals, and numbers the pieces' results. Returns the pieces with
+    /// their places, and what a checkpoint must keep.
     pub fn record(
         &mut self,
-        Pieces { retention, pieces }: &Pieces,
+        Pieces { retention, pieces, seals }: &Pieces,
         (epoch, time): (Epoch, LedgerTime),
         state: &mut LaneState,
     ) -> (Vec<Placed>, KeyRecords) {
@@ -178,6 +187,13 @@ impl KeyTable {
             placed
         };
         let placed = pieces.iter().map(place).collect();
+        for piece @ Piece { key, stream, count, .. } in seals.iter().map(Seal::as_piece) {
+            let placed = Placed { key, stream, first_line: 0, count, lane: state.lane, first: 0 };
+            let cohort = state.keys.cohort_for(&piece, *retention, (epoch, time));
+            state.keys.count(cohort, &piece);
+            self.add(placed, piece.fingerprint, cohort, &state.keys);
+            write_record(&mut records, placed, piece.fingerprint, cohort);
+        }
         (placed, KeyRecords { lane: state.lane, epoch, records: records.into() })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! "LLB" version | ledger | digest of the rest | configuration lane epoch follows
-//! leading_replica boundary time | runs | reads | decisions | pieces
+//! leading_replica boundary time | runs | reads | decisions | pieces | seals
 //! ```
 
 use bytes::Bytes;
@@ -109,7 +109,7 @@ impl Batch {
         out.put_count(reads.len());
         reads.iter().for_each(|read| read.write(&mut out));
         out.put_list(proposals, |out, proposal| proposal.write(out));
-        if !posted.pieces.is_empty() {
+        if !posted.is_empty() {
             posted.write(&mut out);
         }
         let digest = xxh3_64(&out[CONTENT_AT..]);

@@ -74,6 +74,8 @@ pub struct Scenario {
     pub lifetime: Option<Duration>,
     /// Whether an operator has rejected some events as poison.
     pub has_verdicts: bool,
+    /// Whether gateways seal some requests at any age, as one with a wrong clock would.
+    pub has_seals: bool,
     /// Whether to print every input and output.
     pub prints_trace: bool,
 
@@ -166,6 +168,7 @@ impl Scenario {
             lifetime: None,
             wrong_clock: None,
             has_verdicts: false,
+            has_seals: false,
             prints_trace: false,
             partitions: (0..dice.within(1..=3)).map(|_| dice.within(1..=4) as u32).collect(),
             course: Course::Storm,

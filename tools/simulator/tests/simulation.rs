@@ -167,6 +167,21 @@ fn one_machines_wrong_clock_hurts_no_other_machines_requests_under_faults() {
 }
 
 #[test]
+fn no_line_of_a_request_runs_once_its_client_may_know_that_it_has_expired() {
+    let coverage = run_all((0..600).map(|seed| {
+        let scenario = Scenario::from_seed(seed);
+        let mut scenario = match seed % 3 {
+            0 => scenario,
+            1 => scenario.with_lane_changes(),
+            _ => scenario.with_expiry(),
+        };
+        scenario.has_seals = true;
+        scenario
+    }));
+    assert!(coverage.0["requests sealed"] >= 200);
+}
+
+#[test]
 fn every_promise_holds_when_some_events_are_rejected_as_poison() {
     let coverage = run_all((0..200).map(|seed| {
         let mut scenario = Scenario::from_seed(seed).with_reconfigurations();

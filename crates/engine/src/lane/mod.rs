@@ -12,6 +12,7 @@ mod post_queue;
 mod posts;
 mod queue;
 mod reads;
+mod seals;
 mod sequencer;
 
 use std::collections::VecDeque;
@@ -207,6 +208,7 @@ impl Lane {
         while let Some((_, ticket)) = self.proposed.pop_front_if(|it| it.0 <= context.done) {
             context.reply(ticket.node, vec![Reply { number: ticket.number, body: Bytes::new() }]);
         }
+        self.sequencer.posts.seals.acknowledge(context);
         // Without room the log goes on unread, and this replica is in no position to append.
         let waiting_bytes: usize = self.waiting.iter().map(|it| it.batch.bytes).sum();
         let has_room = self.head.epoch < context.window_end()

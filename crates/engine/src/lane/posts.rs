@@ -12,13 +12,15 @@ use super::answers::Answers;
 use super::head::Head;
 use super::post_queue::{CopyId, PostQueue};
 use super::queue::Room;
+use super::seals::Seals;
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::jobs::Passage;
-use crate::posted::{Pieces, Retention};
+use crate::posted::Piece;
 use crate::request_keys::{KeyTable, Placed};
 use crate::{
-    Chunk, Epoch, Inquiry, KeyRecords, LaneState, Post, PostOutcome, Request, RequestKey, Ticket,
+    Chunk, Epoch, Inquiry, KeyRecords, LaneState, Post, PostOutcome, Request, RequestKey, Seal,
+    Ticket,
 };
 
 /// A lane is busy once a request has waited this many times a sibling's allowed silence.
@@ -33,6 +35,7 @@ const MOST_WAITERS: usize = 1 << 16;
 pub(crate) struct Posts {
     keys: KeyTable,
     pub(super) queue: PostQueue,
+    pub(super) seals: Seals,
     /// The copies that are owed an answer, whether or not their events are in the queue.
     waiters: BTreeMap<CopyId, Request>,
     /// The pieces that are in the order log and have not run.
@@ -46,9 +49,9 @@ pub(crate) struct Posts {
 
 impl Posts {
     pub(super) fn new(keys: KeyTable, state: &LaneState) -> Posts {
-        let (queue, waiters, running, unsaved) = Default::default();
+        let (queue, seals, waiters, running, unsaved) = Default::default();
         let answers = Answers::new(state);
-        Posts { keys, queue, waiters, running, answers, unsaved, has_refused: false }
+        Posts { keys, queue, seals, waiters, running, answers, unsaved, has_refused: false }
     }
 
     /// `leads` says whether this replica's word on the lane's load counts.
@@ -92,6 +95,10 @@ impl Posts {
             self.has_refused = true;
             context.reply_to_post(request.ticket, PostOutcome::Busy);
         }
+    }
+
+    pub fn handle_seal(&mut self, seal: Seal) {
+        self.seals.push(seal);
     }
 
     /// Sends a copy what there is of its answer, and has it wait for the rest. Returns whether it
@@ -173,6 +180,11 @@ impl Posts {
             && self.unpublished(context) < context.settings().most_unpublished
     }
 
+    /// Whether a batch would take the seals. Each takes a key's room.
+    pub(super) fn are_seals_due(&self, head: &Head, context: &Context) -> bool {
+        self.seals.are_waiting() && head.state.keys.pieces() < context.settings().most_keys
+    }
+
     /// How many posted events have a result and are not known to be in Kafka, if there is Kafka.
     pub fn unpublished(&self, context: &Context) -> u64 {
         if context.settings().publishes { self.answers.unpublished() } else { 0 }
@@ -189,7 +201,7 @@ impl Posts {
     /// Whether requests wait for keys to be forgotten. Only a batch moves the lane's time.
     pub(super) fn need_time(&self, head: &Head, context: &Context) -> bool {
         head.state.keys.pieces() >= nearly(context.settings().most_keys)
-            && (self.has_refused || self.queue.has_uncut())
+            && (self.has_refused || self.queue.has_uncut() || self.seals.are_waiting())
     }
 
     /// Cuts pieces for the batch after those under way, and takes their size out of `room`.
@@ -199,13 +211,16 @@ impl Posts {
         room: &mut Room,
         head: &Head,
         context: &mut Context,
-    ) -> (Pieces, Vec<Vec<Chunk>>) {
+    ) -> (Vec<Piece>, Vec<Vec<Chunk>>) {
         let mut taken = Vec::new();
         while self.are_due(head, context)
             && let Some(request) = self.queue.next_uncut()
         {
             match self.keys.look_up(&request, &head.state.keys, head.epoch) {
                 Err(refusal) => self.dismiss(id_of(&request), refusal, head, context),
+                Ok(_) if self.seals.is_under_way(Seal::entry(request.key, request.sent_ms)) => {
+                    self.dismiss(id_of(&request), Some(PostOutcome::Expired), head, context);
+                }
                 Ok(known) => {
                     if !self.queue.cut(known.lines(), head.state.lane, room, &mut taken) {
                         break;
@@ -216,16 +231,17 @@ impl Posts {
         taken.sort_by_key(|(piece, _)| piece.stream);
         let (pieces, chunks): (_, Vec<Chunk>) = taken.into_iter().unzip();
         let runs = chunks.chunk_by(|a, b| a.partition == b.partition).map(<[_]>::to_vec);
-        (Pieces { retention: Retention::of(context.settings()), pieces }, runs.collect())
+        (pieces, runs.collect())
     }
 
     /// Takes in a batch that counts. `head` is at its epoch and time.
     pub(super) fn handle_ordered(&mut self, batch: &Batch, head: &mut Head, context: &mut Context) {
         let (epoch, time) = (head.epoch, head.state.time);
         self.has_refused = false;
-        if !batch.posted.pieces.is_empty() {
+        self.seals.handle_ordered(epoch, &batch.posted.seals);
+        if !batch.posted.is_empty() {
             let (placed, records) = self.keys.record(&batch.posted, (epoch, time), &mut head.state);
-            self.running.push_back((epoch, placed));
+            self.running.extend((!placed.is_empty()).then_some((epoch, placed)));
             self.unsaved.push_back(records);
         }
         head.state.keys.advance(epoch, time);

@@ -20,7 +20,7 @@ use super::reads::{MOST_READS, Reads};
 use crate::batch::{Batch, Header, POSITIONS_PER_LANE};
 use crate::boundary::Boundary;
 use crate::context::Context;
-use crate::posted::Pieces;
+use crate::posted::{Piece, Pieces, Retention};
 use crate::request_keys::KeyTable;
 use crate::{
     Awaited, Chunk, Epoch, LaneId, LaneState, LogCommand, Message, Partition, Position, Proposal,
@@ -189,6 +189,7 @@ impl Sequencer {
     /// Another replica's batch counted, so none of those under way ever will.
     fn give_up_under_way(&mut self, now: Duration) {
         self.posts.queue.give_up_under_way();
+        self.posts.seals.give_up_under_way();
         while let Some(lost) = self.under_way.pop_back() {
             for chunks in lost.runs {
                 self.queue(chunks[0].partition).put_back(chunks);
@@ -242,6 +243,11 @@ impl Sequencer {
 
     fn holds_sources(&self, pace: &Pace, context: &Context) -> bool {
         pace.has_backlog || self.holds_events(pace, context)
+    }
+
+    /// Seals pass when reads do, as their clients wait to read.
+    fn has_seals(&self, head: &Head, pace: &Pace, context: &Context) -> bool {
+        !pace.backpressure_on_reads && self.posts.are_seals_due(head, context)
     }
 
     fn watch_leading_replica(&mut self, head: &Head, pace: &Pace, context: &Context) {
@@ -316,7 +322,8 @@ impl Sequencer {
             && self.queues.values().any(|queue| !queue.is_empty());
         let has_reads = !pace.backpressure_on_reads && !self.reads.is_empty();
         let has_posts = !self.holds_events(pace, context) && self.posts.are_due(head, context);
-        let wanted_at = match has_events || has_posts || has_reads || !self.proposals.is_empty() {
+        let has_orders = self.has_seals(head, pace, context) || !self.proposals.is_empty();
+        let wanted_at = match has_events || has_posts || has_reads || has_orders {
             true => context.now,
             // A sibling's rival to a batch under way may hold the checkpoint already. The epoch
             // would then come after it, and call for another.
@@ -383,7 +390,10 @@ impl Sequencer {
         } else {
             self.take_reads(&mut room, context)
         };
+        let seals =
+            if self.has_seals(head, pace, context) { self.posts.seals.take() } else { Vec::new() };
         let (pieces, posted_runs) = self.take_posts(&mut room, head, pace, context);
+        let pieces = Pieces { retention: Retention::of(context.settings()), pieces, seals };
         let mut runs =
             if self.holds_sources(pace, context) { Vec::new() } else { self.take_runs(room) };
         self.last_turn = context.complete;
@@ -414,7 +424,7 @@ impl Sequencer {
         head: &Head,
         pace: &Pace,
         context: &mut Context,
-    ) -> (Pieces, Vec<Vec<Chunk>>) {
+    ) -> (Vec<Piece>, Vec<Vec<Chunk>>) {
         if self.holds_events(pace, context) {
             return Default::default();
         }

@@ -4,7 +4,7 @@ use super::Replica;
 use crate::gateway::Sending;
 use crate::lane::Lane;
 use crate::mark::Published;
-use crate::{Inquiry, LaneId, Message, Post, PostReply, Request};
+use crate::{Inquiry, LaneId, Message, Post, PostReply, Request, Seal};
 
 /// A message of replies is closed once it has about this much.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -50,6 +50,13 @@ impl Replica {
     pub(super) fn queue_post(&mut self, post: Post) {
         if let Some(index) = self.lane_for(&post.request) {
             self.lanes[index].handle_post(post, &mut self.shard.context);
+        }
+    }
+
+    pub(super) fn queue_seal(&mut self, seal: Seal) {
+        let id = self.shard.context.layout().lane_of_key(seal.key);
+        if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.id() == id) {
+            lane.sequencer.posts.handle_seal(seal);
         }
     }
 

@@ -58,6 +58,12 @@ impl Replica {
             }
             Input::Post { post, is_new } => self.gateway.handle_post(post, is_new, context),
             Input::Withdraw(number) => self.gateway.handle_withdrawn(number),
+            Input::Seal(seal) => {
+                let sequencer =
+                    context.layout().sequencer_of(context.layout().lane_of_key(seal.key));
+                context.tell(context.layout().nodes_of(sequencer), Message::Seal(seal));
+                self.queue_seal(seal);
+            }
             Input::Propose(proposal) if context.layout().knows(proposal.decision.partition()) => {
                 let lane = context.layout().lane_of(proposal.decision.partition());
                 let sequencer = context.layout().nodes_of(context.layout().sequencer_of(lane));
@@ -136,6 +142,7 @@ impl Replica {
             Message::Post(post) => self.queue_post(post),
             Message::Inquiries(inquiries) => self.answer_inquiries(inquiries),
             Message::PostReplies(replies) => self.gateway.handle_replies(replies, context),
+            Message::Seal(seal) => self.queue_seal(seal),
             Message::Propose(proposal) => self.queue_proposal(proposal),
             Message::WantCheckpoint(epoch) => {
                 self.checkpoint_wanted = self.checkpoint_wanted.max(epoch);

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
+use crate::posted::Seal;
 use crate::{
     Epoch, ExecutorId, Inquiry, LaneId, Layout, Post, PostReply, Proposal, RangeId, ShardId, Ticket,
 };
@@ -243,6 +244,8 @@ pub enum Message {
     Inquiries(Vec<Inquiry>),
     /// To a gateway: this is what has become of its requests.
     PostReplies(Vec<PostReply>),
+    /// To a sequencer: order this seal.
+    Seal(Seal),
     /// To a sequencer: order this decision.
     Propose(Proposal),
     /// To lane 0's sequencer: a checkpoint at or after this epoch is wanted.

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::{Bundle, Hop, Message, Name, Payload, Progress, Read, Reply, Step};
 use crate::codec::{Malformed, Put, Reader};
 use crate::mark::Published;
+use crate::posted::Seal;
 use crate::{Epoch, Inquiry, LaneId, Post, PostReply, Proposal};
 
 /// A message's first byte.
@@ -29,6 +30,7 @@ mod kind {
     pub const POST: u8 = 32;
     pub const INQUIRIES: u8 = 33;
     pub const POST_REPLIES: u8 = 34;
+    pub const SEAL: u8 = 35;
 }
 
 impl Message {
@@ -77,6 +79,10 @@ impl Message {
             Message::Inquiries(all) => put_list(out, kind::INQUIRIES, all, |out, it| it.write(out)),
             Message::PostReplies(replies) => {
                 put_list(out, kind::POST_REPLIES, replies, |out, reply| reply.write(out))
+            }
+            Message::Seal(seal) => {
+                out.push(kind::SEAL);
+                seal.write(out);
             }
             Message::Propose(proposal) => {
                 out.push(kind::PROPOSE);
@@ -140,6 +146,7 @@ impl Message {
             kind::POST_REPLIES => {
                 Message::PostReplies(reader.list(|item| PostReply::read(item, bytes))?)
             }
+            kind::SEAL => Message::Seal(Seal::read(reader)?),
             kind::PROPOSE => Message::Propose(Proposal::read(reader)?),
             kind::WANT_CHECKPOINT => Message::WantCheckpoint(Epoch(reader.number()?)),
             kind::REPLIES => Message::Replies(reader.list(|item| {

@@ -14,6 +14,9 @@
 //! A lane cannot remember keys for ever. Its `window` says when they go, and refuses any copy that
 //! could belong to a key that has gone. A request without an `Idempotency-Key` gets a random key,
 //! which is kept for a shorter time.
+//!
+//! Refusing one copy stops no other, which may wait in a queue, a batch or a paused process. So a
+//! client hears that its request has expired only once the order log holds a [`Seal`] for it.
 
 mod times;
 mod window;
@@ -100,6 +103,37 @@ pub struct Inquiry {
     pub was_sent: bool,
 }
 
+/// Ends a request that has expired: no batch after the one with its seal holds any of its lines.
+///
+/// The lane remembers a seal as it does a key. So once it forgets the seal, it refuses the seal's
+/// time, and every copy that a gateway received while the seal's window lasted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seal {
+    /// Gets an empty reply once the seal's epoch is done. Any later read is ordered after that.
+    pub ticket: Ticket,
+    /// The request's key.
+    pub key: RequestKey,
+    /// As [`Request::sent_ms`]. The same key with another time is not sealed.
+    pub sent_ms: Option<u64>,
+}
+
+impl Seal {
+    /// The key under which a lane remembers the seal of this request. It has the same slot as the
+    /// request's own, so the two move between lanes together.
+    pub fn entry(RequestKey([first, second]): RequestKey, sent_ms: Option<u64>) -> RequestKey {
+        let time = sent_ms.map_or(0, |sent_ms| sent_ms.saturating_add(1));
+        RequestKey([first, second.wrapping_add(time.saturating_add(1))])
+    }
+
+    /// What stands for it among the lane's keys. No request has its key, so only that and its time
+    /// are ever looked at.
+    pub fn as_piece(&self) -> Piece {
+        let (key, sent_ms) = (Seal::entry(self.key, self.sent_ms), self.sent_ms);
+        let stream = StreamId(0);
+        Piece { key, is_keyed: true, fingerprint: 0, stream, sent_ms, first_line: 0, count: 1 }
+    }
+}
+
 /// What a sequencer says about a request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PostReply {
@@ -123,7 +157,8 @@ pub enum PostOutcome {
     },
     /// The key belongs to a request with another fingerprint. This one has no effect.
     KeyReused,
-    /// The lane no longer knows whether the request has run, and does not run it now.
+    /// The request is too old, and this replica does not run this copy. Another still may, so the
+    /// gateway has the lane order a [`Seal`] before it tells the client.
     Expired,
     /// The copy names so old an epoch that the lane cannot tell its age, and does not run it now.
     /// Its gateway may only have been behind, so another copy can still succeed.
@@ -186,4 +221,13 @@ pub struct Pieces {
     pub retention: Retention,
     /// The pieces, in the order of their events.
     pub pieces: Vec<Piece>,
+    /// The requests that end with this batch.
+    pub seals: Vec<Seal>,
+}
+
+impl Pieces {
+    /// Whether the batch has nothing to say about posted requests.
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty() && self.seals.is_empty()
+    }
 }

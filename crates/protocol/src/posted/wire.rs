@@ -5,7 +5,7 @@ use ledgerline_api::erased::StreamId;
 
 use super::{
     Inquiry, LineResults, Piece, Pieces, Post, PostOutcome, PostReply, Request, RequestKey,
-    Retention,
+    Retention, Seal,
 };
 use crate::Epoch;
 use crate::codec::{Malformed, Put, Reader};
@@ -75,12 +75,33 @@ impl Pieces {
         out.put_number(self.retention.window_ms.into());
         out.put_number(self.retention.grace_ms.into());
         out.put_list(&self.pieces, |out, piece| piece.write(out));
+        if !self.seals.is_empty() {
+            out.put_list(&self.seals, |out, seal| seal.write(out));
+        }
+    }
+
+    /// Decodes one from all that is left in `reader`.
+    pub fn read(reader: &mut Reader) -> Result<Pieces, Malformed> {
+        let retention = Retention { window_ms: reader.number()?, grace_ms: reader.number()? };
+        let pieces = reader.list(Piece::read)?;
+        let seals = if reader.is_empty() { Vec::new() } else { reader.list(Seal::read)? };
+        Ok(Pieces { retention, pieces, seals })
+    }
+}
+
+impl Seal {
+    /// Appends its encoding to `out`.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.ticket.to_bytes());
+        self.key.write(out);
+        out.push(self.sent_ms.is_some().into());
+        self.sent_ms.into_iter().for_each(|sent_ms| out.put_number(sent_ms));
     }
 
     /// Decodes one from the front of `reader`.
-    pub fn read(reader: &mut Reader) -> Result<Pieces, Malformed> {
-        let retention = Retention { window_ms: reader.number()?, grace_ms: reader.number()? };
-        Ok(Pieces { retention, pieces: reader.list(Piece::read)? })
+    pub fn read(reader: &mut Reader) -> Result<Seal, Malformed> {
+        let (ticket, key) = (reader.ticket()?, RequestKey::read(reader)?);
+        Ok(Seal { ticket, key, sent_ms: reader.flag()?.then(|| reader.number()).transpose()? })
     }
 }
 

@@ -68,7 +68,8 @@ pub enum Failure {
     KeyReused,
     /// It had no effect, since its `Idempotency-Time` is so far in the future.
     Ahead(String),
-    /// It is too old for the ledger to know whether it has run.
+    /// It is too old to be answered. By the time that a client hears this, whatever will ever run
+    /// of it has run.
     Expired,
     /// Its events may or may not take effect.
     OutcomeUnknown(String),

@@ -8,13 +8,15 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use ledgerline_api::erased::StreamId;
 use ledgerline_config::LONGEST_RECEIPT;
-use ledgerline_engine::{Epoch, LineResults, Post, Request, RequestKey, Ticket};
+use ledgerline_engine::{Epoch, Input, LineResults, Post, Request, RequestKey, Seal, Ticket};
 use tokio::time::timeout;
 
 use super::posts::{NO_ROOM_FOR_RESULTS, Pieces};
-use super::{Allowance, Failure, Gateway, RESULT_PATIENCE, Running};
+use super::{Allowance, Failure, Gateway, READ_WAITS_MS, RESULT_PATIENCE, Running};
 
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
+const NOT_SEALED: &str = "the request is from before the window in which keys are kept, but the \
+    ledger is stalled or out of this node's reach, and has not ruled out that an earlier copy runs";
 
 /// Events that one client posted to one stream.
 pub struct Submission {
@@ -58,6 +60,27 @@ impl Moment {
 impl Gateway {
     /// Runs the events in order, unless they have run, and returns their durable results as lines.
     pub async fn post(
+        &self,
+        submission: Submission,
+        allowance: &Arc<Allowance>,
+    ) -> Result<Vec<u8>, Failure> {
+        let Submission { key, sent_ms, .. } = submission;
+        match (self.run(submission, allowance).await, key) {
+            (Err(Failure::Expired), Some(key)) => Err(self.seal(key, sent_ms).await),
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// Has the lane end an expired request, and returns what its client may be told.
+    async fn seal(&self, key: RequestKey, sent_ms: Option<u64>) -> Failure {
+        let seal = |ticket| Input::Seal(Seal { ticket, key, sent_ms });
+        match self.ask(&READ_WAITS_MS[1..], seal).await {
+            Ok(_) => Failure::Expired,
+            Err(_) => Failure::OutcomeUnknown(NOT_SEALED.into()),
+        }
+    }
+
+    async fn run(
         &self,
         submission: Submission,
         allowance: &Arc<Allowance>,

@@ -14,7 +14,8 @@ pub(crate) struct Error {
     error: Kind,
     /// What happened, for people.
     message: String,
-    /// Present and true if the request is too old, so that sending it again tells nothing more.
+    /// Present and true if the request is too old to be answered. A read that is sent after this
+    /// shows all that it will ever do.
     #[serde(skip_serializing_if = "Option::is_none")]
     expired: Option<bool>,
 }
@@ -61,8 +62,8 @@ impl From<Failure> for Error {
             )),
             Failure::Expired => {
                 let message = "the request is from before the window in which keys are kept, so \
-                    the ledger cannot tell whether it has run, and does not run it now. Read the \
-                    tables to find out. If the request is new, check the clock that set its \
+                    the ledger cannot tell whether it has run. No copy that was sent so far will run \
+                    from now on. Read the tables to find out. If the request is new, check the clock that set its \
                     Idempotency-Time";
                 Error { expired: Some(true), ..Kind::OutcomeUnknown.because(message) }
             }

@@ -120,7 +120,7 @@ class Gateways:
             failures += 1
         # Only reads have no key, and they change nothing.
         if "Idempotency-Key" in headers and (may_have_run or asked):
-            raise OutcomeUnknown(f"{path} may or may not take effect; read the tables to find out ({problem})")
+            raise OutcomeUnknown(f"{path} may or may not take effect, now or later ({problem})")
         raise NotApplied(f"{path} had no effect ({problem})")
 
     def close(self):

@@ -118,3 +118,22 @@ fn one_machines_wrong_clock_hurts_only_its_own_clients_and_raises_alerts() {
         expect_only_its_own_to_fail();
     }
 }
+
+/// An earlier copy may be waiting anywhere, and no clock can tell.
+#[test]
+fn no_request_is_said_to_have_expired_while_the_order_log_is_stalled() {
+    let cluster = Cluster::new();
+    let running = ["log0", "log1", "log2", "node0", "node1"].map(|name| cluster.start(name, 0));
+    let node = cluster.node(0);
+    let old = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() - 200_000).to_string();
+    let has_expired = || {
+        let headers = [("Idempotency-Key", "k"), ("Idempotency-Time", &*old)];
+        let (status, body) = node.post_with(TRANSFER, &headers, &transfer("a", 1, 2, 1));
+        (status == 504).then(|| json(&body)["expired"] == true)
+    };
+    let [_log0, log1, log2, _node0, _node1] = running;
+    drop((log1, log2));
+    assert!(!eventually("the outcome is unknown", has_expired));
+    let _back = ["log1", "log2"].map(|name| cluster.start(name, 0));
+    eventually("the request has expired", || has_expired().filter(|&it| it));
+}

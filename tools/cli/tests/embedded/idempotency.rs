@@ -129,6 +129,31 @@ fn a_request_from_before_the_window_or_with_bad_headers_does_not_run() {
     assert_eq!(json(&send(&[(KEY, "k"), (TIME, &recent)]).1)["status"], "applied");
 }
 
+/// The longer window stands for whatever lets a late copy in, such as a pause or a slow clock.
+#[test]
+fn a_request_that_was_said_to_have_expired_never_runs_even_if_a_copy_gets_past_a_gateway() {
+    let (site, old) = (site(), (now_ms() - 121_000).to_string());
+    let send = |server: &Server, key| {
+        let headers = [(KEY, key), (TIME, &old)];
+        json(&server.client.post_with(TRANSFER, &headers, &transfer(key, 1, 2, 1)).1)
+    };
+    let mut server = site.serve();
+    assert_eq!(send(&server, "in-a-checkpoint")["expired"], true);
+    server.client.post("/v1/checkpoints", "");
+    assert_eq!(send(&server, "in-the-log")["expired"], true);
+    drop(server);
+
+    let config = fs::read_to_string(site.config()).unwrap();
+    let tuning = "[tuning]\nidempotency_window_s = 3600";
+    fs::write(site.config(), config.replace("[tuning]", tuning)).unwrap();
+    server = site.serve();
+    for key in ["in-a-checkpoint", "in-the-log"] {
+        assert_eq!(send(&server, key)["expired"], true, "{key}");
+    }
+    assert_eq!(send(&server, "another")["status"], "applied");
+    assert_eq!(server.client.balance(2), 1);
+}
+
 #[test]
 fn a_node_that_wakes_from_a_long_pause_drops_the_requests_in_its_sockets() {
     let site = site();

@@ -33,6 +33,8 @@ pub struct Clients {
 
 pub(super) enum Purpose {
     Decision,
+    /// The seal of the posted request with this index.
+    Seal(usize),
     Read(u64, Question),
 }
 
@@ -160,6 +162,7 @@ impl World<'_> {
             check!(*asker == node, Conduct, "{node} got a reply that is meant for {asker}");
             match purpose {
                 Purpose::Decision => {}
+                &Purpose::Seal(request) => self.take_seal(request),
                 Purpose::Read(..) if ReadAnswer::is_deferred(&body) => {
                     self.coverage.note("reads deferred");
                     self.clients.answered_reads.insert(number);

@@ -1,17 +1,18 @@
 //! Clients that post requests: without a key, or with one and then with retries, hedges, late
 //! copies and rivals that use the same key for another body.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use ledgerline_api::erased::StreamId;
 use ledgerline_engine::{
     Epoch, Input, Layout, LineResults, Partition, Post, PostOutcome, PostReply, Request,
-    RequestKey, Ticket,
+    RequestKey, Seal, Ticket,
 };
 
 use super::World;
+use super::clients::Purpose;
 use super::machine::MachineId;
 use super::process::ProcessId;
 use crate::dice::millis;
@@ -30,6 +31,8 @@ pub struct Posting {
     /// The copies that wait for their answers, by ticket number.
     copies: BTreeMap<u64, Copy>,
     tickets: u64,
+    /// The keys for which a gateway has asked for a seal.
+    sealed: BTreeSet<RequestKey>,
     /// When each epoch was first done anywhere.
     pub done_at: BTreeMap<Epoch, Duration>,
 }
@@ -49,6 +52,8 @@ struct Posted {
     rival: Option<usize>,
     /// Whether its time is from a wrong clock. Only then may it be refused within its window.
     is_misdated: bool,
+    /// The newest epoch that was done when its client was told that it had expired.
+    expired_in: Option<Epoch>,
 }
 
 struct Copy {
@@ -88,6 +93,10 @@ impl World<'_> {
         if !is_keyed {
             return;
         }
+        if self.scenario.has_seals && self.dice.one_in(2) {
+            let span = self.dice.any_scale_up_to(millis(2_000));
+            self.plan(span, move |world| world.seal(index));
+        }
         let repeated = if self.dice.one_in(8) { self.add_rival(index) } else { index };
         for _ in 0..self.dice.pick(&[0, 1, 1, 3]) {
             let latest = millis(if self.now < self.storm_ends_at { 8_000 } else { 1_000 });
@@ -99,6 +108,23 @@ impl World<'_> {
                 Ok(())
             });
         }
+    }
+
+    /// Has any gateway ask once for a request's seal.
+    fn seal(&mut self, index: usize) {
+        let Some(id) = self.any_process() else { return };
+        let Request { key, sent_ms, .. } = self.posting.requests[index].post.request;
+        let node = self.process(id).node;
+        let ticket = self.ticket(node, Purpose::Seal(index));
+        self.posting.sealed.insert(key);
+        self.give_later(id, Duration::ZERO, Input::Seal(Seal { ticket, key, sent_ms }));
+    }
+
+    /// A read that is sent from now on may be ordered in the very next epoch.
+    pub(super) fn take_seal(&mut self, index: usize) {
+        let done = self.posting.done_at.keys().next_back().copied().unwrap_or_default();
+        self.posting.requests[index].expired_in.get_or_insert(done);
+        self.coverage.note("requests sealed");
     }
 
     fn add_request(&mut self, request: Request, sent_at: Duration, is_misdated: bool) -> usize {
@@ -129,6 +155,7 @@ impl World<'_> {
             refusals: 0,
             rival: None,
             is_misdated,
+            expired_in: None,
         });
         index
     }
@@ -307,6 +334,7 @@ impl World<'_> {
                 self.coverage.note("copies expired");
                 posted.is_open = false;
                 let is_old = posted.is_misdated
+                    || self.posting.sealed.contains(&copy.post.request.key)
                     || self.has_left_window(index)
                     || self.history.times.leaps > 0;
                 check!(is_old, Progress, "a fresh copy of request {index} is said to have expired");
@@ -353,11 +381,17 @@ impl World<'_> {
         self.scenario.settings.iter().map(|(settings, _)| of(settings)).min().unwrap_or_default()
     }
 
-    /// A request whose copies were all refused must have had no effect.
+    /// A request whose copies were all refused must have had no effect, and one that has expired
+    /// none after that.
     pub(super) fn check_refusals(&self) -> Verdict {
-        for (index, Posted { ids, unrefused, .. }) in self.posting.requests.iter().enumerate() {
+        for (index, Posted { ids, unrefused, expired_in, .. }) in
+            self.posting.requests.iter().enumerate()
+        {
             let has_run = self.history.epoch_of(ids.start).is_some();
             check!(*unrefused > 0 || !has_run, ExactlyOnce, "request {index} was refused, and ran");
+            let last = ids.clone().filter_map(|id| self.history.epoch_of(id)).max();
+            let is_final = expired_in.is_none() || last <= *expired_in;
+            check!(is_final, ExactlyOnce, "request {index} expired, and then ran");
         }
         Ok(())
     }

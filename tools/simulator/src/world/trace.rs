@@ -101,6 +101,7 @@ fn describe_input(input: &Input) -> String {
         Input::WantCheckpoint(epoch) => format!("WantCheckpoint {epoch}"),
         Input::Post { post, is_new } => format!("Post, new {is_new}, {:?}", post.request),
         Input::Withdraw(number) => format!("Withdraw {number}"),
+        Input::Seal(seal) => format!("{seal:?}"),
         Input::Propose(proposal) => format!("{proposal:?}"),
         Input::EndConfiguration => "EndConfiguration".into(),
         Input::CheckpointComplete(epoch) => format!("CheckpointComplete {epoch}"),

@@ -146,7 +146,7 @@ final class Gateways {
         }
         // Only reads have no key, and they change nothing.
         if (headers.containsKey("Idempotency-Key") && (mayHaveRun || !asked.isEmpty())) {
-            throw new OutcomeUnknown(path + " may or may not take effect; read the tables to find out (" + problem + ")");
+            throw new OutcomeUnknown(path + " may or may not take effect, now or later (" + problem + ")");
         }
         throw new NotApplied(path + " had no effect (" + problem + ")");
     }

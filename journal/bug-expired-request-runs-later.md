@@ -1,0 +1,21 @@
+# A request was said to have expired, a read found no trace of it, and then it ran
+
+**How it showed.** After an outage that outlasted the idempotency window, a retry got 504 with `"expired": true`. The client read the tables, as the
+documents say, and found nothing. Then the first copy ran. A client that sent the payment anew paid twice. With two log servers paused, that happened to 17 of 40 requests.
+
+**The cause.** A gateway said `expired` from its clock alone, and a lane said it from its own place in the log. Each spoke only for the copy in hand. An earlier copy could still
+wait in a lane's queue, in a batch under way or in a paused node, and reads overtake all of those.
+
+**The fix.** Every path to `expired` now first has the request's lane order a *seal* of its key and time, and waits until that epoch is done. Batches are hash-chained, so the author
+of any later batch knows the seal, and leaves the request out. A lane keeps a seal among its keys, so checkpoints and changes of lanes carry it, and when it is forgotten its time is refused for good.
+Seals pass backpressure as reads do. The clients' `OutcomeUnknown` no longer suggests that a read settles it.
+
+A deadline for waiting copies was the other option. It needs every clock to be right, and a pause between the check and the append defeats it. Sealing a span of time, and not one key,
+would let one gateway's wrong clock refuse other clients.
+
+**What it costs.** While the order log is stalled, nobody is told `expired`: an old request gets a plain 504 after about 15 s. Without a write that every later read follows, nothing could
+make that answer true. An expired request takes an epoch and a key's memory, and a keyed request one more lookup in a hash table, which was not timed. A batch may end in a list of seals, and the mesh has a new message
+and version, so all nodes must be upgraded together. Older logs and checkpoints are read as before.
+
+**The test.** `a_request_that_was_said_to_have_expired_never_runs_even_if_a_copy_gets_past_a_gateway` and `no_request_is_said_to_have_expired_while_the_order_log_is_stalled` run real processes.
+`no_line_of_a_request_runs_once_its_client_may_know_that_it_has_expired` races seals with copies in the simulation, under faults and changes of lanes.

@@ -133,7 +133,7 @@ fn a_request_from_before_the_window_or_with_bad_headers_does_not_run() {
 #[test]
 fn a_request_that_was_said_to_have_expired_never_runs_even_if_a_copy_gets_past_a_gateway() {
     let (site, old) = (site(), (now_ms() - 121_000).to_string());
-    let send = |server: &Server, key| {
+    let send = |server: &Server, key: &str| {
         let headers = [(KEY, key), (TIME, &old)];
         json(&server.client.post_with(TRANSFER, &headers, &transfer(key, 1, 2, 1)).1)
     };

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_engine::{Checkpoint, KeyRecords, LaneId, Layout, RestoredKeys, ShardId};
+use ledgerline_engine::{Checkpoint, Epoch, KeyRecords, LaneId, Layout, RestoredKeys, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -39,14 +39,26 @@ impl CheckpointStore {
         layout: &Layout,
         shard: ShardId,
     ) -> Result<RestoredKeys> {
-        let mut keys = RestoredKeys::new(checkpoint, layout, shard);
-        let needed = (0..layout.lanes_ever()).filter_map(|lane| keys.needed_from(LaneId(lane)));
-        let Some(oldest) = needed.min() else { return Ok(keys) };
+        let keys = RestoredKeys::new(checkpoint, layout, shard);
+        let (from, to) = (oldest_needed(&keys, layout).unwrap_or_default(), checkpoint.epoch);
+        let keys = self.read_keys(keys, layout).await?;
+        if !keys.is_complete() {
+            return Err(self
+                .objects
+                .missing(&format!("{PARTS}/* with the keys of {from} to {to}")));
+        }
+        Ok(keys)
+    }
+
+    /// Adds what `keys` lack. It skips files that are gone, as a newer checkpoint may not need
+    /// them, so the caller must ask whether the keys are complete.
+    pub async fn read_keys(&self, mut keys: RestoredKeys, layout: &Layout) -> Result<RestoredKeys> {
+        let Some(oldest) = oldest_needed(&keys, layout) else { return Ok(keys) };
         // After a reconfiguration, any shard's part may hold some of these lanes' keys.
         let listed = self.objects.list(PARTS).await?;
         let mut names: Vec<_> =
             listed.iter().filter_map(|it| LayerName::parse(it.stem())).collect();
-        names.retain(|name| (oldest..=checkpoint.epoch).contains(&name.to));
+        names.retain(|name| (oldest..=keys.epoch()).contains(&name.to));
         names.sort_by_key(|name| name.to);
 
         let parts = stream::iter(names)
@@ -55,11 +67,14 @@ impl CheckpointStore {
         let files = parts.into_iter().flatten().flat_map(|part| part.keys);
         let files: Vec<_> = files.filter(|file| keys.needed_from(file.lane).is_some()).collect();
         let read = |file: KeysFile| async move {
-            let bytes = self.objects.get_range(&file.path, file.range.clone()).await?;
-            Result::Ok((file, bytes))
+            match self.objects.get_range(&file.path, file.range.clone()).await {
+                Err(error) if error.is_missing() => Ok((file, None)),
+                bytes => Result::Ok((file, Some(bytes?))),
+            }
         };
         let mut contents = stream::iter(files).map(read).buffered(FILES_AT_ONCE);
         while let Some((file, bytes)) = contents.try_next().await? {
+            let Some(bytes) = bytes else { continue };
             let objects = self.objects.clone();
             let add = move || match file.add_to(&mut keys, &bytes) {
                 Ok(()) => Ok(keys),
@@ -67,14 +82,12 @@ impl CheckpointStore {
             };
             keys = spawn_blocking(add).await?;
         }
-        if !keys.is_complete() {
-            let (from, to) = (oldest, checkpoint.epoch);
-            return Err(self
-                .objects
-                .missing(&format!("{PARTS}/* with the keys of {from} to {to}")));
-        }
         Ok(keys)
     }
+}
+
+fn oldest_needed(keys: &RestoredKeys, layout: &Layout) -> Option<Epoch> {
+    (0..layout.lanes_ever()).filter_map(|lane| keys.needed_from(LaneId(lane))).min()
 }
 
 impl KeysFile {

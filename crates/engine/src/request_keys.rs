@@ -26,6 +26,8 @@ pub struct KeyRecords {
 
 /// The keys of one shard's lanes, on their way from a checkpoint into a new replica.
 pub struct RestoredKeys {
+    /// It has been given the records up to this epoch for an earlier checkpoint.
+    earlier: Epoch,
     epoch: Epoch,
     lanes: BTreeMap<LaneId, (KeyTable, KeyWindow)>,
     /// By the lane that wrote them, and the id that their cohort had there.
@@ -303,20 +305,43 @@ impl RestoredKeys {
                 }
             }
         }
-        RestoredKeys { epoch: checkpoint.epoch, lanes, wanted }
+        RestoredKeys { earlier: Epoch(0), epoch: checkpoint.epoch, lanes, wanted }
+    }
+
+    /// Takes over what was read for an earlier checkpoint of the same configuration, so that only
+    /// the records since then are needed. Nothing must have been added yet.
+    pub fn going_on_from(mut self, earlier: RestoredKeys) -> RestoredKeys {
+        if earlier.epoch > self.epoch {
+            return self;
+        }
+        self.earlier = earlier.epoch;
+        for (lane, (table, _)) in earlier.lanes {
+            self.lanes.get_mut(&lane).expect("a configuration keeps its lanes").0 = table;
+        }
+        for (source, wanted) in &mut self.wanted {
+            wanted.found = earlier.wanted.get(source).map_or(0, |it| it.found);
+        }
+        self
+    }
+
+    /// The checkpoint that they are for.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     /// The first epoch from which on it needs the records that a lane wrote, if it needs any. That
     /// may be another shard's lane, or a retired one.
     pub fn needed_from(&self, lane: LaneId) -> Option<Epoch> {
-        self.wanted.range((lane, 0)..=(lane, u32::MAX)).map(|(_, wanted)| wanted.from).min()
+        let lacking = self.wanted.range((lane, 0)..=(lane, u32::MAX)).map(|(_, wanted)| wanted);
+        let from = lacking.filter(|it| it.found < it.pieces).map(|it| it.from).min()?;
+        Some(from.max(self.earlier.next()))
     }
 
     /// Takes in records, which must come in the order of their epochs. Those of other shards' keys,
     /// of later epochs and of forgotten keys are ignored.
     pub fn add(&mut self, records: &KeyRecords) -> Result<(), Malformed> {
         let mut reader = Reader(&records.records);
-        while !reader.is_empty() && records.epoch <= self.epoch {
+        while !reader.is_empty() && (self.earlier.next()..=self.epoch).contains(&records.epoch) {
             let (placed, fingerprint, cohort) = read_record(&mut reader, records.lane)?;
             let Some(wanted) = self.wanted.get_mut(&(records.lane, cohort)) else { continue };
             wanted.found += 1;

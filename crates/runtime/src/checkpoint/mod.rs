@@ -17,4 +17,4 @@ mod restore;
 
 pub use self::checkpointer::{Checkpointer, Setup, halt};
 pub use self::compaction::Retire;
-pub use self::restore::{restore, restore_keys};
+pub use self::restore::{restore, restore_with_keys};

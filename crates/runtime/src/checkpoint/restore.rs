@@ -17,6 +17,11 @@ use tokio_util::sync::CancellationToken;
 use super::failure::{Backoff, Failure, persist};
 
 const STEP: &str = "restoring the tables";
+const KEYS_STEP: &str = "restoring the keys of posted requests";
+const NO_KEYS: &str = "cannot restore the keys of posted requests";
+/// If reading keys took this long, their checkpoint may no longer be the newest. Peers drop what a
+/// replay from it needs, so the replica would only state-sync and read them all again.
+const LONG_ROUND_OF_KEYS: Duration = Duration::from_millis(100);
 /// If a round of restoring took this long, the ledger may be several checkpoints further on.
 /// Restoring again is then far cheaper than replaying the order log.
 const LONG_ROUND: Duration = Duration::from_secs(5);
@@ -65,25 +70,62 @@ pub async fn restore(
     }
 }
 
+/// As [`restore`], and also returns the keys that `shard`'s lanes remember at that checkpoint.
+///
+/// The keys are spread over every checkpoint of the window, so reading them can outlast several
+/// new ones. Each further round reads only what those have added.
+pub async fn restore_with_keys(
+    state_store: &Arc<StateStore>,
+    checkpoint_store: &CheckpointStore,
+    configuration: u32,
+    (layout, shard): (&Layout, ShardId),
+) -> anyhow::Result<Option<(Checkpoint, RestoredKeys)>> {
+    let (mut earlier, mut last_round) = (None, Duration::MAX);
+    loop {
+        let Some(checkpoint) = restore(state_store, checkpoint_store, configuration).await? else {
+            return Ok(None);
+        };
+        let start = Instant::now();
+        let read = || {
+            let keys = RestoredKeys::new(&checkpoint, layout, shard);
+            let keys = earlier.take().into_iter().fold(keys, RestoredKeys::going_on_from);
+            checkpoint_store.read_keys(keys, layout)
+        };
+        let keys = persist(KEYS_STEP, read).await.map_err(Failure::into_cause).context(NO_KEYS)?;
+        let round = start.elapsed();
+        if !keys.is_complete() {
+            let kept = persist(KEYS_STEP, || checkpoint_store.checkpoints()).await;
+            if kept.map_err(Failure::into_cause).context(NO_KEYS)?.contains(&checkpoint.epoch) {
+                // Garbage collection does not explain the gap. Only reading them all proves a loss.
+                drop(keys);
+                let keys = restore_keys(checkpoint_store, &checkpoint, layout, shard).await?;
+                return Ok(keys.map(|keys| (checkpoint, keys)));
+            }
+        } else if round < LONG_ROUND_OF_KEYS || round >= last_round {
+            return Ok(Some((checkpoint, keys)));
+        }
+        (earlier, last_round) = (Some(keys), round);
+    }
+}
+
 /// The keys that `shard`'s lanes remember at `checkpoint`. It is `None` if some were collected
 /// because newer checkpoints have replaced that one. It waits out outages.
-pub async fn restore_keys(
+async fn restore_keys(
     checkpoint_store: &CheckpointStore,
     checkpoint: &Checkpoint,
     layout: &Layout,
     shard: ShardId,
 ) -> anyhow::Result<Option<RestoredKeys>> {
-    const STEP: &str = "restoring the keys of posted requests";
     let restore = async {
-        match persist(STEP, || checkpoint_store.keys_at(checkpoint, layout, shard)).await {
+        match persist(KEYS_STEP, || checkpoint_store.keys_at(checkpoint, layout, shard)).await {
             Err(missing @ Failure::CheckpointStore(CheckpointStoreError::Missing { .. })) => {
-                let kept = persist(STEP, || checkpoint_store.checkpoints()).await?;
+                let kept = persist(KEYS_STEP, || checkpoint_store.checkpoints()).await?;
                 if kept.contains(&checkpoint.epoch) { Err(missing) } else { Ok(None) }
             }
             outcome => outcome.map(Some),
         }
     };
-    restore.await.map_err(Failure::into_cause).context("cannot restore the keys of posted requests")
+    restore.await.map_err(Failure::into_cause).context(NO_KEYS)
 }
 
 async fn reach_newest(

@@ -49,14 +49,10 @@ impl Node {
     ) -> Result<Option<(Driver, Inputs, Arc<Sentry>)>> {
         let Role { identity, id: node, application, ref state_store } = *role;
         let configuration = identity.configuration.number;
-        let Some(checkpoint) =
-            checkpoint::restore(state_store, checkpoint_store, configuration).await?
-        else {
-            return Ok(None);
-        };
-        let keys =
-            checkpoint::restore_keys(checkpoint_store, &checkpoint, &identity.layout, node.shard);
-        let Some(keys) = keys.await? else { return Ok(None) };
+        let place = (&identity.layout, node.shard);
+        let restore =
+            checkpoint::restore_with_keys(state_store, checkpoint_store, configuration, place);
+        let Some((checkpoint, keys)) = restore.await? else { return Ok(None) };
         self.gateway.note_complete(checkpoint.epoch);
         let (ledger, application) = (identity.ledger, application.clone());
         let tenure = Tenure {

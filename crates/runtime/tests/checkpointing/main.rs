@@ -7,5 +7,6 @@ mod collected;
 mod fixture;
 mod histories;
 mod images;
+mod keys;
 mod ledger;
 mod restore;

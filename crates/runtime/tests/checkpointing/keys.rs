@@ -1,0 +1,90 @@
+//! Restoring the keys of posted requests while the ledger goes on.
+
+use std::fs;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use ledgerline_api::erased::LedgerTime;
+use ledgerline_checkpoints::SortedPart;
+use ledgerline_engine::{
+    Checkpoint, Epoch, KeyRecords, KeyWindow, RequestKey, RestoredKeys, Seal, ShardId, Ticket,
+};
+use ledgerline_runtime::checkpoint::restore_with_keys;
+use tempfile::tempdir;
+
+use crate::ledger::*;
+
+/// Uploads checkpoints that each add a key to lane 0, and returns the last. Its time stands still,
+/// so it forgets none.
+async fn upload(ledger: &Ledger, window: &mut KeyWindow, epochs: RangeInclusive<u8>) -> Checkpoint {
+    for number in epochs {
+        let epoch = u64::from(number);
+        let seal = Seal { ticket: Ticket::FIRST, key: RequestKey([0, epoch]), sent_ms: None };
+        let piece = seal.as_piece();
+        let cohort = window.cohort_for(&piece, Default::default(), (Epoch(epoch), LedgerTime(0)));
+        window.count(cohort, &piece);
+
+        // The key; its fingerprint; its cohort, stream, first line, lines and first result.
+        let mut record = Vec::new();
+        piece.key.write(&mut record);
+        record.extend([0; 16].into_iter().chain([cohort as u8, 0, 0, 1, 0]));
+        let records = [&[0, number, record.len() as u8], &record[..]].concat();
+
+        let mut part = ledger.part(epoch, &changes_at(epoch));
+        part.keys = KeyRecords::decode_all(&records.into()).unwrap();
+        part.lanes[0].keys = window.clone();
+        ledger.checkpoint_store.upload_part(ShardId(0), &SortedPart::new(&part, 1)).await.unwrap();
+    }
+    ledger.checkpoint_store.newest_manifest().await.unwrap().checkpoint
+}
+
+fn key_files(ledger: &Ledger) -> Vec<PathBuf> {
+    let mut files = row_files(&ledger.folder);
+    files.retain(|file| file.extension().is_some_and(|it| it == "keys"));
+    files
+}
+
+/// Its peers have dropped what a replay from the older checkpoint needs.
+#[tokio::test]
+async fn a_replica_starts_from_the_checkpoint_that_is_newest_once_it_has_read_the_keys() {
+    let (folder, warnings) = (tempdir().unwrap(), Warnings::capture());
+    let (ledger, window) = (Ledger::create(folder.path(), 1).await, &mut KeyWindow::default());
+    upload(&ledger, window, 1..=3).await;
+    let (state_store, store) = (ledger.store("own"), &ledger.checkpoint_store);
+
+    // A link to itself fails every read as an outage does.
+    let (file, away) = (key_files(&ledger).remove(0), folder.path().join("away"));
+    let link = folder.path().join("link");
+    fs::rename(&file, &away).and_then(|()| std::os::unix::fs::symlink(&file, &link)).unwrap();
+    fs::rename(link, &file).unwrap();
+    let go_on = async {
+        // The waits between these tries add up to a long round.
+        for _ in 0..4 {
+            warnings.wait_for("restoring the keys of posted requests is delayed").await;
+        }
+        upload(&ledger, window, 4..=6).await;
+        fs::rename(away, file).unwrap();
+    };
+    let restore = restore_with_keys(&state_store, store, 0, (&ledger.identity.layout, ShardId(0)));
+    let (checkpoint, keys) = tokio::join!(restore, go_on).0.unwrap().unwrap();
+    assert_eq!((checkpoint.epoch, keys.is_complete()), (Epoch(6), true));
+    check_holds(&state_store, 6);
+}
+
+#[tokio::test]
+async fn keys_that_were_read_for_an_earlier_checkpoint_are_not_read_again() {
+    let folder = tempdir().unwrap();
+    let (ledger, window) = (Ledger::create(folder.path(), 1).await, &mut KeyWindow::default());
+    let (store, layout) = (&ledger.checkpoint_store, &ledger.identity.layout);
+    let first = upload(&ledger, window, 1..=3).await;
+    let earlier = store.keys_at(&first, layout, ShardId(0)).await.unwrap();
+    key_files(&ledger).iter().try_for_each(fs::remove_file).unwrap();
+
+    let next = upload(&ledger, window, 4..=6).await;
+    let keys = RestoredKeys::new(&next, layout, ShardId(0)).going_on_from(earlier);
+    assert!(store.read_keys(keys, layout).await.unwrap().is_complete());
+
+    // A node that lacks them still refuses to start.
+    let restored = restore_with_keys(&ledger.store("own"), store, 0, (layout, ShardId(0))).await;
+    assert!(restored.is_err_and(|error| format!("{error:#}").contains("with the keys of")));
+}

@@ -15,6 +15,8 @@ use super::posts::{NO_ROOM_FOR_RESULTS, Pieces};
 use super::{Allowance, Failure, Gateway, READ_WAITS_MS, RESULT_PATIENCE, Running};
 
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
+const HELD_UP: &str = "the request may have waited so long at this node that its key is forgotten; \
+    send it again, if it has an Idempotency-Time or its window has not passed";
 const NOT_SEALED: &str = "the request is from before the window in which keys are kept, but the \
     ledger is stalled or out of this node's reach, and has not ruled out that an earlier copy runs";
 
@@ -46,9 +48,11 @@ impl Moment {
         Moment(Instant::now(), SystemTime::now())
     }
 
-    /// The moment that much earlier.
+    /// The moment that much earlier. A span may come from a wall clock that has stepped by years,
+    /// further back than the monotonic one reaches.
     pub fn minus(self, span: Duration) -> Moment {
-        Moment(self.0 - span, self.1 - span)
+        let wall = self.1.checked_sub(span).unwrap_or(SystemTime::UNIX_EPOCH);
+        Moment(self.0.checked_sub(span).unwrap_or(self.0), wall)
     }
 
     /// The longer of the two clocks' spans.
@@ -98,7 +102,7 @@ impl Gateway {
             post.request.after = Epoch(self.logged.load(Relaxed));
             let waited = Moment::now().since(received_at);
             if waited > LONGEST_RECEIPT {
-                return Err(Failure::Unavailable("the node was held up; try again".into()));
+                return Err(Failure::Unavailable(HELD_UP.into()));
             }
             if let Some(sent_ms) = post.request.sent_ms {
                 self.clocks.admit(sent_ms, waited, &*running.log)?;

@@ -1,5 +1,6 @@
 //! Accepts connections, bounds how many there are and what each may buffer, and ends them in order.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use ledgerline_runtime::gateway::Moment;
 use ledgerline_security::Acceptor;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -16,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::arrivals::Watched;
 use super::pauses::{Connection, HEARTBEAT, Pauses};
 
 /// Further clients wait in the kernel's backlog.
@@ -51,8 +54,12 @@ pub(super) async fn serve(
     let mut heartbeat = interval(HEARTBEAT);
     heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (sweeps, mut swept_at) = (Arc::new(Notify::new()), Instant::now());
-    let start = |socket, made_after| {
-        let connection = Connection { pauses: pauses.clone(), made_after };
+    // One connection is accepted beyond the bound, and waits here. That shows when clients began to
+    // wait, and none in the backlog has come before then.
+    let (mut next, mut waiting_since) = (None, None::<Moment>);
+    let start = |socket, made_after, waiting_since: Option<Moment>| {
+        let unread_for = waiting_since.map_or(Duration::ZERO, |it| Moment::now().since(it));
+        let connection = Connection { pauses: pauses.clone(), made_after, unread_for };
         let endings = (closing.child_token(), sweeps.clone());
         converse((socket, connection), acceptor.clone(), router.clone(), endings)
     };
@@ -62,10 +69,27 @@ pub(super) async fn serve(
             tracing::warn!(
                 "the process was paused; dropping the events that were posted meanwhile"
             );
-            for socket in std::iter::from_fn(|| accept_waiting(&listener)) {
-                connections.spawn(start(socket, made_after));
+            for socket in
+                std::iter::from_fn(|| next.take().or_else(|| accept_waiting(&listener).ok()))
+            {
+                connections.spawn(start(socket, made_after, waiting_since));
             }
             made_after = count;
+        }
+        if let Some(socket) = next.take_if(|_| connections.len() < most as usize) {
+            connections.spawn(start(socket, made_after, waiting_since));
+        }
+        if next.is_some() {
+            waiting_since.get_or_insert_with(Moment::now);
+        } else if waiting_since.is_some() {
+            match accept_waiting(&listener) {
+                Ok(socket) => {
+                    next = Some(socket);
+                    continue;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => waiting_since = None,
+                Err(_) => {}
+            }
         }
         if connections.len() >= most as usize && swept_at.elapsed() >= SWEEP_INTERVAL {
             swept_at = Instant::now();
@@ -75,24 +99,25 @@ pub(super) async fn serve(
             () = closing.cancelled() => break,
             _ = heartbeat.tick() => {}
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < most as usize => match accepted {
-                Ok((socket, _)) => _ = connections.spawn(start(socket, made_after)),
+            accepted = listener.accept(), if next.is_none() => match accepted {
+                Ok((socket, _)) => next = Some(socket),
                 Err(error) => {
+                    waiting_since.get_or_insert_with(Moment::now);
                     tracing::warn!(%error, "could not accept an HTTP connection");
                     tokio::time::sleep(ACCEPT_RETRY).await;
                 }
             },
         }
     }
-    drop(listener);
+    drop((listener, next));
     while connections.join_next().await.is_some() {}
 }
 
 /// Accepts straight from the kernel's backlog, which may hold connections that tokio has not
 /// noticed yet.
-fn accept_waiting(listener: &TcpListener) -> Option<TcpStream> {
-    let socket = std::net::TcpStream::from(rustix::net::accept(listener).ok()?);
-    socket.set_nonblocking(true).and_then(|()| TcpStream::from_std(socket)).ok()
+fn accept_waiting(listener: &TcpListener) -> io::Result<TcpStream> {
+    let socket = std::net::TcpStream::from(rustix::net::accept(listener)?);
+    socket.set_nonblocking(true).and_then(|()| TcpStream::from_std(socket))
 }
 
 /// A connection's errors are its client's business, so they are not reported.
@@ -107,11 +132,12 @@ async fn converse(
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNREAD_PATIENCE_MS);
     let handshake = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket));
     let Some(Ok(Ok(socket))) = closing.run_until_cancelled(handshake).await else { return };
+    let (socket, arrival) = Watched::new(socket, about.unread_for);
     let service = TowerToHyperService::new(router);
     let is_in_use = AtomicBool::new(true);
     let service = service_fn(|mut request| {
         is_in_use.store(true, Relaxed);
-        request.extensions_mut().insert(about.clone());
+        request.extensions_mut().insert(Connection { unread_for: arrival.age(), ..about.clone() });
         service.call(request)
     });
     let connection = http1::Builder::new()

@@ -5,6 +5,7 @@
 
 mod access;
 mod admission;
+mod arrivals;
 mod connections;
 mod console;
 mod error;

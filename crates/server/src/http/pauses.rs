@@ -25,6 +25,8 @@ pub(super) struct Connection {
     pub pauses: Arc<Pauses>,
     /// The connection was made after this many pauses had ended.
     pub made_after: u64,
+    /// How long the request may have lain unread. Before the first, that is the wait for a place.
+    pub unread_for: Duration,
 }
 
 impl Pauses {
@@ -45,6 +47,6 @@ impl Connection {
     /// The moment at which a request counts as received, unless it may have waited out a pause.
     pub fn receipt(&self) -> Option<Moment> {
         let now = Moment::now();
-        (self.pauses.count() == self.made_after).then_some(now)
+        (self.pauses.count() == self.made_after).then(|| now.minus(self.unread_for))
     }
 }

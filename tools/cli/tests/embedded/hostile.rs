@@ -172,6 +172,39 @@ fn idle_connections_take_the_ledger_no_more_than_a_quarter_past_its_memory() {
     last.read_exact(&mut [0; 12]).unwrap();
 }
 
+/// Nothing bounds that wait, so the copy's key may have come and gone.
+#[test]
+fn a_request_that_has_lain_long_in_the_listen_backlog_does_not_run() {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let address = &server.client.address;
+    let mut busy = Vec::from_iter((0..2 * site.memory_mib).map(|_| send(address, b"")));
+    busy.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    let mut keep_busy = || {
+        for socket in &mut busy {
+            let _ = socket.write(b"GET /healthz HTTP/1.1\r\n\r\n");
+            let _ = socket.read(&mut [0; 4096]);
+        }
+    };
+    keep_busy();
+    let (key, event) = ("Idempotency-Key: k\r\n", transfer("a", 1, 2, 1));
+    let copy = send(address, &request("POST", TRANSFER.as_bytes(), key, event.as_bytes()));
+    copy.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    for _ in 0..80 {
+        keep_busy();
+        // On a slow machine some connection looks idle, and gives up its place in time.
+        if copy.peek(&mut [0]).is_ok() {
+            return;
+        }
+    }
+    drop(busy);
+    copy.set_read_timeout(Some(PATIENCE)).unwrap();
+    assert_eq!(status_of(copy), Some(503));
+    assert_eq!(server.client.balance(1), 10_000);
+}
+
 #[test]
 fn idle_connections_make_room_for_a_new_one_and_a_request_under_way_is_still_answered() {
     let most_files = getrlimit(Resource::Nofile).maximum;

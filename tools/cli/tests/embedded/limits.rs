@@ -104,6 +104,31 @@ mod full_disk {
         assert_eq!(site.serve().client.balance(1), 9_990);
     }
 
+    /// A pipelined request waits for as long as those before it, so its key may have come and gone.
+    #[test]
+    fn holds_up_a_connection_and_a_request_that_has_long_waited_on_it_does_not_run() {
+        let site = Site::with_vectors();
+        let server = site.serve();
+        limit_files(&server, Some(100));
+        let request = |id, amount, header| {
+            let event = transfer(id, 1, 2, amount);
+            let head = format!("Idempotency-Key: {id}\r\n{header}Content-Length: {}", event.len());
+            format!("POST {TRANSFER} HTTP/1.1\r\n{head}\r\n\r\n{event}")
+        };
+        let mut socket = TcpStream::connect(&server.client.address).unwrap();
+        let both = request("held", 10, "") + &request("behind", 500, "Connection: close\r\n");
+        socket.write_all(both.as_bytes()).unwrap();
+        wait_for_complaint(&server);
+        std::thread::sleep(std::time::Duration::from_secs(11));
+        limit_files(&server, None);
+        let answers = std::io::read_to_string(socket).unwrap();
+        assert!(
+            answers.contains("HTTP/1.1 503") && answers.contains("waited so long"),
+            "{answers}"
+        );
+        assert_eq!(server.client.balance(1), 9_990);
+    }
+
     /// Reads an answer's head and body.
     fn read_answer(socket: &TcpStream) -> String {
         let (mut reader, mut head) = (BufReader::new(socket), String::new());

@@ -4,10 +4,12 @@
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
+use axum::http::Uri;
 use axum::response::Response;
 use ledgerline_api::Application;
 use ledgerline_api::erased::{TableSchema, table_of};
 use ledgerline_engine::{Read, ReadAnswer};
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::Value;
 use utoipa::ToSchema;
@@ -54,7 +56,7 @@ struct RowsFound {
     path = "/v1/tables/{table}/rows/{key}",
     params(
         ("table" = String, Path),
-        ("key" = String, Path, description = "The key's columns, separated by commas"),
+        ("key" = String, Path, description = "The key's columns, separated by commas. Write a comma within a column as %2C"),
     ),
     responses(
         (status = 200, body = Object, description = "The row, with a member for each column"),
@@ -65,13 +67,16 @@ struct RowsFound {
 pub(super) async fn read_row(
     State(api): Shared,
     path: Result<Path<(String, String)>, PathRejection>,
+    uri: Uri,
 ) -> Result<Response, Error> {
     let Path((table, key)) = path?;
     let mut room = api.admission.enter()?;
     let application = &api.gateway.application().await?;
     let absent = format!("{table} has no row `{key}`");
-    let keys = [find_table(application, &table)?
-        .key_from_text(&key)
+    let table = find_table(application, &table)?;
+    let columns = split_key(uri.path().rsplit('/').next().unwrap_or_default(), table)?;
+    let keys = [table
+        .key_from_json(&columns.into())
         .map_err(|error| Kind::NotFound.because(format!("{absent}: {error}")))?];
     let found = api.gateway.read(&keys).await?;
     let row = found.rows[0].as_ref().ok_or_else(|| Kind::NotFound.because(absent))?;
@@ -115,6 +120,27 @@ fn find_table<'a>(application: &'a Application, name: &str) -> Result<&'a TableS
         let names: Vec<_> = application.tables().iter().map(TableSchema::name).collect();
         Kind::NotFound.because(format!("there is no table `{name}`; try {}", names.join(", ")))
     })
+}
+
+/// Splits a key as the URL spells it, before its escapes are decoded. Further commas belong to the
+/// last column.
+fn split_key(escaped: &str, table: &TableSchema) -> Result<Vec<String>, Error> {
+    let count = table.key_columns().len();
+    let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let columns: Vec<_> = escaped.splitn(count, ',').map(decode).collect();
+    if columns.len() == count || !columns.iter().any(|column| column.contains(',')) {
+        return Ok(columns);
+    }
+    // Many HTTP libraries escape the separators too. That has one meaning if no column has a comma.
+    match &columns[..] {
+        [whole] if whole.split(',').count() == count => {
+            Ok(whole.split(',').map(Into::into).collect())
+        }
+        _ => Err(Kind::BadRequest.because(format!(
+            "this table's key has {count} columns; separate them with plain commas, and write a \
+             comma within a column as %2C"
+        ))),
+    }
 }
 
 fn parse_keys(application: &Application, body: &[u8]) -> Result<Vec<Vec<u8>>, Error> {

@@ -1,0 +1,97 @@
+//! Text that a client chooses never changes which row or result an answer is about.
+
+use std::sync::Arc;
+
+use ledgerline::embedded::{EmbeddedLedger, Options};
+use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+const ACCOUNTS: Table<(String, String), Account> = Table::new("accounts", &["owner", "name"]);
+
+#[derive(Serialize, Deserialize)]
+struct Account {
+    balance: u64,
+}
+
+#[derive(Deserialize)]
+struct Open {
+    key: (String, String),
+    balance: u64,
+}
+
+impl Event for Open {
+    type Output = ();
+
+    fn declare(&self, keys: &mut Keys) {
+        keys.write(ACCOUNTS, &self.key);
+    }
+
+    fn apply(&self, transaction: &mut Transaction) -> Result<Self::Output, Rejection> {
+        transaction.put(ACCOUNTS, &self.key, &Account { balance: self.balance });
+        Ok(())
+    }
+}
+
+struct Client(reqwest::Client, String);
+
+impl Client {
+    async fn post(&self, path: &str, body: String) -> String {
+        let response = self.0.post(format!("{}{path}", self.1)).body(body).send().await.unwrap();
+        response.error_for_status().unwrap().text().await.unwrap()
+    }
+
+    async fn get(&self, path: &str) -> (u16, String) {
+        let response = self.0.get(format!("{}{path}", self.1)).send().await.unwrap();
+        (response.status().as_u16(), response.text().await.unwrap())
+    }
+}
+
+fn with_ledger(test: impl AsyncFnOnce(Client)) {
+    let folder = tempfile::tempdir().unwrap();
+    let application = Application::builder("bank", 1).table(ACCOUNTS).stream::<Open>("opens", 1);
+    let options = Options {
+        dir: folder.path().into(),
+        listen: Some("127.0.0.1:0".into()),
+        memory_mib: Some(1024),
+        ..Options::default()
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let application = Arc::new(application.build().unwrap());
+        let ledger = EmbeddedLedger::open(application, &options).await.unwrap();
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let client = Client(http, format!("http://{}", ledger.address()));
+        let run = async {
+            while client.get("/readyz").await.0 != 200 {}
+            test(client).await;
+        };
+        ledger.run(run).await.unwrap();
+    });
+}
+
+#[test]
+fn an_escaped_comma_in_a_url_belongs_to_its_column() {
+    with_ledger(async |client| {
+        let keys = [("Acme,Inc", "main"), ("Acme", "Inc,main"), ("Zoë", "50%2C"), ("a/b", "")];
+        for (balance, key) in keys.into_iter().enumerate() {
+            let event = json!({"key": key, "balance": balance});
+            client.post("/v1/streams/opens/events", event.to_string()).await;
+        }
+        for (key, expected) in [
+            ("Acme%2CInc,main", Ok(0)),
+            ("Acme%2cInc,main", Ok(0)),
+            ("Acme,Inc%2Cmain", Ok(1)),
+            ("Acme,Inc,main", Ok(1)),
+            ("Zo%C3%AB,50%252C", Ok(2)),
+            ("Zo%C3%AB%2C50%252C", Ok(2)),
+            ("a%2Fb,", Ok(3)),
+            ("Acme%2CInc%2Cmain", Err(400)),
+            ("Acme%2CInc,other", Err(404)),
+            ("Acme", Err(404)),
+        ] {
+            let (status, body) = client.get(&format!("/v1/tables/accounts/rows/{key}")).await;
+            let row: Value = serde_json::from_str(&body).unwrap();
+            assert_eq!(row["balance"].as_u64().ok_or(status), expected, "{key}");
+        }
+    });
+}

@@ -18,6 +18,11 @@ pub(crate) fn write_applied(
     outcome.extend_from_slice(APPLIED);
     serde_json::to_writer(&mut *outcome, output)
         .map_err(|error| Rejection::encoding_failed(format!("the output is not JSON: {error}")))?;
+    // A `RawValue` keeps its white space, and results are told apart by their lines. JSON has no
+    // line break within a string, so this changes no value.
+    for byte in &mut outcome[APPLIED.len()..] {
+        *byte = if matches!(*byte, b'\n' | b'\r') { b' ' } else { *byte };
+    }
     merge_output(outcome);
     if outcome.len() > MAX_RESULT_BYTES {
         return Err(Rejection::too_large("the result", outcome.len() as u64, MAX_RESULT_BYTES));
@@ -29,7 +34,10 @@ pub(crate) fn write_applied(
 fn merge_output(outcome: &mut Vec<u8>) {
     let start = APPLIED.len();
     match &outcome[start..] {
-        b"null" | b"{}" => outcome.truncate(start),
+        b"null" => outcome.truncate(start),
+        [b'{', members @ .., b'}'] if members.trim_ascii_start().is_empty() => {
+            outcome.truncate(start)
+        }
         [b'{', members @ .., b'}'] if !has_reserved_name(members) => {
             outcome[start] = b',';
             outcome.pop();
@@ -38,7 +46,7 @@ fn merge_output(outcome: &mut Vec<u8>) {
     }
 }
 
-/// Scans members as `serde_json` writes them: valid, unspaced, and with letters never escaped.
+/// Scans members that are valid JSON. Those of a `RawValue` may be spaced, or have escaped letters.
 fn has_reserved_name(members: &[u8]) -> bool {
     let mut depth = 0_usize;
     let mut bytes = members.iter().enumerate();
@@ -55,8 +63,8 @@ fn has_reserved_name(members: &[u8]) -> bool {
                         None => return false,
                     }
                 };
-                let is_name = depth == 0 && members.get(end + 1) == Some(&b':');
-                if is_name && RESERVED_NAMES.contains(&&members[start + 1..end]) {
+                let is_name = depth == 0 && members[end + 1..].trim_ascii_start().starts_with(b":");
+                if is_name && is_reserved(&members[start..=end]) {
                     return true;
                 }
             }
@@ -64,6 +72,14 @@ fn has_reserved_name(members: &[u8]) -> bool {
         }
     }
     false
+}
+
+fn is_reserved(quoted: &[u8]) -> bool {
+    if !quoted.contains(&b'\\') {
+        return RESERVED_NAMES.contains(&&quoted[1..quoted.len() - 1]);
+    }
+    serde_json::from_slice(quoted)
+        .is_ok_and(|name: String| RESERVED_NAMES.contains(&name.as_bytes()))
 }
 
 /// Replaces `outcome` with that of a rejected event.

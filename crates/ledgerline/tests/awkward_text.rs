@@ -5,6 +5,7 @@ use std::sync::Arc;
 use ledgerline::embedded::{EmbeddedLedger, Options};
 use ledgerline::{Application, Event, Keys, Rejection, Table, Transaction};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 const ACCOUNTS: Table<(String, String), Account> = Table::new("accounts", &["owner", "name"]);
@@ -18,10 +19,12 @@ struct Account {
 struct Open {
     key: (String, String),
     balance: u64,
+    /// It becomes the output, as it was sent.
+    memo: Option<Box<RawValue>>,
 }
 
 impl Event for Open {
-    type Output = ();
+    type Output = Option<Box<RawValue>>;
 
     fn declare(&self, keys: &mut Keys) {
         keys.write(ACCOUNTS, &self.key);
@@ -29,7 +32,7 @@ impl Event for Open {
 
     fn apply(&self, transaction: &mut Transaction) -> Result<Self::Output, Rejection> {
         transaction.put(ACCOUNTS, &self.key, &Account { balance: self.balance });
-        Ok(())
+        Ok(self.memo.clone())
     }
 }
 
@@ -92,6 +95,28 @@ fn an_escaped_comma_in_a_url_belongs_to_its_column() {
             let (status, body) = client.get(&format!("/v1/tables/accounts/rows/{key}")).await;
             let row: Value = serde_json::from_str(&body).unwrap();
             assert_eq!(row["balance"].as_u64().ok_or(status), expected, "{key}");
+        }
+    });
+}
+
+#[test]
+fn json_that_an_application_passes_on_can_neither_split_nor_forge_a_result() {
+    with_ledger(async |client| {
+        let nested = json!({"output": {"status": 1}});
+        for (memo, mut expected) in [
+            ("[1,\r2,\n3]", json!({"output": [1, 2, 3]})),
+            ("{\n\"a\": \"\\n\"\r\n}", json!({"a": "\n"})),
+            ("{ \n}", json!({})),
+            (r#"{"status" : 1}"#, nested.clone()),
+            (r#"{"st\u0061tus":1}"#, nested),
+        ] {
+            let event = format!(r#"{{"key":["a","b"],"balance":1,"memo":{memo}}}"#);
+            let answer = client.post("/v1/streams/opens/events", event).await;
+            assert!(!answer.trim_end().contains(['\n', '\r']), "{answer:?}");
+            let mut result: Value = serde_json::from_str(&answer).expect(&answer);
+            result.as_object_mut().unwrap().retain(|name, _| name != "epoch" && name != "position");
+            expected["status"] = json!("applied");
+            assert_eq!(result, expected);
         }
     });
 }

@@ -1,12 +1,14 @@
 """What the libraries send, and what they conclude from replies that a real ledger seldom gives."""
 
 import json
+import os
 import socket
 import threading
 import time
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import NamedTuple
+from unittest import mock
 
 from support import PATIENCE_S, Driver
 
@@ -144,3 +146,19 @@ class Python(Replies, unittest.TestCase):
 
 class Java(Replies, unittest.TestCase):
     language = "java"
+
+    @mock.patch.dict(os.environ, JAVA_TOOL_OPTIONS="-Djdk.httpclient.enableAllMethodRetry=true")
+    def test_a_refusal_of_what_the_jdk_resends_by_itself_leaves_the_doubt(self):
+        self.assertEqual(self.kind_after(HANG_UP, FORBIDDEN), "OutcomeUnknown")
+        self.assertEqual(self.kind_after(OVERLOADED, FORBIDDEN), "NotApplied")
+
+    @mock.patch.dict(os.environ, JAVA_TOOL_OPTIONS="-Djdk.httpclient.enableAllMethodRetry=true")
+    def test_a_node_that_dies_with_the_request_leaves_a_doubt_though_the_jdk_resends_it(self):
+        with socket.create_server(("127.0.0.1", 0)) as node:
+            node.settimeout(PATIENCE_S)
+            driver = Driver(self, self.language, [f"http://127.0.0.1:{node.getsockname()[1]}"], timeout_s=8).send("s", {})
+            connection, request = node.accept()[0], b""
+        with connection:
+            while not request.endswith(b"{}\n") and (more := connection.recv(4096)):
+                request += more
+        self.assertEqual(driver.finish()[0][0], "OutcomeUnknown")

@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +18,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Flow;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import ledgerline.client.LedgerlineException.NotApplied;
@@ -67,6 +70,27 @@ final class Gateways {
         Reply(Node node, String answer, String problem, boolean mayHaveRun, boolean isLasting) {
             this(node, answer, problem, mayHaveRun, isLasting, false);
         }
+
+        Reply inDoubt() {
+            return new Reply(node, answer, problem, true, isLasting, isOverloaded);
+        }
+    }
+
+    /**
+     * One copy's body, which counts how often it is sent. With {@code jdk.httpclient.enableAllMethodRetry}, the JDK
+     * resends a request whose connection broke, and reports only what became of the last try.
+     */
+    private record Body(byte[] bytes, AtomicInteger sendings) implements HttpRequest.BodyPublisher {
+        @Override
+        public long contentLength() {
+            return bytes.length;
+        }
+
+        @Override
+        public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
+            sendings.incrementAndGet();
+            HttpRequest.BodyPublishers.ofByteArray(bytes).subscribe(subscriber);
+        }
     }
 
     private final List<Node> nodes;
@@ -92,7 +116,7 @@ final class Gateways {
 
     /** Returns the body of the first 200. It must be safe for the request to arrive several times. */
     String post(String path, Map<String, String> headers, byte[] body, long deadline) throws InterruptedException {
-        var request = HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        var request = HttpRequest.newBuilder();
         headers.forEach(request::header);
         if (token != null) {
             request.header("Authorization", "Bearer " + token.strip());
@@ -118,7 +142,7 @@ final class Gateways {
                     continue;
                 }
                 asked.add(node);
-                sendCopy(node, request.uri(URI.create(node.url + path)).build(), replies);
+                sendCopy(node, request.uri(URI.create(node.url + path)), new Body(body, new AtomicInteger()), replies);
                 freeAt = now + FREE_AFTER;
                 // Following the median keeps a ledger that is slow everywhere from getting everything twice.
                 nextCopy = now + Math.max(hedgeAfter, (long) (1.5 * median)) * asked.size() * asked.size();
@@ -171,8 +195,8 @@ final class Gateways {
         return best;
     }
 
-    private void sendCopy(Node node, HttpRequest request, Queue<Reply> replies) {
-        var exchange = http.sendAsync(request, HttpResponse.BodyHandlers.ofString(UTF_8));
+    private void sendCopy(Node node, HttpRequest.Builder request, Body body, Queue<Reply> replies) {
+        var exchange = http.sendAsync(request.POST(body).build(), HttpResponse.BodyHandlers.ofString(UTF_8));
         // A request's own timeout ends with the answer's headers, and a node may fall silent after those.
         exchange.copy().orTimeout(COPY_TIMEOUT.toNanos(), NANOSECONDS).whenComplete((response, error) -> {
             Reply reply = error == null ? judge(node, response) : judge(node, error);
@@ -185,7 +209,8 @@ final class Gateways {
                     node.shunnedUntil = System.nanoTime() + SHUNNED_FOR;
                 }
             }
-            replies.add(reply);
+            // An answer speaks for one sending, and a failure to connect for none.
+            replies.add(body.sendings.get() > (error == null ? 1 : 0) ? reply.inDoubt() : reply);
         });
     }
 

@@ -42,6 +42,7 @@ pub(super) struct Room {
 pub(super) struct Unread {
     pieces: Option<BodyDataStream>,
     declared_bytes: Option<usize>,
+    most_bytes: usize,
 }
 
 impl Admission {
@@ -74,10 +75,10 @@ impl Admission {
     /// Makes room for a request, and reads its body.
     pub async fn receive(&self, mut unread: Unread) -> Result<(Bytes, Room), Error> {
         let (mut room, mut body) = (self.enter()?, Vec::new());
-        room.fit(&mut body, unread.declared_bytes.unwrap_or(0))?;
+        room.fit(&mut body, unread.declared_bytes.unwrap_or(0), unread.most_bytes)?;
         let deadline = Instant::now() + BODY_PATIENCE;
         while let Some(piece) = unread.next(deadline).await? {
-            room.fit(&mut body, piece.len())?;
+            room.fit(&mut body, piece.len(), unread.most_bytes)?;
             body.extend_from_slice(&piece);
         }
         Ok((body.into(), room))
@@ -87,7 +88,13 @@ impl Admission {
 impl Unread {
     pub fn new(body: Body) -> Unread {
         let declared_bytes = body.size_hint().exact().map(|it| it.try_into().unwrap_or(usize::MAX));
-        Unread { pieces: Some(body.into_data_stream()), declared_bytes }
+        Unread { pieces: Some(body.into_data_stream()), declared_bytes, most_bytes: MAX_BODY_BYTES }
+    }
+
+    /// Gives it a lower limit than a batch has.
+    pub fn of_at_most(mut self, most_bytes: usize) -> Unread {
+        self.most_bytes = most_bytes;
+        self
     }
 
     /// A guess at the room that a posted request will take, with its results.
@@ -135,13 +142,18 @@ impl Room {
     }
 
     /// Grows `body`, and the room with it, so that it can take `more_bytes`.
-    fn fit(&mut self, body: &mut Vec<u8>, more_bytes: usize) -> Result<(), Error> {
+    fn fit(
+        &mut self,
+        body: &mut Vec<u8>,
+        more_bytes: usize,
+        most_bytes: usize,
+    ) -> Result<(), Error> {
         let needed_bytes = body.len().saturating_add(more_bytes);
-        if needed_bytes > MAX_BODY_BYTES {
-            return Err(Kind::TooLarge.because(format!("a body may have {MAX_BODY_BYTES} bytes")));
+        if needed_bytes > most_bytes {
+            return Err(Kind::TooLarge.because(format!("this body may have {most_bytes} bytes")));
         }
         if needed_bytes > body.capacity() {
-            let capacity = needed_bytes.max(body.capacity() * 2).min(MAX_BODY_BYTES);
+            let capacity = needed_bytes.max(body.capacity() * 2).min(most_bytes);
             self.grow(capacity - body.capacity())?;
             body.reserve_exact(capacity - body.len());
         }

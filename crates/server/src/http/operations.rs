@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
-use axum::extract::rejection::JsonRejection;
 use axum::http::header;
 use axum::response::IntoResponse;
 use ledgerline_config::{Config, NodeConfig};
@@ -17,9 +17,12 @@ use tokio::sync::{Mutex, OnceCell};
 use utoipa::ToSchema;
 
 use super::Shared;
+use super::admission::Unread;
 use super::error::{Error, Kind};
 
 pub(crate) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// A decision is a few numbers.
+const MAX_DECISION_BYTES: usize = 16 << 10;
 /// However many consoles are open, the other nodes are asked no more often than this.
 const OVERVIEW_LIFETIME: Duration = Duration::from_millis(500);
 
@@ -101,12 +104,11 @@ pub(super) async fn ask_for_bases(State(api): Shared) -> Result<&'static str, Er
         (status = "default", body = Error),
     ),
 )]
-pub(super) async fn decide(
-    State(api): Shared,
-    decision: Result<Json<Decision>, JsonRejection>,
-) -> Result<&'static str, Error> {
-    let _room = api.admission.enter()?;
-    let Json(decision) = decision.map_err(|error| Kind::BadRequest.because(error.body_text()))?;
+pub(super) async fn decide(State(api): Shared, body: Body) -> Result<&'static str, Error> {
+    let body = Unread::new(body).of_at_most(MAX_DECISION_BYTES);
+    let (body, _room) = api.admission.receive(body).await?;
+    let decision: Decision = serde_json::from_slice(&body)
+        .map_err(|error| Kind::BadRequest.because(format!("the body is no decision: {error}")))?;
     if !decision.is_sound() {
         return Err(Kind::BadRequest.because("a number in the decision is out of range"));
     }

@@ -143,6 +143,19 @@ fn no_decision_stops_the_ledger_or_releases_a_partition_that_is_not_held() {
     client.post("/v1/checkpoints", "");
 }
 
+#[test]
+fn the_body_of_a_decision_is_admitted_like_any_other() {
+    let site = Site::with_vectors();
+    let server = site.serve();
+    let status_without_body = |length: usize| {
+        let head = "POST /v1/decisions HTTP/1.1\r\ncontent-type: application/json";
+        let head = format!("{head}\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n");
+        status_of(send(&server.client.address, head.as_bytes()))
+    };
+    assert_eq!(status_without_body(2_000_000), Some(413));
+    assert_eq!(status_without_body(100), Some(400), "a body must come in time");
+}
+
 /// A connection keeps its buffers for as long as it is open, and a large body grows them.
 #[test]
 fn idle_connections_take_the_ledger_no_more_than_a_quarter_past_its_memory() {

@@ -90,7 +90,8 @@ pub struct Place {
 }
 
 impl Window {
-    /// Sizes the window for a ledger. It leaves a quarter of the memory for requests to reads.
+    /// Sizes the window for a ledger. It leaves a quarter of the memory for requests to the bodies
+    /// that are still coming in.
     pub fn fit(
         &self,
         settings: &Settings,

@@ -51,6 +51,13 @@ impl Admission {
         Admission { requests, large_answers, pool_bytes }
     }
 
+    /// A smaller pool for reads, so that readers cannot keep writers out. Even on the smallest node
+    /// it holds the largest read.
+    pub fn for_reads(&self) -> Admission {
+        let requests = Arc::new(Semaphore::new(self.pool_bytes / 8 * 5));
+        Admission { requests, large_answers: self.large_answers.clone(), ..*self }
+    }
+
     /// Lets the answer in `room` be about `typical_bytes` for certain, and more while there is room.
     pub fn allow(&self, room: &mut Room, typical_bytes: usize) -> Arc<Allowance> {
         let allowance = Allowance::new(REQUEST_BYTES + typical_bytes, &self.large_answers);

@@ -56,6 +56,7 @@ struct Document;
 struct Api {
     gateway: Arc<Gateway>,
     admission: Admission,
+    reads: Admission,
     survey: Survey,
 }
 
@@ -69,7 +70,8 @@ pub(crate) fn serve(
     closing: CancellationToken,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let admission = Admission::new(config.request_memory_bytes());
-    let api = Arc::new(Api { gateway, admission, survey: Survey::new(config) });
+    let reads = admission.for_reads();
+    let api = Arc::new(Api { gateway, admission, reads, survey: Survey::new(config) });
     let probed = Probed::new(name, &config.member(name)?.1.dir);
     accept(listener, router(api, config)?.layer(probed), config, closing)
 }

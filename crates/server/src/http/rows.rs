@@ -70,7 +70,7 @@ pub(super) async fn read_row(
     uri: Uri,
 ) -> Result<Response, Error> {
     let Path((table, key)) = path?;
-    let mut room = api.admission.enter()?;
+    let mut room = api.reads.enter()?;
     let application = &api.gateway.application().await?;
     let absent = format!("{table} has no row `{key}`");
     let table = find_table(application, &table)?;
@@ -85,7 +85,7 @@ pub(super) async fn read_row(
     let application = &api.gateway.application().await?;
     write_row(application, &keys[0], row, &mut json)?;
     json.push(b'\n');
-    api.admission.check(&api.admission.allow(&mut room, ROW_BYTES), json.len())?;
+    api.reads.check(&api.reads.allow(&mut room, ROW_BYTES), json.len())?;
     Ok(answer(JSON, room, json))
 }
 
@@ -100,18 +100,15 @@ pub(super) async fn read_row(
     ),
 )]
 pub(super) async fn read_rows(State(api): Shared, body: Body) -> Result<Response, Error> {
-    let (body, mut room) = api.admission.receive(Unread::new(body)).await?;
-    if body.len() > MAX_READ_BYTES {
-        return Err(Kind::TooLarge.because(format!("a read may have {MAX_READ_BYTES} bytes")));
-    }
+    let (body, mut room) = api.reads.receive(Unread::new(body).of_at_most(MAX_READ_BYTES)).await?;
     room.grow(body.len() * PARSED_JSON_FACTOR)?;
     let application = &api.gateway.application().await?;
     let keys = parse_keys(application, &body)?;
     room.grow(keys.len() * ROW_BYTES)?;
     let found = api.gateway.read(&keys).await?;
     let application = &api.gateway.application().await?;
-    let allowance = api.admission.allow(&mut room, keys.len() * ROW_BYTES);
-    let check = |bytes| api.admission.check(&allowance, bytes);
+    let allowance = api.reads.allow(&mut room, keys.len() * ROW_BYTES);
+    let check = |bytes| api.reads.check(&allowance, bytes);
     Ok(answer(JSON, room, write_rows(application, &keys, &found, check)?))
 }
 

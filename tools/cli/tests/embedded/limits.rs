@@ -40,6 +40,24 @@ fn a_request_that_does_not_fit_is_turned_away_and_has_no_effect() {
 }
 
 #[test]
+fn readers_that_take_all_their_room_leave_the_writers_theirs() {
+    let site = Site::with_vectors();
+    let client = &site.serve().client;
+    let start_read = |declared_bytes: usize| {
+        let mut socket = TcpStream::connect(&client.address).unwrap();
+        let headers = format!("Content-Length: {declared_bytes}\r\nExpect: 100-continue");
+        write!(socket, "POST /v1/reads HTTP/1.1\r\n{headers}\r\n\r\n").unwrap();
+        let mut line = String::new();
+        BufReader::new(&socket).read_line(&mut line).unwrap();
+        (socket, line)
+    };
+    let _readers = Vec::from_iter((0..40).map(|_| start_read(1 << 20)));
+    let large = transfer("large", 1, 2, 10) + "\n" + &" ".repeat(2 << 20);
+    assert_eq!(client.try_post(TRANSFERS, large).unwrap().0, StatusCode::OK);
+    assert!(start_read(2 << 20).1.contains("413"), "too large a read reserves nothing");
+}
+
+#[test]
 fn in_a_flood_exactly_the_answered_batches_take_effect() {
     const EVENTS: i64 = 20_000;
     let site = Site::new();

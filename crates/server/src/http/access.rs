@@ -12,6 +12,7 @@ use ledgerline_config::security::Role;
 use ledgerline_security::Secret;
 use tokio::time::timeout;
 
+use super::connections::Use;
 use super::error::{Error, Kind};
 
 /// How long a refused request's body is read and thrown away, so that its sender sees the answer.
@@ -52,7 +53,11 @@ pub(super) async fn check(
             needed.name(),
             shown.name()
         )),
-        _ => return next.run(request).await,
+        (Some(_), Some(_)) => {
+            Use::note(&request);
+            return next.run(request).await;
+        }
+        (None, _) => return next.run(request).await,
     };
     ([(header::WWW_AUTHENTICATE, "Bearer")], refuse(request, refusal).await).into_response()
 }

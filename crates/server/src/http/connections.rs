@@ -1,11 +1,13 @@
 //! Accepts connections, bounds how many there are and what each may buffer, and ends them in order.
 
 use std::io::{self, ErrorKind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::Request;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -32,14 +34,42 @@ const BUFFER_BYTES: usize = 16 << 10;
 const MEMORY_BYTES_PER_CONNECTION: u64 = 512 << 10;
 /// A connection that sends no request for this long gives up its place.
 const IDLE_PATIENCE: Duration = Duration::from_secs(120);
-/// While every place is taken, a sweep this often closes the connections that have begun no request
-/// since the sweep before. Otherwise idle clients would lock new ones out, and the probes too.
+/// While every place is taken, a sweep this often closes the connections that have had no [`Use`]
+/// since the sweep before. Otherwise they would lock new clients out, and the probes too.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A stranger's connection that is being closed gets this long to finish what it has begun.
+const STRANGER_PATIENCE: Duration = Duration::from_millis(250);
 /// A client that stops reading its answer for this long gives up the answer's room.
 #[cfg(target_os = "linux")]
 const UNREAD_PATIENCE_MS: u32 = 30_000;
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+/// What a connection has been used for. Only requests that have shown a token count, unless the
+/// ledger has no tokens, so a stranger cannot hold a place.
+#[derive(Default)]
+pub(super) struct Use {
+    is_clients: AtomicBool,
+    was_swept: AtomicBool,
+}
+
+impl Use {
+    /// Notes that this request comes from a client of the ledger.
+    pub fn note(request: &Request) {
+        if let Some(it) = request.extensions().get::<Arc<Use>>() {
+            it.is_clients.store(true, Relaxed);
+            it.was_swept.store(false, Relaxed);
+        }
+    }
+
+    /// Returns once two sweeps have come with no use between them.
+    async fn until_idle(&self, sweeps: &Notify) {
+        sweeps.notified().await;
+        while !self.was_swept.swap(true, Relaxed) {
+            sweeps.notified().await;
+        }
+    }
+}
 
 /// Serves until `closing`, and then until the requests in progress are answered.
 pub(super) async fn serve(
@@ -130,13 +160,18 @@ async fn converse(
     let _ = socket.set_nodelay(true);
     #[cfg(target_os = "linux")]
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, UNREAD_PATIENCE_MS);
-    let handshake = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket));
-    let Some(Ok(Ok(socket))) = closing.run_until_cancelled(handshake).await else { return };
+    let usage = Arc::new(Use::default());
+    let mut ending = pin!(closing.run_until_cancelled(usage.until_idle(&sweeps)));
+    let socket = tokio::select! {
+        biased;
+        _ = &mut ending => return,
+        secured = timeout(HANDSHAKE_PATIENCE, acceptor.secure(socket)) => secured,
+    };
+    let Ok(Ok(socket)) = socket else { return };
     let (socket, arrival) = Watched::new(socket, about.unread_for);
     let service = TowerToHyperService::new(router);
-    let is_in_use = AtomicBool::new(true);
     let service = service_fn(|mut request| {
-        is_in_use.store(true, Relaxed);
+        request.extensions_mut().insert(usage.clone());
         request.extensions_mut().insert(Connection { unread_for: arrival.age(), ..about.clone() });
         service.call(request)
     });
@@ -145,16 +180,16 @@ async fn converse(
         .header_read_timeout(IDLE_PATIENCE)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(socket), service);
-    let mut connection = std::pin::pin!(connection);
-    loop {
-        tokio::select! {
-            biased;
-            _ = connection.as_mut() => return,
-            () = closing.cancelled() => break,
-            () = sweeps.notified() => if !is_in_use.swap(false, Relaxed) { break },
-        }
+    let mut connection = pin!(connection);
+    tokio::select! {
+        biased;
+        _ = connection.as_mut() => return,
+        _ = ending => {}
     }
-    // A request that is under way still gets its answer.
+    // A client's request that is under way still gets its answer.
     connection.as_mut().graceful_shutdown();
-    let _ = connection.await;
+    let has_ended = timeout(STRANGER_PATIENCE, connection.as_mut()).await.is_ok();
+    if !has_ended && usage.is_clients.load(Relaxed) {
+        let _ = connection.await;
+    }
 }

@@ -15,6 +15,7 @@ use axum::response::Response;
 use ledgerline_config::Config;
 
 use super::access::refuse;
+use super::connections::Use;
 use super::error::Kind;
 
 const NO_POSTS: &str = "a ledger without tokens takes no posts from web pages; \
@@ -67,6 +68,7 @@ pub(super) async fn keep_out(State(hosts): State<Hosts>, request: Request, next:
     } else if headers.get(HOST).is_some_and(|host| !hosts.include(host.as_bytes())) {
         NO_STRANGE_HOSTS
     } else {
+        Use::note(&request);
         return next.run(request).await;
     };
     refuse(request, Kind::Forbidden.because(advice)).await

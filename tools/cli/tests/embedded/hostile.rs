@@ -243,3 +243,29 @@ fn idle_connections_make_room_for_a_new_one_and_a_request_under_way_is_still_ans
     under_way.write_all(rest).unwrap();
     assert_eq!(status_of(under_way), Some(200));
 }
+
+#[test]
+fn strangers_give_up_their_places_whether_they_dawdle_or_keep_asking() {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files }).unwrap();
+    let site = Site::with_vectors();
+    drop(site.serve());
+    std::fs::write(site.dir().join("admin.token"), "admin".repeat(8)).unwrap();
+    let config = std::fs::read_to_string(site.config()).unwrap();
+    let tokens = "\n[security.tokens]\nadmin = { file = \"admin.token\" }\n";
+    std::fs::write(site.config(), config + tokens).unwrap();
+    let probe = b"GET /healthz HTTP/1.1\r\n\r\n";
+    for (first, again) in [(&b"G"[..], &b""[..]), (probe, probe)] {
+        let server = site.serve();
+        let address = &server.client.address;
+        let mut held = Vec::from_iter((0..2 * site.memory_mib).map(|_| send(address, first)));
+        let waiting = send(address, probe);
+        waiting.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        // An unfinished request would time out by itself after twice as long.
+        let is_answered = (0..300).any(|_| {
+            held.iter_mut().for_each(|socket| drop(socket.write(again)));
+            waiting.peek(&mut [0]).is_ok()
+        });
+        assert!(is_answered, "after {}", first.escape_ascii());
+    }
+}

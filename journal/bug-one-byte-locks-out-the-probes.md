@@ -1,0 +1,13 @@
+# Strangers who sent one byte kept `/healthz` unanswered
+
+**How it showed.** 1,024 connections without a token each sent one byte to a node or a log server. No probe got in for two minutes, which is long enough for Kubernetes to kill the pod.
+
+**The cause.** The sweep of idle connections closed them gracefully, and the HTTP library counts the first byte of a first request as a request under way. An unfinished TLS handshake was not swept at all.
+And any request counted as use, so a stranger could also keep a place by asking for `/healthz`.
+
+**The fix.** Only a request that passes the check of its token counts as use. The sweep covers handshakes too. A connection that has never been used gets a quarter of a second to finish, and is then dropped.
+
+**What it costs.** While every place is taken, a new client must begin a request within a second or two, and a probe's connection is not kept alive. A stranger who keeps the listen backlog full
+still delays a probe, by about 2 s for each 1,024 connections ahead of it on the smallest node. That was reasoned and not measured.
+
+**The test.** `strangers_give_up_their_places_whether_they_dawdle_or_keep_asking`.

@@ -11,7 +11,7 @@ use hashbrown::HashTable;
 use ledgerline_api::erased::{LedgerTime, StreamId};
 
 use crate::codec::{Malformed, Put, Reader};
-use crate::posted::{KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, read_lines};
+use crate::posted::{KeyWindow, Piece, Pieces, PostOutcome, Request, RequestKey, Seal, read_lines};
 use crate::{Checkpoint, Epoch, LaneId, LaneState, Layout, ShardId};
 
 /// The pieces that one lane ordered in one epoch, as a checkpoint keeps them.
@@ -26,6 +26,8 @@ pub struct KeyRecords {
 
 /// The keys of one shard's lanes, on their way from a checkpoint into a new replica.
 pub struct RestoredKeys {
+    /// It has been given the records up to this epoch for an earlier checkpoint.
+    earlier: Epoch,
     epoch: Epoch,
     lanes: BTreeMap<LaneId, (KeyTable, KeyWindow)>,
     /// By the lane that wrote them, and the id that their cohort had there.
@@ -119,7 +121,7 @@ impl KeyTable {
             return Err(Some(PostOutcome::Stale));
         }
         let Some((entry, known)) = self.find(request.key, window) else {
-            let is_safe = !window.may_have_forgotten(request);
+            let is_safe = !self.is_closed_to(request, window);
             return if is_safe { Ok(Known::default()) } else { Err(Some(PostOutcome::Expired)) };
         };
         // A copy from after the window may run anew where the key is already forgotten. So it must
@@ -131,9 +133,18 @@ impl KeyTable {
             Err(Some(PostOutcome::Expired))
         } else if entry.fingerprint != request.fingerprint {
             Err(Some(PostOutcome::KeyReused))
+        } else if known.lines() < request.lines && self.is_closed_to(request, window) {
+            Err(Some(PostOutcome::Expired))
         } else {
             Ok(known)
         }
+    }
+
+    /// Whether no further line of a request may be ordered: it has a seal, or its seal or its key
+    /// may have been forgotten.
+    fn is_closed_to(&self, request: &Request, window: &KeyWindow) -> bool {
+        let seal = Seal::entry(request.key, request.sent_ms);
+        window.may_have_forgotten(request) || request.is_keyed && self.find(seal, window).is_some()
     }
 
     /// The first piece of the request that has this key.
@@ -151,11 +162,11 @@ impl KeyTable {
         Some((entry, Known { first, later: slot.later.get(&key).map_or(&[], Vec::as_slice) }))
     }
 
-    /// Takes in a batch's pieces, and numbers their results. Returns them with their places, and
-    /// what a checkpoint must keep.
+    /// Takes in a batch's pieces and seals, and numbers the pieces' results. Returns the pieces with
+    /// their places, and what a checkpoint must keep.
     pub fn record(
         &mut self,
-        Pieces { retention, pieces }: &Pieces,
+        Pieces { retention, pieces, seals }: &Pieces,
         (epoch, time): (Epoch, LedgerTime),
         state: &mut LaneState,
     ) -> (Vec<Placed>, KeyRecords) {
@@ -178,6 +189,13 @@ impl KeyTable {
             placed
         };
         let placed = pieces.iter().map(place).collect();
+        for piece @ Piece { key, stream, count, .. } in seals.iter().map(Seal::as_piece) {
+            let placed = Placed { key, stream, first_line: 0, count, lane: state.lane, first: 0 };
+            let cohort = state.keys.cohort_for(&piece, *retention, (epoch, time));
+            state.keys.count(cohort, &piece);
+            self.add(placed, piece.fingerprint, cohort, &state.keys);
+            write_record(&mut records, placed, piece.fingerprint, cohort);
+        }
         (placed, KeyRecords { lane: state.lane, epoch, records: records.into() })
     }
 
@@ -287,20 +305,43 @@ impl RestoredKeys {
                 }
             }
         }
-        RestoredKeys { epoch: checkpoint.epoch, lanes, wanted }
+        RestoredKeys { earlier: Epoch(0), epoch: checkpoint.epoch, lanes, wanted }
+    }
+
+    /// Takes over what was read for an earlier checkpoint of the same configuration, so that only
+    /// the records since then are needed. Nothing must have been added yet.
+    pub fn going_on_from(mut self, earlier: RestoredKeys) -> RestoredKeys {
+        if earlier.epoch > self.epoch {
+            return self;
+        }
+        self.earlier = earlier.epoch;
+        for (lane, (table, _)) in earlier.lanes {
+            self.lanes.get_mut(&lane).expect("a configuration keeps its lanes").0 = table;
+        }
+        for (source, wanted) in &mut self.wanted {
+            wanted.found = earlier.wanted.get(source).map_or(0, |it| it.found);
+        }
+        self
+    }
+
+    /// The checkpoint that they are for.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     /// The first epoch from which on it needs the records that a lane wrote, if it needs any. That
     /// may be another shard's lane, or a retired one.
     pub fn needed_from(&self, lane: LaneId) -> Option<Epoch> {
-        self.wanted.range((lane, 0)..=(lane, u32::MAX)).map(|(_, wanted)| wanted.from).min()
+        let lacking = self.wanted.range((lane, 0)..=(lane, u32::MAX)).map(|(_, wanted)| wanted);
+        let from = lacking.filter(|it| it.found < it.pieces).map(|it| it.from).min()?;
+        Some(from.max(self.earlier.next()))
     }
 
     /// Takes in records, which must come in the order of their epochs. Those of other shards' keys,
     /// of later epochs and of forgotten keys are ignored.
     pub fn add(&mut self, records: &KeyRecords) -> Result<(), Malformed> {
         let mut reader = Reader(&records.records);
-        while !reader.is_empty() && records.epoch <= self.epoch {
+        while !reader.is_empty() && (self.earlier.next()..=self.epoch).contains(&records.epoch) {
             let (placed, fingerprint, cohort) = read_record(&mut reader, records.lane)?;
             let Some(wanted) = self.wanted.get_mut(&(records.lane, cohort)) else { continue };
             wanted.found += 1;

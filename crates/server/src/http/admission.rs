@@ -42,12 +42,20 @@ pub(super) struct Room {
 pub(super) struct Unread {
     pieces: Option<BodyDataStream>,
     declared_bytes: Option<usize>,
+    most_bytes: usize,
 }
 
 impl Admission {
     pub fn new(pool_bytes: usize) -> Admission {
         let [requests, large_answers] = [(); 2].map(|()| Arc::new(Semaphore::new(pool_bytes)));
         Admission { requests, large_answers, pool_bytes }
+    }
+
+    /// A smaller pool for reads, so that readers cannot keep writers out. Even on the smallest node
+    /// it holds the largest read.
+    pub fn for_reads(&self) -> Admission {
+        let requests = Arc::new(Semaphore::new(self.pool_bytes / 8 * 5));
+        Admission { requests, large_answers: self.large_answers.clone(), ..*self }
     }
 
     /// Lets the answer in `room` be about `typical_bytes` for certain, and more while there is room.
@@ -74,10 +82,10 @@ impl Admission {
     /// Makes room for a request, and reads its body.
     pub async fn receive(&self, mut unread: Unread) -> Result<(Bytes, Room), Error> {
         let (mut room, mut body) = (self.enter()?, Vec::new());
-        room.fit(&mut body, unread.declared_bytes.unwrap_or(0))?;
+        room.fit(&mut body, unread.declared_bytes.unwrap_or(0), unread.most_bytes)?;
         let deadline = Instant::now() + BODY_PATIENCE;
         while let Some(piece) = unread.next(deadline).await? {
-            room.fit(&mut body, piece.len())?;
+            room.fit(&mut body, piece.len(), unread.most_bytes)?;
             body.extend_from_slice(&piece);
         }
         Ok((body.into(), room))
@@ -87,7 +95,13 @@ impl Admission {
 impl Unread {
     pub fn new(body: Body) -> Unread {
         let declared_bytes = body.size_hint().exact().map(|it| it.try_into().unwrap_or(usize::MAX));
-        Unread { pieces: Some(body.into_data_stream()), declared_bytes }
+        Unread { pieces: Some(body.into_data_stream()), declared_bytes, most_bytes: MAX_BODY_BYTES }
+    }
+
+    /// Gives it a lower limit than a batch has.
+    pub fn of_at_most(mut self, most_bytes: usize) -> Unread {
+        self.most_bytes = most_bytes;
+        self
     }
 
     /// A guess at the room that a posted request will take, with its results.
@@ -135,13 +149,18 @@ impl Room {
     }
 
     /// Grows `body`, and the room with it, so that it can take `more_bytes`.
-    fn fit(&mut self, body: &mut Vec<u8>, more_bytes: usize) -> Result<(), Error> {
+    fn fit(
+        &mut self,
+        body: &mut Vec<u8>,
+        more_bytes: usize,
+        most_bytes: usize,
+    ) -> Result<(), Error> {
         let needed_bytes = body.len().saturating_add(more_bytes);
-        if needed_bytes > MAX_BODY_BYTES {
-            return Err(Kind::TooLarge.because(format!("a body may have {MAX_BODY_BYTES} bytes")));
+        if needed_bytes > most_bytes {
+            return Err(Kind::TooLarge.because(format!("this body may have {most_bytes} bytes")));
         }
         if needed_bytes > body.capacity() {
-            let capacity = needed_bytes.max(body.capacity() * 2).min(MAX_BODY_BYTES);
+            let capacity = needed_bytes.max(body.capacity() * 2).min(most_bytes);
             self.grow(capacity - body.capacity())?;
             body.reserve_exact(capacity - body.len());
         }

@@ -28,6 +28,7 @@ VM that also ran builds and other tests, at load averages of 80 to 480. **One ru
 | the short form of `run.sh --power-cuts` | 12101, 12211 to 12215 | | all six passed, in 68 to 97 s, and once 208 s |
 | the short form of `tools/fuzz` | 12201, 12211 to 12215 | | all six passed, in 43 to 80 s |
 | `tools/fuzz` with 256 tables and rows that expire, through an upgrade, a resize and a poison event | 12210 | 179,000 | passed |
+| both of those short forms, on 039cca7 with the first fixes | 12401 | | passed |
 
 - **D35.** With Kafka down and `posted_backlog_events = 4000`, two requests got 504, and none got the documented 429. The first check of this list saw such 504s too.
 - **12108 was not diagnosed.** Brokers waited over a second for their disks, so starvation may be all of it. The old disk is also the fault behind a known bug.
